@@ -1,0 +1,1 @@
+"""Other people's detectors, motors, files and programs."""

@@ -1,0 +1,1 @@
+"""Long-term copies at the compute centre."""

@@ -1,0 +1,1 @@
+"""The cluster file, one module for each section."""

@@ -1,0 +1,1 @@
+"""The control store, the epoch map, steering and the instrument agent."""

@@ -1,0 +1,1 @@
+"""Detector lanes, and the nodes that reduce their frames and save them twice."""

@@ -1,0 +1,35 @@
+"""Errors that people or peers can cause. Any other exception is a bug in beamloop, and ends its process."""
+
+from importlib import import_module
+from types import ModuleType
+
+
+class BeamloopError(Exception):
+    """Its message names the cause and what to do. The command line prints it without a traceback."""
+
+
+class InputError(BeamloopError, ValueError):
+    """A file, frame or option is wrong. Trying again with the same input will not help."""
+
+
+class Unreachable(BeamloopError, ConnectionError):
+    """A peer did not answer. A request that was in flight may or may not have taken effect."""
+
+
+class Refused(BeamloopError):
+    """A peer received the request and declined it."""
+
+
+class Corrupt(BeamloopError):
+    """Bytes from a disk or a peer break their format or fail their checksum."""
+
+
+def require(module: str, extra: str) -> ModuleType:
+    """Import an optional dependency, or say which extra provides it."""
+    try:
+        return import_module(module)
+    except ModuleNotFoundError as error:
+        raise BeamloopError(
+            f"This needs the {extra!r} extra ({error.name} is not installed). "
+            f"In the beamloop checkout, run: pip install '.[{extra}]'"
+        ) from None

@@ -1,0 +1,1 @@
+"""Folds saved records into results, and publishes them."""

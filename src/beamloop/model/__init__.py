@@ -1,0 +1,1 @@
+"""The facts that every tier shares: records, epochs, commands and results."""

@@ -1,0 +1,30 @@
+"""The epoch map: which setting was in force for which frames.
+
+Epochs are numbered from 0 without gaps, and those of one run tile its frames. The map is final below the watermark,
+and a new boundary never lies below it.
+"""
+
+from typing import Literal
+
+import msgspec
+
+
+class Epoch(msgspec.Struct, frozen=True):
+    number: int
+    kind: Literal["steady", "transition"]
+    run: int
+    first_frame: int
+    end_frame: int | None  # None while the epoch is open.
+    setting: dict[str, float | str]
+    reduction: int = 0  # Rows of another version are counted, but stay out of verdicts.
+    cell: str = ""  # The text of the sample's cell file. Empty: the one that the cluster file names.
+    cause: str = ""  # The id of the command behind it, or "start", "hand", "restart".
+    warnings: tuple[str, ...] = ()
+
+
+class Watermark(msgspec.Struct, frozen=True):
+    run: int
+    frame: int  # Frames below this have their final epoch. Earlier runs are final throughout.
+    captured: int  # The detector's counter: one more than the number of its newest frame.
+    lag_s: float  # Upper bound on the age of that reading when it was sent to the store.
+    beat: int  # Rises with every commit, also while the detector is idle.

@@ -1,0 +1,129 @@
+"""Records: the immutable facts that the two-copy log keeps.
+
+A frame's identity is (run, frame). Records travel and rest in batches. A batch is saved or refused whole, and
+its id never names other content, so storing it twice is harmless.
+"""
+
+from dataclasses import dataclass
+from enum import IntEnum, IntFlag
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+import numpy.typing as npt
+
+Table: TypeAlias = npt.NDArray[Any]
+"""A one-dimensional structured array of one of the types below."""
+
+# What the detector says about a frame, besides its pixels.
+FRAME_INFO = np.dtype(
+    [
+        ("frame", "<i8"),
+        ("time_s", "<f8"),  # The detector's own clock.
+        ("monitor", "<f4"),  # Beam monitor: 0 means no beam. NaN where there is no monitor.
+        ("photon_ev", "<f4"),  # NaN: as in the geometry.
+        ("slot", "<u2"),  # Place in the pulse train.
+        ("lane", "<u2"),
+    ]
+)
+
+ROW = np.dtype(
+    [
+        *FRAME_INFO.descr,
+        ("flags", "<u2"),  # RowFlag.
+        ("reduction", "<u2"),  # Version of the mask, calibration and thresholds that made this row.
+        ("n_peaks", "<u2"),  # Peaks stored for this frame: 0 for a blank.
+        ("n_found", "<u2"),  # Peaks found, also for a blank.
+        ("n_hot", "<u2"),  # Bright pixels set aside as detector faults.
+        ("n_dark_modules", "<u2"),
+        ("signal", "<f4"),  # Photons in peaks.
+        ("background", "<f4"),  # Mean photons a pixel.
+        ("solvent", "<f4"),  # Height of the solvent ring over the background, in photons a pixel.
+        ("offset", "<f4"),  # Apparent pedestal shift, in photons.
+        ("pixel_bytes", "<u4"),  # Length of the compressed pixels: 0 when they were not kept.
+        ("checksum", "<u4"),  # Of the stored peaks and pixels. Breaks ties between two records of one frame.
+    ]
+)
+
+# Array indices: the centre of the first pixel is (0.0, 0.0). Intensity is in photons.
+PEAK = np.dtype([("fs", "<f4"), ("ss", "<f4"), ("intensity", "<f4")])
+
+OUTCOME = np.dtype(
+    [
+        ("frame", "<i8"),
+        ("status", "u1"),  # Status.
+        ("reason", "u1"),  # Reason.
+        ("n_crystals", "u1"),
+        ("resolution_a", "<f4"),  # Of the first crystal. NaN unless indexed.
+        ("checksum", "<u4"),  # Of the crystals. Breaks ties between two outcomes of one hit.
+    ]
+)
+
+# `basis` holds the conventional real-space vectors as rows, in angstrom, in the lab frame.
+CRYSTAL = np.dtype([("basis", "<f4", (3, 3)), ("resolution_a", "<f4"), ("n_indexed", "<u2")])
+
+
+class RowFlag(IntFlag):
+    HIT = 1
+    STREAK = 2
+
+
+class Status(IntEnum):
+    NONE = 0
+    INDEXED = 1
+    FAILED = 2
+
+
+class Reason(IntEnum):
+    """Why a hit was not indexed."""
+
+    NONE = 0
+    NO_LATTICE = 1
+    HUNG = 2
+    CRASHED = 3
+
+
+class Kind(IntEnum):
+    FRAMES = 1
+    OUTCOMES = 2
+    WITNESS = 3
+
+
+class BatchId(NamedTuple):
+    """`stream` is a random 63-bit number that a writer draws anew at every start; `sequence` counts from 0."""
+
+    stream: int
+    sequence: int
+
+
+@dataclass(frozen=True, slots=True)
+class Records:
+    """The content of one batch. Details and bulk follow the order of the rows, back to back.
+
+    | Kind     | rows    | details                   | bulk                                  |
+    | FRAMES   | ROW     | PEAK, `n_peaks` a row     | compressed pixels, `pixel_bytes` a row |
+    | OUTCOMES | OUTCOME | CRYSTAL, `n_crystals` a row | empty                               |
+    | WITNESS  | bytes   | empty                     | empty                                 |
+    """
+
+    kind: Kind
+    run: int
+    rows: Table
+    details: Table
+    bulk: bytes | memoryview = b""
+
+
+ROW_TYPE: dict[Kind, np.dtype[Any]] = {Kind.FRAMES: ROW, Kind.OUTCOMES: OUTCOME, Kind.WITNESS: np.dtype("u1")}
+DETAIL_TYPE: dict[Kind, np.dtype[Any]] = {Kind.FRAMES: PEAK, Kind.OUTCOMES: CRYSTAL, Kind.WITNESS: np.dtype("u1")}
+
+
+def row_rank(rows: Table) -> npt.NDArray[np.uint64]:
+    """Of two records of one frame, the one with the lower rank counts: hit over blank, then lowest checksum."""
+    blank = (rows["flags"] & RowFlag.HIT.value) == 0
+    rank: npt.NDArray[np.uint64] = (blank.astype(np.uint64) << np.uint64(32)) | rows["checksum"]
+    return rank
+
+
+def outcome_rank(outcomes: Table) -> npt.NDArray[np.uint64]:
+    """Of two outcomes of one hit, the one with the lower rank counts: indexed over failed, then lowest checksum."""
+    rank: npt.NDArray[np.uint64] = (outcomes["status"].astype(np.uint64) << np.uint64(32)) | outcomes["checksum"]
+    return rank

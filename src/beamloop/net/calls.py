@@ -1,0 +1,169 @@
+"""Requests, replies and long-lived sessions over a node's one port."""
+
+import asyncio
+import itertools
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, closing
+from typing import Any, NoReturn, TypeVar
+
+from beamloop.errors import BeamloopError, Corrupt, Refused, Unreachable
+from beamloop.net.host import Connection, Host
+from beamloop.net.wire import Buffer, Message, Packet
+
+log = logging.getLogger(__name__)
+
+M = TypeVar("M", bound=Message)
+Answer = Message | tuple[Message, list[Buffer]]
+
+MAX_CALLS_AT_ONCE = 256  # For each connection. Beyond it, the connection is not read.
+
+
+class Done(Message, frozen=True):
+    """The reply to a request that has nothing to report."""
+
+
+class Refusal(Message, frozen=True):
+    reason: str
+
+
+def expect(packet: Packet, kind: type[M]) -> M:
+    if isinstance(packet.message, Refusal):
+        raise Refused(packet.message.reason)
+    if not isinstance(packet.message, kind):
+        raise Corrupt(f"Expected {kind.__name__}, but the peer sent {type(packet.message).__name__}.")
+    return packet.message
+
+
+async def receive_within(connection: Connection, timeout_s: float) -> Packet:
+    try:
+        async with asyncio.timeout(timeout_s):
+            return await connection.receive()
+    except TimeoutError:
+        raise Unreachable(f"The peer was silent for {timeout_s:g} s.") from None
+
+
+class Router:
+    """A connection handler that picks the code to run by message type: `host.listen(address, router)`."""
+
+    def __init__(self) -> None:
+        self._calls: dict[type[Message], Callable[[Any, memoryview], Awaitable[Answer]]] = {}
+        self._sessions: dict[type[Message], Callable[[Any, Connection], Awaitable[None]]] = {}
+
+    def call(self, kind: type[M], answer: Callable[[M, memoryview], Awaitable[Answer]]) -> None:
+        """Answer these requests concurrently. A `BeamloopError` reaches the caller as `Refused`."""
+        self._calls[kind] = answer
+
+    def session(self, kind: type[M], serve: Callable[[M, Connection], Awaitable[None]]) -> None:
+        """Hand the whole connection to `serve` when it opens with this message."""
+        self._sessions[kind] = serve
+
+    async def __call__(self, connection: Connection) -> None:
+        packet = await connection.receive()
+        if serve := self._sessions.get(type(packet.message)):
+            await serve(packet.message, connection)
+            return
+        room = asyncio.Semaphore(MAX_CALLS_AT_ONCE)
+        # Requests that have begun run to their end, even if the caller has gone.
+        async with asyncio.TaskGroup() as answers:
+            while True:
+                await room.acquire()
+                answers.create_task(self._answer(packet, connection)).add_done_callback(lambda _: room.release())
+                try:
+                    packet = await connection.receive()
+                except Unreachable:
+                    return
+
+    async def _answer(self, packet: Packet, connection: Connection) -> None:
+        try:
+            if (answer := self._calls.get(type(packet.message))) is None:
+                raise Refused(f"This node does not answer {type(packet.message).__name__}. Check the address.")
+            reply = await answer(packet.message, packet.payload)
+        except BeamloopError as error:
+            reply = Refusal(str(error))
+        message, payload = reply if isinstance(reply, tuple) else (reply, [])
+        connection.send(message, *payload, call=packet.call)
+
+
+class Caller:
+    """Concurrent requests to one address. It dials when needed, and never repeats a request by itself."""
+
+    def __init__(self, host: Host, address: str) -> None:
+        self.address = address
+        self._host = host
+        self._connection: Connection | None = None
+        self._dialling = asyncio.Lock()
+        self._reader: asyncio.Task[None] | None = None
+        self._numbers = itertools.cycle(range(1, 1 << 16))
+        self._waiting: dict[int, asyncio.Future[Packet | Unreachable]] = {}
+        self._heard_at = 0.0
+
+    async def call(self, request: Message, reply: type[M], *payload: Buffer, timeout_s: float) -> M:
+        """Raises `Refused` if the peer declined, and `Unreachable` if the outcome is unknown."""
+        return expect(await self.exchange(request, *payload, timeout_s=timeout_s), reply)
+
+    async def exchange(self, request: Message, *payload: Buffer, timeout_s: float) -> Packet:
+        """Like `call`, for a reply with a payload or of several types. Pass it to `expect`."""
+        number, began = next(self._numbers), self._host.now()
+        connection = None
+        try:
+            async with asyncio.timeout(timeout_s):
+                connection = await self._connected()
+                self._waiting[number] = answer = asyncio.get_running_loop().create_future()
+                connection.send(request, *payload, call=number)
+                packet = await answer
+        except TimeoutError:
+            # A connection that has said nothing all this time may be dead without knowing it.
+            if connection is self._connection and self._heard_at < began:
+                self.close()
+            raise Unreachable(f"{self.address} did not answer within {timeout_s:g} s.") from None
+        finally:
+            self._waiting.pop(number, None)
+        if isinstance(packet, Unreachable):
+            raise packet
+        return packet
+
+    def close(self) -> None:
+        """Fails the calls in flight. A later call dials again."""
+        if self._connection is not None and self._reader is not None:
+            self._connection.close()
+            self._reader.cancel()
+        self._connection = self._reader = None
+        for answer in self._waiting.values():
+            if not answer.done():
+                answer.set_result(Unreachable(f"The connection to {self.address} was lost."))
+
+    async def _connected(self) -> Connection:
+        async with self._dialling:
+            if self._connection is None:
+                self._connection = await self._host.connect(self.address)
+                self._reader = asyncio.create_task(self._read(self._connection))
+            return self._connection
+
+    async def _read(self, connection: Connection) -> None:
+        try:
+            while True:
+                packet = await connection.receive()
+                self._heard_at = self._host.now()
+                if (answer := self._waiting.get(packet.call)) and not answer.done():
+                    answer.set_result(packet)
+        except Unreachable:
+            self.close()
+
+
+@asynccontextmanager
+async def session(host: Host, address: str, opening: Message, *, threaded: bool = False) -> AsyncIterator[Connection]:
+    """Dial the code that `Router.session` registered for `opening`."""
+    with closing(await host.connect(address, threaded=threaded)) as connection:
+        connection.send(opening)
+        yield connection
+
+
+async def keep_trying(attempt: Callable[[], Awaitable[None]], pause_s: float = 0.1) -> NoReturn:
+    """Run `attempt` for ever, with a pause after it ends or a peer fails it, also from within a task group."""
+    while True:
+        try:
+            await attempt()
+        except* (Unreachable, Refused, Corrupt, TimeoutError) as errors:
+            log.debug("trying again: %s", errors.exceptions[0])
+        await asyncio.sleep(pause_s)

@@ -1,0 +1,86 @@
+"""Everything that a node may ask of the outside world.
+
+Node code is ordinary asyncio, but it reaches clocks, sockets, files, threads and chance only through a `Host`.
+So the same code runs on real machines (`net.real`) and under virtual time with seeded faults (`sim.virtual`).
+`asyncio.sleep`, `timeout`, queues and task groups work in both. Iterating over a set of strings or objects does not:
+its order differs from run to run.
+"""
+
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
+from random import Random
+from typing import Any, Protocol, TypeVar
+
+from beamloop.net.wire import Buffer, Message, Packet
+
+T = TypeVar("T")
+
+
+class Connection(Protocol):
+    """Ordered packets, both ways. A peer that is cut off or paused is only silent, so waits need a time limit."""
+
+    def send(self, message: Message, *payload: Buffer, call: int = 0) -> None:
+        """Queue one packet, whose payload is the parts joined. They must not change afterwards.
+
+        Never blocks or raises. A peer that lets `wire.MAX_UNSENT_BYTES` pile up is disconnected.
+        """
+
+    async def drain(self) -> None:
+        """Wait until little is unsent. Raises `Unreachable` once the connection is closed."""
+
+    async def receive(self) -> Packet:
+        """The next packet. Raises `Unreachable` once the connection is closed. Safe to cancel."""
+
+    def close(self) -> None:
+        """Safe to repeat. What was queued may still be delivered."""
+
+
+class Disk(Protocol):
+    """One flat folder. Every call blocks, so it belongs in `Host.offload`, and any may raise `OSError`."""
+
+    def sizes(self) -> dict[str, int]: ...
+
+    def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
+        """Short only at the end of the file."""
+
+    def append(self, name: str, *parts: Buffer) -> None:
+        """Creates the file if needed. Until `sync` returns, a power loss may keep none, some or all of it."""
+
+    def sync(self, name: str) -> None:
+        """Make the file and its name durable. After a failure, nothing unsynced in it can be trusted."""
+
+    def replace(self, name: str, *parts: Buffer) -> None:
+        """Write a whole file, atomically and durably."""
+
+    def remove(self, name: str) -> None: ...
+
+    def free_bytes(self) -> int: ...
+
+
+Handler = Callable[[Connection], Awaitable[None]]
+Digest = Callable[[Packet], Packet]
+
+
+class Host(Protocol):
+    name: str
+    disk: Disk
+    random: Random
+
+    def now(self) -> float:
+        """Monotonic seconds. They mean nothing to another host."""
+
+    async def offload(self, function: Callable[..., T], *arguments: Any) -> T:
+        """Run blocking work on another thread."""
+
+    async def connect(self, address: str, *, threaded: bool = False) -> Connection:
+        """Dial host:port, or raise `Unreachable`. `threaded` is for gigabytes a second: a thread does the sending."""
+
+    def listen(
+        self, address: str, handler: Handler, *, digest: Digest | None = None
+    ) -> AbstractAsyncContextManager[None]:
+        """Run `handler` on each connection, and close the connection when it returns or raises `BeamloopError`.
+
+        With `digest`, each connection gets a thread that reads a packet into a reused buffer and calls `digest` while
+        the bytes are still in its cache. The handler receives what `digest` returns, which must not point into
+        that buffer.
+        """

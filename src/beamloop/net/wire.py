@@ -1,0 +1,94 @@
+"""How packets are written on a connection.
+
+A packet is a fixed header, a MessagePack body `[type name, fields]`, and a raw payload for arrays and pixels.
+Only subclasses of `Message` can be decoded, and each is validated against its annotations.
+"""
+
+import struct
+from typing import Any, NamedTuple, TypeAlias
+
+import msgspec
+import xxhash
+
+from beamloop.errors import Corrupt
+
+VERSION = 1
+MAX_BODY_BYTES = 16 << 20
+MAX_PAYLOAD_BYTES = 256 << 20
+MAX_UNSENT_BYTES = 512 << 20
+
+# Magic, version, call number, body length, payload length, then XXH3 of all those, the body and the payload.
+_FIELDS = struct.Struct("<2sHIII")
+HEADER_BYTES = _FIELDS.size + 8
+_MAGIC = b"BL"
+
+Buffer: TypeAlias = Any
+"""Anything contiguous that `memoryview` accepts, structured numpy arrays included."""
+
+_TYPES: dict[str, type["Message"]] = {}
+_ENVELOPE = msgspec.msgpack.Decoder(tuple[str, msgspec.Raw])
+
+
+class Message(msgspec.Struct, frozen=True):
+    """The class name is the name on the wire, so it is unique across the package."""
+
+    def __init_subclass__(cls) -> None:
+        known = _TYPES.setdefault(cls.__name__, cls)
+        if known is not cls:
+            raise TypeError(f"{known.__module__} and {cls.__module__} both define message {cls.__name__}")
+
+
+class Packet(NamedTuple):
+    message: Message
+    payload: memoryview = memoryview(b"")
+    call: int = 0  # Pairs a reply with its request. 0 outside calls.
+
+
+def as_bytes(part: Buffer) -> memoryview:
+    view = memoryview(part)
+    return view.cast("B") if view.nbytes else memoryview(b"")
+
+
+def encode(message: Message, payload: tuple[Buffer, ...], call: int) -> list[memoryview]:
+    """The pieces to write, in order. The payload is not copied."""
+    body = msgspec.msgpack.encode((type(message).__name__, message))
+    parts = [view for view in map(as_bytes, payload) if view.nbytes]
+    payload_bytes = sum(map(len, parts))
+    if len(body) > MAX_BODY_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
+        raise ValueError(f"{type(message).__name__} is too large to send: {len(body)} + {payload_bytes} bytes")
+    fields = _FIELDS.pack(_MAGIC, VERSION, call, len(body), payload_bytes)
+    # The payload starts on a multiple of 8 bytes, so that arrays in it are aligned.
+    body += bytes(-len(body) % 8)
+    checksum = xxhash.xxh3_64(fields + body)
+    for part in parts:
+        checksum.update(part)
+    return [memoryview(fields + checksum.digest() + body), *parts]
+
+
+def bytes_after(header: Buffer) -> int:
+    """How many bytes follow this header. Checked against the limits before anything is allocated."""
+    magic, version, _, body_bytes, payload_bytes = _FIELDS.unpack_from(header)
+    if magic != _MAGIC:
+        raise Corrupt("The peer does not speak beamloop's protocol. Check the address.")
+    if version != VERSION:
+        raise Corrupt(f"The peer speaks wire version {version} and this node {VERSION}. Upgrade the older one.")
+    if body_bytes > MAX_BODY_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
+        raise Corrupt(f"A packet of {body_bytes} + {payload_bytes} bytes is over the limit.")
+    return int(body_bytes + -body_bytes % 8 + payload_bytes)
+
+
+def decode(header: Buffer, rest: memoryview) -> Packet:
+    """The payload points into `rest`."""
+    _, _, call, body_bytes, _ = _FIELDS.unpack_from(header)
+    checksum = xxhash.xxh3_64(header[: _FIELDS.size])
+    checksum.update(rest)
+    if checksum.digest() != header[_FIELDS.size : HEADER_BYTES]:
+        raise Corrupt("A packet failed its checksum.")
+    try:
+        name, fields = _ENVELOPE.decode(rest[:body_bytes])
+        if name not in _TYPES:
+            raise Corrupt(f"This node takes no message called {name!r}.")
+        message = msgspec.msgpack.decode(fields, type=_TYPES[name])
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise Corrupt(f"A message is malformed: {error}") from None
+    return Packet(message, rest[body_bytes + -body_bytes % 8 :], call)

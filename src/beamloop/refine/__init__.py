@@ -1,0 +1,1 @@
+"""Remote indexing: the scheduler, brokers and workers."""

@@ -1,0 +1,1 @@
+"""Crystallography: geometry, calibration, peak finding and indexing. No networking, no epochs."""

@@ -1,0 +1,1 @@
+"""The two-copy log that edge and archive nodes both keep."""
