@@ -1,0 +1,3 @@
+from beamloop.cli.main import main
+
+main()
