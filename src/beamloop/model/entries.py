@@ -1,0 +1,83 @@
+"""What the ledger knows of each frame, and of each time slice of an epoch.
+
+An epoch's frames are cut into slices by frame number, starting at its first frame. A slice's summary is a pure
+function of its entries, so it does not depend on the order in which records arrived, or on how often.
+"""
+
+from dataclasses import dataclass
+from enum import IntFlag
+
+import numpy as np
+
+SLICE_S = 0.05
+
+# One for every captured frame. All zero: nothing is known yet.
+ENTRY = np.dtype(
+    [
+        ("stream", "<i8"),  # With `sequence` and `row`: where the record that counts is stored.
+        ("sequence", "<u4"),
+        ("row", "<u4"),
+        ("checksum", "<u4"),
+        ("outcome_checksum", "<u4"),
+        ("resolution_a", "<f4"),
+        ("marks", "<u2"),  # Mark.
+        ("n_peaks", "<u2"),
+        ("slot", "<u2"),
+        ("lane", "<u2"),
+        ("status", "u1"),  # records.Status.
+        ("reason", "u1"),  # records.Reason.
+        ("n_crystals", "u1"),
+    ],
+    align=True,
+)
+
+
+class Mark(IntFlag):
+    INCLUDED = 1  # Its record is on two nodes, and is counted.
+    STORED_HIT = 2  # Its peaks and pixels were kept.
+    HIT = 4  # A stored hit that is still one after screening. These are counted and refined.
+    USABLE = 8  # It had beam and jet, and the epoch's reduction version. Only these enter verdicts.
+    NO_BEAM = 16
+    NO_JET = 32
+    OTHER_REDUCTION = 64
+
+
+SLICE = np.dtype(
+    [
+        ("captured", "<i4"),  # Frames of the slice below the watermark.
+        ("included", "<i4"),
+        ("hits", "<i4"),
+        ("refined", "<i4"),  # Hits with an outcome.
+        ("indexed", "<i4"),
+        ("multiple", "<i4"),  # Indexed with more than one lattice.
+        ("no_beam", "<i4"),
+        ("no_jet", "<i4"),
+        ("other_reduction", "<i4"),
+        ("usable", "<i4"),
+        ("usable_hits", "<i4"),
+        ("usable_refined", "<i4"),
+        ("usable_indexed", "<i4"),
+    ]
+)
+
+
+@dataclass(frozen=True, slots=True)
+class Grid:
+    """How frames are cut into slices, and slices into one-second windows."""
+
+    rate_hz: float
+    slice_frames: int
+    window_slices: int
+
+    @classmethod
+    def at(cls, rate_hz: float) -> "Grid":
+        slice_frames = max(1, round(rate_hz * SLICE_S))
+        return cls(rate_hz, slice_frames, max(1, round(rate_hz / slice_frames)))
+
+    @property
+    def slice_s(self) -> float:
+        return self.slice_frames / self.rate_hz
+
+    @property
+    def window_frames(self) -> int:
+        return self.slice_frames * self.window_slices
