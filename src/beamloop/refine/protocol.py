@@ -1,0 +1,170 @@
+"""What the scheduler, the brokers and the workers say to each other.
+
+Both hops speak the same protocol. The side that does the work dials (a broker dials every ledger, a worker dials one
+broker) and opens with `OfferSlots`. From then on it sends `WorkCredit` every `CREDIT_EVERY_S`, and the side that gives
+work answers each with `WorkCreditSeen`. Either side hangs up after `SILENCE_S` without a packet.
+
+A hit is *outstanding* from the `Work` that carries it until the `WorkDone` that answers it. Its lease is the
+connection: when that ends, nothing is outstanding, and the giver sends the hits again to whoever has room. An answer may
+therefore come twice, or for a hit that is not outstanding. Both are harmless.
+
+Credit is absolute, so a lost or repeated message cannot leak any. Each priority is limited only by what is outstanding
+at that priority or a more urgent one, so backfill never uses up the room of a new epoch.
+"""
+
+from collections.abc import Sequence
+from enum import IntEnum
+from itertools import accumulate
+from typing import NamedTuple
+
+import numpy as np
+import numpy.typing as npt
+import xxhash
+
+from beamloop.errors import Corrupt
+from beamloop.model.records import CRYSTAL, OUTCOME, Kind, Reason, Records, Status, Table
+from beamloop.net.wire import Buffer, Message
+
+CREDIT_EVERY_S = 0.1
+SILENCE_S = 1.5
+VECTOR_BYTES = 12
+
+
+class Priority(IntEnum):
+    """Lower goes first, and within one priority the order of sending is kept."""
+
+    URGENT = 0  # A verdict waits for it. It may take the slot of a slow hit of another priority.
+    SAMPLE = 1
+    BACKFILL = 2
+
+
+class OfferSlots(Message, frozen=True):
+    name: str
+
+
+class WorkCredit(Message, frozen=True):
+    slots: int  # Hits that can be indexed at once. 0: send nothing.
+    cost_s: float  # How long a hit has lately held a slot, on average.
+    hits: int  # The most hits outstanding: enough to keep the slots busy for a round trip and a little more.
+    vector_bytes: int  # Nothing more is sent while this many bytes of vectors are outstanding.
+    stamp: float  # The sender's clock, to be echoed.
+
+
+class WorkCreditSeen(Message, frozen=True):
+    stamp: float
+
+
+class Work(Message, frozen=True):
+    """The payload holds each hit's scattering vectors, back to back: float32 (n, 3), in 1/angstrom."""
+
+    run: int
+    cell: str  # The text of the cell file.
+    priority: Priority
+    frames: list[int]
+    n_peaks: list[int]
+
+
+class Rerank(Message, frozen=True):
+    """Give a new priority to the outstanding hits of `[first_frame, end_frame)`."""
+
+    run: int
+    first_frame: int
+    end_frame: int
+    priority: Priority
+
+
+class Abandon(Message, frozen=True):
+    """Broker to worker: these hits are no longer outstanding, so free their slots."""
+
+    run: int
+    frames: list[int]
+
+
+class WorkDone(Message, frozen=True):
+    """The payload holds an OUTCOME for each hit, then their CRYSTALs.
+
+    From a worker, HUNG and CRASHED describe one try. From a broker they are final.
+    """
+
+    run: int
+    held_s: list[float]  # How long each hit held its slot.
+
+
+class Hit(NamedTuple):
+    run: int
+    frame: int
+    cell: str
+    q: npt.NDArray[np.float32]
+
+
+class Answer(NamedTuple):
+    frame: int
+    reason: Reason  # NONE if there are crystals.
+    crystals: Table  # CRYSTAL.
+    held_s: float
+
+
+def pack_work(hits: Sequence[Hit], priority: Priority) -> tuple[Work, Buffer]:
+    """The hits share one run and one cell. Use as `connection.send(*pack_work(...))`."""
+    work = Work(
+        hits[0].run, hits[0].cell, priority, [hit.frame for hit in hits], [len(hit.q) for hit in hits]
+    )
+    return work, np.concatenate([hit.q for hit in hits], dtype="<f4")
+
+
+def unpack_work(work: Work, payload: Buffer) -> list[Hit]:
+    counts = work.n_peaks
+    if (
+        len(counts) != len(work.frames)
+        or min(counts, default=0) < 0
+        or sum(counts) * VECTOR_BYTES != len(payload)
+    ):
+        raise Corrupt("The peak counts of some work do not match its vectors.")
+    q = np.frombuffer(payload, "<f4").reshape(-1, 3).copy()
+    return [
+        Hit(work.run, frame, work.cell, q[end - count : end])
+        for frame, count, end in zip(work.frames, counts, accumulate(counts), strict=True)
+    ]
+
+
+def pack_answers(run: int, answers: Sequence[Answer]) -> tuple[WorkDone, Buffer, Buffer]:
+    """Use as `connection.send(*pack_answers(...))`."""
+    details = [answer.crystals.tobytes() for answer in answers]
+    rows = [
+        (
+            frame,
+            Status.INDEXED,
+            reason,
+            len(crystals),
+            crystals["resolution_a"][0],
+            xxhash.xxh32_intdigest(detail),
+        )
+        if len(crystals)
+        # Of two failures, the reason decides: a real "no lattice" counts before a hang or a crash.
+        else (frame, Status.FAILED, reason, 0, np.nan, reason)
+        for (frame, reason, crystals, _), detail in zip(answers, details, strict=True)
+    ]
+    return WorkDone(run, [answer.held_s for answer in answers]), np.array(rows, OUTCOME), b"".join(details)
+
+
+def unpack_outcomes(done: WorkDone, payload: Buffer) -> Records:
+    """Ready to be saved in the two-copy log."""
+    row_bytes = len(done.held_s) * OUTCOME.itemsize
+    if len(payload) >= row_bytes:
+        rows = np.frombuffer(payload[:row_bytes], OUTCOME)
+        if int(rows["n_crystals"].sum()) * CRYSTAL.itemsize == len(payload) - row_bytes:
+            return Records(Kind.OUTCOMES, done.run, rows, np.frombuffer(payload[row_bytes:], CRYSTAL))
+    raise Corrupt("The crystal counts of some outcomes do not match their crystals.")
+
+
+def unpack_answers(done: WorkDone, payload: Buffer) -> list[Answer]:
+    records = unpack_outcomes(done, payload)
+    frames, reasons, counts = (records.rows[name].tolist() for name in ("frame", "reason", "n_crystals"))
+    if max(reasons, default=0) > max(Reason):
+        raise Corrupt(f"An outcome has the unknown reason {max(reasons)}.")
+    return [
+        Answer(frame, Reason(reason), records.details[end - count : end], held_s)
+        for frame, reason, count, end, held_s in zip(
+            frames, reasons, counts, accumulate(counts), done.held_s, strict=True
+        )
+    ]
