@@ -62,3 +62,44 @@ class Result(msgspec.Struct, frozen=True):
     remote: RemoteResult
     verdict: Verdict
     warnings: tuple[str, ...] = ()  # Each is "condition: a sentence", such as "ice: ...".
+
+
+class Window(msgspec.Struct, frozen=True):
+    """One finished second of an epoch. Its denominator is fixed, so its fractions never fall."""
+
+    second: int  # Counted from the start of the epoch.
+    first_frame: int
+    end_frame: int
+    edge: Coverage
+    remote: Coverage
+    hits: int
+    hits_refined: int
+    indexed: int
+
+
+class FrameStory(msgspec.Struct, frozen=True):
+    """Where one frame is, and what became of it."""
+
+    run: int
+    frame: int
+    # "unknown": no epoch holds it yet. "awaited": it may still be resent. "missing": its resend window has passed.
+    state: Literal["unknown", "awaited", "missing", "included"]
+    epoch: int | None = None
+    batch: str | None = None  # The stored batch that holds the record that counts, as stream:sequence in hex.
+    nodes: tuple[str, ...] = ()  # The edge nodes that have reported that batch.
+    hit: bool | None = None
+    n_peaks: int | None = None
+    marks: tuple[str, ...] = ()  # What screening found, such as "no_beam".
+    outcome: Literal["pending", "shed", "indexed", "failed"] | None = None  # None for a blank.
+    reason: str | None = None  # Why it failed.
+    n_crystals: int | None = None
+    resolution_a: float | None = None
+
+
+class FrameList(msgspec.Struct, frozen=True):
+    """One page of a list of frames, as ranges [first, end)."""
+
+    epoch: int
+    run: int
+    ranges: list[tuple[int, int]]
+    next_frame: int | None  # Ask again from this frame for more. None at the end.

@@ -1,0 +1,73 @@
+"""What the active ledger commits to the control store, and how to read it back.
+
+One commit writes the head and the results and windows that changed, together. Viewers are shown nothing else.
+A result's `version` is that of the commit that last wrote it, and its `age_s` is as of just before that commit.
+Commits are made one at a time, so each was computed after the one before it had landed.
+"""
+
+from collections import defaultdict
+
+import msgspec
+
+from beamloop.model.results import Result, Window
+
+PREFIX = "results/"
+HEAD_KEY = PREFIX + "head"
+WINDOWS_A_KEY = 16
+
+_RESULTS = PREFIX + "epoch/"
+_WINDOWS = PREFIX + "windows/"
+
+
+class Head(msgspec.Struct, frozen=True):
+    version: int
+    current: int  # The newest epoch that has a result. Every commit rewrites that result.
+    ledger: str  # The address of the active ledger, for `ledger.queries`.
+    counted: bytes  # The encoded set of batches behind these results.
+
+
+_HEAD = msgspec.msgpack.Decoder(Head)
+_RESULT = msgspec.msgpack.Decoder(Result)
+_WINDOW_LIST = msgspec.msgpack.Decoder(list[Window])
+
+
+def result_key(epoch: int) -> str:
+    return f"{_RESULTS}{epoch:07d}"
+
+
+def windows_key(epoch: int, page: int) -> str:
+    return f"{_WINDOWS}{epoch:07d}/{page:06d}"
+
+
+class Published:
+    """A copy of the keys under `PREFIX`. Feed it a scan, then every change, a whole commit at a time."""
+
+    def __init__(self) -> None:
+        self.head: Head | None = None
+        self.results: dict[int, Result] = {}
+        self.window_pages: defaultdict[int, dict[int, bytes]] = defaultdict(dict)  # Decoded only when asked for.
+
+    def apply(self, key: str, value: bytes) -> Result | None:
+        """Returns the result that this key holds, if it holds one."""
+        if key == HEAD_KEY:
+            self.head = _HEAD.decode(value)
+        elif key.startswith(_WINDOWS):
+            epoch, page = key.removeprefix(_WINDOWS).split("/")
+            self.window_pages[int(epoch)][int(page)] = value
+        elif key.startswith(_RESULTS):
+            result = _RESULT.decode(value)
+            self.results[result.epoch] = result
+            return result
+        return None
+
+    @property
+    def current(self) -> Result | None:
+        return self.results.get(self.head.current) if self.head else None
+
+    def window_page(self, epoch: int, page: int) -> list[Window]:
+        value = self.window_pages.get(epoch, {}).get(page)
+        return _WINDOW_LIST.decode(value) if value else []
+
+    def windows(self, epoch: int) -> list[Window]:
+        pages = sorted(self.window_pages.get(epoch, {}))
+        return [window for page in pages for window in self.window_page(epoch, page)]
