@@ -1,0 +1,275 @@
+"""The Python client: `beamloop.connect(url)`.
+
+Whichever API process answers, a client never returns an older current result than it did before, and ages
+results on its own timer. A command keeps its id through every retry, so it applies at most once.
+"""
+
+import getpass
+import math
+import os
+import secrets
+import threading
+import time
+from collections.abc import Generator, Mapping, Sequence
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import Any, Self, TypeVar
+
+import msgspec
+
+from beamloop.api.held import Held, StreamClock
+from beamloop.api.transport import Answer, Transport, refusal
+from beamloop.config.api import DEFAULT_URL
+from beamloop.errors import BeamloopError, Corrupt, InputError, Unreachable
+from beamloop.model.commands import Command, Reply
+from beamloop.model.results import Result
+
+T = TypeVar("T")
+
+METRICS = ("yield", "hit_rate", "index_rate", "resolution")
+RETRY_PAUSE_S = 0.05
+STALE_REPEAT_S = 1.0
+
+
+def connect(
+    url: str | Sequence[str] | None = None,
+    *,
+    token: str | None = None,
+    certificate: Path | str | None = None,
+    name: str | None = None,
+) -> "Client":
+    """A client of one cluster. `url` is an API address, or several, as a list or with commas between.
+
+    The defaults come from BEAMLOOP_URL, BEAMLOOP_TOKEN and BEAMLOOP_CERTIFICATE. `name` is logged with each
+    command. Nothing is sent until a method is called.
+    """
+    url = os.environ.get("BEAMLOOP_URL", DEFAULT_URL) if url is None else url
+    transport = Transport(
+        url.split(",") if isinstance(url, str) else url,
+        token or os.environ.get("BEAMLOOP_TOKEN"),
+        certificate or os.environ.get("BEAMLOOP_CERTIFICATE"),
+    )
+    return Client(transport, name)
+
+
+class Client:
+    def __init__(self, transport: Transport, name: str | None) -> None:
+        self._transport = transport
+        self._name = name
+        self._held = Held()
+        self._news = threading.Condition()
+        self._steering = threading.Lock()
+        self._seen_epoch: int | None = None  # The newest that the caller was shown since its last move.
+        self._moved_from = -1  # The epoch that the last accepted command ended.
+        self._previous: Command | None = None
+        self._previous_decided = True
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._transport.close()
+
+    def get(self, path: str, kind: type[T] | Any = Any) -> T:
+        """Any resource below /api/v1/, such as "epochs/4/windows"."""
+        return _decoded(self._transport.request(f"/api/v1/{path}"), kind)
+
+    def current(self) -> Result:
+        """The current epoch's result. While no API answers, the last one known, until and after it is stale."""
+        try:
+            answer = self._transport.request("/api/v1/epochs/current")
+            self._accept(_decoded(answer, Result), answer.requested_s)
+        except Unreachable:
+            if self._held.result is None:
+                raise
+        return self._show()
+
+    def epoch(self, number: int) -> Result:
+        return self.get(f"epochs/{number}", Result)
+
+    def epochs(self) -> list[Result]:
+        return self.get("epochs", list[Result])
+
+    def compare(self, against: int, epoch: int) -> Result:
+        """The result of `epoch`, with its verdict taken against the epoch `against`."""
+        return self.get(f"epochs/{epoch}/against/{against}", Result)
+
+    def watch(self, timeout_s: float = math.inf) -> Generator[Result, None, None]:
+        """Each new result of the current epoch, for `timeout_s`. A slow caller skips to the newest.
+
+        It reconnects by itself. A result that turns stale is given again at once, and then every second.
+        """
+        deadline_s = time.monotonic() + timeout_s
+        self.current()
+        done = threading.Event()
+        failures: list[BeamloopError] = []
+        threading.Thread(target=self._follow, args=(done, failures), daemon=True).start()
+        try:
+            while not failures:
+                result = self._show()
+                yield result
+                with self._news:
+                    if self._held.result and self._held.result.version == result.version:
+                        now_s = time.monotonic()
+                        wake_s = now_s + STALE_REPEAT_S if result.edge.stale else self._held.stale_at_s
+                        self._news.wait(min(wake_s, deadline_s) - now_s)
+                if time.monotonic() >= deadline_s:
+                    return
+            raise failures[0]
+        finally:
+            done.set()
+
+    def steer(
+        self,
+        set: Mapping[str, float | str] | None = None,
+        *,
+        step: Mapping[str, float] | None = None,
+        stop: bool = False,
+        cell: str | None = None,
+        epoch: int | None = None,
+        id: str | None = None,
+        timeout_s: float = 10.0,
+        **knobs: float | str,
+    ) -> Reply:
+        """Ask for a move: `steer(jet_um=5)`, `steer({"jet_um": 5})`, `steer(step={"jet_um": -2})`.
+
+        It is issued against `epoch`: by default the one that this client last showed, so that it is rejected if
+        somebody else has moved since. The reply is `unknown` if no decision was heard within `timeout_s`; then
+        `retry()` asks again.
+        """
+        with self._steering:
+            deadline_s = time.monotonic() + timeout_s
+            if epoch is None:
+                epoch = self.current().epoch if self._seen_epoch is None or stop else self._seen_epoch
+            fields = {
+                "id": id or secrets.token_hex(8),
+                "epoch": epoch,
+                "set": {**(set or {}), **knobs},
+                "step": dict(step or {}),
+                "stop": stop,
+                "cell": cell,
+                "by": self._name or getpass.getuser(),
+            }
+            if self._previous and not stop and self._previous.id != id:
+                fields["after"] = self._previous.id
+                if not self._previous_decided:
+                    self._send(self._previous, deadline_s)
+            elif self._previous and self._previous.id == id:
+                fields["after"] = self._previous.after
+            return self._send(_command(fields), deadline_s)
+
+    def retry(self, timeout_s: float = 10.0) -> Reply:
+        """Send the last command again, unchanged. It still applies at most once."""
+        with self._steering:
+            if self._previous is None:
+                raise InputError("This client has sent no command, so there is none to retry.")
+            return self._send(self._previous, time.monotonic() + timeout_s)
+
+    def wait_for_verdict(
+        self, epoch: int | None = None, *, metric: str = "yield", timeout_s: float = 60.0
+    ) -> Result:
+        """The first fresh result of `epoch` that has a verdict on `metric`; at `timeout_s`, its latest one.
+
+        By default it is the steady epoch that follows this client's last move, or else the current one.
+        Raises `Unreachable` if that epoch has not begun by then.
+        """
+        if metric not in METRICS:
+            raise InputError(f"There is no verdict on {metric!r}. Choose one of: {', '.join(METRICS)}.")
+        number, latest = epoch, None
+        if number is None and self._moved_from >= 0:
+            number = self._moved_from + 1
+        with closing(self.watch(timeout_s)) as results:
+            for current in results:
+                number = current.epoch if number is None else number
+                with suppress(Unreachable):
+                    while number <= current.epoch:
+                        result = current if number == current.epoch else self.epoch(number)
+                        if result.kind == "steady":
+                            latest = result
+                            break
+                        if epoch is not None:
+                            raise InputError(f"Epoch {epoch} is a transition, so it gets no verdict.")
+                        number += 1
+                if latest is not None and _is_answer(latest, metric):
+                    return latest
+        if latest is None:
+            raise Unreachable(f"No steady epoch began within {timeout_s:g} s. See `beamloop status`.")
+        return latest
+
+    def _accept(self, result: Result, as_of_s: float) -> None:
+        with self._news:
+            if self._held.accept(result, as_of_s):
+                self._news.notify_all()
+
+    def _show(self) -> Result:
+        with self._news:
+            result = self._held.shown(time.monotonic())
+        if result is None:
+            raise AssertionError("a result is fetched before any is shown")
+        if result.epoch > self._moved_from and result.kind == "steady":
+            self._seen_epoch = result.epoch
+        return result
+
+    def _follow(self, done: threading.Event, failures: list[BeamloopError]) -> None:
+        while not done.is_set():
+            clock = StreamClock(time.monotonic())
+            try:
+                for event in self._transport.events("/api/v1/stream"):
+                    if done.is_set():
+                        return
+                    if event:
+                        sent_s = clock.sent_s(float(event[b"clock"]), time.monotonic())
+                        self._accept(msgspec.json.decode(event[b"data"], type=Result), sent_s)
+            except Unreachable:
+                done.wait(RETRY_PAUSE_S)
+            except BeamloopError as error:
+                failures.append(error)
+                return
+
+    def _send(self, command: Command, deadline_s: float) -> Reply:
+        before = self._previous, self._previous_decided
+        self._previous, self._previous_decided = command, False
+        while True:
+            try:
+                answer = self._transport.request("/api/v1/commands", msgspec.json.encode(command))
+                break
+            except Unreachable as error:
+                if time.monotonic() >= deadline_s:
+                    return Reply("unknown", command.id, reason=str(error))
+                time.sleep(RETRY_PAUSE_S)
+        if answer.status not in (200, 409):  # It never reached the log, so nothing may come `after` it.
+            self._previous, self._previous_decided = before
+            raise refusal(answer)
+        reply = msgspec.json.decode(answer.body, type=Reply)
+        self._previous_decided = True
+        if reply.status == "accepted" and command.epoch > self._moved_from:
+            self._moved_from, self._seen_epoch = command.epoch, None
+        return reply
+
+
+def _is_answer(result: Result, metric: str) -> bool:
+    if result.state == "final":
+        return True
+    decided = getattr(result.verdict, "yield_" if metric == "yield" else metric) != "undecided"
+    return decided and not (result.state == "open" and result.edge.stale)
+
+
+def _command(fields: dict[str, Any]) -> Command:
+    try:
+        # numpy numbers, which scans are made of, become plain ones on the way.
+        command = msgspec.convert(msgspec.to_builtins(fields, enc_hook=lambda value: value.item()), Command)
+    except (msgspec.ValidationError, AttributeError, ValueError) as error:
+        raise InputError(f"This is not a command: {error}.") from None
+    for knob, value in (command.set | command.step).items():
+        if isinstance(value, float) and not math.isfinite(value):
+            raise InputError(f"{knob} cannot be {value}. Give a finite number.")
+    return command
+
+
+def _decoded(answer: Answer, kind: type[T]) -> T:
+    if answer.status != 200:
+        raise refusal(answer)
+    try:
+        return msgspec.json.decode(answer.body, type=kind)
+    except msgspec.DecodeError as error:
+        raise Corrupt(f"The answer is not beamloop's ({error}). Check the address.") from None

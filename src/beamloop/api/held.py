@@ -1,0 +1,56 @@
+"""What one viewer holds: the newest result that it has met, growing older on the viewer's own clock.
+
+The held version never falls, and an age is never understated. No two clocks are compared, only their rates.
+"""
+
+import math
+
+from msgspec.structs import replace
+
+from beamloop.model.results import STALE_AFTER_S, Result
+
+MAX_CLOCK_DRIFT = 0.001  # Seconds a second between two machines: twice what NTP may slew.
+
+
+def aged(result: Result, by_s: float) -> Result:
+    age_s = math.ceil((result.edge.age_s + by_s) * 1000) / 1000
+    stale = result.edge.stale or age_s > STALE_AFTER_S
+    return replace(result, edge=replace(result.edge, age_s=age_s, stale=stale))
+
+
+class Held:
+    def __init__(self) -> None:
+        self.result: Result | None = None
+        self._as_of_s = 0.0
+
+    def accept(self, result: Result, as_of_s: float) -> bool:
+        """Take a result whose age was true at `as_of_s` or later. Returns whether it was news."""
+        if self.result is not None and result.version <= self.result.version:
+            return False
+        self.result, self._as_of_s = result, as_of_s
+        return True
+
+    def shown(self, now_s: float) -> Result | None:
+        return self.result and aged(self.result, now_s - self._as_of_s)
+
+    @property
+    def stale_at_s(self) -> float:
+        if self.result is None or self.result.edge.stale:
+            return -math.inf
+        return self._as_of_s + STALE_AFTER_S - self.result.edge.age_s
+
+
+class StreamClock:
+    """Turns the server's clock on one stream into the viewer's, so that time spent in buffers counts as age."""
+
+    def __init__(self, requested_s: float) -> None:
+        self._requested_s = requested_s
+        self._last: tuple[float, float] | None = None  # The last event's sending time: server's, viewer's.
+
+    def sent_s(self, server_s: float, received_s: float) -> float:
+        if self._last is None:
+            sent_s = self._requested_s
+        else:
+            sent_s = min(received_s, self._last[1] + (server_s - self._last[0]) * (1 + MAX_CLOCK_DRIFT))
+        self._last = server_s, sent_s
+        return sent_s

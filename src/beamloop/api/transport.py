@@ -1,0 +1,156 @@
+"""The client's HTTP: several addresses of one cluster, tried in turn.
+
+It is built on `http.client`, which a short command imports in a fraction of the time of any other client.
+"""
+
+import ssl
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import closing, suppress
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from pathlib import Path
+from typing import NamedTuple
+from urllib.parse import urlsplit
+
+import msgspec
+
+from beamloop.errors import InputError, Refused, Unreachable
+
+ANSWER_WITHIN_S = 5.0
+STREAM_SILENCE_S = 0.75  # Three of the server's keep-alives. After it, another address is tried.
+MAX_IDLE_S = 30.0  # Less than the server's limit, so that an idle connection is rarely found closed.
+
+
+class Answer(NamedTuple):
+    status: int
+    body: bytes
+    requested_s: float
+
+
+class Problem(msgspec.Struct):
+    """The body of every HTTP error, except for the reply to a command."""
+
+    detail: str
+
+
+class Transport:
+    """Safe to share between threads."""
+
+    def __init__(self, urls: Sequence[str], token: str | None, certificate: Path | str | None) -> None:
+        if not urls:
+            raise InputError("No address was given. An API address looks like http://127.0.0.1:8750.")
+        self._urls = [_checked(url) for url in urls]
+        self._headers = {"Content-Type": "application/json"}
+        if token:
+            self._headers["Authorization"] = f"Bearer {token.strip()}"
+        self._tls = None
+        if any(url.startswith("https:") for url in self._urls):
+            try:
+                self._tls = ssl.create_default_context(cafile=certificate)
+            except OSError as error:
+                raise InputError(f"Cannot use {certificate} as a certificate: {error}") from None
+        self._lock = threading.Lock()
+        self._idle: dict[str, tuple[HTTPConnection, float]] = {}
+
+    def request(self, path: str, body: bytes | None = None) -> Answer:
+        """The first answer that is not "unavailable". A request may be sent more than once."""
+        failures = []
+        for url in list(self._urls):
+            try:
+                answer = self._exchange(url, path, body)
+            except (OSError, HTTPException) as error:
+                failures.append(f"{url}: {error}")
+            else:
+                if answer.status < 500:
+                    return answer
+                failures.append(f"{url}: {_detail(answer)}")
+            self._demote(url)
+        raise Unreachable(
+            f"No answer from beamloop ({'; '.join(failures)}). Check that the cluster runs, and its address."
+        )
+
+    def events(self, path: str) -> Iterator[dict[bytes, bytes]]:
+        """The fields of each server-sent event from one address, empty for a keep-alive, until it fails."""
+        url = self._urls[0]
+        try:
+            with closing(self._dial(url, STREAM_SILENCE_S)) as connection:
+                response = self._send(connection, url, path, None)
+                if response.status != 200:
+                    raise refusal(Answer(response.status, response.read(), 0.0))
+                fields: dict[bytes, bytes] = {}
+                for line in response:
+                    name, _, value = line.rstrip(b"\n").partition(b": ")
+                    if name:
+                        fields[name] = value
+                    elif line == b"\n":
+                        yield fields
+                        fields = {}
+            raise ConnectionError("the stream ended")
+        except (OSError, HTTPException) as error:
+            self._demote(url)
+            raise Unreachable(f"{url}: {error}") from None
+
+    def close(self) -> None:
+        with self._lock:
+            while self._idle:
+                self._idle.popitem()[1][0].close()
+
+    def _exchange(self, url: str, path: str, body: bytes | None) -> Answer:
+        with self._lock:
+            kept, since_s = self._idle.pop(url, (None, 0.0))
+        if kept is not None:
+            if time.monotonic() - since_s < MAX_IDLE_S:
+                with suppress(ConnectionError):  # The server has restarted since.
+                    return self._exchange_on(kept, url, path, body)
+            kept.close()
+        return self._exchange_on(self._dial(url, ANSWER_WITHIN_S), url, path, body)
+
+    def _exchange_on(self, connection: HTTPConnection, url: str, path: str, body: bytes | None) -> Answer:
+        requested_s = time.monotonic()
+        try:
+            response = self._send(connection, url, path, body)
+            answer = Answer(response.status, response.read(), requested_s)
+        except BaseException:
+            connection.close()
+            raise
+        with self._lock:
+            if self._idle.setdefault(url, (connection, time.monotonic()))[0] is not connection:
+                connection.close()
+        return answer
+
+    def _dial(self, url: str, timeout_s: float) -> HTTPConnection:
+        parts = urlsplit(url)
+        if parts.scheme == "https":
+            return HTTPSConnection(parts.netloc, timeout=timeout_s, context=self._tls)
+        return HTTPConnection(parts.netloc, timeout=timeout_s)
+
+    def _send(self, connection: HTTPConnection, url: str, path: str, body: bytes | None) -> HTTPResponse:
+        connection.request("GET" if body is None else "POST", urlsplit(url).path + path, body, self._headers)
+        return connection.getresponse()
+
+    def _demote(self, url: str) -> None:
+        self._urls = sorted(self._urls, key=url.__eq__)
+
+
+def refusal(answer: Answer) -> Exception:
+    if answer.status >= 500:
+        return Unreachable(_detail(answer))
+    return (Refused if answer.status in (401, 403) else InputError)(_detail(answer))
+
+
+def _detail(answer: Answer) -> str:
+    try:
+        return msgspec.json.decode(answer.body, type=Problem).detail
+    except msgspec.DecodeError:
+        return f"HTTP {answer.status}: {answer.body[:200]!r}"
+
+
+def _checked(url: str) -> str:
+    url = url.strip().rstrip("/")
+    url = url if "://" in url else f"http://{url}"
+    with suppress(ValueError):
+        parts = urlsplit(url)
+        if parts.scheme in ("http", "https") and parts.hostname and parts.port != 0 and " " not in url:
+            return url
+    raise InputError(f"{url!r} is not an API address. One looks like http://127.0.0.1:8750.")
