@@ -15,15 +15,14 @@ PREFIX = "results/"
 HEAD_KEY = PREFIX + "head"
 WINDOWS_A_KEY = 16
 
-_RESULTS = PREFIX + "epoch/"
+RESULTS_PREFIX = PREFIX + "epoch/"
 _WINDOWS = PREFIX + "windows/"
 
 
 class Head(msgspec.Struct, frozen=True):
     version: int
-    current: int  # The newest epoch that has a result. Every commit rewrites that result.
+    current: Result  # The newest epoch's result. Every commit rewrites it, also under its own key.
     ledger: str  # The address of the active ledger, for `ledger.queries`.
-    counted: bytes  # The encoded set of batches behind these results.
 
 
 _HEAD = msgspec.msgpack.Decoder(Head)
@@ -32,11 +31,15 @@ _WINDOW_LIST = msgspec.msgpack.Decoder(list[Window])
 
 
 def result_key(epoch: int) -> str:
-    return f"{_RESULTS}{epoch:07d}"
+    return f"{RESULTS_PREFIX}{epoch:07d}"
+
+
+def windows_prefix(epoch: int) -> str:
+    return f"{_WINDOWS}{epoch:07d}/"
 
 
 def windows_key(epoch: int, page: int) -> str:
-    return f"{_WINDOWS}{epoch:07d}/{page:06d}"
+    return f"{windows_prefix(epoch)}{page:06d}"
 
 
 class Published:
@@ -54,7 +57,7 @@ class Published:
         elif key.startswith(_WINDOWS):
             epoch, page = key.removeprefix(_WINDOWS).split("/")
             self.window_pages[int(epoch)][int(page)] = value
-        elif key.startswith(_RESULTS):
+        elif key.startswith(RESULTS_PREFIX):
             result = _RESULT.decode(value)
             self.results[result.epoch] = result
             return result
@@ -62,7 +65,7 @@ class Published:
 
     @property
     def current(self) -> Result | None:
-        return self.results.get(self.head.current) if self.head else None
+        return self.head.current if self.head else None
 
     def window_page(self, epoch: int, page: int) -> list[Window]:
         value = self.window_pages.get(epoch, {}).get(page)

@@ -1,6 +1,6 @@
 """What viewers see of one epoch. A result is a whole snapshot, so a lost or repeated one does no harm."""
 
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -9,19 +9,25 @@ Call = Literal["better", "worse", "same", "undecided"]
 STALE_AFTER_S = 1.0
 
 
-class Interval(msgspec.Struct, frozen=True):
+class Snapshot(msgspec.Struct, frozen=True):
+    def __getitem__(self, name: str) -> Any:
+        """A field by its name in JSON, as in `result["remote"]["yield"]`."""
+        return getattr(self, dict(zip(self.__struct_encode_fields__, self.__struct_fields__, strict=True))[name])
+
+
+class Interval(Snapshot, frozen=True):
     value: float
     low: float
     high: float
 
 
-class Coverage(msgspec.Struct, frozen=True):
+class Coverage(Snapshot, frozen=True):
     included: int
     captured: int
     fraction: float | None  # Set once `captured` is final.
 
 
-class EdgeResult(msgspec.Struct, frozen=True):
+class EdgeResult(Snapshot, frozen=True):
     coverage: Coverage
     missing: int
     age_s: float
@@ -30,7 +36,7 @@ class EdgeResult(msgspec.Struct, frozen=True):
     hit_rate: Interval | None
 
 
-class RemoteResult(msgspec.Struct, frozen=True):
+class RemoteResult(Snapshot, frozen=True):
     coverage: Coverage
     hits_refined: int
     hits_pending: int
@@ -41,7 +47,7 @@ class RemoteResult(msgspec.Struct, frozen=True):
     resolution_a: Interval | None
 
 
-class Verdict(msgspec.Struct, frozen=True):
+class Verdict(Snapshot, frozen=True):
     against: int | None = None
     hit_rate: Call = "undecided"
     index_rate: Call = "undecided"
@@ -49,7 +55,7 @@ class Verdict(msgspec.Struct, frozen=True):
     resolution: Call = "undecided"
 
 
-class Result(msgspec.Struct, frozen=True):
+class Result(Snapshot, frozen=True):
     version: int  # One counter for all epochs.
     epoch: int
     kind: Literal["steady", "transition"]
@@ -64,7 +70,7 @@ class Result(msgspec.Struct, frozen=True):
     warnings: tuple[str, ...] = ()  # Each is "condition: a sentence", such as "ice: ...".
 
 
-class Window(msgspec.Struct, frozen=True):
+class Window(Snapshot, frozen=True):
     """One finished second of an epoch. Its denominator is fixed, so its fractions never fall."""
 
     second: int  # Counted from the start of the epoch.
@@ -77,7 +83,7 @@ class Window(msgspec.Struct, frozen=True):
     indexed: int
 
 
-class FrameStory(msgspec.Struct, frozen=True):
+class FrameStory(Snapshot, frozen=True):
     """Where one frame is, and what became of it."""
 
     run: int
@@ -96,7 +102,7 @@ class FrameStory(msgspec.Struct, frozen=True):
     resolution_a: float | None = None
 
 
-class FrameList(msgspec.Struct, frozen=True):
+class FrameList(Snapshot, frozen=True):
     """One page of a list of frames, as ranges [first, end)."""
 
     epoch: int
