@@ -1,0 +1,164 @@
+"""A lane's decisions: which block goes to which node, and when it goes again. No I/O.
+
+A block stays here until it is acknowledged, rejected or too old. It is on each connection at most once at a time,
+and one that is late gets nothing that another could take. So slow nodes cannot cause a storm of copies, and an
+acknowledgement that comes late still counts.
+"""
+
+from collections import OrderedDict
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Any, TypeAlias
+
+import numpy.typing as npt
+
+from beamloop.model.records import Table
+
+Pixels: TypeAlias = npt.NDArray[Any] | Sequence[npt.NDArray[Any]]
+"""Frames as one (n, rows, columns) array, or as n arrays of (rows, columns)."""
+
+LEAST_PATIENCE_S = 0.2
+MOST_PATIENCE_S = 1.0
+SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice may go to any healthy node.
+PAUSE_AFTER_REFUSAL_S = 0.2
+TRIES_BEFORE_REJECTION = 3  # A block that was cut short on its way looks like one of the wrong size.
+
+
+@dataclass(eq=False, slots=True)
+class Block:
+    ticket: int
+    run: int
+    info: Table
+    pixels: Pixels | Callable[[], Pixels]
+    size_bytes: int  # Held in memory: 0 for pixels that are made on demand.
+    offered_at: float
+    rejections: int = 0
+
+
+@dataclass(eq=False, slots=True)
+class Channel:
+    """One connection to one node."""
+
+    node: int  # Its place in the lane's order of preference.
+    credit_bytes: int = 0
+    sent_bytes: int = 0
+    paused_until: float = 0.0
+    troubled: bool = True  # Until the node says otherwise.
+    unanswered: dict[int, float] = field(default_factory=dict)  # Ticket to the time of sending, oldest first.
+    overdue: set[int] = field(default_factory=set)  # Unanswered too, and already queued again.
+
+    def open(self, now: float) -> bool:
+        return not self.troubled and now >= self.paused_until
+
+
+class Outbox:
+    def __init__(self, window_s: float, max_bytes: int) -> None:
+        self.blocks: OrderedDict[int, Block] = OrderedDict()  # By ticket, oldest first.
+        self.channels: list[Channel] = []
+        self.resent_blocks = 0
+        self._window_s = window_s
+        self._max_bytes = max_bytes
+        self._held_bytes = 0
+        self._fresh: OrderedDict[int, Block] = OrderedDict()  # Never sent.
+        self._again: OrderedDict[int, Block] = OrderedDict()  # To be sent again. These go first.
+        self._latency_s = 0.0
+
+    @property
+    def patience_s(self) -> float:
+        """Longer when even the answers that come first are slow, since sending again would then only add load."""
+        return min(max(3 * self._latency_s, LEAST_PATIENCE_S), MOST_PATIENCE_S)
+
+    def add(self, block: Block) -> None:
+        self.blocks[block.ticket] = block
+        self._held_bytes += block.size_bytes
+        self._fresh[block.ticket] = block
+
+    def take(self, channel: Channel, now: float) -> Block | None:
+        """The block that this channel should send now, which from here on counts as sent."""
+        if (
+            not (self._fresh or self._again)
+            or not channel.open(now)
+            or channel.sent_bytes >= channel.credit_bytes
+        ):
+            return None
+        # When every node is late, the first choice still gets new blocks, so that it is busy once its disk wakes.
+        best = min((bool(other.overdue), other.node) for other in self.channels if other.open(now))
+        rank = (bool(channel.overdue), channel.node)
+        if channel.overdue and rank > best:
+            return None
+        queue = self._again if self._again and not channel.overdue else self._fresh
+        if not queue:
+            return None
+        block = next(iter(queue.values()))
+        if rank > best and now - block.offered_at < SPILL_AFTER_S:
+            return None
+        del queue[block.ticket]
+        channel.unanswered[block.ticket] = now
+        return block
+
+    def saved(self, channel: Channel, ticket: int, now: float) -> Block | None:
+        """The block, the first time that it is acknowledged."""
+        sent_at = channel.unanswered.pop(ticket, None)
+        if ticket in self.blocks:
+            waited_s = self.patience_s if sent_at is None else now - sent_at
+            self._latency_s += 0.05 * (waited_s - self._latency_s)
+        channel.overdue.discard(ticket)
+        return self._remove(ticket)
+
+    def refused(self, channel: Channel, ticket: int, now: float) -> None:
+        channel.paused_until = now + PAUSE_AFTER_REFUSAL_S
+        self._try_again(channel, ticket)
+
+    def rejected(self, channel: Channel, ticket: int) -> Block | None:
+        """The block, once it is given up."""
+        self._try_again(channel, ticket)
+        if block := self.blocks.get(ticket):
+            block.rejections += 1
+            if block.rejections >= TRIES_BEFORE_REJECTION:
+                return self._remove(ticket)
+        return None
+
+    def closed(self, channel: Channel) -> None:
+        self.channels.remove(channel)
+        for ticket in [*channel.unanswered, *channel.overdue]:
+            self._enqueue(ticket)
+
+    def find_overdue(self, now: float) -> None:
+        deadline = now - self.patience_s
+        for channel in self.channels:
+            for ticket in [ticket for ticket, sent_at in channel.unanswered.items() if sent_at < deadline]:
+                del channel.unanswered[ticket]
+                channel.overdue.add(ticket)
+                self._enqueue(ticket)
+
+    def age_out(self, now: float) -> list[Block]:
+        """Drop the oldest blocks, until the rest fit the window and the memory bound."""
+        dropped = []
+        while self.blocks:
+            oldest = next(iter(self.blocks.values()))
+            if now - oldest.offered_at <= self._window_s and self._held_bytes <= self._max_bytes:
+                break
+            self._remove(oldest.ticket)
+            dropped.append(oldest)
+        return dropped
+
+    def healthy_nodes_before(self, node: int, now: float) -> int:
+        healthy = {channel.node for channel in self.channels if channel.open(now) and not channel.overdue}
+        return sum(other < node for other in healthy)
+
+    def _try_again(self, channel: Channel, ticket: int) -> None:
+        channel.unanswered.pop(ticket, None)
+        channel.overdue.discard(ticket)
+        self._enqueue(ticket)
+
+    def _enqueue(self, ticket: int) -> None:
+        if ticket in self.blocks and ticket not in self._again:
+            self._again[ticket] = self.blocks[ticket]
+            self.resent_blocks += 1
+
+    def _remove(self, ticket: int) -> Block | None:
+        if block := self.blocks.pop(ticket, None):
+            self._held_bytes -= block.size_bytes
+            self._fresh.pop(ticket, None)
+            self._again.pop(ticket, None)
+        return block

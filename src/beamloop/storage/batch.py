@@ -1,0 +1,156 @@
+"""One batch as bytes. It has the same form on a disk and between nodes, so its checksums hold from end to end.
+
+A batch is a header, its table (rows, then details) and its pixels. Each has its own checksum, so the table can be
+read, kept and trusted without the pixels. docs/storage.md gives the layout.
+"""
+
+import struct
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+
+from beamloop.errors import Corrupt
+from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records
+from beamloop.net.wire import Buffer, as_bytes
+
+VERSION = 1
+MAGIC = b"BLOG"
+MAX_BATCH_BYTES = 200 << 20
+
+_FIELDS = struct.Struct("<4sHB?qqqIII4xQQ")
+HEADER_BYTES = _FIELDS.size + 8
+_DETAIL_COUNT = {Kind.FRAMES: "n_peaks", Kind.OUTCOMES: "n_crystals"}
+
+
+class Header(NamedTuple):
+    kind: Kind
+    whole: bool  # False: the batch has pixels, and this copy leaves them out.
+    stream: int
+    sequence: int
+    run: int
+    row_bytes: int
+    detail_bytes: int
+    pixel_bytes: int  # In this copy.
+    table_checksum: int
+    pixel_checksum: int
+
+    @property
+    def id(self) -> BatchId:
+        return BatchId(self.stream, self.sequence)
+
+    @property
+    def table_end(self) -> int:
+        return HEADER_BYTES + self.row_bytes + self.detail_bytes
+
+    @property
+    def size_bytes(self) -> int:
+        return self.table_end + self.pixel_bytes
+
+    def pack(self) -> bytes:
+        fields = _FIELDS.pack(MAGIC, VERSION, *self)
+        return fields + xxhash.xxh3_64_digest(fields)
+
+    @classmethod
+    def unpack(cls, data: Buffer) -> "Header":
+        fields = bytes(data[: _FIELDS.size])
+        if xxhash.xxh3_64_digest(fields) != data[_FIELDS.size : HEADER_BYTES] or not fields.startswith(MAGIC):
+            raise Corrupt("A batch's header is cut short or fails its checksum.")
+        _, version, kind, *rest = _FIELDS.unpack(fields)
+        if version != VERSION or kind not in ROW_TYPE:
+            raise OtherVersion(
+                f"A batch has format version {version} and kind {kind}, and this release reads version {VERSION}. "
+                "Use the release that wrote it, or a later one."
+            )
+        return cls(Kind(kind), *rest)
+
+
+class OtherVersion(Corrupt):
+    """Intact bytes of a format that this release does not read. They must not be taken for damage and dropped."""
+
+
+@dataclass(frozen=True, slots=True)
+class Batch:
+    header: Header
+    table: Buffer
+    pixels: tuple[Buffer, ...] = ()
+
+    @classmethod
+    def of(cls, batch: BatchId, pieces: Sequence[Records]) -> "Batch":
+        """Join pieces of one kind and run. Their pixels are not copied."""
+        rows = [as_bytes(np.ascontiguousarray(piece.rows)) for piece in pieces]
+        details = [as_bytes(np.ascontiguousarray(piece.details)) for piece in pieces]
+        pixels = tuple(as_bytes(piece.bulk) for piece in pieces if len(piece.bulk))
+        table = b"".join(rows + details)
+        sizes = [sum(map(len, parts)) for parts in (rows, details, pixels)]
+        kind, run = pieces[0].kind, pieces[0].run
+        header = Header(kind, True, *batch, run, sizes[0], sizes[1], sizes[2], _hash([table]), _hash(pixels))
+        return cls(header, table, pixels)
+
+    @classmethod
+    def parse(cls, data: Buffer) -> "Batch":
+        """The batch at the start of `data`, pointing into it. Header and table are checked; see `pixels_intact`."""
+        view = as_bytes(data)
+        header = Header.unpack(view)
+        table = view[HEADER_BYTES : header.table_end]
+        if len(view) < header.table_end or xxhash.xxh3_64_intdigest(table) != header.table_checksum:
+            raise Corrupt(f"Batch {header.id} is cut short or fails its checksum.")
+        return cls(header, table, (view[header.table_end : header.size_bytes],) if header.pixel_bytes else ())
+
+    def pixels_intact(self) -> bool:
+        present = sum(map(len, self.pixels)) == self.header.pixel_bytes
+        return present and (not self.header.whole or _hash(self.pixels) == self.header.pixel_checksum)
+
+    def without_pixels(self) -> "Batch":
+        """The table is copied, so that it does not keep a large buffer alive."""
+        if not self.header.pixel_bytes:
+            return replace(self, table=bytes(self.table))
+        return Batch(self.header._replace(whole=False, pixel_bytes=0), bytes(self.table))
+
+    def parts(self) -> list[Buffer]:
+        return [self.header.pack(), self.table, *self.pixels]
+
+    def records(self) -> Records:
+        """Read-only views. `bulk` is empty unless this copy is whole."""
+        header, table = self.header, memoryview(self.table)
+        row_type, detail_type = ROW_TYPE[header.kind], DETAIL_TYPE[header.kind]
+        if header.row_bytes % row_type.itemsize or header.detail_bytes % detail_type.itemsize:
+            raise Corrupt(f"Batch {header.id} does not hold whole rows.")
+        rows = np.frombuffer(table[: header.row_bytes], row_type)
+        details = np.frombuffer(table[header.row_bytes :], detail_type)
+        bulk = self.pixels[0] if len(self.pixels) == 1 else b"".join(self.pixels)
+        return Records(header.kind, header.run, rows, details, bulk)
+
+
+def parse_all(data: Buffer) -> Iterator[Batch]:
+    """Batches that lie back to back, as in a packet."""
+    view = as_bytes(data)
+    while view:
+        batch = Batch.parse(view)
+        if len(view) < batch.header.size_bytes:
+            raise Corrupt(f"Batch {batch.header.id} is cut short.")
+        yield batch
+        view = view[batch.header.size_bytes :]
+
+
+def select_rows(records: Records, chosen: Sequence[int]) -> Records:
+    """The rows at these places, in this order, with their details and whatever pixels `records` has for them."""
+    rows = records.rows
+    detail_ends = np.cumsum(counts := rows[_DETAIL_COUNT[records.kind]], dtype=np.int64)
+    details = [records.details[detail_ends[row] - counts[row] : detail_ends[row]] for row in chosen]
+    bulk = b""
+    if len(records.bulk):
+        ends = np.cumsum(sizes := rows["pixel_bytes"], dtype=np.int64)
+        bulk = b"".join(records.bulk[ends[row] - sizes[row] : ends[row]] for row in chosen)
+    return Records(
+        records.kind, records.run, rows[list(chosen)], np.concatenate([records.details[:0], *details]), bulk
+    )
+
+
+def _hash(parts: Sequence[Buffer]) -> int:
+    checksum = xxhash.xxh3_64()
+    for part in parts:
+        checksum.update(part)
+    return checksum.intdigest()

@@ -1,0 +1,119 @@
+"""The two-copy log as its users see it: follow a node, save records, fetch a batch."""
+
+import asyncio
+from collections.abc import AsyncGenerator, Sequence
+from typing import NamedTuple
+
+from beamloop.config.cluster import Node
+from beamloop.errors import BeamloopError, Corrupt, Refused
+from beamloop.model.records import BatchId, Kind, Records
+from beamloop.net.calls import Caller, expect, receive_within, session
+from beamloop.net.host import Host
+from beamloop.storage.batch import Batch, parse_all
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.hedge import first_success
+from beamloop.storage.protocol import (
+    AskHoldings,
+    BatchSaved,
+    FetchBatches,
+    Fetched,
+    Followed,
+    FollowLog,
+    Holdings,
+    SaveBatch,
+)
+
+SILENCE_S = 2.0
+CALL_TIMEOUT_S = 5.0
+HEDGE_AFTER_S = 0.3
+
+
+class Delivery(NamedTuple):
+    batches: list[tuple[BatchId, Records]]  # Synced on this node. Rows and details, without pixels.
+    caught_up: bool  # The node has now sent all that it held when it sent this.
+
+
+async def follow(
+    host: Host, node: Node, have: BatchSet, kinds: Sequence[Kind] = tuple(Kind)
+) -> AsyncGenerator[Delivery, None]:
+    """Each batch that `node` holds or comes to hold, once, except those in `have`.
+
+    New batches go first, and older ones fill the gaps, oldest first. An idle node sends an empty delivery ten times a
+    second. It ends only by raising `Unreachable`; call it again with what you have by then. To leave it early, wrap
+    it in `contextlib.aclosing`.
+    """
+    async with session(host, node.address, FollowLog(have, tuple(kinds))) as connection:
+        while True:
+            packet = await receive_within(connection, SILENCE_S)
+            caught_up = expect(packet, Followed).caught_up
+            yield Delivery(
+                [(batch.header.id, batch.records()) for batch in parse_all(packet.payload)], caught_up
+            )
+
+
+class LogClient:
+    """Calls may run concurrently. Each turns to another node when one is slow, silent or refuses."""
+
+    def __init__(self, host: Host, nodes: Sequence[Node]) -> None:
+        self._callers = {node.name: Caller(host, node.address) for node in nodes}
+        self._savers = host.random.sample(
+            list(self._callers), len(nodes)
+        )  # The last that succeeded comes first.
+
+    async def save(self, records: Records) -> BatchId:
+        """Returns once two nodes have synced them. They may also be stored again under other ids.
+
+        Raises `Unreachable` when every node has failed. They may then be stored or not, and it is safe to try again.
+        """
+        parts = Batch.of(BatchId(0, 0), [records]).parts()
+
+        async def save_on(name: str) -> BatchSaved:
+            return await self._callers[name].call(SaveBatch(), BatchSaved, *parts, timeout_s=CALL_TIMEOUT_S)
+
+        name, saved = await first_success(
+            self._savers, save_on, HEDGE_AFTER_S, "No node could save two copies"
+        )
+        self._savers = [name, *(other for other in self._savers if other != name)]
+        return saved.batch
+
+    async def fetch(
+        self,
+        batch: BatchId,
+        rows: Sequence[int] | None = None,
+        *,
+        pixels: bool = False,
+        holders: Sequence[str] = (),
+    ) -> Records:
+        """A batch, or the rows at the given places in it. The nodes named in `holders` are asked first.
+
+        Raises `Unreachable` if no node gave it, which does not prove that it is lost.
+        """
+        request = FetchBatches([batch], pixels, None if rows is None else [int(row) for row in rows])
+
+        async def fetch_from(name: str) -> Records:
+            packet = await self._callers[name].exchange(request, timeout_s=CALL_TIMEOUT_S)
+            expect(packet, Fetched)
+            for found in parse_all(packet.payload):
+                if not found.pixels_intact():
+                    raise Corrupt("its pixels fail their checksum")
+                return found.records()
+            raise Refused("it has no readable copy" + " with pixels" * pixels)
+
+        names = list(dict.fromkeys([*holders, *self._callers]))
+        return (await first_success(names, fetch_from, HEDGE_AFTER_S, f"No node gave batch {batch}"))[1]
+
+    async def holdings(self, timeout_s: float = 1.0) -> dict[str, Holdings | None]:
+        """What each node holds now, by name. None means unknown."""
+
+        async def ask(caller: Caller) -> Holdings | None:
+            try:
+                return await caller.call(AskHoldings(), Holdings, timeout_s=timeout_s)
+            except BeamloopError:
+                return None
+
+        answers = await asyncio.gather(*map(ask, self._callers.values()))
+        return dict(zip(self._callers, answers, strict=True))
+
+    def close(self) -> None:
+        for caller in self._callers.values():
+            caller.close()

@@ -1,0 +1,64 @@
+"""What a node with a log, at the edge or in the archive, is asked and answers.
+
+Batches travel as the payload, back to back, in their stored form. A node only ever says what it holds. It never says
+that a batch does not exist, because a disk that was rolled back looks healthy.
+"""
+
+from typing import Annotated
+
+import msgspec
+
+from beamloop.model.records import BatchId, Kind
+from beamloop.net.wire import Message
+from beamloop.storage.batchset import BatchSet
+
+HEARTBEAT_S = 0.1
+MAX_BATCHES_A_FETCH = 1024
+
+
+class SaveBatch(Message, frozen=True):
+    """Give this batch an id, and save it on two nodes."""
+
+
+class BatchSaved(Message, frozen=True):
+    batch: BatchId
+
+
+class CopyBatches(Message, frozen=True):
+    """Sync these batches under the ids that they have. The answer is `Done`."""
+
+
+class FetchBatches(Message, frozen=True):
+    """The answer is `Fetched`, with those that the node can read. With `pixels`, only whole ones."""
+
+    batches: Annotated[list[BatchId], msgspec.Meta(max_length=MAX_BATCHES_A_FETCH)]
+    pixels: bool = False
+    rows: list[int] | None = None  # Only the rows at these places of each batch.
+
+
+class Fetched(Message, frozen=True):
+    pass
+
+
+class FollowLog(Message, frozen=True):
+    """Opens a session of `Followed` messages, at least one every `HEARTBEAT_S`."""
+
+    have: BatchSet
+    kinds: tuple[Kind, ...]
+
+
+class Followed(Message, frozen=True):
+    caught_up: bool
+
+
+class AskHoldings(Message, frozen=True):
+    pass
+
+
+class Holdings(Message, frozen=True):
+    """All that the node has synced and has not since found damaged."""
+
+    batches: BatchSet
+    whole: BatchSet  # Those of `batches` that it holds with their pixels, or that have none.
+    archived: BatchSet  # Batches of any node that, as far as this one has heard, the archive holds twice.
+    accepting: bool  # Whether it can store more.
