@@ -1,7 +1,7 @@
 """A drill file: what the instrument, the people and the machines do, and what the pipeline must report.
 
-Every field has a default and an unknown one is an error. A `Scenario` that exists is consistent: the checks run
-when it is built, from a file or in code. Times are seconds from the first frame. docs/drills.md explains the fields.
+Every field has a default and an unknown one is an error. A `Scenario` that exists is consistent, whether it
+came from a file or from code. Times are seconds from the first frame. docs/drills.md explains the fields.
 """
 
 import math
@@ -10,12 +10,12 @@ import tomllib
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeAlias
 
-import gemmi
 import msgspec
 from msgspec import Meta
 from msgspec.structs import force_setattr
 
 from beamloop.errors import InputError
+from beamloop.science.cell import Cell
 
 Share: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
 Amount: TypeAlias = Annotated[float, Meta(ge=0, le=1e15)]
@@ -24,7 +24,8 @@ Count: TypeAlias = Annotated[int, Meta(ge=0)]
 AtLeastOne: TypeAlias = Annotated[int, Meta(ge=1)]
 Side: TypeAlias = Annotated[int, Meta(ge=32, le=8192)]
 CellParameters: TypeAlias = tuple[Positive, Positive, Positive, Positive, Positive, Positive]
-Quantity: TypeAlias = Amount | tuple[Amount, Amount]
+# msgspec 0.23 crashes on a union of a bounded number and a fixed tuple, so the plain number has no bound.
+Quantity: TypeAlias = float | tuple[Amount, Amount]
 """A fixed number, or the median and log standard deviation of a log-normal one."""
 Condition: TypeAlias = Literal["ice", "detector", "second_cell", "readback"]
 
@@ -39,7 +40,7 @@ _TARGET = re.compile(
 
 
 def median_and_sigma(quantity: Quantity) -> tuple[float, float]:
-    return quantity if isinstance(quantity, tuple) else (quantity, 0.0)
+    return quantity if isinstance(quantity, tuple) else (max(quantity, 0.0), 0.0)
 
 
 def _require(condition: object, problem: str) -> None:
@@ -177,12 +178,10 @@ class Sample(Part, frozen=True):
     crash_prob: Share = 0.0
 
     def __post_init__(self) -> None:
-        _require(
-            gemmi.find_spacegroup_by_name(self.space_group), f"{self.space_group!r} is not a space group"
-        )
+        Cell.from_space_group(self.cell, self.space_group)
         _require(self.second_cell or not self.second_cell_frac, "second_cell_frac needs a second_cell")
-        for cell in (self.cell, self.second_cell or self.cell):
-            _require(gemmi.UnitCell(*cell).volume > 0, f"No cell has the angles {list(cell[3:])}")
+        if self.second_cell:
+            Cell(*self.second_cell)
 
     def overridden(self, truth: dict[str, Any]) -> "Sample":
         return msgspec.convert(msgspec.to_builtins(self) | truth, Sample)
