@@ -45,7 +45,9 @@ class Cluster(Section, frozen=True):
         for node in self.node:
             if node.name == name:
                 return node
-        raise InputError(f"No node is called {name!r}. The cluster has: {', '.join(n.name for n in self.node)}.")
+        raise InputError(
+            f"No node is called {name!r}. The cluster has: {', '.join(n.name for n in self.node)}."
+        )
 
     def path(self, relative: str) -> Path:
         return Path(self.folder, relative)

@@ -68,7 +68,9 @@ class Router:
         async with asyncio.TaskGroup() as answers:
             while True:
                 await room.acquire()
-                answers.create_task(self._answer(packet, connection)).add_done_callback(lambda _: room.release())
+                answers.create_task(self._answer(packet, connection)).add_done_callback(
+                    lambda _: room.release()
+                )
                 try:
                     packet = await connection.receive()
                 except Unreachable:
@@ -77,7 +79,9 @@ class Router:
     async def _answer(self, packet: Packet, connection: Connection) -> None:
         try:
             if (answer := self._calls.get(type(packet.message))) is None:
-                raise Refused(f"This node does not answer {type(packet.message).__name__}. Check the address.")
+                raise Refused(
+                    f"This node does not answer {type(packet.message).__name__}. Check the address."
+                )
             reply = await answer(packet.message, packet.payload)
         except BeamloopError as error:
             reply = Refusal(str(error))
@@ -109,7 +113,8 @@ class Caller:
         try:
             async with asyncio.timeout(timeout_s):
                 connection = await self._connected()
-                self._waiting[number] = answer = asyncio.get_running_loop().create_future()
+                answer: asyncio.Future[Packet | Unreachable] = asyncio.get_running_loop().create_future()
+                self._waiting[number] = answer
                 connection.send(request, *payload, call=number)
                 packet = await answer
         except TimeoutError:
@@ -152,7 +157,9 @@ class Caller:
 
 
 @asynccontextmanager
-async def session(host: Host, address: str, opening: Message, *, threaded: bool = False) -> AsyncIterator[Connection]:
+async def session(
+    host: Host, address: str, opening: Message, *, threaded: bool = False
+) -> AsyncIterator[Connection]:
     """Dial the code that `Router.session` registered for `opening`."""
     with closing(await host.connect(address, threaded=threaded)) as connection:
         connection.send(opening)

@@ -63,8 +63,10 @@ Digest = Callable[[Packet], Packet]
 
 class Host(Protocol):
     name: str
-    disk: Disk
     random: Random
+
+    @property
+    def disk(self) -> Disk: ...
 
     def now(self) -> float:
         """Monotonic seconds. They mean nothing to another host."""

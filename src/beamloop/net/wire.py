@@ -55,7 +55,9 @@ def encode(message: Message, payload: tuple[Buffer, ...], call: int) -> list[mem
     parts = [view for view in map(as_bytes, payload) if view.nbytes]
     payload_bytes = sum(map(len, parts))
     if len(body) > MAX_BODY_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
-        raise ValueError(f"{type(message).__name__} is too large to send: {len(body)} + {payload_bytes} bytes")
+        raise ValueError(
+            f"{type(message).__name__} is too large to send: {len(body)} + {payload_bytes} bytes"
+        )
     fields = _FIELDS.pack(_MAGIC, VERSION, call, len(body), payload_bytes)
     # The payload starts on a multiple of 8 bytes, so that arrays in it are aligned.
     body += bytes(-len(body) % 8)
@@ -71,7 +73,9 @@ def bytes_after(header: Buffer) -> int:
     if magic != _MAGIC:
         raise Corrupt("The peer does not speak beamloop's protocol. Check the address.")
     if version != VERSION:
-        raise Corrupt(f"The peer speaks wire version {version} and this node {VERSION}. Upgrade the older one.")
+        raise Corrupt(
+            f"The peer speaks wire version {version} and this node {VERSION}. Upgrade the older one."
+        )
     if body_bytes > MAX_BODY_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
         raise Corrupt(f"A packet of {body_bytes} + {payload_bytes} bytes is over the limit.")
     return int(body_bytes + -body_bytes % 8 + payload_bytes)

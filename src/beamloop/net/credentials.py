@@ -1,0 +1,142 @@
+"""A cluster's secrets: one folder, made once and copied to every machine."""
+
+import datetime
+import ipaddress
+import os
+import secrets
+import ssl
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+from beamloop.errors import InputError
+
+_VALID_DAYS = 3650
+
+
+@dataclass(frozen=True)
+class Credentials:
+    folder: Path
+
+    @property
+    def authority(self) -> Path:
+        """The certificate that clients trust. It is the only file that is not secret, besides `certificate`."""
+        return self.folder / "authority.pem"
+
+    @property
+    def certificate(self) -> Path:
+        return self.folder / "node.pem"
+
+    @property
+    def key(self) -> Path:
+        return self.folder / "node.key"
+
+    @cached_property
+    def node_secret(self) -> bytes:
+        return self._read("node.secret").encode()
+
+    @cached_property
+    def view_token(self) -> str:
+        return self._read("view.token")
+
+    @cached_property
+    def steer_token(self) -> str:
+        return self._read("steer.token")
+
+    @cached_property
+    def dialling_tls(self) -> ssl.SSLContext:
+        return self._mutual_tls(ssl.PROTOCOL_TLS_CLIENT)
+
+    @cached_property
+    def listening_tls(self) -> ssl.SSLContext:
+        return self._mutual_tls(ssl.PROTOCOL_TLS_SERVER)
+
+    def _mutual_tls(self, side: int) -> ssl.SSLContext:
+        context = ssl.SSLContext(side)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # The authority signs for this cluster only, so any name that it vouches for is one of ours.
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_REQUIRED
+        try:
+            context.load_verify_locations(self.authority)
+            context.load_cert_chain(self.certificate, self.key)
+        except OSError as error:
+            raise InputError(f"Cannot load the certificates in {self.folder}: {error}. {_REMEDY}") from None
+        return context
+
+    def _read(self, name: str) -> str:
+        path = self.folder / name
+        try:
+            secret = path.read_text().strip()
+        except OSError as error:
+            raise InputError(f"Cannot read {path}: {error.strerror}. {_REMEDY}") from None
+        if not secret:
+            raise InputError(f"{path} is empty. {_REMEDY}")
+        return secret
+
+
+_REMEDY = "Copy the credentials folder from the machine where `beamloop init` made it."
+
+
+def make_credentials(folder: Path, hosts: Iterable[str] = ()) -> Credentials:
+    """Write new secrets, and a certificate for `hosts` and loopback. The authority's key is not kept."""
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    files = {
+        name: secrets.token_urlsafe(32).encode() + b"\n"
+        for name in ("node.secret", "view.token", "steer.token")
+    }
+    for name, content in (files | _certificates({*hosts, "localhost", "127.0.0.1"})).items():
+        with os.fdopen(os.open(folder / name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+            file.write(content)
+    return Credentials(folder)
+
+
+def _certificates(hosts: set[str]) -> dict[str, bytes]:
+    from cryptography import x509
+    from cryptography.hazmat.primitives import hashes, serialization
+    from cryptography.hazmat.primitives.asymmetric import ec
+
+    def alternative_name(host: str) -> x509.GeneralName:
+        try:
+            return x509.IPAddress(ipaddress.ip_address(host))
+        except ValueError:
+            return x509.DNSName(host)
+
+    def signed(
+        name: str, key: ec.EllipticCurvePrivateKey, *extensions: tuple[x509.ExtensionType, bool]
+    ) -> bytes:
+        builder = x509.CertificateBuilder(
+            issuer_name=x509.Name.from_rfc4514_string("CN=beamloop authority"),
+            subject_name=x509.Name.from_rfc4514_string(f"CN=beamloop {name}"),
+            public_key=key.public_key(),
+            serial_number=x509.random_serial_number(),
+            not_valid_before=today - datetime.timedelta(days=2),
+            not_valid_after=today + datetime.timedelta(days=_VALID_DAYS),
+        )
+        for extension, critical in (
+            *extensions,
+            (x509.SubjectKeyIdentifier.from_public_key(key.public_key()), False),
+            (x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key()), False),
+        ):
+            builder = builder.add_extension(extension, critical)
+        return builder.sign(authority_key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
+
+    today = datetime.datetime.now(datetime.UTC)
+    authority_key, node_key = ec.generate_private_key(ec.SECP256R1()), ec.generate_private_key(ec.SECP256R1())
+    signs_certificates = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
+    both_ends = [x509.oid.ExtendedKeyUsageOID.SERVER_AUTH, x509.oid.ExtendedKeyUsageOID.CLIENT_AUTH]
+    return {
+        "authority.pem": signed(
+            "authority", authority_key, (x509.BasicConstraints(True, 0), True), (signs_certificates, True)
+        ),
+        "node.pem": signed(
+            "node",
+            node_key,
+            (x509.SubjectAlternativeName(map(alternative_name, sorted(hosts))), False),
+            (x509.ExtendedKeyUsage(both_ends), False),
+        ),
+        "node.key": node_key.private_bytes(
+            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+        ),
+    }

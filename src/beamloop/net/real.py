@@ -1,0 +1,156 @@
+"""A `Host` on a real machine."""
+
+import asyncio
+import logging
+import socket
+import time
+from collections.abc import AsyncIterator, Callable, Collection
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager, closing
+from functools import cached_property
+from pathlib import Path
+from random import Random
+from typing import Any, TypeVar
+
+from beamloop.errors import BeamloopError, InputError, Unreachable
+from beamloop.net import handshake
+from beamloop.net.credentials import Credentials
+from beamloop.net.disk import FolderDisk
+from beamloop.net.host import Connection, Digest, Disk, Handler
+from beamloop.net.sockets import is_loopback, listening_socket, split_address, tune
+from beamloop.net.stream import StreamConnection
+from beamloop.net.threaded import ThreadedConnection
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+CONNECT_TIMEOUT_S = 2.0
+ADMIT_TIMEOUT_S = 5.0
+_THREADS = 32
+_COMPLAIN_EVERY_S = 10.0
+
+
+class RealHost:
+    """Without credentials it listens on loopback only. Connections to the `far` addresses use TLS."""
+
+    def __init__(
+        self,
+        name: str,
+        folder: Path | None = None,
+        credentials: Credentials | None = None,
+        far: Collection[str] = (),
+    ) -> None:
+        self.name = name
+        self.folder = folder
+        self.credentials = credentials
+        self.random = Random()
+        self._far = far
+        self._secret = credentials.node_secret if credentials else b""
+        self._threads = ThreadPoolExecutor(_THREADS, "offload")
+        self._complained_at = float("-inf")
+
+    @cached_property
+    def disk(self) -> Disk:
+        if self.folder is None:
+            raise ValueError(f"host {self.name} was given no folder")
+        return FolderDisk(self.folder)
+
+    def now(self) -> float:
+        return time.monotonic()
+
+    async def offload(self, function: Callable[..., T], *arguments: Any) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
+
+    def route(self, address: str) -> str:
+        """Where to dial in order to reach `address`."""
+        return address
+
+    async def connect(self, address: str, *, threaded: bool = False) -> Connection:
+        loop, target = asyncio.get_running_loop(), split_address(self.route(address))
+        tls = self.credentials.dialling_tls if self.credentials and address in self._far else None
+        try:
+            # Whatever serves the connection takes a duplicate, so this descriptor is closed on every path.
+            with socket.socket() as sock:
+                tune(sock)
+                async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                    await loop.sock_connect(sock, target)
+                    await handshake.introduce(sock, self._secret, tls is not None)
+                    if threaded and not tls:
+                        return ThreadedConnection(sock.dup(), address)
+                    _, connection = await loop.create_connection(
+                        lambda: StreamConnection(address),
+                        sock=sock.dup(),
+                        ssl=tls,
+                        server_hostname="" if tls else None,
+                    )
+                    return connection
+        except OSError as error:
+            self._complain(address, error)
+            raise Unreachable(
+                f"Cannot reach {address}: {error.strerror or str(error) or 'no answer'}."
+            ) from None
+
+    @asynccontextmanager
+    async def listen(
+        self, address: str, handler: Handler, *, digest: Digest | None = None
+    ) -> AsyncIterator[None]:
+        with listening_socket(address) as listener:
+            if self.credentials is None and not is_loopback(listener):
+                raise InputError(
+                    f"{address} can be reached from other machines, so the cluster needs credentials. "
+                    "Make them with `beamloop init`, or listen on 127.0.0.1."
+                )
+            accepting = asyncio.create_task(self._accept(listener, handler, digest))
+            accepting.add_done_callback(_report_bug)
+            try:
+                yield
+            finally:
+                accepting.cancel()
+                await asyncio.wait([accepting])
+
+    async def _accept(self, listener: socket.socket, handler: Handler, digest: Digest | None) -> None:
+        async with asyncio.TaskGroup() as served:
+            while True:
+                try:
+                    sock, (host, port) = await asyncio.get_running_loop().sock_accept(listener)
+                except OSError as error:
+                    log.warning("cannot accept a connection: %s", error)
+                    await asyncio.sleep(0.1)
+                else:
+                    served.create_task(self._serve(sock, f"{host}:{port}", handler, digest))
+
+    async def _serve(self, sock: socket.socket, peer: str, handler: Handler, digest: Digest | None) -> None:
+        try:
+            with sock:
+                async with asyncio.timeout(ADMIT_TIMEOUT_S):
+                    connection = await self._admit(sock, peer, digest)
+        except OSError as error:
+            self._complain(peer, error)
+            return
+        try:
+            with closing(connection):
+                await handler(connection)
+        except* (BeamloopError, TimeoutError) as errors:
+            log.debug("%s: %s", peer, errors.exceptions[0])
+
+    async def _admit(self, sock: socket.socket, peer: str, digest: Digest | None) -> Connection:
+        tune(sock)
+        wants_tls = await handshake.admit(sock, self._secret)
+        if digest is not None:
+            return ThreadedConnection(sock.dup(), peer, digest)
+        tls = self.credentials.listening_tls if self.credentials and wants_tls else None
+        connection = StreamConnection(peer)
+        await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, sock.dup(), ssl=tls)
+        return connection
+
+    def _complain(self, peer: str, error: OSError) -> None:
+        if isinstance(error, handshake.Stranger) and self.now() > self._complained_at + _COMPLAIN_EVERY_S:
+            self._complained_at = self.now()
+            log.warning("turned away %s: %s", peer, error)
+
+
+def _report_bug(task: asyncio.Task[None]) -> None:
+    if not task.cancelled():
+        task.get_loop().call_exception_handler(
+            {"message": "a listener failed", "exception": task.exception()}
+        )

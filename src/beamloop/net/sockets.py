@@ -1,0 +1,42 @@
+"""Addresses and listening sockets."""
+
+import errno
+import ipaddress
+import socket
+
+from beamloop.errors import InputError
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or int(port) > 65535:
+        raise InputError(f"{address!r} is not an address. Write it as host:port, such as 127.0.0.1:7400.")
+    return host, int(port)
+
+
+def is_loopback(sock: socket.socket) -> bool:
+    return ipaddress.ip_address(sock.getsockname()[0]).is_loopback
+
+
+def listening_socket(address: str) -> socket.socket:
+    try:
+        sock = socket.create_server(split_address(address), backlog=2048)
+    except OSError as error:
+        if error.errno == errno.EADDRINUSE:
+            raise InputError(
+                f"The port of {address} is in use. Stop what holds it, or choose another."
+            ) from None
+        raise InputError(
+            f"Cannot listen on {address}: {error.strerror}. Is that this machine's address?"
+        ) from None
+    sock.setblocking(False)
+    return sock
+
+
+def tune(sock: socket.socket) -> None:
+    """Send small packets at once, and notice within half a minute that an idle peer has vanished."""
+    sock.setblocking(False)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option, value in ((socket.TCP_KEEPIDLE, 10), (socket.TCP_KEEPINTVL, 5), (socket.TCP_KEEPCNT, 4)):
+        sock.setsockopt(socket.IPPROTO_TCP, option, value)

@@ -1,0 +1,117 @@
+"""A disk in memory that remembers what was synced."""
+
+import errno
+import os
+from random import Random
+
+from beamloop.net.wire import Buffer
+
+Snapshot = dict[str, bytes]
+
+
+class VirtualDisk:
+    def __init__(self) -> None:
+        self.files: dict[str, bytearray] = {}
+        self.capacity_bytes = 1 << 40
+        self.failing = False  # Writes and syncs fail.
+        self.sync_s = 0.001  # The mean time that a sync takes.
+        self.busy_s = 0.0  # Time owed by the blocking call that is now running.
+        self._synced: dict[str, int] = {}
+        self._undo: list[tuple[str, int | None]] = []
+
+    def sizes(self) -> dict[str, int]:
+        return {name: len(self.files[name]) for name in sorted(self.files)}
+
+    def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
+        return bytes(self._file(name)[offset : None if size is None else offset + size])
+
+    def append(self, name: str, *parts: Buffer) -> None:
+        self._check()
+        data, room = b"".join(parts), self.free_bytes()
+        self.files.setdefault(name, bytearray()).extend(data[:room])
+        if len(data) > room:
+            raise _error(errno.ENOSPC)
+
+    def sync(self, name: str) -> None:
+        file, synced = self._file(name), self._synced.get(name)
+        self.busy_s += self.sync_s
+        if self.failing:
+            # Linux drops the dirty pages, and a second try succeeds without them.
+            file[synced or 0 :] = bytes(len(file) - (synced or 0))
+        self._check()
+        self._undo.append((name, synced))
+        self._synced[name] = len(file)
+
+    def replace(self, name: str, *parts: Buffer) -> None:
+        self._check()
+        data = bytearray().join(parts)
+        if len(data) > self.free_bytes():
+            raise _error(errno.ENOSPC)
+        self.busy_s += 2 * self.sync_s
+        self.files[name], self._synced[name] = data, len(data)
+
+    def remove(self, name: str) -> None:
+        self.files.pop(name, None)
+        self._synced.pop(name, None)
+
+    def free_bytes(self) -> int:
+        return max(0, self.capacity_bytes - sum(map(len, self.files.values())))
+
+    def defer_syncs(self) -> list[tuple[str, int, bytearray]]:
+        """Take back the syncs of the call that has just run. They hold only once `finish_syncs` has them."""
+        deferred = []
+        while self._undo:
+            name, before = self._undo.pop()
+            if name in self._synced:
+                deferred.append((name, self._synced.pop(name), self.files[name]))
+                if before is not None:
+                    self._synced[name] = before
+        return deferred
+
+    def begin_call(self) -> None:
+        self.busy_s = 0.0
+        self._undo.clear()
+
+    def finish_syncs(self, deferred: list[tuple[str, int, bytearray]]) -> None:
+        for name, size, file in deferred:
+            if self.files.get(name) is file:
+                self._synced[name] = max(size, self._synced.get(name, 0))
+
+    def lose_power(self, random: Random, torn_tail: bool) -> None:
+        for name, file in list(self.files.items()):
+            synced = self._synced.get(name, 0)
+            kept = random.randint(synced, len(file)) if torn_tail else synced
+            if kept == 0 and name not in self._synced:
+                del self.files[name]
+                continue
+            del file[kept:]
+            if random.random() < 0.3:
+                # The length reached the disk, but not all of the data.
+                hole = random.randint(synced, kept)
+                file[hole:] = bytes(kept - hole)
+            self._synced[name] = kept
+
+    def snapshot(self) -> Snapshot:
+        return {name: bytes(file) for name, file in self.files.items()}
+
+    def restore(self, snapshot: Snapshot) -> None:
+        self.files = {name: bytearray(data) for name, data in snapshot.items()}
+        self._synced = self.sizes()
+
+    def flip_bits(self, random: Random, flips: int) -> None:
+        files = [file for file in self.files.values() if file]
+        for file in random.choices(files, list(map(len, files)), k=flips) if files else ():
+            file[random.randrange(len(file))] ^= 1 << random.randrange(8)
+
+    def _file(self, name: str) -> bytearray:
+        if name not in self.files:
+            raise _error(errno.ENOENT)
+        return self.files[name]
+
+    def _check(self) -> None:
+        if self.failing:
+            raise _error(errno.EIO)
+
+
+def _error(number: int) -> OSError:
+    return OSError(number, os.strerror(number))
