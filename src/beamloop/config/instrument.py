@@ -1,22 +1,31 @@
-"""`[instrument]`: the frame counter and the knobs."""
+"""`[instrument]`: the frame counter and the knobs. `[store]`: where the control state lives."""
 
-from typing import Literal
+from typing import Annotated, Literal
+
+import msgspec
 
 from beamloop.config.section import Section
 
+Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
+
 
 class KnobConfig(Section, frozen=True):
-    limits: tuple[float, float]
-    tolerance: float = 0.001  # Readbacks closer than this are the same position.
-    lag_s: float = 0.0  # After a move, how long until the beam sees its effect.
+    limits: tuple[float, float] | None = None  # None: the knob takes a name, as `sample` does.
+    tolerance: Annotated[float, msgspec.Meta(ge=0)] = 0.001  # Readbacks closer than this are one position.
+    lag_s: Seconds = 0.0  # After a move, how long until the beam sees its effect.
+
+    def __post_init__(self) -> None:
+        if self.limits is not None and not self.limits[0] <= self.limits[1]:
+            raise ValueError(f"limits are [lowest, highest], not {list(self.limits)}")
 
 
 class InstrumentConfig(Section, frozen=True):
     counter: str  # Where the detector's frame counter answers, as host:port.
     motors: str | None = None  # Where the knobs answer, as host:port.
     knobs: dict[str, KnobConfig] = {}  # `distance_mm`, if present, replaces the geometry's camera length.
-    readback_lag_s: float = 0.0
-    counter_lag_s: float = 0.0
+    readback_lag_s: Seconds = 0.0  # How old a readback may be.
+    counter_lag_s: Seconds = 0.0  # How old a reading of the counter may be, one exposure included.
+    move_timeout_s: Seconds = 120.0  # A move that takes longer is stopped.
 
 
 class StoreConfig(Section, frozen=True):

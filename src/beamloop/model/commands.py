@@ -24,3 +24,15 @@ class Reply(msgspec.Struct, frozen=True, omit_defaults=True):
     order: int | None = None
     reason: str | None = None
     epoch: int | None = None  # On a rejection, the current epoch.
+
+
+class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The log's entry for one command. Its reply never changes."""
+
+    number: int  # Counts all decisions, from 1. `reply.order` counts the accepted ones.
+    command: Command
+    sender: str  # What the server knew of the client. `command.by` is only a claim.
+    reply: Reply
+    state: Literal["rejected", "accepted", "started", "settled", "failed"]
+    targets: dict[str, float | str] = {}  # Absolute, also for a `step`.
+    failure: str = ""

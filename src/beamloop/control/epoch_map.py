@@ -1,0 +1,89 @@
+"""A follower's copy of the epoch map.
+
+The epochs and the watermark are always those of one instant, and never step back, even if the store does.
+Only frames below the watermark may be counted, as included or as captured: a boundary can still fall
+anywhere from `watermark.frame` on.
+"""
+
+import asyncio
+from bisect import bisect_right
+from collections.abc import Callable
+from contextlib import aclosing
+
+import msgspec
+
+from beamloop.control.store import Store, Writes
+from beamloop.model.epochs import Epoch, Watermark
+from beamloop.net.host import Host
+
+PREFIX = "map/"
+WATERMARK_KEY = PREFIX + "watermark"
+
+_EPOCH = msgspec.json.Decoder(Epoch)
+_WATERMARK = msgspec.json.Decoder(Watermark)
+
+
+def epoch_key(number: int) -> str:
+    return f"{PREFIX}epoch/{number:09d}"
+
+
+def map_writes(epochs: list[Epoch], watermark: Watermark | None) -> dict[str, bytes]:
+    writes = {epoch_key(epoch.number): msgspec.json.encode(epoch) for epoch in epochs}
+    return writes | ({WATERMARK_KEY: msgspec.json.encode(watermark)} if watermark else {})
+
+
+class EpochMap:
+    def __init__(self) -> None:
+        self.epochs: list[Epoch] = []  # `epochs[n].number == n`.
+        self.watermark: Watermark | None = None  # None until the detector has been armed.
+        # When the newest beat arrived, on this host's clock. None if it may have lain in the store for long.
+        self.heard_at: float | None = None
+        self.changed = asyncio.Event()  # Set at every update. Whoever waits on it clears it.
+
+    @property
+    def current(self) -> Epoch | None:
+        return self.epochs[-1] if self.epochs else None
+
+    def final_end(self, epoch: Epoch) -> int:
+        """Frames from `epoch.first_frame` up to this one belong to it for good. It never falls."""
+        if (end_frame := self.epochs[epoch.number].end_frame) is not None:
+            return end_frame
+        return max(epoch.first_frame, self.watermark.frame) if self.watermark else epoch.first_frame
+
+    def locate(self, run: int, frame: int) -> Epoch | None:
+        """None for a frame whose epoch is not final yet, or which the detector never counted."""
+        index = bisect_right(self.epochs, (run, frame), key=lambda epoch: (epoch.run, epoch.first_frame)) - 1
+        if index < 0 or (epoch := self.epochs[index]).run != run or frame >= self.final_end(epoch):
+            return None
+        return epoch
+
+    def apply(self, entries: Writes, now: float | None) -> list[Epoch]:
+        """Take in one update of the store. Returns the epochs that are new or have closed, in order."""
+        changed = []
+        for key, value in sorted(entries.items()):
+            if value is None:
+                continue
+            if key == WATERMARK_KEY:
+                mark, known = _WATERMARK.decode(value), self.watermark
+                if known is None or (
+                    mark.beat > known.beat and (mark.run, mark.frame) >= (known.run, known.frame)
+                ):
+                    self.watermark, self.heard_at = mark, now
+            elif (epoch := _EPOCH.decode(value)).number == len(self.epochs):
+                self.epochs.append(epoch)
+                changed.append(epoch)
+            elif self.epochs[epoch.number].end_frame is None and epoch != self.epochs[epoch.number]:
+                self.epochs[epoch.number] = epoch
+                changed.append(epoch)
+        self.changed.set()
+        return changed
+
+    async def follow(
+        self, host: Host, store: Store, on_change: Callable[[list[Epoch]], None] | None = None
+    ) -> None:
+        """Runs until cancelled. `on_change` is called after every update, with what `apply` returned."""
+        async with aclosing(store.watch(PREFIX)) as updates:
+            async for update in updates:
+                changed = self.apply(update.entries, None if update.whole else host.now())
+                if on_change:
+                    on_change(changed)

@@ -1,0 +1,117 @@
+"""How the agent talks to a frame counter and to knobs, and the serving side of both.
+
+A simulator, a replay or a gateway registers `serve_counter` and `serve_knobs` on its router.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Protocol, TypeAlias
+
+import msgspec
+
+from beamloop.errors import Refused
+from beamloop.net.calls import Done, Router
+from beamloop.net.wire import Message
+
+Setting: TypeAlias = dict[str, float | str]
+
+MAX_SERIES = 32  # A reading lists the newest ones.
+
+
+class Series(msgspec.Struct, frozen=True):
+    """The frames of one arming of the detector."""
+
+    id: str  # Never used for another arming. Detectors reuse their own ids, so add something random.
+    first_frame: int
+    captured: int  # One more than the newest frame's number; `first_frame` while there is none.
+    run: int | None = None  # Frames can be sent once the agent has assigned this.
+
+
+class ReadCounter(Message, frozen=True):
+    pass
+
+
+class CounterReading(Message, frozen=True):
+    series: tuple[Series, ...]  # Oldest first, empty before the first arming. All but the last have ended.
+
+
+class AssignRun(Message, frozen=True):
+    series: str
+    run: int
+
+
+class ReadKnobs(Message, frozen=True):
+    term: int  # From now on, orders of lower terms are refused.
+
+
+class KnobReading(Message, frozen=True):
+    """The state of all knobs at one instant, at most `readback_lag_s` ago."""
+
+    values: Setting
+    moving: bool
+    # Differs from every earlier stamp once any knob has started to move, by command or by hand, and after a
+    # restart. Two readings with one stamp thus vouch for the time between them.
+    stamp: str
+    lag_s: float = 0.0  # For the latest move, if longer than the knob's configured `lag_s`.
+    cell: str = ""  # The text of the mounted sample's cell file, if the instrument knows it.
+
+
+class MoveKnobs(Message, frozen=True):
+    term: int
+    order: int
+    command: str
+    targets: Setting  # Absolute. Empty: stop everything.
+
+
+class Knobs(Protocol):
+    def read(self) -> KnobReading: ...
+
+    def move(self, command: str, targets: Setting) -> None:
+        """Start the move and return. Called once for each command. May raise `Refused`."""
+
+    def stop(self, command: str) -> None: ...
+
+
+def serve_counter(
+    router: Router, read: Callable[[], Sequence[Series]], assign: Callable[[str, int], None]
+) -> None:
+    """`assign(series id, run)` is called for each series that `read` lists without a run."""
+
+    async def answer_read(_: ReadCounter, __: memoryview) -> CounterReading:
+        return CounterReading(tuple(read()[-MAX_SERIES:]))
+
+    async def answer_assign(request: AssignRun, _: memoryview) -> Done:
+        if any(series.id == request.series and series.run is None for series in read()):
+            assign(request.series, request.run)
+        return Done()
+
+    router.call(ReadCounter, answer_read)
+    router.call(AssignRun, answer_assign)
+
+
+def serve_knobs(router: Router, knobs: Knobs) -> None:
+    """Fences off deposed agents, and carries out each order at most once and never after a later one."""
+    newest_term = newest_order = 0
+
+    def fence(term: int) -> None:
+        nonlocal newest_term
+        if term < newest_term:
+            raise Refused(f"The knobs obey the agent of term {newest_term}, and this one has term {term}.")
+        newest_term = term
+
+    async def answer_read(request: ReadKnobs, _: memoryview) -> KnobReading:
+        fence(request.term)
+        return knobs.read()
+
+    async def answer_move(request: MoveKnobs, _: memoryview) -> Done:
+        nonlocal newest_order
+        fence(request.term)
+        if request.order > newest_order:
+            newest_order = request.order
+            if request.targets:
+                knobs.move(request.command, request.targets)
+            else:
+                knobs.stop(request.command)
+        return Done()
+
+    router.call(ReadKnobs, answer_read)
+    router.call(MoveKnobs, answer_move)

@@ -1,0 +1,118 @@
+"""Picks one active node among standbys, and fences the others out of the store.
+
+Time only decides when a standby tries. Safety comes from the store: every commit of a holder compares and
+advances the lease's own entry. So a deposed holder can commit nothing, and neither can a holder's own delayed
+request.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import NoReturn
+
+import msgspec
+
+from beamloop.control.store import Store, Writes
+from beamloop.errors import BeamloopError, Unreachable
+from beamloop.net.host import Host
+
+log = logging.getLogger(__name__)
+
+PREFIX = "lease/"
+RENEW_S = 0.1
+EXPIRY_S = 0.6
+POLL_S = 0.05
+
+
+class Deposed(BeamloopError):
+    """Another node holds the lease now. The commit took no effect."""
+
+
+class Holder(msgspec.Struct, frozen=True):
+    node: str
+    term: int
+    token: int  # Drawn at each takeover, so that no two tenures look alike.
+    beat: int
+
+
+def holder_in(entry: bytes) -> Holder:
+    return msgspec.json.decode(entry, type=Holder)
+
+
+class Lease:
+    def __init__(self, host: Host, store: Store, name: str, holder: Holder) -> None:
+        self.term = holder.term  # Higher than that of every earlier holder.
+        self._host = host
+        self._store = store
+        self._key = PREFIX + name
+        self._holder = holder
+        self._beat = holder.beat
+        self._turn = asyncio.Lock()
+        self._renewed_at = host.now()
+
+    async def commit(self, writes: Writes) -> None:
+        """Write while still the holder, or raise `Deposed`.
+
+        After `Unreachable` the writes may or may not have been made, but never later than the next commit
+        that succeeds. So it is safe to send them again, or newer ones.
+        """
+        async with self._turn:
+            while True:
+                self._beat += 1
+                renewed = msgspec.structs.replace(self._holder, beat=self._beat)
+                expected = {self._key: msgspec.json.encode(self._holder)}
+                if await self._store.commit(expected, {**writes, self._key: msgspec.json.encode(renewed)}):
+                    self._holder, self._renewed_at = renewed, self._host.now()
+                    return
+                entry = await self._store.get(self._key)
+                if entry is None or (holder := holder_in(entry)).token != self._holder.token:
+                    raise Deposed(f"{self._host.name} no longer holds {self._key}.")
+                self._holder = holder
+
+    async def keep(self) -> NoReturn:
+        """Renew the lease whenever no commit has done so. Ends with `Deposed`."""
+        while True:
+            await asyncio.sleep(POLL_S)
+            if self._host.now() - self._renewed_at >= RENEW_S and not self._turn.locked():
+                with suppress(Unreachable):
+                    await self.commit({})
+
+
+async def acquire(host: Host, store: Store, name: str) -> Lease:
+    """Wait until the lease is free, silent for `EXPIRY_S`, or held by an earlier process of this node."""
+    key, token = PREFIX + name, host.random.getrandbits(63)
+    seen: bytes | None = None
+    silent_s = 0.0
+    while True:
+        try:
+            entry = await store.get(key)
+            # Only time in which the store answered counts as silence: the holder could not renew otherwise.
+            silent_s = silent_s + POLL_S if entry == seen else 0.0
+            seen = entry
+            holder = holder_in(entry) if entry else None
+            if holder is None or holder.node == host.name or silent_s >= EXPIRY_S:
+                mine = Holder(host.name, holder.term + 1 if holder else 1, token, 0)
+                if await store.commit({key: entry}, {key: msgspec.json.encode(mine)}):
+                    return Lease(host, store, name, mine)
+        except Unreachable:
+            silent_s = min(silent_s, EXPIRY_S / 2)
+        await asyncio.sleep(POLL_S)
+
+
+async def lead(host: Host, store: Store, name: str, work: Callable[[Lease], Awaitable[None]]) -> NoReturn:
+    """Run `work` whenever this node holds the lease, and cancel it when the lease is lost.
+
+    If `work` returns or lets `Unreachable` escape, it starts again under a new term.
+    """
+    while True:
+        lease = await acquire(host, store, name)
+        log.info("active as %s, term %d", name, lease.term)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                keeping = tasks.create_task(lease.keep())
+                await work(lease)
+                keeping.cancel()
+        except* (Deposed, Unreachable) as errors:
+            log.warning("standing by as %s: %s", name, errors.exceptions[0])
+        await asyncio.sleep(POLL_S)

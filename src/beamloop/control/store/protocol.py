@@ -1,0 +1,48 @@
+"""What clients and store nodes say to each other. Entries travel in the payload, which may be large."""
+
+from collections.abc import Mapping
+from typing import NamedTuple, TypeAlias
+
+import msgspec
+
+from beamloop.net.wire import Message
+
+# Both stores have the same limits, which lie inside etcd's defaults of 128 operations and 1.5 MiB.
+MAX_COMMIT_KEYS = 120
+MAX_COMMIT_BYTES = 1 << 20
+
+HEARTBEAT_S = 0.15  # A watch that has nothing to report says so this often.
+
+Writes: TypeAlias = Mapping[str, bytes | None]
+"""None stands for an absent key."""
+
+ENTRIES = msgspec.msgpack.Decoder(dict[str, bytes | None])
+
+
+class Update(NamedTuple):
+    """One step of a watch. It holds whole commits, so the state after it is one that the store was in."""
+
+    entries: dict[str, bytes | None]  # None: deleted.
+    whole: bool  # True: these are all the entries. Forget any others.
+
+
+class StoreRead(Message, frozen=True):
+    keys: tuple[str, ...] = ()
+    prefixes: tuple[str, ...] = ()
+
+
+class StoreWatch(Message, frozen=True):
+    prefixes: tuple[str, ...]
+
+
+class StoreEntries(Message, frozen=True):
+    pass
+
+
+class StoreCommit(Message, frozen=True):
+    expect: dict[str, bytes | None]
+    writes: dict[str, bytes | None]
+
+
+class StoreCommitted(Message, frozen=True):
+    applied: bool

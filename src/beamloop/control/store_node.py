@@ -1,0 +1,26 @@
+"""The `store` role."""
+
+from beamloop.config.cluster import Cluster, Node
+from beamloop.control.store.server import StoreServer
+from beamloop.control.store.single import File, SingleDatabase
+from beamloop.control.store.sqlite import SqliteFile
+from beamloop.errors import InputError
+from beamloop.net.calls import Router
+from beamloop.net.health import Health, HealthRequest
+from beamloop.net.host import Host
+
+
+async def run(host: Host, cluster: Cluster, node: Node, *, file: File | None = None) -> None:
+    if len(cluster.nodes("store")) > 1:
+        raise InputError('SQLite takes one store node. Remove the others, or set [store] kind = "etcd".')
+    folder = cluster.path(cluster.data) / node.name
+    database = SingleDatabase(host, file or SqliteFile(folder / "control.sqlite"))
+
+    async def health(_: HealthRequest, __: memoryview) -> Health:
+        return database.health()
+
+    router = Router()
+    router.call(HealthRequest, health)
+    StoreServer(database, router)
+    async with host.listen(node.address, router):
+        await database.run()
