@@ -17,11 +17,13 @@ ENTRY = np.dtype(
         ("stream", "<i8"),  # With `sequence` and `row`: where the record that counts is stored.
         ("sequence", "<u4"),
         ("row", "<u4"),
+        ("first_peak", "<u4"),  # Its place among the peaks of that batch.
         ("checksum", "<u4"),
         ("outcome_checksum", "<u4"),
         ("resolution_a", "<f4"),
         ("marks", "<u2"),  # Mark.
         ("n_peaks", "<u2"),
+        ("stamp", "<u2"),  # The low bits of its time, to notice two frames under one number.
         ("slot", "<u2"),
         ("lane", "<u2"),
         ("status", "u1"),  # records.Status.

@@ -1,0 +1,84 @@
+"""The fold itself. Folding is a join in a lattice: any order and any repetition give the same entries."""
+
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.model.entries import Mark
+from beamloop.model.records import Status, Table
+from beamloop.science.jit import kernel
+
+Places = npt.NDArray[np.int64]
+
+_STORED_HIT, _HIT, _USABLE = Mark.STORED_HIT.value, Mark.HIT.value, Mark.USABLE.value
+_NO_BEAM, _NO_JET, _OTHER = Mark.NO_BEAM.value, Mark.NO_JET.value, Mark.OTHER_REDUCTION.value
+_INDEXED = Status.INDEXED.value
+
+
+@kernel()
+def _row_order(marks: int, checksum: int) -> int:
+    """`records.row_rank`, with the marks to settle ties: all blanks have one checksum."""
+    return ((marks & _STORED_HIT) == 0) << 48 | checksum << 16 | marks
+
+
+@kernel()
+def fold_rows(
+    page: Table, places: Places, rows: Table, origins: Table, marks: npt.NDArray[np.uint16], news: Places
+) -> int:
+    """Sets `news` to 1 for the first record of each frame. Returns how many were another frame than the one held."""
+    conflicts = 0
+    for i in range(len(places)):
+        entry, row, origin = page[places[i]], rows[i], origins[i]
+        stamp = np.int64(row.time_s * 1e6) & 0xFFFF
+        if entry.marks == 0:
+            news[i] = 1
+        else:
+            both_hits = entry.marks & marks[i] & _STORED_HIT and not (entry.marks | marks[i]) & _OTHER
+            if entry.stamp != stamp or (both_hits and entry.checksum != row.checksum):
+                conflicts += 1
+            held = _row_order(np.int64(entry.marks), np.int64(entry.checksum))
+            if held <= _row_order(np.int64(marks[i]), np.int64(row.checksum)):
+                continue
+        entry.marks, entry.checksum, entry.n_peaks = marks[i], row.checksum, row.n_peaks
+        entry.stamp, entry.slot, entry.lane = stamp, row.slot, row.lane
+        entry.stream, entry.sequence = origin.stream, origin.sequence
+        entry.row, entry.first_peak = origin.row, origin.first_detail
+    return conflicts
+
+
+@kernel()
+def fold_outcomes(page: Table, places: Places, outcomes: Table, news: Places) -> None:
+    """The order is `records.outcome_rank`. Sets `news` to 1 for the first outcome that indexes a frame."""
+    for i in range(len(places)):
+        entry, outcome = page[places[i]], outcomes[i]
+        if entry.status and (entry.status, entry.outcome_checksum) <= (outcome.status, outcome.checksum):
+            continue
+        news[i] = outcome.status == _INDEXED and entry.status != _INDEXED
+        entry.status, entry.outcome_checksum = outcome.status, outcome.checksum
+        entry.reason, entry.n_crystals = outcome.reason, outcome.n_crystals
+        entry.resolution_a = outcome.resolution_a
+
+
+@kernel()
+def summarise(page: Table, slice_frames: int, which: Places, slices: Table) -> None:
+    """Recount these slices of the page. `captured` is left alone, and an outcome counts only for a hit."""
+    for index in which:
+        counts = slices[index]
+        counts.included = counts.hits = counts.refined = counts.indexed = counts.multiple = 0
+        counts.no_beam = counts.no_jet = counts.other_reduction = 0
+        counts.usable = counts.usable_hits = counts.usable_refined = counts.usable_indexed = 0
+        for entry in page[index * slice_frames : (index + 1) * slice_frames]:
+            usable = (entry.marks & _USABLE) != 0
+            counts.included += entry.marks != 0
+            counts.usable += usable
+            counts.no_beam += (entry.marks & _NO_BEAM) != 0
+            counts.no_jet += (entry.marks & _NO_JET) != 0
+            counts.other_reduction += (entry.marks & _OTHER) != 0
+            if entry.marks & _HIT:
+                refined, indexed = entry.status != 0, entry.status == _INDEXED
+                counts.hits += 1
+                counts.refined += refined
+                counts.indexed += indexed
+                counts.multiple += indexed and entry.n_crystals > 1
+                counts.usable_hits += usable
+                counts.usable_refined += usable and refined
+                counts.usable_indexed += usable and indexed

@@ -1,0 +1,56 @@
+"""Batches of one kind and run, joined so that they are folded in a few array operations."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records, Table
+
+ORIGIN = np.dtype([("stream", "<i8"), ("sequence", "<u4"), ("row", "<u4"), ("first_detail", "<u4")])
+
+_DETAIL_COUNT = {Kind.FRAMES: "n_peaks", Kind.OUTCOMES: "n_crystals"}
+
+
+@dataclass(slots=True)
+class Parcel:
+    kind: Kind
+    run: int
+    batches: list[BatchId]
+    rows: Table
+    origins: Table  # ORIGIN: where each row is stored.
+    details: Table
+    detail_starts: npt.NDArray[np.int64]
+    waiting: npt.NDArray[np.int64]  # The places of the rows not yet folded, by rising frame number.
+
+    @classmethod
+    def of(cls, batches: Sequence[tuple[BatchId, Records]]) -> "Parcel":
+        kind, run = batches[0][1].kind, batches[0][1].run
+        # Joining bytes is ten times as fast as concatenating structured arrays.
+        rows = np.frombuffer(bytearray().join(part.rows.tobytes() for _, part in batches), ROW_TYPE[kind])
+        details = np.frombuffer(
+            bytearray().join(part.details.tobytes() for _, part in batches), DETAIL_TYPE[kind]
+        )
+        ids = [batch for batch, _ in batches]
+        sizes = np.array([len(part.rows) for _, part in batches])
+        first_rows = np.repeat(np.cumsum(sizes) - sizes, sizes)
+        counts = rows[_DETAIL_COUNT[kind]]
+        starts = np.cumsum(counts, dtype=np.int64) - counts
+        origins = np.empty(len(rows), ORIGIN)
+        origins["stream"], origins["sequence"] = np.repeat(np.array(ids, np.int64).T, sizes, axis=1)
+        origins["row"] = np.arange(len(rows)) - first_rows
+        origins["first_detail"] = starts - starts[first_rows]
+        return cls(kind, run, ids, rows, origins, details, starts, np.argsort(rows["frame"], kind="stable"))
+
+    @property
+    def size_bytes(self) -> int:
+        return self.rows.nbytes + self.origins.nbytes + self.details.nbytes
+
+    def records(self, places: npt.NDArray[np.int64]) -> Records:
+        """The rows at these places, with their details."""
+        rows = self.rows.take(places)
+        counts = rows[_DETAIL_COUNT[self.kind]].astype(np.int64)
+        shifts = self.detail_starts[places] - (np.cumsum(counts) - counts)
+        details = self.details.take(np.repeat(shifts, counts) + np.arange(counts.sum()))
+        return Records(self.kind, self.run, rows, details)

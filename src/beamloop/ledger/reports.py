@@ -1,0 +1,44 @@
+"""Which batches count: those that two different nodes have reported as synced.
+
+A batch that a ledger has already published is *vouched* for, and needs only one report. A first report's content is
+dropped, because the second brings it again. So a batch that stays on one node costs no memory.
+"""
+
+from collections import defaultdict
+
+from beamloop.model.records import BatchId
+from beamloop.storage.batchset import BatchSet
+
+
+class Reports:
+    def __init__(self, accepted: BatchSet) -> None:
+        self.accepted = accepted
+        self.vouched = BatchSet()
+        self._once = BatchSet()
+        self._first_from: defaultdict[str, BatchSet] = defaultdict(BatchSet)
+
+    def report(self, node: str, batch: BatchId) -> bool:
+        """Whether the batch counts from now on. True at most once for each batch."""
+        if batch in self.accepted:
+            return False
+        if batch not in self.vouched:
+            if batch not in self._once:
+                self._once.add(batch)
+                self._first_from[node].add(batch)
+                return False
+            if batch in self._first_from[node]:
+                return False
+        self.accepted.add(batch)
+        return True
+
+    def vouch(self, batches: BatchSet) -> list[str]:
+        """Accept these on one report. Returns the nodes that must repeat theirs."""
+        self.vouched.update(batches)
+        self._once -= self.accepted
+        for node, first in self._first_from.items():
+            self._first_from[node] = first - self.accepted
+        return [node for node, first in self._first_from.items() if first & self.vouched]
+
+    def owed(self) -> BatchSet:
+        """What was published, and has not arrived here."""
+        return self.vouched - self.accepted

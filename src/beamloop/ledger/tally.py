@@ -1,0 +1,147 @@
+"""The join of records to the epoch map: batches and the map go in, books come out. No I/O.
+
+A row waits until its frame lies below the watermark and its page is in memory. It is then folded into the book of
+the epoch that holds its frame number. Nothing else about a row, least of all when it arrived, chooses its epoch.
+"""
+
+from bisect import bisect_right
+from collections.abc import Iterable
+
+import numpy as np
+
+from beamloop.ledger import kernels
+from beamloop.ledger.book import Book
+from beamloop.ledger.capture_clock import Place
+from beamloop.ledger.marking import mark
+from beamloop.ledger.parcel import Parcel
+from beamloop.model.entries import Grid
+from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.records import BatchId, Kind, Records, Table
+from beamloop.storage.batchset import BatchSet
+
+MAX_WAITING_BYTES = 256 << 20  # When full, the logs are not read. They keep everything, so only time is lost.
+
+Changes = dict[int, list[int]]
+"""By epoch, the slices that may have changed. An empty list: only the epoch's own state did."""
+
+
+class Tally:
+    def __init__(self, grid: Grid) -> None:
+        self.grid = grid
+        self.books: list[Book] = []  # `books[n].epoch.number == n`.
+        self.expired = Place(-1, 0)  # Frames before this can no longer be resent.
+        self.strays = 0  # Rows of frames that the detector's counter never reached or that no epoch holds.
+        self.waiting_bytes = 0
+        self._frontier = Place(-1, 0)
+        self._arrived: dict[tuple[Kind, int], list[tuple[BatchId, Records]]] = {}
+        self._parcels: list[Parcel] = []
+        self._touched: set[int] = set()
+        self._first_young = 0  # The books before this one have expired as a whole.
+
+    @property
+    def full(self) -> bool:
+        return self.waiting_bytes > MAX_WAITING_BYTES
+
+    def take(self, batch: BatchId, records: Records) -> None:
+        if records.kind != Kind.WITNESS and len(records.rows):
+            self._arrived.setdefault((records.kind, records.run), []).append((batch, records))
+            self.waiting_bytes += records.rows.nbytes + records.details.nbytes
+
+    def chart(self, epochs: Iterable[Epoch], watermark: Watermark | None) -> None:
+        """Take in the epochs that are new or have closed, and the watermark of the same instant."""
+        for epoch in epochs:
+            if epoch.number == len(self.books):
+                self.books.append(Book(epoch, self.grid))
+            book = self.books[epoch.number]
+            if epoch.end_frame is not None:
+                book.epoch = epoch
+                book.capture(epoch.end_frame - epoch.first_frame)
+            self._touched.add(epoch.number)
+        if self.books:
+            newest = self.books[-1]
+            if watermark and watermark.run == newest.epoch.run and newest.epoch.end_frame is None:
+                newest.capture(watermark.frame - newest.epoch.first_frame)
+            self._frontier = Place(newest.epoch.run, newest.epoch.first_frame + newest.captured)
+            self._touched.add(newest.epoch.number)
+
+    def expire(self, place: Place) -> None:
+        self.expired = run, frame = max(self.expired, place)
+        for book in self.books[self._first_young :]:
+            epoch = book.epoch
+            if (epoch.run, epoch.first_frame) > (run, frame):
+                break
+            expired = book.captured if epoch.run < run else min(book.captured, frame - epoch.first_frame)
+            if expired > book.expired:
+                book.expired = expired
+                self._touched.add(epoch.number)
+            if epoch.end_frame is not None and book.expired == book.captured:
+                self._first_young = epoch.number + 1
+
+    def fold(self) -> Changes:
+        """Fold every row that need not wait."""
+        self._parcels += map(Parcel.of, self._arrived.values())
+        self._arrived = {}
+        for parcel in self._parcels:
+            self._fold_parcel(parcel)
+        self._parcels = [parcel for parcel in self._parcels if len(parcel.waiting)]
+        self.waiting_bytes = sum(parcel.size_bytes for parcel in self._parcels)
+        touched, self._touched = sorted(self._touched), set()
+        return {number: self.books[number].settle() for number in touched}
+
+    def unfolded(self) -> BatchSet:
+        """The batches taken of which some row may still be waiting."""
+        arrived = (batch for batches in self._arrived.values() for batch, _ in batches)
+        return BatchSet.of([*arrived, *(batch for parcel in self._parcels for batch in parcel.batches)])
+
+    def waits_for_pages(self) -> bool:
+        """Whether, after `fold`, a row below the watermark is still waiting."""
+        return any(self._first_place(parcel) < self._frontier for parcel in self._parcels)
+
+    def locate(self, run: int, frame: int) -> Book | None:
+        """The book that holds this frame for good."""
+        index = self._index_at(run, frame)
+        book = self.books[index] if index >= 0 else None
+        if book and book.epoch.run == run and frame < book.epoch.first_frame + book.captured:
+            return book
+        return None
+
+    def _index_at(self, run: int, frame: int) -> int:
+        return bisect_right(self.books, (run, frame), key=lambda b: (b.epoch.run, b.epoch.first_frame)) - 1
+
+    @staticmethod
+    def _first_place(parcel: Parcel) -> Place:
+        return Place(parcel.run, int(parcel.rows["frame"][parcel.waiting[0]]))
+
+    def _fold_parcel(self, parcel: Parcel) -> None:
+        if self._first_place(parcel) >= self._frontier:
+            return
+        frames = parcel.rows["frame"][parcel.waiting]
+        left, start = [], 0
+        while start < len(frames) and (parcel.run, frame := int(frames[start])) < self._frontier:
+            if (book := self.locate(parcel.run, frame)) is None:
+                self.strays += 1
+                start += 1
+                continue
+            first, size = book.epoch.first_frame, self.grid.window_frames
+            number = (frame - first) // size
+            end = int(np.searchsorted(frames, first + min((number + 1) * size, book.captured)))
+            if (page := book.page(number)) is None:
+                left.append(parcel.waiting[start:end])
+            else:
+                places = frames[start:end] - (first + number * size)
+                self._fold_page(book, page, places, parcel, parcel.waiting[start:end])
+                book.wrote(number, places)
+                self._touched.add(book.epoch.number)
+            start = end
+        parcel.waiting = np.concatenate([*left, parcel.waiting[start:]])
+
+    def _fold_page(
+        self, book: Book, page: Table, places: kernels.Places, parcel: Parcel, chosen: kernels.Places
+    ) -> None:
+        records, news = parcel.records(chosen), np.zeros(len(chosen), np.int64)
+        if parcel.kind == Kind.FRAMES:
+            marks = mark(records, book.epoch)
+            origins = parcel.origins.take(chosen)
+            book.conflicts += kernels.fold_rows(page, places, records.rows, origins, marks, news)
+        else:
+            kernels.fold_outcomes(page, places, records.rows, news)
