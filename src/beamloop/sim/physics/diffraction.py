@@ -1,0 +1,236 @@
+"""Bragg spots of crystals in fresh orientations.
+
+A lattice shows the reflections that lie closest to the Ewald sphere, favouring low resolution. Every spot can be
+detected: it is bright enough for its background, and clear of bad pixels and of the other spots. The geometry here is
+written independently of the pipeline's, so that an error in either shows as a disagreement.
+"""
+
+import math
+from typing import NamedTuple
+
+import gemmi
+import numpy as np
+
+from beamloop.science.cell import Cell
+from beamloop.science.jit import kernel
+from beamloop.sim.physics.sensor import Image
+from beamloop.sim.physics.truth import Phase
+from beamloop.sim.scenario import Detector, median_and_sigma
+
+SPOT_SIGMA_PIXELS = 0.7
+SEPARATION_PIXELS = 4.5
+MAX_SPOTS_A_LATTICE = 1000
+_MAX_CANDIDATES = 8192
+
+
+class Pattern(NamedTuple):
+    spots: Image  # (n, 3): fs, ss, expected photons.
+    bases: Image  # (lattices, 3, 3): conventional rows in angstrom. Empty when the spots lie on no lattice.
+
+
+class Exposure(NamedTuple):
+    wave_number: float
+    distance_pixels: float
+    q_max: float
+    d_min_a: float
+    cell_spread: float
+    median_peaks: float
+    sigma_peaks: float
+    min_peaks: float
+    least_photons: float
+
+
+def least_photons(phase: Phase) -> float:
+    """The faintest spot whose two brightest pixels stand clear of the top of the solvent ring."""
+    return 60 + 45 * math.sqrt(phase.sample.background_photons + phase.sample.solvent_ring_photons)
+
+
+class Crystals:
+    """The crystals of one form, under one phase."""
+
+    def __init__(self, detector: Detector, phase: Phase, second_cell: bool, brightness: float) -> None:
+        sample = phase.sample
+        basis = Cell(*(sample.second_cell if second_cell and sample.second_cell else sample.cell)).basis
+        distance_pixels = phase.distance_mm / detector.pixel_mm
+        corner = math.atan2(math.hypot(*detector.shape) / 2, distance_pixels)
+        q_max = min(1 / sample.d_min_a, 2 * math.sin(corner / 2) / detector.wavelength_a)
+        # The search solves for the last index, so that one should have the widest range.
+        self._order = np.argsort(np.linalg.norm(basis, axis=1), kind="stable")
+        self._basis = basis[self._order]
+        self._absent = np.ascontiguousarray(_absences(sample.space_group).transpose(self._order))
+        median_peaks, sigma_peaks = median_and_sigma(sample.peaks)
+        self._exposure = Exposure(
+            1 / detector.wavelength_a,
+            distance_pixels,
+            q_max,
+            float(sample.d_min_a),
+            float(sample.cell_spread),
+            float(median_peaks),
+            float(sigma_peaks),
+            float(detector.min_peaks),
+            brightness * least_photons(phase),
+        )
+
+    def pattern(self, seed: int, lattices: int, on_lattice: bool, unfit: Image) -> Pattern:
+        spots, bases = np.empty((lattices * MAX_SPOTS_A_LATTICE, 3)), np.empty((lattices, 3, 3))
+        count = _pattern(seed, self._basis, self._absent, self._exposure, on_lattice, unfit, spots, bases)
+        conventional = np.empty_like(bases)
+        conventional[:, self._order] = bases
+        return Pattern(spots[:count], conventional[: lattices * on_lattice])
+
+
+def _absences(space_group: str) -> Image:
+    """Whether a reflection is absent, looked up by `_residue` of each index. Absences repeat every 12."""
+    hkl = np.indices((13, 13, 13), np.int32).reshape(3, -1).T
+    operations = gemmi.find_spacegroup_by_name(space_group).operations()
+    return np.asarray(operations.systematic_absences(np.ascontiguousarray(hkl))).reshape(13, 13, 13)
+
+
+@kernel(inline="always")
+def _residue(index: int) -> int:
+    """Zero is kept apart from 12, because screw axes only thin out the reflections along them."""
+    return (index - 1) % 12 + 1 if index else 0
+
+
+@kernel()
+def _orient(basis: Image, spread: float, turned: Image, reciprocal: Image) -> float:
+    """Turn the basis at random and scatter its edges. Returns the cell's volume."""
+    w, x, y, z = np.random.randn(), np.random.randn(), np.random.randn(), np.random.randn()
+    twice = 2 / (w * w + x * x + y * y + z * z)
+    for row in range(3):
+        a, b, c = basis[row, 0], basis[row, 1], basis[row, 2]
+        u, v, t = y * c - z * b, z * a - x * c, x * b - y * a
+        scale = 1 + spread * np.random.randn()
+        turned[row, 0] = scale * (a + twice * (w * u + y * t - z * v))
+        turned[row, 1] = scale * (b + twice * (w * v + z * u - x * t))
+        turned[row, 2] = scale * (c + twice * (w * t + x * v - y * u))
+    volume = 0.0
+    for row in range(3):
+        for axis in range(3):
+            i, j, m, n = (row + 1) % 3, (row + 2) % 3, (axis + 1) % 3, (axis + 2) % 3
+            reciprocal[row, axis] = turned[i, m] * turned[j, n] - turned[i, n] * turned[j, m]
+        volume += turned[row, 0] * reciprocal[row, 0]
+    for entry in range(9):
+        reciprocal[entry // 3, entry % 3] /= volume
+    return abs(volume)
+
+
+@kernel()
+def _near_sphere(
+    turned: Image, star: Image, absent: Image, exposure: Exposure, width: float, found: Image
+) -> int:
+    """Reflections within `width` of the Ewald sphere, as rows of pixels from the beam and a rank. Lower is brighter."""
+    wave_number, q_max = exposure.wave_number, exposure.q_max
+    h_max = int(q_max * math.sqrt(turned[0, 0] ** 2 + turned[0, 1] ** 2 + turned[0, 2] ** 2))
+    k_max = int(q_max * math.sqrt(turned[1, 0] ** 2 + turned[1, 1] ** 2 + turned[1, 2] ** 2))
+    cx, cy, cz = star[2, 0], star[2, 1], star[2, 2]
+    square = cx * cx + cy * cy + cz * cz
+    count = 0
+    for h in range(-h_max, h_max + 1):
+        for k in range(-k_max, k_max + 1):
+            # The outgoing ray is p + l c*. It has the incoming ray's length at two values of l.
+            px, py = h * star[0, 0] + k * star[1, 0], h * star[0, 1] + k * star[1, 1]
+            pz = h * star[0, 2] + k * star[1, 2] + wave_number
+            along = px * cx + py * cy + pz * cz
+            discriminant = along * along - square * (px * px + py * py + pz * pz - wave_number**2)
+            if discriminant <= 0:
+                continue
+            root = math.sqrt(discriminant)
+            for side in (-1.0, 1.0):
+                exact = (side * root - along) * (1 / square)
+                whole = np.rint(exact)
+                miss = abs(whole - exact) * max(root, square) * (1 / wave_number)
+                if miss > width:
+                    continue
+                x, y, z = px + whole * cx, py + whole * cy, pz + whole * cz
+                q_squared = x * x + y * y + (z - wave_number) ** 2
+                if z <= 0 or q_squared > q_max**2 or absent[_residue(h), _residue(k), _residue(int(whole))]:
+                    continue
+                rank = miss * math.exp(q_squared * exposure.d_min_a**2) / (0.5 + 0.5 * np.random.random())
+                if rank <= width and count < len(found):
+                    found[count, 0] = x / z * exposure.distance_pixels
+                    found[count, 1] = y / z * exposure.distance_pixels
+                    found[count, 2] = rank
+                    count += 1
+    return count
+
+
+@kernel()
+def _has_room(fs: float, ss: float, unfit: Image, spots: Image, count: int) -> bool:
+    rows, columns = unfit.shape
+    if not (0 <= fs <= columns - 1 and 0 <= ss <= rows - 1) or unfit[int(ss + 0.5), int(fs + 0.5)]:
+        return False
+    for other in range(count):
+        if (spots[other, 0] - fs) ** 2 + (spots[other, 1] - ss) ** 2 < SEPARATION_PIXELS**2:
+            return False
+    return True
+
+
+@kernel()
+def _pattern(
+    seed: int,
+    basis: Image,
+    absent: Image,
+    exposure: Exposure,
+    on_lattice: bool,
+    unfit: Image,
+    spots: Image,
+    bases: Image,
+) -> int:
+    np.random.seed(seed)
+    found, star = np.empty((_MAX_CANDIDATES, 3)), np.empty((3, 3))
+    count = 0
+    for lattice in range(len(bases)):
+        volume = _orient(basis, exposure.cell_spread, bases[lattice], star)
+        drawn = exposure.median_peaks * math.exp(exposure.sigma_peaks * np.random.randn())
+        wanted, first = int(min(max(drawn + 0.5, exposure.min_peaks), MAX_SPOTS_A_LATTICE)), count
+        # A shell of this half-width holds several times the reflections wanted. If too few fit, it is doubled.
+        width = 7 * wanted / (2 * math.pi * exposure.q_max**2 * volume)
+        for _ in range(6):
+            count = first
+            left = _near_sphere(bases[lattice], star, absent, exposure, width, found)
+            while left and count < first + wanted:
+                best = 0
+                for candidate in range(left):
+                    best = candidate if found[candidate, 2] < found[best, 2] else best
+                x, y = found[best, 0], found[best, 1]
+                left -= 1
+                for column in range(3):
+                    found[best, column] = found[left, column]
+                if not on_lattice:
+                    radius = math.sqrt(x * x + y * y) * (1 - 0.05 * np.random.random())
+                    angle = 2 * math.pi * np.random.random()
+                    x, y = radius * math.cos(angle), radius * math.sin(angle)
+                fs, ss = x + unfit.shape[1] / 2 - 0.5, y + unfit.shape[0] / 2 - 0.5
+                if _has_room(fs, ss, unfit, spots, count):
+                    spots[count, 0], spots[count, 1] = fs, ss
+                    spots[count, 2] = exposure.least_photons * (1 + 0.5 * math.exp(0.8 * np.random.randn()))
+                    count += 1
+            if count == first + wanted:
+                break
+            width *= 2
+    return count
+
+
+@kernel()
+def scatter_photons(seed: int, spots: Image, rows: int, columns: int) -> tuple[Image, Image]:
+    """Draw the photons of these spots: flat pixel numbers, and how many land on each."""
+    np.random.seed(seed)
+    pixels, photons = np.empty(25 * len(spots), np.int64), np.empty(25 * len(spots), np.int32)
+    across = np.empty(5)
+    count = 0
+    for spot in range(len(spots)):
+        fs, ss = spots[spot, 0], spots[spot, 1]
+        left, top = int(fs + 2.5) - 4, int(ss + 2.5) - 4
+        for step in range(5):
+            across[step] = math.exp(-0.5 * ((left + step - fs) / SPOT_SIGMA_PIXELS) ** 2)
+        for row in range(max(top, 0), min(top + 5, rows)):
+            down = math.exp(-0.5 * ((row - ss) / SPOT_SIGMA_PIXELS) ** 2) / (
+                2 * math.pi * SPOT_SIGMA_PIXELS**2
+            )
+            for column in range(max(left, 0), min(left + 5, columns)):
+                mean = spots[spot, 2] * down * across[column - left]
+                if mean > 0.05:
+                    pixels[count], photons[count] = row * columns + column, np.random.poisson(mean)
+                    count += 1
+    return pixels[:count], photons[:count]

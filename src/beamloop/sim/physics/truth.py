@@ -1,0 +1,184 @@
+"""What is in each frame, without its pixels.
+
+The truth is a function of the scenario and of the phases, which say what the sample and the knobs were from when. A
+phase must be added before anyone asks about a frame that it covers; then every process gets the same answers, in any
+order and in any pieces.
+"""
+
+import bisect
+import math
+from array import array
+from typing import Self
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.model.records import FRAME_INFO, Table
+from beamloop.sim.physics.chance import Chance, Floats
+from beamloop.sim.physics.timing import Integers, Timing
+from beamloop.sim.scenario import Sample, Scenario, Setting
+
+MAX_HIT_PROB = 0.98
+JET_STEP_S = 0.005
+MOVING = -1
+
+FRAME_TRUTH = np.dtype(
+    [
+        ("tick", "<i8"),
+        ("series", "<u2"),
+        ("frame", "<i8"),
+        ("t", "<f8"),
+        ("slot", "<u2"),
+        ("lane", "<u2"),
+        ("phase", "<i4"),
+        ("setting", "<i4"),  # Its place in the scenario, or MOVING.
+        ("beam", "?"),
+        ("jet", "?"),
+        ("hit_prob", "<f4"),  # The chance that this frame had of a crystal.
+        ("crystals", "u1"),
+        ("indexable", "?"),
+        ("second_cell", "?"),
+        ("crystal", "<i8"),  # Frames that show the same crystal share this number.
+    ]
+)
+
+
+class Phase(msgspec.Struct, frozen=True):
+    start_s: float
+    sample: Sample
+    distance_mm: float
+
+
+class Truth:
+    def __init__(self, scenario: Scenario) -> None:
+        """The starting setting lasts until `add` and `label` say otherwise."""
+        self.scenario = scenario
+        self.chance = Chance(scenario.seed)
+        self.timing = Timing(scenario)
+        self.phases = [Phase(0.0, scenario.samples()[0], scenario.instrument.distance_mm)]
+        self.labels = [(0.0, 0)]
+        self._wander = array("f", self.chance.normal("wander", -1))
+        self._jet_runs = array("b", [True])
+        self._dropout_until_s = 0.0
+
+    @classmethod
+    def scripted(cls, scenario: Scenario) -> Self:
+        """The truth if every setting is carried out at exactly its time."""
+        truth = cls(scenario)
+        for place, (setting, sample) in list(
+            enumerate(zip(scenario.setting, scenario.samples(), strict=True))
+        )[1:]:
+            settled_s = setting.at_s + setting.move_s + setting.lag_s
+            truth.label(setting.at_s, MOVING)
+            truth.label(settled_s, place)
+            truth.add(Phase(settled_s, sample, _distance_after(setting, truth.phases[-1].distance_mm)))
+        return truth
+
+    def add(self, phase: Phase) -> None:
+        self.phases.append(phase)
+
+    def label(self, start_s: float, setting: int) -> None:
+        """From this time, frames belong to this setting. Labels change nothing in the frames."""
+        self.labels = [*(label for label in self.labels if label[0] < start_s), (start_s, setting)]
+
+    def phase_at(self, t: float) -> int:
+        return max(bisect.bisect_right(self.phases, t, key=lambda phase: phase.start_s) - 1, 0)
+
+    def frames(self, first_tick: int, end_tick: int) -> Table:
+        """A `FRAME_TRUTH` row for each frame that these ticks make."""
+        parts = [np.empty(0, FRAME_TRUTH)]
+        for number, series in enumerate(self.timing.series):
+            ticks = np.arange(max(first_tick, series.first_tick), min(end_tick, series.end_tick))
+            if not len(ticks):
+                continue
+            rows = np.zeros(len(ticks), FRAME_TRUTH)
+            rows["tick"], rows["series"], rows["slot"] = ticks, number, self.timing.slots(ticks)
+            rows["frame"] = ticks - series.first_tick + series.first_frame
+            rows["t"] = t = self.timing.capture_s(ticks)
+            rows["lane"] = self.timing.lanes(ticks, rows["frame"])
+            starts, settings = zip(*self.labels, strict=True)
+            rows["setting"] = np.array(settings)[np.searchsorted(starts, t, "right") - 1]
+            first, last = self.phase_at(t[0]), self.phase_at(t[-1])
+            cuts = np.searchsorted(t, [phase.start_s for phase in self.phases[first + 1 : last + 1]])
+            for place, part in enumerate(np.split(rows, cuts), first):
+                if len(part):
+                    part["phase"] = place
+                    self._fill(part, self.phases[place].sample)
+            parts.append(rows)
+        return parts[-1] if len(parts) == 2 else np.concatenate(parts)
+
+    def during(self, t: Floats, kind: str) -> npt.NDArray[np.bool_]:
+        inside = np.zeros(len(t), bool)
+        for event in self.scenario.events(kind):
+            inside |= (event.at_s <= t) & (t < event.until_s)
+        return inside
+
+    def _fill(self, rows: Table, sample: Sample) -> None:
+        t, chance = rows["t"], self.chance
+        wander, jet_runs = self._jet(t)
+        rows["beam"] = ~self.during(t, "beam_off")
+        rows["jet"] = jet_runs & ~self.during(t, "jet_off")
+        slot_factors = np.array(self.scenario.detector.slot_hit_factor)
+        hit_prob = sample.hit_prob * np.exp(sample.wander_sigma * wander - sample.wander_sigma**2 / 2)
+        hit_prob *= slot_factors[rows["frame"] % len(slot_factors)]
+        for event in self.scenario.events("settling"):
+            progress = (t - event.at_s) / min(event.for_s, self.scenario.duration_s)
+            hit_prob *= np.where((progress >= 0) & (progress < 1), 1 + (event.hit_factor - 1) * progress, 1)
+        rows["hit_prob"] = hit_prob = np.minimum(hit_prob, MAX_HIT_PROB) * (rows["beam"] & rows["jet"])
+        rows["crystal"] = crystal = self._crystal_numbers(rows["tick"], sample.repeat_frames)
+        hits = np.flatnonzero(chance.uniform("hit", crystal) < hit_prob)
+        crystal = crystal[hits]
+        several = chance.happens("several", crystal, sample.multi_lattice_frac)
+        rows["crystals"][hits] = 1 + several + (several & chance.happens("three", crystal, 0.3))
+        single_ok, several_ok = sample.index_ok
+        rows["indexable"][hits] = chance.uniform("indexable", crystal) < np.where(
+            several, several_ok, single_ok
+        )
+        rows["second_cell"][hits] = chance.happens("second cell", crystal, sample.second_cell_frac)
+
+    def _crystal_numbers(self, ticks: Integers, repeat_frames: float) -> Integers:
+        """The first tick of the run that each tick is in."""
+        if repeat_frames == 1:
+            return ticks
+        # A run longer than this has a chance of e^-40.
+        earlier = np.arange(max(ticks[0] - int(40 * repeat_frames), 0), ticks[-1] + 1)
+        begins = self.chance.happens("new crystal", earlier, 1 / repeat_frames)
+        return np.maximum.accumulate(np.where(begins, earlier, 0))[-len(ticks) :]
+
+    def _jet(self, t: Floats) -> tuple[Floats, npt.NDArray[np.bool_]]:
+        """The unit noise that scales the hit probability, and whether the jet runs."""
+        steps = (t / JET_STEP_S).astype(np.int64)
+        if len(new := np.arange(len(self._wander), steps[-1] + 1)):
+            kicks, stops = self.chance.normal("wander", new), self.chance.uniform("dropout", new)
+            for step, kick, stop in zip(new.tolist(), kicks.tolist(), stops.tolist(), strict=True):
+                self._step_jet(step, kick, stop)
+        span = slice(steps[0], steps[-1] + 1)
+        return np.array(self._wander[span], np.float64)[steps - steps[0]], np.array(
+            self._jet_runs[span], bool
+        )[steps - steps[0]]
+
+    def _step_jet(self, step: int, kick: float, stop: float) -> None:
+        t = step * JET_STEP_S
+        sample = self.phases[self.phase_at(t)].sample
+        memory = math.exp(-JET_STEP_S / sample.wander_tau_s)
+        self._wander.append(memory * self._wander[-1] + math.sqrt(1 - memory**2) * kick)
+        if t >= self._dropout_until_s and sample.dropout_gap_s and stop < JET_STEP_S / sample.dropout_gap_s:
+            self._dropout_until_s = t + self.chance.quantity("dropout length", step, sample.dropout_s)[0]
+        self._jet_runs.append(bool(t >= self._dropout_until_s))
+
+
+def frame_info(frames: Table) -> Table:
+    """The part of the truth that the pipeline is told."""
+    info = np.zeros(len(frames), FRAME_INFO)
+    info["frame"], info["time_s"], info["slot"] = frames["frame"], frames["t"], frames["slot"]
+    info["lane"], info["monitor"], info["photon_ev"] = frames["lane"], frames["beam"], np.nan
+    return info
+
+
+def _distance_after(setting: Setting, distance_mm: float) -> float:
+    if setting.knob != "distance_mm":
+        return distance_mm
+    if setting.stalls_at is not None:
+        return setting.stalls_at
+    return float(setting.value or 0.0) + (distance_mm if setting.relative else 0.0)
