@@ -90,7 +90,7 @@ def serve_counter(
 
 def serve_knobs(router: Router, knobs: Knobs) -> None:
     """Fences off deposed agents, and carries out each order at most once and never after a later one."""
-    newest_term = newest_order = 0
+    newest_term, newest_order = 0, (0, False)
 
     def fence(term: int) -> None:
         nonlocal newest_term
@@ -105,8 +105,9 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
     async def answer_move(request: MoveKnobs, _: memoryview) -> Done:
         nonlocal newest_order
         fence(request.term)
-        if request.order > newest_order:
-            newest_order = request.order
+        # A move that takes too long is stopped under its own order number.
+        if (order := (request.order, not request.targets)) > newest_order:
+            newest_order = order
             if request.targets:
                 knobs.move(request.command, request.targets)
             else:

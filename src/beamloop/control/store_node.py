@@ -6,7 +6,7 @@ from beamloop.control.store.single import File, SingleDatabase
 from beamloop.control.store.sqlite import SqliteFile
 from beamloop.errors import InputError
 from beamloop.net.calls import Router
-from beamloop.net.health import Health, HealthRequest
+from beamloop.net.health import answer_health
 from beamloop.net.host import Host
 
 
@@ -16,11 +16,8 @@ async def run(host: Host, cluster: Cluster, node: Node, *, file: File | None = N
     folder = cluster.path(cluster.data) / node.name
     database = SingleDatabase(host, file or SqliteFile(folder / "control.sqlite"))
 
-    async def health(_: HealthRequest, __: memoryview) -> Health:
-        return database.health()
-
     router = Router()
-    router.call(HealthRequest, health)
+    answer_health(router, database.health)
     StoreServer(database, router)
     async with host.listen(node.address, router):
         await database.run()

@@ -1,6 +1,6 @@
 """Steering commands and their replies."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -9,7 +9,7 @@ class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     """Exactly one of `set`, `step` and `stop` is given."""
 
     id: str
-    epoch: int  # The epoch that the sender believes is current.
+    epoch: Annotated[int, msgspec.Meta(ge=-(2**62), le=2**62)]  # The one that the sender believes is current.
     set: dict[str, float | str] = {}
     step: dict[str, float] = {}
     stop: bool = False

@@ -1,0 +1,93 @@
+"""Whether a command is accepted. Every rejection says why, and what to do."""
+
+import math
+
+import msgspec
+
+from beamloop.config.instrument import InstrumentConfig, KnobConfig
+from beamloop.control.instrument import Setting
+from beamloop.errors import InputError
+from beamloop.model.commands import Command
+from beamloop.model.epochs import Epoch
+from beamloop.science.cell import parse_cell
+
+MAX_TEXT_CHARS = 200  # Ids, names of senders and knobs, and values.
+MAX_CELL_BYTES = 8192
+MAX_KNOBS = 32
+
+
+def check_size(command: Command) -> None:
+    """A command that fails here cannot be stored as it is."""
+    values = [*command.set.values(), *command.step.values()]
+    texts = [command.id, command.by, command.after or "", *command.set, *command.step, *values]
+    if any(isinstance(text, str) and len(text) > MAX_TEXT_CHARS for text in texts):
+        raise InputError(f"Ids, names and values have at most {MAX_TEXT_CHARS} characters.")
+    if len(values) > MAX_KNOBS:
+        raise InputError(f"A command moves at most {MAX_KNOBS} knobs.")
+    if len(msgspec.json.encode(command.cell)) > MAX_CELL_BYTES:
+        raise InputError(f"A cell file has at most {MAX_CELL_BYTES} bytes.")
+    if any(not isinstance(value, str) and not math.isfinite(value) for value in values):
+        raise InputError("A value must be a finite number.")
+
+
+def same_content(first: Command, second: Command) -> bool:
+    return msgspec.structs.replace(first, by=second.by, after=second.after) == second
+
+
+def check_turn(command: Command, epoch: Epoch | None, predecessor_decided: bool) -> Epoch:
+    """Returns the epoch that the command ends."""
+    if command.after is not None and not predecessor_decided:
+        raise InputError(
+            f"The earlier command {command.after!r} has not been decided. "
+            "Send that one again, then this one under a new id."
+        )
+    if epoch is None:
+        raise InputError("There is no epoch yet. Arm the detector first.")
+    if command.epoch != epoch.number:
+        problem = "is outdated" if command.epoch < epoch.number else "has not begun"
+        raise InputError(
+            f"Epoch {command.epoch} {problem}: the current epoch is {epoch.number}. "
+            "Look at its setting, then send a new command against it."
+        )
+    if epoch.kind == "transition" and not command.stop:
+        raise InputError(
+            f"Epoch {epoch.number} is a transition. Wait until the setting has settled, or stop it."
+        )
+    if epoch.kind == "steady" and command.stop:
+        raise InputError(f"Nothing is moving in epoch {epoch.number}, so there is nothing to stop.")
+    return epoch
+
+
+def targets_of(command: Command, config: InstrumentConfig, setting: Setting) -> Setting:
+    """Absolute, and within the limits."""
+    if bool(command.set) + bool(command.step) + command.stop != 1:
+        raise InputError("Give exactly one of `set`, `step` and `stop`.")
+    if command.cell is not None:
+        if "sample" not in command.set:
+            raise InputError("A cell goes with a new sample. Set the knob `sample` in the same command.")
+        parse_cell(command.cell)
+    targets: Setting = {}
+    for name, value in {**command.set, **command.step}.items():
+        if (knob := config.knobs.get(name)) is None:
+            raise InputError(
+                f"There is no knob {name!r}. The knobs are: {', '.join(config.knobs) or 'none'}."
+            )
+        if command.step:
+            if not isinstance(position := setting.get(name), float | int):
+                raise InputError(f"{name} has no position to step from. Use `set`.")
+            value = round(position + command.step[name], 9)
+        targets[name] = _checked(name, knob, value)
+    return targets
+
+
+def _checked(name: str, knob: KnobConfig, value: float | str) -> float | str:
+    if knob.limits is None:
+        return value if isinstance(value, str) else f"{value:.15g}"
+    low, high = knob.limits
+    if isinstance(value, str):
+        raise InputError(f"{name} takes a number from {low:g} to {high:g}, not {value!r}.")
+    if not low <= value <= high:
+        raise InputError(
+            f"{name} = {value:.10g} is past its limits. Choose a value from {low:g} to {high:g}."
+        )
+    return float(value)

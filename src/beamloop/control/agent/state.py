@@ -1,0 +1,49 @@
+"""What an agent leaves in the store for its successor, and the changes that are on their way there.
+
+The agent decides in memory and commits afterwards, in order. Nobody may hear of a change before it is committed:
+no client, no detector and no motor.
+"""
+
+from collections import deque
+
+import msgspec
+
+from beamloop.control.instrument import Setting
+from beamloop.errors import Unreachable
+from beamloop.model.commands import Decision
+
+HEAD_KEY = "agent/head"
+MAX_UNCOMMITTED = 1000  # Beyond it the agent resigns, and its successor starts from what the store has.
+
+
+class Head(msgspec.Struct):
+    runs: dict[str, int] = {}  # Of the newest series, oldest first.
+    setting: Setting = {}  # These four are of the last steady epoch.
+    readback: Setting = {}
+    stamp: str = ""
+    cell: str = ""
+    decisions: int = 0
+    order: int = 0
+    move: Decision | None = None  # The command that the open transition waits for.
+
+
+class Changes:
+    """Each change is a set of writes that leaves the store consistent. They are numbered from 1."""
+
+    def __init__(self) -> None:
+        self.uncommitted: deque[dict[str, bytes]] = deque()
+        self.committed = 0
+
+    @property
+    def newest(self) -> int:
+        return self.committed + len(self.uncommitted)
+
+    def add(self, writes: dict[str, bytes]) -> None:
+        if len(self.uncommitted) >= MAX_UNCOMMITTED:
+            raise Unreachable(f"{MAX_UNCOMMITTED} changes are waiting for the control store.")
+        self.uncommitted.append(writes)
+
+    def mark_committed(self, count: int) -> None:
+        for _ in range(count):
+            self.uncommitted.popleft()
+        self.committed += count

@@ -1,0 +1,59 @@
+"""The writer's end of the epoch map.
+
+Epochs tile each run's frames. The watermark only rises, never passes the counter, and every boundary is put at it.
+"""
+
+import msgspec
+
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.control.agent.evidence import Counts
+from beamloop.model.epochs import Epoch, Watermark
+
+# Each term's beats start above those of all earlier terms, even if the store has forgotten the latest.
+_BEATS_PER_TERM = 1 << 28
+
+
+class Timeline:
+    def __init__(
+        self, config: InstrumentConfig, term: int, epoch: Epoch | None, mark: Watermark | None
+    ) -> None:
+        self.epoch = epoch
+        self.run = mark.run if mark else 0
+        self.frame = mark.frame if mark else 0
+        self.counts = Counts(config, mark.captured if mark else 0)
+        self._config = config
+        self._beat = max(mark.beat if mark else 0, term * _BEATS_PER_TERM)
+        self._unwritten: dict[int, Epoch] = {}
+
+    def advance(self, frame: int | None) -> None:
+        if frame is not None:
+            self.frame = max(self.frame, frame)
+
+    def begin(self, like: Epoch) -> None:
+        """End the open epoch at the watermark, and begin one there. Only `like`'s place is ignored."""
+        self._end()
+        number = self.epoch.number + 1 if self.epoch else 0
+        self.epoch = self._unwritten[number] = msgspec.structs.replace(
+            like, number=number, run=self.run, first_frame=self.frame, end_frame=None
+        )
+
+    def enter_run(self, run: int, first_frame: int) -> None:
+        """The open epoch takes the rest of its run. `begin` must follow before the next write."""
+        self.advance(self.counts.captured)
+        self._end()
+        self.run, self.frame, self.counts = run, first_frame, Counts(self._config, first_frame)
+
+    def take_unwritten(self) -> list[Epoch]:
+        epochs, self._unwritten = list(self._unwritten.values()), {}
+        return epochs
+
+    def next_watermark(self, lag_s: float) -> Watermark | None:
+        if self.epoch is None:
+            return None
+        self._beat += 1
+        return Watermark(self.run, self.frame, self.counts.captured, lag_s, self._beat)
+
+    def _end(self) -> None:
+        if self.epoch is not None and self.epoch.end_frame is None:
+            self.epoch = msgspec.structs.replace(self.epoch, end_frame=self.frame)
+            self._unwritten[self.epoch.number] = self.epoch

@@ -1,0 +1,207 @@
+"""A store, agents and an instrument under virtual time. The instrument remembers the truth about every frame."""
+
+import asyncio
+import itertools
+import math
+from dataclasses import dataclass
+
+import msgspec
+
+from beamloop.config.cluster import Cluster, Node
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig, KnobConfig
+from beamloop.control import agent_node
+from beamloop.control.epoch_map import EpochMap
+from beamloop.control.instrument import KnobReading, Series, serve_counter, serve_knobs
+from beamloop.control.steering import Steering, read_decision
+from beamloop.control.store import open_store
+from beamloop.model.commands import Command
+from beamloop.net.calls import Router
+from beamloop.sim.store import run_store
+from beamloop.sim.virtual import World
+
+RATE_HZ = 10_000
+START = {"jet_um": 0.0, "dilution": 4.0, "sample": "lysozyme"}
+
+
+@dataclass
+class Motion:
+    knob: str
+    began: float
+    ended: float
+    source: float | str
+    target: float | str
+
+    def value(self, time):
+        if time >= self.ended:
+            return self.target
+        if isinstance(self.source, str):
+            return self.source
+        return self.source + (self.target - self.source) * (time - self.began) / (self.ended - self.began)
+
+
+@dataclass
+class Arming:
+    began: float = math.inf
+    ended: float = math.inf
+    run: int | None = None
+
+    def captured(self, time):
+        return (
+            max(0, math.ceil((min(time, self.ended) - self.began) * RATE_HZ)) if self.began < math.inf else 0
+        )
+
+
+class Instrument:
+    """Each reading is late by a random part of its declared lag."""
+
+    def __init__(self, world, config):
+        self.world, self.config = world, config
+        self.motions, self.armings, self.actuations = [], [Arming()], []
+        self.move_s, self.stalls_at = 0.3, None
+
+    async def serve(self, host):
+        router = Router()
+        serve_counter(router, self.series, self.assign)
+        serve_knobs(router, self)
+        async with host.listen("instrument:1", router):
+            await asyncio.Future()
+
+    def series(self):
+        time = self.world.now() - self.world.random.uniform(0, self.config.counter_lag_s)
+        return [
+            Series(
+                str(index), 0, arming.captured(time if arming is self.armings[-1] else math.inf), arming.run
+            )
+            for index, arming in enumerate(self.armings)
+        ]
+
+    def assign(self, series, run):
+        arming = self.armings[int(series)]
+        arming.run, arming.began = run, min(arming.began, self.world.now())
+
+    def restart(self, gap_s=0.0):
+        self.armings[-1].ended = self.world.now()
+        self.armings.append(Arming(began=self.world.now() + gap_s))
+
+    def values(self, time):
+        return START | {motion.knob: motion.value(time) for motion in self.motions if motion.began <= time}
+
+    def read(self):
+        time = self.world.now() - self.world.random.uniform(0, self.config.readback_lag_s)
+        begun = [motion for motion in self.motions if motion.began <= time]
+        return KnobReading(self.values(time), any(time < motion.ended for motion in begun), str(len(begun)))
+
+    def move(self, command, targets):
+        self.actuations.append((command, targets))
+        for knob, target in targets.items():
+            self.turn(knob, target if self.stalls_at is None else self.stalls_at)
+
+    def stop(self, command):
+        self.actuations.append((command, {}))
+        now = self.world.now()
+        for motion in self.motions:
+            if motion.ended > now:
+                motion.target, motion.ended = motion.value(now), now
+
+    def turn(self, knob, target):
+        now = self.world.now()
+        self.motions.append(Motion(knob, now, now + self.move_s, self.values(now)[knob], target))
+
+    def effective_at(self, motion):
+        return motion.ended + self.config.knobs[motion.knob].lag_s
+
+
+class Bench:
+    def __init__(self, seed=0, agents=2, sample_lag_s=0.5, **instrument):
+        knobs = {
+            "jet_um": KnobConfig((-200.0, 200.0)),
+            "dilution": KnobConfig((0.1, 64.0), lag_s=0.2),
+            "sample": KnobConfig(lag_s=sample_lag_s),
+        }
+        config = InstrumentConfig("instrument:1", "instrument:1", knobs, **instrument)
+        nodes = [Node("store0", "store", "store0:1")]
+        nodes += [Node(f"agent{n}", "agent", f"agent{n}:1") for n in range(agents)]
+        self.cluster = Cluster(DetectorConfig("g", RATE_HZ), config, IndexingConfig("c"), tuple(nodes))
+        self.world = World(seed)
+        self.instrument = Instrument(self.world, config)
+        self.map = EpochMap()
+        self.final_ends = {}
+        self._ids = 0
+
+    def run(self, story):
+        """Tell the story once the first steady epoch is open, then compare the map with the truth."""
+
+        async def whole():
+            self.start()
+            await self.until(lambda: self.map.current and self.map.current.kind == "steady")
+            await story()
+            self.check()
+
+        self.world.run(whole())
+
+    def start(self):
+        programs = {"store": run_store, "agent": agent_node.run}
+        for node in self.cluster.node:
+            self.world.start(node.name, lambda host, node=node: programs[node.role](host, self.cluster, node))
+        self.world.start("instrument", self.instrument.serve)
+        client = self.world.host("client")
+        self.store, self.steering = open_store(client, self.cluster), Steering(client, self.cluster)
+        client.spawn(self.map.follow(client, self.store, self._watch_ends))
+
+    async def until(self, condition, within_s=30):
+        async with asyncio.timeout(within_s):
+            while not condition():
+                await asyncio.sleep(0.002)
+
+    async def settled(self, after):
+        await self.until(lambda: self.map.current.number > after and self.map.current.kind == "steady")
+        return self.map.current
+
+    def command(self, **fields):
+        self._ids += 1
+        return Command(**{"id": f"c{self._ids}", "epoch": self.map.current.number} | fields)
+
+    async def send(self, **fields):
+        return await self.steering.submit(self.command(**fields), "tester")
+
+    async def change(self, **fields):
+        epoch = self.map.current.number
+        reply = await self.send(**fields)
+        assert reply.status == "accepted", reply
+        return await self.settled(epoch)
+
+    async def decision(self, command_id):
+        return await read_decision(self.store, command_id)
+
+    async def active_agent(self):
+        return msgspec.json.decode(await self.store.get("lease/agent"))["node"]
+
+    def times(self, epoch):
+        """When its first and its last final frame were captured."""
+        began = next(arming.began for arming in self.instrument.armings if arming.run == epoch.run)
+        return began + epoch.first_frame / RATE_HZ, began + (self.map.final_end(epoch) - 1) / RATE_HZ
+
+    def _watch_ends(self, _):
+        for epoch in self.map.epochs[-12:]:
+            assert self.map.final_end(epoch) >= self.final_ends.get(epoch.number, 0), epoch
+            self.final_ends[epoch.number] = self.map.final_end(epoch)
+
+    def check(self):
+        epochs, instrument = self.map.epochs, self.instrument
+        for earlier, later in itertools.pairwise(epochs):
+            if earlier.run == later.run:
+                assert earlier.end_frame == later.first_frame
+            else:
+                arming = next(arming for arming in instrument.armings if arming.run == earlier.run)
+                assert (earlier.end_frame, later.first_frame) == (arming.captured(math.inf), 0)
+        for epoch in epochs:
+            if epoch.kind == "steady" and self.map.final_end(epoch) > epoch.first_frame:
+                first, last = self.times(epoch)
+                for motion in instrument.motions:
+                    assert last < motion.began or first >= instrument.effective_at(motion), (epoch, motion)
+                for knob, value in instrument.values(first).items():
+                    assert value == epoch.setting[knob] or abs(value - epoch.setting[knob]) <= 0.001
+        commands = [command for command, targets in instrument.actuations if targets]
+        assert len(commands) == len(set(commands))

@@ -1,0 +1,174 @@
+"""Each frame gets the epoch in force when it was captured. `Bench.run` checks every steady frame against the truth."""
+
+import asyncio
+
+import pytest
+
+from tests.control.bench import START, Bench
+
+LAGS = [{}, {"readback_lag_s": 0.2, "counter_lag_s": 0.1}]
+
+
+def test_a_detector_that_waits_for_its_run_starts_in_a_steady_epoch():
+    bench = Bench()
+
+    async def story():
+        await asyncio.sleep(1)
+        [epoch] = bench.map.epochs
+        assert (epoch.number, epoch.run, epoch.first_frame, epoch.setting) == (0, 1, 0, START)
+        assert bench.world.now() - bench.times(epoch)[1] < 0.04
+
+    bench.run(story)
+
+
+def test_frames_from_before_the_agent_started_go_to_a_transition():
+    bench = Bench()
+    bench.instrument.armings[0].began = -5.0
+
+    async def story():
+        assert [epoch.kind for epoch in bench.map.epochs] == ["transition", "steady"]
+        assert bench.map.current.first_frame > 50_000
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("lags", LAGS)
+@pytest.mark.parametrize("by_hand", [False, True])
+@pytest.mark.parametrize(("knob", "value"), [("jet_um", 5.0), ("dilution", 8.0), ("sample", "thaumatin")])
+def test_a_transition_takes_few_settled_frames_beyond_the_declared_lags(lags, by_hand, knob, value):
+    bench = Bench(**lags)
+
+    async def story():
+        await asyncio.sleep(1)
+        if by_hand:
+            bench.instrument.turn(knob, value)
+            epoch = await bench.settled(0)
+        else:
+            epoch = await bench.change(set={knob: value})
+        assert (epoch.number, epoch.setting) == (2, START | {knob: value})
+        assert ["by hand" in warning for warning in epoch.warnings] == [True] * by_hand
+        first, last = bench.times(bench.map.epochs[1])
+        [motion] = bench.instrument.motions
+        given_away_s = motion.began - first + last - bench.instrument.effective_at(motion)
+        assert given_away_s < 0.05 + 2 * sum(lags.values())
+        await asyncio.sleep(1)
+
+    bench.run(story)
+
+
+def test_the_new_epoch_has_its_first_watermark_within_50_ms_of_settling():
+    bench = Bench()
+
+    async def story():
+        epoch = await bench.change(set={"jet_um": 5.0})
+        await bench.until(lambda: bench.map.final_end(epoch) > epoch.first_frame)
+        assert bench.world.now() - bench.instrument.motions[0].ended < 0.05
+
+    bench.run(story)
+
+
+def test_a_stalled_motor_opens_an_epoch_at_the_real_position():
+    bench = Bench()
+    bench.instrument.stalls_at = 3.0
+
+    async def story():
+        epoch = await bench.change(id="far", set={"jet_um": 50.0})
+        assert epoch.setting["jet_um"] == 3.0
+        assert epoch.warnings == ("readback: jet_um stopped at 3, not at 50.",)
+        assert (await bench.decision("far")).state == "failed"
+        assert bench.times(epoch)[0] - bench.instrument.motions[0].ended < 0.02
+
+    bench.run(story)
+
+
+def test_a_move_that_never_ends_is_stopped():
+    bench = Bench(move_timeout_s=2.0)
+    bench.instrument.move_s = 1000.0
+
+    async def story():
+        epoch = await bench.change(id="slow", set={"jet_um": 100.0})
+        assert epoch.setting["jet_um"] == pytest.approx(0.2, abs=0.01)
+        assert bench.instrument.actuations == [("slow", {"jet_um": 100.0}), ("slow", {})]
+        assert "more than 2 s" in (await bench.decision("slow")).failure
+
+    bench.run(story)
+
+
+def test_a_motor_that_reports_done_on_the_way_opens_one_epoch():
+    bench = Bench()
+    bench.instrument.stalls_at = 2.0
+
+    async def story():
+        await bench.send(set={"jet_um": 5.0})
+        await asyncio.sleep(0.45)
+        bench.instrument.turn("jet_um", 5.0)
+        epoch = await bench.settled(0)
+        assert (epoch.number, epoch.setting["jet_um"], epoch.warnings) == (2, 5.0, ())
+
+    bench.run(story)
+
+
+def test_a_knob_that_left_and_came_back_while_no_agent_looked_is_noticed():
+    bench = Bench(agents=1)
+
+    async def story():
+        await asyncio.sleep(1)
+        bench.world.kill("agent0")
+        for value in (9.0, 0.0):
+            bench.instrument.turn("jet_um", value)
+            await asyncio.sleep(0.5)
+        bench.world.start("agent0")
+        assert (await bench.settled(0)).setting == START
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("lags", LAGS)
+@pytest.mark.parametrize("moving", [False, True])
+def test_a_detector_restart_mints_a_run_and_keeps_every_frame(lags, moving):
+    bench = Bench(**lags)
+
+    async def story():
+        await asyncio.sleep(1)
+        if moving:
+            await bench.send(set={"jet_um": 5.0})
+        bench.instrument.restart(gap_s=0.1)
+        await asyncio.sleep(2)
+        assert [epoch.kind for epoch in bench.map.epochs if epoch.run == 1] == ["steady", "transition"]
+        assert [epoch.kind for epoch in bench.map.epochs if epoch.run == 2] == ["transition"] * moving + [
+            "steady"
+        ]
+
+    bench.run(story)
+
+
+def test_series_that_came_and_went_while_no_agent_looked_each_get_a_run():
+    bench = Bench(agents=1)
+
+    async def story():
+        bench.world.kill("agent0")
+        for _ in range(3):
+            await asyncio.sleep(0.5)
+            bench.instrument.restart()
+        bench.world.start("agent0")
+        await asyncio.sleep(1)
+        assert [arming.run for arming in bench.instrument.armings] == [1, 2, 3, 4]
+
+    bench.run(story)
+
+
+def test_a_silent_counter_stops_the_watermark_and_costs_no_epoch():
+    bench = Bench()
+
+    async def story():
+        await asyncio.sleep(1)
+        bench.world.pause("instrument")
+        await asyncio.sleep(0.1)
+        mark = bench.map.watermark
+        await asyncio.sleep(1.2)
+        assert bench.map.watermark == mark
+        bench.world.resume("instrument")
+        await bench.until(lambda: bench.map.watermark.frame > mark.frame + 12_000)
+        assert len(bench.map.epochs) == 1
+
+    bench.run(story)

@@ -1,0 +1,142 @@
+"""Steering commands apply once, in issue order, and are rejected if issued against an outdated epoch."""
+
+import asyncio
+import math
+
+import pytest
+
+from beamloop.control.steering import read_decisions
+from tests.control.bench import Bench
+
+CELL = "CRYST1   57.800   57.800  150.000  90.00  90.00  90.00 P 41 21 2\n"
+
+
+def test_of_racing_commands_one_wins():
+    bench = Bench()
+
+    async def story():
+        replies = await asyncio.gather(*(bench.send(set={"jet_um": float(n)}) for n in range(1, 9)))
+        assert sorted(reply.status for reply in replies) == ["accepted"] + ["rejected"] * 7
+        assert {reply.epoch for reply in replies} == {None, 1}
+        await bench.settled(0)
+        assert len(bench.instrument.actuations) == 1
+
+    bench.run(story)
+
+
+def test_a_retry_gets_the_original_reply_and_a_step_is_made_once():
+    bench = Bench()
+
+    async def story():
+        command = bench.command(step={"dilution": 0.1})
+        replies = list(await asyncio.gather(bench.steering.submit(command), bench.steering.submit(command)))
+        await bench.settled(0)
+        bench.world.kill(await bench.active_agent())
+        replies.append(await bench.steering.submit(command))
+        assert {(reply.status, reply.order) for reply in replies} == {("accepted", 1)}
+        assert bench.instrument.actuations == [(command.id, {"dilution": 4.1})]
+
+    bench.run(story)
+
+
+def test_an_id_used_again_for_other_content_is_rejected_and_the_original_stands():
+    bench = Bench()
+
+    async def story():
+        await bench.change(id="one", set={"jet_um": 1.0})
+        assert "was used for another command" in (await bench.send(id="one", set={"jet_um": 2.0})).reason
+        assert (await bench.send(id="one", epoch=0, set={"jet_um": 1.0})).status == "accepted"
+        assert (await bench.decision("one")).state == "settled"
+
+    bench.run(story)
+
+
+def test_a_command_that_overtakes_its_predecessor_is_rejected_for_good():
+    bench = Bench()
+
+    async def story():
+        second = bench.command(after="first", set={"jet_um": 2.0})
+        rejection = await bench.steering.submit(second)
+        assert "has not been decided" in rejection.reason
+        assert (await bench.send(id="first", set={"jet_um": 900.0})).status == "rejected"
+        assert await bench.steering.submit(second) == rejection
+        await bench.change(after="first", set={"jet_um": 3.0})
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize(
+    ("fields", "reason"),
+    [
+        ({"epoch": 0, "set": {"jet_um": 1.0}}, "Epoch 0 is outdated: the current epoch is 2"),
+        ({"epoch": 7, "set": {"jet_um": 1.0}}, "has not begun"),
+        ({"set": {"jet": 1.0}}, "The knobs are: jet_um, dilution, sample"),
+        ({"set": {"jet_um": 200.5}}, "from -200 to 200"),
+        ({"step": {"jet_um": 195.5}}, "200.5 is past its limits"),
+        ({"set": {"jet_um": 1.0, "dilution": 0.0}}, "from 0.1 to 64"),
+        ({"set": {"jet_um": "left"}}, "takes a number"),
+        ({"set": {"jet_um": math.nan}}, "finite"),
+        ({"step": {"sample": 1.0}}, "no position to step from"),
+        ({"set": {"sample": "x" * 201}}, "at most 200 characters"),
+        ({"set": {"sample": "x"}, "cell": "no cell"}, "cell"),
+        ({"set": {"jet_um": 1.0}, "cell": CELL}, "goes with a new sample"),
+        ({"set": {"jet_um": 1.0}, "step": {"jet_um": 1.0}}, "exactly one"),
+        ({}, "exactly one"),
+        ({"stop": True}, "nothing to stop"),
+    ],
+)
+def test_a_bad_command_is_told_why_and_changes_nothing(fields, reason):
+    bench = Bench()
+
+    async def story():
+        await bench.change(set={"jet_um": 5.0})
+        reply = await bench.send(id="bad", **fields)
+        assert (reply.status, reply.epoch) == ("rejected", 2)
+        assert reason in reply.reason
+        assert await bench.send(id="bad", **fields) == reply
+        assert len(bench.instrument.actuations) == 1
+        await bench.change(after="bad", set={"jet_um": 6.0})
+
+    bench.run(story)
+
+
+def test_during_a_move_only_stop_is_accepted():
+    bench = Bench()
+    bench.instrument.move_s = 10.0
+
+    async def story():
+        await bench.send(id="go", set={"jet_um": 100.0})
+        await asyncio.sleep(1)
+        assert "is a transition" in (await bench.send(set={"dilution": 2.0})).reason
+        epoch = await bench.change(id="halt", stop=True)
+        assert epoch.setting["jet_um"] == pytest.approx(10, abs=0.5)
+        log = [(d.reply.order, d.state, d.sender) for d in await read_decisions(bench.store)]
+        assert log == [(1, "failed", "tester"), (None, "rejected", "tester"), (2, "settled", "tester")]
+
+    bench.run(story)
+
+
+def test_a_new_sample_brings_its_cell_into_all_later_epochs():
+    bench = Bench()
+
+    async def story():
+        assert (await bench.change(set={"sample": "thaumatin"}, cell=CELL)).cell == CELL
+        assert (await bench.change(set={"jet_um": 1.0})).cell == CELL
+        assert bench.map.epochs[0].cell == ""
+
+    bench.run(story)
+
+
+def test_without_the_store_the_answer_is_unknown_and_nothing_moves():
+    bench = Bench()
+
+    async def story():
+        command = bench.command(set={"jet_um": 1.0})
+        bench.world.kill("store0")
+        assert (await bench.steering.submit(command)).status == "unknown"
+        bench.world.start("store0")
+        await asyncio.sleep(3)
+        assert bench.instrument.actuations == []
+        assert (await bench.steering.submit(command)).status == "accepted"
+
+    bench.run(story)
