@@ -86,9 +86,8 @@ class RealHost:
                     return connection
         except OSError as error:
             self._complain(address, error)
-            raise Unreachable(
-                f"Cannot reach {address}: {error.strerror or str(error) or 'no answer'}."
-            ) from None
+            cause = "Connection refused" if isinstance(error, ConnectionRefusedError) else str(error)
+            raise Unreachable(f"Cannot reach {address}: {cause or 'no answer'}.") from None
 
     @asynccontextmanager
     async def listen(
