@@ -26,8 +26,8 @@ class Head(msgspec.Struct, frozen=True):
 
 
 _HEAD = msgspec.msgpack.Decoder(Head)
-_RESULT = msgspec.msgpack.Decoder(Result)
-_WINDOW_LIST = msgspec.msgpack.Decoder(list[Window])
+decode_result = msgspec.msgpack.Decoder(Result).decode
+decode_windows = msgspec.msgpack.Decoder(list[Window]).decode
 
 
 def result_key(epoch: int) -> str:
@@ -58,7 +58,7 @@ class Published:
             epoch, page = key.removeprefix(_WINDOWS).split("/")
             self.window_pages[int(epoch)][int(page)] = value
         elif key.startswith(RESULTS_PREFIX):
-            result = _RESULT.decode(value)
+            result = decode_result(value)
             self.results[result.epoch] = result
             return result
         return None
@@ -69,7 +69,7 @@ class Published:
 
     def window_page(self, epoch: int, page: int) -> list[Window]:
         value = self.window_pages.get(epoch, {}).get(page)
-        return _WINDOW_LIST.decode(value) if value else []
+        return decode_windows(value) if value else []
 
     def windows(self, epoch: int) -> list[Window]:
         pages = sorted(self.window_pages.get(epoch, {}))

@@ -20,6 +20,7 @@ from beamloop.model.records import BatchId, Kind, Records, Table
 from beamloop.storage.batchset import BatchSet
 
 MAX_WAITING_BYTES = 256 << 20  # When full, the logs are not read. They keep everything, so only time is lost.
+MAX_UNCOUNTED_S = 3600  # A frame number further beyond the end of its run is taken for a fault.
 
 Changes = dict[int, list[int]]
 """By epoch, the slices that may have changed. An empty list: only the epoch's own state did."""
@@ -108,6 +109,17 @@ class Tally:
     def _index_at(self, run: int, frame: int) -> int:
         return bisect_right(self.books, (run, frame), key=lambda b: (b.epoch.run, b.epoch.first_frame)) - 1
 
+    def _stretch(self, parcel: Parcel, frame: int) -> Book | None:
+        """A run that ended while its counter was unreadable has frames beyond its last epoch, a transition."""
+        index = self._index_at(parcel.run, frame)
+        if index < 0 or (epoch := self.books[index].epoch).run != parcel.run or epoch.end_frame is None:
+            return None
+        if frame - epoch.end_frame > MAX_UNCOUNTED_S * self.grid.rate_hz:
+            return None
+        self.books[index].capture(frame + 1 - epoch.first_frame)
+        self._first_young = min(self._first_young, index)
+        return self.books[index]
+
     @staticmethod
     def _first_place(parcel: Parcel) -> Place:
         return Place(parcel.run, int(parcel.rows["frame"][parcel.waiting[0]]))
@@ -118,7 +130,7 @@ class Tally:
         frames = parcel.rows["frame"][parcel.waiting]
         left, start = [], 0
         while start < len(frames) and (parcel.run, frame := int(frames[start])) < self._frontier:
-            if (book := self.locate(parcel.run, frame)) is None:
+            if (book := self.locate(parcel.run, frame) or self._stretch(parcel, frame)) is None:
                 self.strays += 1
                 start += 1
                 continue

@@ -1,0 +1,131 @@
+"""The most that any ledger is known to have published. Nothing less is ever published again.
+
+A successor normally holds every batch that its predecessor counted, and then the floor changes nothing. It matters
+when records were lost beyond the promise, when the store steps back, and for the remote sample, which depends on the
+order in which late hits arrived. A frame once included stays included, so the larger count is still a true one.
+"""
+
+import msgspec
+from msgspec.structs import replace
+
+from beamloop.control.store import Update
+from beamloop.ledger.capture_clock import Place
+from beamloop.ledger.published import (
+    HEAD_KEY,
+    RESULTS_PREFIX,
+    decode_result,
+    decode_windows,
+    result_key,
+    windows_key,
+)
+from beamloop.model.results import Coverage, Result, Window
+from beamloop.storage.batchset import BatchSet
+
+PROGRESS_KEY = "ledger/progress"
+
+
+class Progress(msgspec.Struct, frozen=True):
+    """What a successor must have before it publishes. Committed with every result."""
+
+    counted: BatchSet
+    expired: Place
+
+
+def coverage(included: int, captured: int, *, closed: bool) -> Coverage:
+    fraction = (included / captured if captured else 1.0) if closed else None
+    return Coverage(included, captured, fraction)
+
+
+def _higher(new: Coverage, old: Coverage) -> Coverage:
+    closed = new.fraction is not None or old.fraction is not None
+    return coverage(max(new.included, old.included), max(new.captured, old.captured), closed=closed)
+
+
+def result_above(new: Result, old: Result | None) -> Result:
+    if old is None:
+        return new
+    edge = replace(new.edge, coverage=_higher(new.edge.coverage, old.edge.coverage))
+    if new.edge.coverage.included < old.edge.coverage.included or new.edge.hits < old.edge.hits:
+        missing = min(edge.missing, edge.coverage.captured - edge.coverage.included)
+        edge = replace(edge, hits=max(edge.hits, old.edge.hits), missing=missing)
+    refined = max(new.remote.hits_refined, old.remote.hits_refined)
+    pending = min(new.remote.hits_pending, edge.hits - refined)
+    remote = replace(
+        new.remote,
+        coverage=_higher(new.remote.coverage, old.remote.coverage),
+        hits_refined=refined,
+        hits_pending=pending,
+        hits_shed=edge.hits - refined - pending,
+        indexed=max(new.remote.indexed, old.remote.indexed),
+    )
+    state = "closed" if new.state == "final" and refined < edge.hits else new.state
+    return replace(new, state=state, edge=edge, remote=remote)
+
+
+def windows_above(new: list[Window], old: list[Window]) -> list[Window]:
+    both = [
+        a
+        if a == b
+        else replace(
+            a,
+            end_frame=max(a.end_frame, b.end_frame),
+            edge=_higher(a.edge, b.edge),
+            remote=_higher(a.remote, b.remote),
+            hits=max(a.hits, b.hits),
+            hits_refined=max(a.hits_refined, b.hits_refined),
+            indexed=max(a.indexed, b.indexed),
+        )
+        for a, b in zip(new, old, strict=False)
+    ]
+    return both + new[len(both) :] + old[len(both) :]
+
+
+class Floor:
+    def __init__(self) -> None:
+        self.values: dict[str, bytes] = {}  # Results and windows, by key.
+        self.unwritten: dict[str, None] = {}  # Keys for which the store may hold less.
+        self.progress = Progress(BatchSet(), Place(-1, 0))
+        self.version = 0
+        self.newest_epoch = -1
+
+    def hear(self, update: Update) -> None:
+        """Take in what the store holds."""
+        for key, value in update.entries.items():
+            if value is None or value == self.values.get(key) or key == HEAD_KEY:
+                continue
+            if key == PROGRESS_KEY:
+                self.progress = msgspec.msgpack.decode(value, type=Progress)
+            elif key.startswith(RESULTS_PREFIX):
+                self._hear_result(key, decode_result(value))
+            elif known := self.values.get(key):
+                self.values[key] = msgspec.msgpack.encode(
+                    windows_above(decode_windows(value), decode_windows(known))
+                )
+            else:
+                self.values[key] = value
+        if update.whole:
+            behind = (key for key, value in self.values.items() if update.entries.get(key) != value)
+            self.unwritten = dict.fromkeys(behind)
+
+    def result(self, epoch: int) -> Result | None:
+        value = self.values.get(result_key(epoch))
+        return decode_result(value) if value else None
+
+    def raise_result(self, result: Result) -> None:
+        self._hear_result(key := result_key(result.epoch), result)
+        self.unwritten[key] = None
+
+    def raise_windows(self, epoch: int, page: int, windows: list[Window]) -> None:
+        key = windows_key(epoch, page)
+        known = self.values.get(key)
+        if known and known != msgspec.msgpack.encode(windows):
+            windows = windows_above(windows, decode_windows(known))
+        if windows and (value := msgspec.msgpack.encode(windows)) != known:
+            self.values[key], self.unwritten[key] = value, None
+
+    def _hear_result(self, key: str, result: Result) -> None:
+        known = self.result(result.epoch)
+        if known is None or result.version > known.version:
+            self.values[key] = msgspec.msgpack.encode(result)
+            self.version = max(self.version, result.version)
+            self.newest_epoch = max(self.newest_epoch, result.epoch)

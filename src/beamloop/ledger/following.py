@@ -1,0 +1,74 @@
+"""Reads every edge node's log, and hands on each batch once it counts."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from contextlib import aclosing
+from functools import partial
+
+from beamloop.config.cluster import Node
+from beamloop.ledger.reports import Reports
+from beamloop.model.records import BatchId, Records
+from beamloop.net.calls import keep_trying
+from beamloop.net.host import Host
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import follow
+
+DOWN_AFTER_S = 1.0
+FULL_PAUSE_S = 0.02
+
+
+class Following:
+    def __init__(
+        self,
+        host: Host,
+        nodes: Sequence[Node],
+        reports: Reports,
+        take: Callable[[BatchId, Records], None],
+        full: Callable[[], bool],
+    ) -> None:
+        self._host = host
+        self._nodes = nodes
+        self._reports = reports
+        self._take = take
+        self._full = full
+        self._heard_at = {node.name: host.now() for node in nodes}
+        self._current: set[str] = set()  # Nodes that have sent all they held, since they were last dialled.
+        self._repeat: set[str] = set()
+
+    def down(self) -> list[str]:
+        now = self._host.now()
+        return [name for name, heard_at in self._heard_at.items() if now - heard_at > DOWN_AFTER_S]
+
+    def caught_up(self) -> bool:
+        """Whether most nodes answer, and all that do have sent all they held. Silence never means complete."""
+        down = self.down()
+        waited_for = self._heard_at.keys() - down
+        return 2 * len(down) <= len(self._nodes) and waited_for <= self._current and not self._full()
+
+    def vouch(self, batches: BatchSet) -> None:
+        self._repeat.update(self._reports.vouch(batches))
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for node in self._nodes:
+                tasks.create_task(keep_trying(partial(self._follow, node)))
+
+    async def _follow(self, node: Node) -> None:
+        name = node.name
+        while True:
+            self._repeat.discard(name)
+            self._current.discard(name)
+            async with aclosing(follow(self._host, node, self._reports.accepted)) as deliveries:
+                async for batches, caught_up in deliveries:
+                    self._heard_at[name] = self._host.now()
+                    for batch, records in batches:
+                        if self._reports.report(name, batch):
+                            self._take(batch, records)
+                    if name in self._repeat:
+                        break
+                    if caught_up:
+                        self._current.add(name)
+                    # A backlog arrives without a pause, and must not keep results from being published.
+                    await asyncio.sleep(0)
+                    while self._full():
+                        await asyncio.sleep(FULL_PAUSE_S)
