@@ -1,32 +1,43 @@
 """The cluster file: one description of both sites, shared by every node."""
 
+from collections import Counter
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
+
+from msgspec import Meta
 
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig, StoreConfig
 from beamloop.config.section import Section
 from beamloop.errors import InputError
+from beamloop.model.addresses import split_address
 
 Role = Literal["edge", "store", "agent", "ledger", "api", "broker", "worker", "archive"]
 REMOTE_ROLES: frozenset[Role] = frozenset({"broker", "worker", "archive"})
 
 
 class Node(Section, frozen=True):
-    name: str
+    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
     role: Role
     # host:port. The next port is reserved too: an edge node takes frames there, and etcd meets its peers.
     address: str = ""
+    machine: str | None = None  # Where `beamloop up` starts it. By default, the host in its address.
     rack: str | None = None
-    slots: int = 1  # Worker: hits indexed at once.
-    threads: int = 2  # Edge: frames reduced at once.
+    slots: Annotated[int, Meta(ge=1)] = 1  # Worker: hits indexed at once.
+    threads: Annotated[int, Meta(ge=1)] = 2  # Edge: frames reduced at once.
     disk_gib: float | None = None  # Edge and archive: the most that it may store.
+
+    def __post_init__(self) -> None:
+        if self.address:
+            split_address(self.second_address)
+        elif self.role != "worker":
+            raise InputError(f'Node {self.name} needs an address, such as address = "127.0.0.1:7400"')
 
     @property
     def second_address(self) -> str:
-        host, _, port = self.address.rpartition(":")
-        return f"{host}:{int(port) + 1}"
+        host, port = split_address(self.address)
+        return f"{host}:{port + 1}"
 
 
 class Cluster(Section, frozen=True):
@@ -35,8 +46,19 @@ class Cluster(Section, frozen=True):
     indexing: IndexingConfig
     node: tuple[Node, ...]
     store: StoreConfig = StoreConfig()
+    credentials: str | None = None  # A folder from `beamloop init`. Needed for any address but loopback.
     data: str = "data"  # Each node keeps its files in a folder of its name below this one.
     folder: str = "."  # What relative paths start from: where the cluster file lies.
+
+    def __post_init__(self) -> None:
+        listening = [node for node in self.node if node.address]
+        ports = [node.address for node in listening] + [node.second_address for node in listening]
+        for name, count in Counter(node.name for node in self.node).items():
+            if count > 1:
+                raise InputError(f"{count} nodes are called {name}. Give each a name of its own")
+        for address, count in Counter(ports).items():
+            if count > 1:
+                raise InputError(f"{count} nodes use {address}. Each takes its own port and the next one")
 
     def nodes(self, role: Role) -> list[Node]:
         return [node for node in self.node if node.role == role]

@@ -119,7 +119,7 @@ class Caller:
                 packet = await answer
         except TimeoutError:
             # A connection that has said nothing all this time may be dead without knowing it.
-            if connection is self._connection and self._heard_at < began:
+            if connection is self._connection and self._heard_at <= began:
                 self.close()
             raise Unreachable(f"{self.address} did not answer within {timeout_s:g} s.") from None
         finally:

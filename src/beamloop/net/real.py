@@ -13,11 +13,12 @@ from random import Random
 from typing import Any, TypeVar
 
 from beamloop.errors import BeamloopError, InputError, Unreachable
+from beamloop.model.addresses import split_address
 from beamloop.net import handshake
 from beamloop.net.credentials import Credentials
 from beamloop.net.disk import FolderDisk
 from beamloop.net.host import Connection, Digest, Disk, Handler
-from beamloop.net.sockets import is_loopback, listening_socket, split_address, tune
+from beamloop.net.sockets import is_loopback, listening_socket, tune
 from beamloop.net.stream import StreamConnection
 from beamloop.net.threaded import ThreadedConnection
 

@@ -1,0 +1,42 @@
+"""`beamloop node`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+def node(
+    role: Annotated[str, typer.Argument(help="edge, store, agent, ledger, api, broker, worker or archive.")],
+    cluster_file: Annotated[Path, typer.Argument(metavar="CLUSTER.toml")] = Path("cluster.toml"),
+    name: Annotated[
+        str | None, typer.Option(help="Which node of the file. A worker need not be listed.")
+    ] = None,
+    slots: Annotated[
+        int, typer.Option(min=1, help="For a worker that is not listed: hits indexed at once.")
+    ] = 1,
+) -> None:
+    """Run one node in the foreground, with its log on standard error."""
+    import os
+    import socket
+
+    from beamloop.config.cluster import REMOTE_ROLES, Node
+    from beamloop.config.file import read_cluster
+    from beamloop.deploy.process import run_process
+    from beamloop.deploy.roles import program_of
+    from beamloop.errors import InputError
+    from beamloop.net.access import host_in
+
+    cluster = read_cluster(cluster_file)
+    of_role = [listed for listed in cluster.node if listed.role == role]
+    matching = [listed for listed in of_role if name in (None, listed.name)]
+    if role == "worker" and not (name and matching):
+        matching = [Node(name or f"{socket.gethostname()}-{os.getpid()}", "worker", slots=slots)]
+    if not of_role and not matching:
+        roles = ", ".join(sorted({listed.role for listed in cluster.node}))
+        raise InputError(f"{cluster_file} has no node with the role {role!r}. Its roles are: {roles}.")
+    if len(matching) != 1:
+        raise InputError(f"Say which {role} to run: --name {' or '.join(listed.name for listed in of_role)}.")
+    chosen = matching[0]
+    host, run = host_in(cluster, chosen.name, chosen.role in REMOTE_ROLES), program_of(chosen.role)
+    run_process(chosen.name, lambda: run(host, cluster, chosen), None if role == "worker" else host.folder)

@@ -1,0 +1,1 @@
+"""Turning a cluster file into running processes."""

@@ -1,0 +1,41 @@
+"""Lists of nodes for one machine."""
+
+import random
+import socket
+from collections.abc import Iterator, Mapping
+
+from msgspec.structs import replace
+
+from beamloop.config.cluster import Node, Role
+
+# Below Linux's range for outgoing connections, so that nothing takes the port of a node while it is down.
+_PORTS = range(10000, 21000, 2)
+WORKERS_PER_BROKER = 128
+
+
+def free_addresses() -> Iterator[str]:
+    """Loopback addresses whose port, and the next one, are free now."""
+    for port in random.sample(_PORTS, len(_PORTS)):
+        try:
+            with socket.create_server(("127.0.0.1", port)), socket.create_server(("127.0.0.1", port + 1)):
+                pass
+        except OSError:
+            continue
+        yield f"127.0.0.1:{port}"
+
+
+def local_nodes(
+    counts: Mapping[Role, int], addresses: Iterator[str], slots: int = 1, threads: int = 2
+) -> tuple[Node, ...]:
+    """Nodes called edge0, edge1 and so on. A role that `counts` leaves out gets the fewest that work."""
+    fewest: dict[Role, int] = {"store": 1, "edge": 2, "agent": 1, "ledger": 1, "api": 1, "worker": 1}
+    fewest["broker"] = -(-counts.get("worker", 1) // WORKERS_PER_BROKER)
+    nodes = []
+    for role, count in (fewest | dict(counts)).items():
+        for number in range(count):
+            if role == "worker":
+                nodes.append(Node(f"worker{number}", role, slots=slots))
+            else:
+                node = Node(f"{role}{number}", role, next(addresses))
+                nodes.append(replace(node, threads=threads) if role == "edge" else node)
+    return tuple(nodes)

@@ -1,0 +1,29 @@
+"""Which nodes of a cluster belong on this machine."""
+
+import socket
+
+from beamloop.config.cluster import Cluster, Node
+from beamloop.errors import InputError
+from beamloop.model.addresses import split_address
+
+
+def machine_of(node: Node) -> str:
+    return node.machine or (split_address(node.address)[0] if node.address else "127.0.0.1")
+
+
+def nodes_on(cluster: Cluster, machine: str | None) -> list[Node]:
+    """Without `machine`: the nodes whose machine is a name or an address of this one."""
+    machines = sorted({machine_of(node) for node in cluster.node})
+    here = [machine] if machine else list(filter(_is_here, machines))
+    if nodes := [node for node in cluster.node if machine_of(node) in here]:
+        return nodes
+    raise InputError(f"No node belongs on this machine. Choose with --machine, from: {', '.join(machines)}.")
+
+
+def _is_here(machine: str) -> bool:
+    try:
+        with socket.socket() as sock:
+            sock.bind((machine, 0))
+    except OSError:
+        return machine == socket.gethostname()
+    return True

@@ -1,0 +1,88 @@
+"""The life of one node's process. It ends on SIGTERM or SIGINT, with its supervisor, and on any bug.
+
+A node may be killed at any moment, so ending at once is always safe; carrying on after a bug is not.
+"""
+
+import asyncio
+import ctypes
+import fcntl
+import gc
+import logging
+import os
+import resource
+import signal
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import uvloop
+
+from beamloop.deploy.logs import log_as_json
+from beamloop.errors import InputError
+
+log = logging.getLogger(__name__)
+
+SUPERVISOR_VARIABLE = "BEAMLOOP_SUPERVISOR"
+_PR_SET_PDEATHSIG = 1
+_ORDERLY_EXIT_S = 3
+
+
+def run_process(
+    name: str, program: Callable[[], Coroutine[Any, Any, None]], folder: Path | None = None
+) -> None:
+    """With `folder`, refuse to run while another process uses it."""
+    log_as_json(name, os.environ.get("BEAMLOOP_LOG", "INFO").upper())
+    _end_with_supervisor()
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    if folder is not None:
+        _claim(folder)
+    with suppress(asyncio.CancelledError):
+        uvloop.run(_until_signalled(program))
+
+
+async def _until_signalled(program: Callable[[], Coroutine[Any, Any, None]]) -> None:
+    loop = asyncio.get_running_loop()
+    loop.set_exception_handler(_end_on_bug)
+    task = asyncio.create_task(program())
+    # A full collection walks every imported module, which stalls the loop for tens of milliseconds.
+    gc.freeze()
+
+    def stop() -> None:
+        signal.alarm(_ORDERLY_EXIT_S)
+        task.cancel()
+
+    for number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(number, stop)
+    await task
+
+
+def _end_on_bug(_: object, context: dict[str, Any]) -> None:
+    error = context.get("exception")
+    if error is None or isinstance(error, OSError | asyncio.CancelledError):
+        log.warning("%s: %r", context["message"], error)
+        return
+    log.critical("%s", context["message"], exc_info=error)
+    os._exit(os.EX_SOFTWARE)
+
+
+def _end_with_supervisor() -> None:
+    if supervisor := os.environ.pop(SUPERVISOR_VARIABLE, None):
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        if os.getppid() != int(supervisor):
+            raise SystemExit
+
+
+def _claim(folder: Path) -> None:
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        fcntl.flock(
+            os.open(folder, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB
+        )  # Held until the process ends.
+    except BlockingIOError:
+        raise InputError(f"Another process is using {folder}. This node is running already.") from None
+    except OSError as error:
+        raise InputError(
+            f"Cannot use {folder}: {error.strerror}. Check `data` in the cluster file."
+        ) from None

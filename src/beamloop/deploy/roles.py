@@ -1,0 +1,26 @@
+"""Which code each role runs. A process imports only its own."""
+
+from collections.abc import Callable, Coroutine
+from importlib import import_module
+from typing import Any
+
+from beamloop.config.cluster import Role
+
+Run = Callable[..., Coroutine[Any, Any, None]]
+"""`run(host, cluster, node)`, until it is cancelled."""
+
+_MODULE_OF: dict[Role, str] = {
+    "edge": "edge.node",
+    "store": "control.store_node",
+    "agent": "control.agent_node",
+    "ledger": "ledger.node",
+    "api": "api.node",
+    "broker": "refine.broker_node",
+    "worker": "refine.worker_node",
+    "archive": "archive.node",
+}
+
+
+def program_of(role: Role) -> Run:
+    run: Run = import_module(f"beamloop.{_MODULE_OF[role]}").run
+    return run

@@ -1,0 +1,165 @@
+"""Starts processes on this machine, starts them again when they end, and leaves none behind."""
+
+import asyncio
+import logging
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import Self
+
+from beamloop.config.cluster import Node
+from beamloop.config.file import read_cluster
+from beamloop.deploy.process import SUPERVISOR_VARIABLE
+from beamloop.errors import BeamloopError, Unreachable
+from beamloop.net.access import host_in
+from beamloop.net.calls import Caller
+from beamloop.net.health import Health, HealthRequest
+
+log = logging.getLogger(__name__)
+
+RESTART_PAUSE_S = (0.2, 5.0)  # It doubles from the first to the second while a process keeps ending early.
+STOP_PATIENCE_S = 5.0
+MAX_LOG_BYTES = 64 << 20
+_POLL_S = 0.05
+# Each process has one job. A pool of BLAS threads in every one would only fight for cores.
+_ONE_THREAD = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+
+
+class Supervisor:
+    def __init__(self, cluster_file: Path) -> None:
+        self.cluster_file = cluster_file.resolve()
+        self.cluster = read_cluster(cluster_file)
+        self.logs = self.cluster.path(self.cluster.data) / ".logs"
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.crashes: list[
+            tuple[str, str]
+        ] = []  # The newest ends that nobody asked for: name and last words.
+        self._commands: dict[str, Sequence[str]] = {}
+        self._keepers: dict[str, asyncio.Task[None]] = {}
+        self._host = host_in(self.cluster, "supervisor")
+
+    async def __aenter__(self) -> Self:
+        self.logs.mkdir(parents=True, exist_ok=True)
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await asyncio.gather(*(self.stop(name) for name in list(self.processes)))
+
+    def command(self, node: Node) -> list[str]:
+        return [
+            sys.executable,
+            "-m",
+            "beamloop",
+            "node",
+            node.role,
+            str(self.cluster_file),
+            "--name",
+            node.name,
+        ]
+
+    def start_all(self, nodes: Iterable[Node] | None = None) -> None:
+        for node in self.cluster.node if nodes is None else nodes:
+            self.start(node.name, self.command(node))
+
+    def start(self, name: str, command: Sequence[str] | None = None) -> None:
+        """Without `command`, start the same one again. The program should call `process.run_process`."""
+        if name in self.processes:
+            raise ValueError(f"{name} is running already")
+        self._commands[name] = command or self._commands[name]
+        self._spawn(name)
+        self._keepers[name] = asyncio.create_task(self._keep(name))
+
+    def signal(self, name: str, number: int) -> None:
+        """Signal the process and its children."""
+        with suppress(ProcessLookupError, KeyError):
+            os.killpg(self.processes[name].pid, number)
+
+    async def stop(self, name: str, *, kill: bool = False) -> None:
+        """It stays down until `start`."""
+        if (keeper := self._keepers.pop(name, None)) is None:
+            return
+        keeper.cancel()
+        process, deadline = self.processes[name], time.monotonic() + STOP_PATIENCE_S
+        try:
+            if not kill:
+                process.terminate()
+                self.signal(name, signal.SIGCONT)
+                while process.poll() is None and time.monotonic() < deadline:
+                    await asyncio.sleep(0.01)
+        finally:
+            self.signal(name, signal.SIGKILL)
+        while process.poll() is None:
+            await asyncio.sleep(0.005)
+        del self.processes[name]
+
+    async def health(self, node: Node) -> Health | None:
+        with closing(Caller(self._host, node.address)) as caller, suppress(Unreachable):
+            return await caller.call(HealthRequest(), Health, timeout_s=2.0)
+        return None
+
+    async def wait_ready(
+        self, timeout_s: float = 240.0, progress: Callable[[list[str]], None] = lambda _: None
+    ) -> None:
+        """Wait for the nodes started here that have a port. If any process ends meanwhile, raise with its reason."""
+        waiting = [node for node in self.cluster.node if node.name in self.processes and node.address]
+        deadline, earlier_crashes = time.monotonic() + timeout_s, len(self.crashes)
+        while waiting:
+            progress([node.name for node in waiting])
+            await asyncio.sleep(0.2)
+            answers = await asyncio.gather(*map(self.health, waiting))
+            for name, last_words in self.crashes[earlier_crashes:]:
+                raise BeamloopError(f"{name} could not start: {last_words} (Its log is {self.log_of(name)}.)")
+            waiting = [
+                node for node, health in zip(waiting, answers, strict=True) if not (health and health.ready)
+            ]
+            if waiting and time.monotonic() > deadline:
+                names = ", ".join(node.name for node in waiting)
+                raise BeamloopError(f"Not ready after {timeout_s:g} s: {names}. The logs are in {self.logs}.")
+
+    def log_of(self, name: str) -> Path:
+        return self.logs / f"{name}.log"
+
+    def _spawn(self, name: str) -> None:
+        with self.log_of(name).open("ab") as output:
+            self.processes[name] = subprocess.Popen(
+                self._commands[name],
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                process_group=0,
+                env=_ONE_THREAD | os.environ | {SUPERVISOR_VARIABLE: str(os.getpid())},
+            )
+
+    async def _keep(self, name: str) -> None:
+        pause_s, longest_s = RESTART_PAUSE_S
+        while True:
+            began = time.monotonic()
+            while (code := self.processes[name].poll()) is None:
+                self._rotate_log(name)
+                await asyncio.sleep(_POLL_S)
+            self.signal(name, signal.SIGKILL)
+            last_words = self._last_words(name) if code > 0 else f"it ended with status {code}."
+            self.crashes = [*self.crashes[-999:], (name, last_words)]
+            pause_s = RESTART_PAUSE_S[0] if time.monotonic() > began + 30 else min(2 * pause_s, longest_s)
+            log.info("%s ended, and starts again in %.1f s: %s", name, pause_s, last_words)
+            await asyncio.sleep(pause_s)
+            with suppress(OSError):  # A full disk must not end the supervision.
+                self._spawn(name)
+
+    def _rotate_log(self, name: str) -> None:
+        path = self.log_of(name)
+        with suppress(OSError):
+            if path.stat().st_size > MAX_LOG_BYTES:
+                path.with_suffix(".log.1").write_bytes(path.read_bytes())
+                os.truncate(path, 0)
+
+    def _last_words(self, name: str) -> str:
+        with suppress(OSError, IndexError):
+            lines = self.log_of(name).read_text(errors="replace").splitlines()
+            return [line for line in lines if line.strip(" +-|")][-1].strip(" |").removeprefix("beamloop: ")
+        return "it said nothing."

@@ -1,0 +1,50 @@
+"""What the rig tells its processes. It travels in files, so a fault outlasts a restart, as a real one would."""
+
+import time
+from pathlib import Path
+from typing import Generic, TypeVar
+
+import msgspec
+
+T = TypeVar("T")
+POLL_S = 0.01
+
+
+class Conditions(msgspec.Struct, frozen=True):
+    cut_in: bool = False  # Nothing reaches the node, except from the detector.
+    cut_out: bool = False  # Nothing leaves it, except for the detector.
+    disk_full: bool = False
+    disk_error: bool = False
+    sync_ms: float = 0.0
+    clock_offset_s: float = 0.0
+    clock_drift_ppm: float = 0.0
+
+
+class Routes(msgspec.Struct, frozen=True):
+    """Each real address, and the link's door to it."""
+
+    to_hutch: dict[str, str] = {}
+    to_centre: dict[str, str] = {}
+
+
+def tell(path: Path, value: object) -> None:
+    partial = path.with_suffix(".partial")
+    partial.write_bytes(msgspec.json.encode(value))
+    partial.replace(path)
+
+
+class Told(Generic[T]):
+    """Call it for what `tell` wrote last."""
+
+    def __init__(self, path: Path, kind: type[T]) -> None:
+        self._path, self._kind = path, kind
+        self._read()
+
+    def __call__(self) -> T:
+        if time.monotonic() > self._read_at + POLL_S:
+            self._read()
+        return self._value
+
+    def _read(self) -> None:
+        self._read_at = time.monotonic()
+        self._value = msgspec.json.decode(self._path.read_bytes(), type=self._kind)

@@ -1,0 +1,93 @@
+"""A real folder that can fill up, fail, slow down, and lose what was never synced.
+
+Killing a process keeps the page cache, so it tests no sync. This disk notes in a journal how much of each file is
+durable, and `lose_power` cuts the files back to that once the process is gone.
+"""
+
+import errno
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+from random import Random
+
+from beamloop.net.disk import FolderDisk
+from beamloop.net.wire import Buffer
+from beamloop.sim.launch.conditions import Conditions
+
+_FORGOTTEN = -1
+
+
+class FaultyDisk(FolderDisk):
+    def __init__(self, folder: Path, journal: Path, conditions: Callable[[], Conditions]) -> None:
+        super().__init__(folder)
+        self._conditions = conditions
+        self._journal = journal.open("ab", buffering=0)
+        self._known = set(self.sizes())
+
+    def append(self, name: str, *parts: Buffer) -> None:
+        self._check_write()
+        if name not in self._known:
+            self._known.add(name)
+            self._note(name, 0)
+        super().append(name, *parts)
+
+    def sync(self, name: str) -> None:
+        size = (self.folder / name).stat().st_size
+        self._wait_for_sync()
+        super().sync(name)
+        self._note(name, size)
+
+    def replace(self, name: str, *parts: Buffer) -> None:
+        self._check_write()
+        self._wait_for_sync()
+        self._note(name, _FORGOTTEN)
+        super().replace(name, *parts)
+        self._known.add(name)
+        self._note(name, (self.folder / name).stat().st_size)
+
+    def remove(self, name: str) -> None:
+        super().remove(name)
+        self._known.discard(name)
+        self._note(name, _FORGOTTEN)
+
+    def free_bytes(self) -> int:
+        return 0 if self._conditions().disk_full else super().free_bytes()
+
+    def _check_write(self) -> None:
+        conditions = self._conditions()
+        if conditions.disk_full or conditions.disk_error:
+            number = errno.EIO if conditions.disk_error else errno.ENOSPC
+            raise OSError(number, os.strerror(number))
+
+    def _wait_for_sync(self) -> None:
+        if sync_ms := self._conditions().sync_ms:
+            time.sleep(sync_ms / 1000)
+        if self._conditions().disk_error:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    def _note(self, name: str, durable_bytes: int) -> None:
+        self._journal.write(f"{durable_bytes} {name}\n".encode())
+
+
+def lose_power(folder: Path, journal: Path, torn_tail: bool, random: Random) -> int:
+    """Drop unsynced writes, and return how many bytes went. Files that bypass the `Disk` are left alone."""
+    durable: dict[str, int] = {}
+    for line in journal.read_text().splitlines() if journal.exists() else ():
+        size, name = line.split(" ", 1)
+        durable[name] = _FORGOTTEN if int(size) == _FORGOTTEN else max(int(size), durable.get(name, 0))
+    dropped, notes = 0, []
+    for name, synced in durable.items():
+        path = folder / name
+        if synced == _FORGOTTEN or not path.exists():
+            continue
+        written = path.stat().st_size
+        kept = random.randrange(synced, written) if torn_tail and written > synced else min(synced, written)
+        if kept:
+            os.truncate(path, kept)
+            notes.append(f"{kept} {name}\n")
+        else:
+            path.unlink()
+        dropped += written - kept
+    journal.write_text("".join(notes))
+    return dropped
