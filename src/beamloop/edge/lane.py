@@ -55,11 +55,14 @@ class Lane:
         on_saved: Callable[[int, Table], None] = lambda run, info: None,
         on_lost: Callable[[int, Table, str], None] = _log_loss,
     ) -> None:
-        """Lane `number` prefers the edge node at that place. It keeps blocks for `window_s`, up to `max_bytes`."""
+        """Lane `number` prefers the edge node at that place. It keeps blocks for `window_s`, up to
+        `max_bytes`.
+        """
         if not edge_nodes:
             raise InputError("A lane needs edge nodes to send to. Add at least two to the cluster file.")
         home = edge_nodes[number % len(edge_nodes)]
-        # Against the direction in which nodes pick partners, so that the next choice does not write to the same disks.
+        # Against the direction in which nodes pick partners, so that the next choice does not write to the
+        # same disks.
         self._nodes = [home, *in_order_of_preference(home, edge_nodes[::-1])]
         self._host = host
         self._on_saved, self._on_lost = on_saved, on_lost
@@ -79,10 +82,11 @@ class Lane:
         return self._outbox.resent_blocks
 
     def offer(self, run: int, info: Table, pixels: Pixels | Callable[[], Pixels]) -> None:
-        """Queue frames that are saved or lost together. Never waits: when the buffer is full, the oldest are lost.
+        """Queue frames that are saved or lost together. Never waits: when the buffer is full, the oldest are
+        lost.
 
-        `info` is a `FRAME_INFO` row for each frame. Neither it nor the pixels may change until the block is settled.
-        A function in place of pixels is called on another thread, each time that the block is sent.
+        `info` is a `FRAME_INFO` row for each frame. Neither it nor the pixels may change until the block is
+        settled. A function in place of pixels is called on another thread, each time that the block is sent.
         """
         if info.dtype != FRAME_INFO or not 1 <= len(info) <= MAX_FRAMES_A_BLOCK:
             raise InputError(
@@ -102,7 +106,9 @@ class Lane:
             await asyncio.sleep(TICK_S)
 
     async def flush(self, unsettled_blocks: int = 0) -> None:
-        """Wait until at most this many blocks are unsettled. A source that can wait, such as a file, paces by it."""
+        """Wait until at most this many blocks are unsettled. A source that can wait, such as a file, paces by
+        it.
+        """
         while self.unsettled_blocks > unsettled_blocks:
             self._settled.clear()
             await self._settled.wait()
@@ -131,7 +137,8 @@ class Lane:
         await self._stack.aclose()
 
     async def _use_when_needed(self, place: int, node: Node) -> None:
-        # At the start no node is healthy yet. The first few get a moment to answer before all the others are dialled.
+        # At the start no node is healthy yet. The first few get a moment to answer before all the others are
+        # dialled.
         while place >= NODES_KEPT_READY:
             await asyncio.sleep(0.25)
             if self._outbox.healthy_nodes_before(place, self._host.now()) < NODES_KEPT_READY:
@@ -189,7 +196,7 @@ class Lane:
                 self._settled.set()
         for ticket in answers.refused:
             self._outbox.refused(channel, ticket, now)
-        for ticket, reason in answers.rejected.items():
+        for ticket, reason in answers.rejected:
             self._reject(channel, ticket, reason)
         self._hand_out()
 

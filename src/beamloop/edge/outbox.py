@@ -1,8 +1,8 @@
 """A lane's decisions: which block goes to which node, and when it goes again. No I/O.
 
-A block stays here until it is acknowledged, rejected or too old. It is on each connection at most once at a time,
-and one that is late gets nothing that another could take. So slow nodes cannot cause a storm of copies, and an
-acknowledgement that comes late still counts.
+A block stays here until it is acknowledged, rejected or too old. It is on each connection at most once at a
+time, and one that is late gets nothing that another could take. So slow nodes cannot cause a storm of copies,
+and an acknowledgement that comes late still counts.
 """
 
 from collections import OrderedDict
@@ -65,7 +65,9 @@ class Outbox:
 
     @property
     def patience_s(self) -> float:
-        """Longer when even the answers that come first are slow, since sending again would then only add load."""
+        """Longer when even the answers that come first are slow, since sending again would then only add
+        load.
+        """
         return min(max(3 * self._latency_s, LEAST_PATIENCE_S), MOST_PATIENCE_S)
 
     def add(self, block: Block) -> None:
@@ -81,7 +83,8 @@ class Outbox:
             or channel.sent_bytes >= channel.credit_bytes
         ):
             return None
-        # When every node is late, the first choice still gets new blocks, so that it is busy once its disk wakes.
+        # When every node is late, the first choice still gets new blocks, so that it is busy once its disk
+        # wakes.
         best = min((bool(other.overdue), other.node) for other in self.channels if other.open(now))
         rank = (bool(channel.overdue), channel.node)
         if channel.overdue and rank > best:

@@ -26,9 +26,10 @@ class FrameBlock(Message, frozen=True):
 class BlockAnswers(Message, frozen=True, omit_defaults=True):
     """Sent on connecting, whenever blocks are settled, and every `HEARTBEAT_S`."""
 
-    # A block may be started while fewer payload bytes than this have been sent on the connection, since it opened.
+    # A block may be started while fewer payload bytes than this have been sent on the connection, since it
+    # opened.
     credit_bytes: int
-    saved: list[int] = []  # Durable on two nodes.
-    refused: list[int] = []  # Not known to be saved. Send them again, to any node.
-    rejected: dict[int, str] = {}  # Wrong in themselves, and why.
+    saved: tuple[int, ...] = ()  # Durable on two nodes.
+    refused: tuple[int, ...] = ()  # Not known to be saved. Send them again, to any node.
+    rejected: tuple[tuple[int, str], ...] = ()  # Wrong in themselves, and why.
     trouble: str = ""  # Why the node takes nothing for now.

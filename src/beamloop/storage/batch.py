@@ -1,7 +1,8 @@
-"""One batch as bytes. It has the same form on a disk and between nodes, so its checksums hold from end to end.
+"""One batch as bytes. It has the same form on a disk and between nodes, so its checksums hold from end to
+end.
 
-A batch is a header, its table (rows, then details) and its pixels. Each has its own checksum, so the table can be
-read, kept and trusted without the pixels. docs/storage.md gives the layout.
+A batch is a header, its table (rows, then details) and its pixels. Each has its own checksum, so the table
+can be read, kept and trusted without the pixels. docs/storage.md gives the layout.
 """
 
 import struct
@@ -12,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 import xxhash
 
-from beamloop.errors import Corrupt
+from beamloop.errors import Corrupt, InputError
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records
 from beamloop.net.wire import Buffer, as_bytes
 
@@ -68,7 +69,9 @@ class Header(NamedTuple):
 
 
 class OtherVersion(Corrupt):
-    """Intact bytes of a format that this release does not read. They must not be taken for damage and dropped."""
+    """Intact bytes of a format that this release does not read. They must not be taken for damage and
+    dropped.
+    """
 
 
 @dataclass(frozen=True, slots=True)
@@ -91,7 +94,9 @@ class Batch:
 
     @classmethod
     def parse(cls, data: Buffer) -> "Batch":
-        """The batch at the start of `data`, pointing into it. Header and table are checked; see `pixels_intact`."""
+        """The batch at the start of `data`, pointing into it. Header and table are checked; see
+        `pixels_intact`.
+        """
         view = as_bytes(data)
         header = Header.unpack(view)
         table = view[HEADER_BYTES : header.table_end]
@@ -138,6 +143,8 @@ def parse_all(data: Buffer) -> Iterator[Batch]:
 def select_rows(records: Records, chosen: Sequence[int]) -> Records:
     """The rows at these places, in this order, with their details and whatever pixels `records` has for them."""
     rows = records.rows
+    if records.kind not in _DETAIL_COUNT or not all(0 <= row < len(rows) for row in chosen):
+        raise InputError(f"Those rows cannot be chosen from a {records.kind.name} batch of {len(rows)} rows.")
     detail_ends = np.cumsum(counts := rows[_DETAIL_COUNT[records.kind]], dtype=np.int64)
     details = [records.details[detail_ends[row] - counts[row] : detail_ends[row]] for row in chosen]
     bulk = b""

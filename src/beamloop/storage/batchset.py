@@ -1,7 +1,7 @@
 """Sets of batch ids, kept as ranges.
 
-A writer numbers its batches in order and keeps its partner, so all that a node holds after a whole shift is a few
-ranges for each stream. Following, repair, archive receipts and trimming are all differences of such sets.
+A writer numbers its batches in order and keeps its partner, so all that a node holds after a whole shift is a
+few ranges for each stream. Following, repair, archive receipts and trimming are all differences of such sets.
 """
 
 import operator
@@ -17,7 +17,8 @@ from beamloop.model.records import BatchId
 class BatchSet(msgspec.Struct):
     """A field of any message or stored struct. `|`, `&` and `-` return new sets; `add` and `discard` change it."""
 
-    # For each stream, [first, end, first, end, ...]: strictly rising and never empty, so equal sets look equal.
+    # For each stream, [first, end, first, end, ...]: strictly rising and never empty, so equal sets look
+    # equal.
     bounds: dict[int, list[int]] = {}
 
     def __post_init__(self) -> None:
@@ -67,6 +68,14 @@ class BatchSet(msgspec.Struct):
         for stream, bounds in self.bounds.items():
             for first, end in zip(bounds[::2], bounds[1::2], strict=True):
                 yield stream, first, end
+
+    def overlaps(self, other: "BatchSet") -> bool:
+        """Quick when the two lie apart, which is the usual case in a search through segments."""
+        for stream, mine in self.bounds.items():
+            theirs = other.bounds.get(stream)
+            if theirs and theirs[0] < mine[-1] and mine[0] < theirs[-1]:
+                return bool(self & other)
+        return False
 
     def __contains__(self, batch: BatchId) -> bool:
         return bisect_right(self.bounds.get(batch[0], ()), batch[1]) % 2 == 1

@@ -38,9 +38,9 @@ async def follow(
 ) -> AsyncGenerator[Delivery, None]:
     """Each batch that `node` holds or comes to hold, once, except those in `have`.
 
-    New batches go first, and older ones fill the gaps, oldest first. An idle node sends an empty delivery ten times a
-    second. It ends only by raising `Unreachable`; call it again with what you have by then. To leave it early, wrap
-    it in `contextlib.aclosing`.
+    New batches go first, and older ones fill the gaps, oldest first. An idle node sends an empty delivery ten
+    times a second. It ends only by raising `Unreachable`; call it again with what you have by then. To leave
+    it early, wrap it in `contextlib.aclosing`.
     """
     async with session(host, node.address, FollowLog(have, tuple(kinds))) as connection:
         while True:
@@ -63,7 +63,8 @@ class LogClient:
     async def save(self, records: Records) -> BatchId:
         """Returns once two nodes have synced them. They may also be stored again under other ids.
 
-        Raises `Unreachable` when every node has failed. They may then be stored or not, and it is safe to try again.
+        Raises `Unreachable` when every node has failed. They may then be stored or not, and it is safe to try
+        again.
         """
         parts = Batch.of(BatchId(0, 0), [records]).parts()
 

@@ -12,7 +12,8 @@ T = TypeVar("T")
 async def first_success(
     names: Sequence[str], attempt: Callable[[str], Coroutine[Any, Any, T]], patience_s: float, failure: str
 ) -> tuple[str, T]:
-    """Try each name in turn: the next starts when one fails or `patience_s` has passed, and slow ones keep running.
+    """Try each name in turn: the next starts when one fails or `patience_s` has passed, and slow ones keep
+    running.
 
     Raises `Unreachable` with `failure` and every node's reason once all have failed.
     """
@@ -35,6 +36,11 @@ async def first_success(
                     reasons.append(f"{name}: {error}")
     finally:
         for task in running:
-            if not task.cancel() and not task.cancelled():
-                task.exception()
+            abandon(task)
     raise Unreachable(f"{failure}. {'; '.join(reasons) or 'There is no node to ask.'}")
+
+
+def abandon(task: asyncio.Task[Any]) -> None:
+    """Cancel a task whose result, or error, no longer matters."""
+    task.cancel()
+    task.add_done_callback(lambda done: done.cancelled() or done.exception())

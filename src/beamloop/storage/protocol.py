@@ -1,7 +1,7 @@
 """What a node with a log, at the edge or in the archive, is asked and answers.
 
-Batches travel as the payload, back to back, in their stored form. A node only ever says what it holds. It never says
-that a batch does not exist, because a disk that was rolled back looks healthy.
+Batches travel as the payload, back to back, in their stored form. A node only ever says what it holds. It
+never says that a batch does not exist, because a disk that was rolled back looks healthy.
 """
 
 from typing import Annotated

@@ -1,0 +1,184 @@
+"""The edge node: it reduces frames, gathers them into batches, and acknowledges a block only once its batch
+is synced on two nodes.
+
+Reduced blocks wait in memory only within the credit that their connections were given. When nothing can be
+saved, the node says so and lanes go elsewhere.
+"""
+
+import asyncio
+import logging
+from dataclasses import dataclass
+from functools import partial
+from typing import NoReturn
+
+from beamloop.config.cluster import Cluster, Node
+from beamloop.edge.intake import ReducedBlock, Reduces, reduce_packet
+from beamloop.edge.protocol import HEARTBEAT_S, BlockAnswers
+from beamloop.errors import BeamloopError, Corrupt, InputError
+from beamloop.net.calls import expect
+from beamloop.net.health import Health, answer_health
+from beamloop.net.host import Connection, Host
+from beamloop.storage.service import Storage
+
+log = logging.getLogger(__name__)
+
+BATCH_PERIOD_S = 0.015  # The least time between two batches. A block that finds the node idle does not wait.
+BATCH_BYTES = 32 << 20  # Of pixels. A batch ends with the block that passes this.
+WINDOW_BYTES = 1 << 30  # Raw bytes that one connection may have unanswered. Reduced, they take far less.
+# Reduced, over all connections. Beyond it the node is in trouble and takes no more.
+MAX_UNSAVED_BYTES = 1 << 30
+ALARM_S = 30.0
+
+
+@dataclass(eq=False, slots=True)
+class _Sender:
+    connection: Connection
+    received_bytes: int = 0
+    answered_bytes: int = 0
+
+
+_Waiting = tuple[_Sender, ReducedBlock]
+
+
+class Edge:
+    def __init__(self, host: Host, storage: Storage) -> None:
+        self._host = host
+        self._storage = storage
+        self._senders: list[_Sender] = []
+        self._waiting: list[_Waiting] = []
+        self._arrived = asyncio.Event()
+        self._unsaved_bytes = 0
+        self._counts = {"frames_saved_total": 0, "frames_refused_total": 0, "blocks_rejected_total": 0}
+        self._rejection = ("", -ALARM_S)
+        self.listening = False
+
+    @property
+    def trouble(self) -> str:
+        if self._unsaved_bytes > MAX_UNSAVED_BYTES:
+            return "The disks are slower than the frames arrive."
+        return self._storage.writer.trouble
+
+    async def serve(self, connection: Connection) -> None:
+        self._senders.append(sender := _Sender(connection))
+        self._answer(sender)
+        try:
+            while True:
+                block = expect(await connection.receive(), ReducedBlock)
+                if sender.received_bytes >= sender.answered_bytes + WINDOW_BYTES:
+                    raise Corrupt("A lane sent beyond its credit.")
+                sender.received_bytes += block.raw_bytes
+                if block.records is None:
+                    self._reject(sender, block)
+                else:
+                    self._waiting.append((sender, block))
+                    self._unsaved_bytes += len(block.records.bulk)
+                    self._arrived.set()
+        finally:
+            self._senders.remove(sender)
+
+    async def save_forever(self) -> NoReturn:
+        async with asyncio.TaskGroup() as saves:
+            while True:
+                await self._arrived.wait()
+                self._arrived.clear()
+                waiting, self._waiting = self._waiting, []
+                for batch in _gather(waiting):
+                    saves.create_task(self._save(batch))
+                del waiting, batch
+                await asyncio.sleep(BATCH_PERIOD_S)
+
+    async def beat_forever(self) -> NoReturn:
+        told, told_at = "", 0.0
+        while True:
+            await asyncio.sleep(HEARTBEAT_S / 5)
+            if self.trouble != told or self._host.now() >= told_at + HEARTBEAT_S:
+                told, told_at = self.trouble, self._host.now()
+                for sender in self._senders:
+                    self._answer(sender)
+
+    def health(self) -> Health:
+        reason, rejected_at = self._rejection
+        alarms = self._storage.alarms()
+        if reason and self._host.now() < rejected_at + ALARM_S:
+            alarms.append(f"frames: {reason}")
+        return Health(
+            ready=self.listening and not self.trouble,
+            gauges={**self._storage.gauges(), **self._counts, "unsaved_bytes": self._unsaved_bytes},
+            alarms=tuple(alarms),
+        )
+
+    async def _save(self, batch: list[_Waiting]) -> None:
+        pieces = [block.records for _, block in batch]
+        saved = True
+        try:
+            await self._storage.writer.save(pieces)
+        except BeamloopError as error:
+            log.debug("%s refused a batch: %s", self._host.name, error)
+            saved = False
+        self._unsaved_bytes -= sum(len(piece.bulk) for piece in pieces)
+        counter = "frames_saved_total" if saved else "frames_refused_total"
+        self._counts[counter] += sum(len(piece.rows) for piece in pieces)
+        tickets: dict[_Sender, list[int]] = {}
+        for sender, block in batch:
+            sender.answered_bytes += block.raw_bytes
+            tickets.setdefault(sender, []).append(block.ticket)
+        for sender, settled in tickets.items():
+            if saved:
+                self._answer(sender, saved=tuple(settled))
+            else:
+                self._answer(sender, refused=tuple(settled))
+
+    def _reject(self, sender: _Sender, block: ReducedBlock) -> None:
+        if self._host.now() >= self._rejection[1] + ALARM_S:
+            log.warning("%s rejected frames: %s", self._host.name, block.reason)
+            self._rejection = (block.reason, self._host.now())
+        self._counts["blocks_rejected_total"] += 1
+        sender.answered_bytes += block.raw_bytes
+        self._answer(sender, rejected=((block.ticket, block.reason),))
+
+    def _answer(
+        self,
+        sender: _Sender,
+        saved: tuple[int, ...] = (),
+        refused: tuple[int, ...] = (),
+        rejected: tuple[tuple[int, str], ...] = (),
+    ) -> None:
+        credit_bytes = sender.answered_bytes + WINDOW_BYTES
+        sender.connection.send(BlockAnswers(credit_bytes, saved, refused, rejected, self.trouble))
+
+
+def _gather(waiting: list[_Waiting]) -> list[list[_Waiting]]:
+    """A batch holds one run."""
+    batches: list[list[_Waiting]] = []
+    run, size_bytes = None, 0
+    for sender, block in sorted(waiting, key=lambda one: one[1].records.run):
+        if block.records.run != run or size_bytes >= BATCH_BYTES:
+            batches.append([])
+            run, size_bytes = block.records.run, 0
+        batches[-1].append((sender, block))
+        size_bytes += len(block.records.bulk)
+    return batches
+
+
+async def run(host: Host, cluster: Cluster, node: Node, *, reducer: Reduces | None = None) -> None:
+    nodes = cluster.nodes("edge")
+    if len(nodes) < 2:
+        raise InputError("Every frame is saved on two edge nodes, but the cluster file has one. Add another.")
+    storage = Storage(host, node, nodes)
+    edge = Edge(host, storage)
+    answer_health(storage.router, edge.health)
+    async with asyncio.TaskGroup() as tasks:
+        # It serves its log, and takes second copies, while the reducer is still being prepared.
+        tasks.create_task(storage.run())
+        if reducer is None:
+            reducer = await host.offload(_load_reducer, cluster)
+        async with host.listen(node.second_address, edge.serve, digest=partial(reduce_packet, reducer)):
+            edge.listening = True
+            tasks.create_task(edge.beat_forever())
+            await edge.save_forever()
+
+
+def _load_reducer(cluster: Cluster) -> Reduces:
+    from beamloop.science.reducer import reducer_for
+
+    return reducer_for(cluster)

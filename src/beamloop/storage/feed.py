@@ -1,0 +1,69 @@
+"""Sending a log to one follower: new batches at once, older ones in between, and each of them once."""
+
+import asyncio
+from contextlib import suppress
+from typing import NoReturn
+
+from beamloop.net.host import Connection
+from beamloop.storage.batch import Batch
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.log import Log
+from beamloop.storage.protocol import HEARTBEAT_S, Followed, FollowLog
+
+MAX_LIVE_BYTES = 16 << 20  # A follower that is further behind gets the rest from the disk.
+BACKLOG_CHUNK_BYTES = 1 << 20
+
+
+class Feed:
+    def __init__(self, log: Log, request: FollowLog) -> None:
+        self._log = log
+        self._kinds = request.kinds
+        self._done = request.have  # Sent, or not wanted.
+        self._live: list[Batch] = []
+        self._live_bytes = 0
+        self._arrived = asyncio.Event()
+
+    async def serve(self, connection: Connection) -> NoReturn:
+        self._log.listeners.append(self._hear)
+        try:
+            while True:
+                await connection.drain()
+                batches = self._take_live()
+                if backlog := self._log.batches - self._done:
+                    batches += await self._take_old(backlog)
+                caught_up = not backlog and not self._log.unreadable
+                connection.send(Followed(caught_up), *(part for batch in batches for part in batch.parts()))
+                if not backlog:
+                    with suppress(TimeoutError):
+                        async with asyncio.timeout(HEARTBEAT_S):
+                            await self._arrived.wait()
+        finally:
+            self._log.listeners.remove(self._hear)
+
+    def _hear(self, batches: list[Batch]) -> None:
+        for batch in batches:
+            if batch.header.kind not in self._kinds:
+                self._done.add(batch.header.id)
+            elif self._live_bytes < MAX_LIVE_BYTES:
+                self._live.append(batch)
+                self._live_bytes += batch.header.size_bytes
+                self._arrived.set()
+
+    def _take_live(self) -> list[Batch]:
+        batches, self._live, self._live_bytes = self._live, [], 0
+        self._arrived.clear()
+        return self._unsent(batches)
+
+    async def _take_old(self, backlog: BatchSet) -> list[Batch]:
+        batches = await self._log.read(
+            backlog, pixels=False, max_bytes=BACKLOG_CHUNK_BYTES, oldest_first=True
+        )
+        return [batch for batch in self._unsent(batches) if batch.header.kind in self._kinds]
+
+    def _unsent(self, batches: list[Batch]) -> list[Batch]:
+        unsent = []
+        for batch in batches:
+            if batch.header.id not in self._done:
+                self._done.add(batch.header.id)
+                unsent.append(batch)
+        return unsent

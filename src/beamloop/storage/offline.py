@@ -1,0 +1,46 @@
+"""Reading a node's folder without the node. Nothing is written, and nothing is taken on trust from an index."""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from beamloop.errors import InputError
+from beamloop.model.records import BatchId, Kind, Records
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
+
+
+class Stored(NamedTuple):
+    id: BatchId
+    records: Records
+    whole: bool  # False: this copy's pixels were trimmed, and `records.bulk` is empty.
+
+
+def read_folder(folder: Path, kinds: Sequence[Kind] = tuple(Kind)) -> Iterator[Stored]:
+    """Each intact batch of an edge or archive node, oldest first, with every checksum verified.
+
+    A batch comes once, or a second time if only the later copy is whole. Damaged and torn ones are left out.
+    The records point into their whole segment, so copy what you keep. The node may be running.
+    """
+    if not folder.is_dir():
+        raise InputError(f"{folder} is not a folder. Give the data folder of an edge or archive node.")
+    seen, seen_whole, done = BatchSet(), BatchSet(), set[Path]()
+    # A running node replaces segments. It writes the new one first, so a second listing finds what the first
+    # missed.
+    vanished = True
+    while vanished:
+        vanished = False
+        for path in sorted(set(folder.glob(f"*{SEGMENT_SUFFIX}")) - done):
+            done.add(path)
+            try:
+                data = path.read_bytes()
+            except FileNotFoundError:
+                vanished = True
+                continue
+            for _, batch in intact_batches(data):
+                header = batch.header
+                if header.kind in kinds and header.id not in (seen_whole if header.whole else seen):
+                    seen.add(header.id)
+                    if header.whole:
+                        seen_whole.add(header.id)
+                    yield Stored(header.id, batch.records(), header.whole)

@@ -1,0 +1,68 @@
+"""What a node knows of the others that keep a log of the same tier, and whom it would give a second copy."""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from typing import NoReturn
+
+from beamloop.config.cluster import Node
+from beamloop.errors import BeamloopError
+from beamloop.net.calls import Caller
+from beamloop.net.host import Host
+from beamloop.storage.placement import in_order_of_preference
+from beamloop.storage.protocol import AskHoldings, Holdings
+
+POLL_S = 0.25
+POLLS_PER_S = 50  # Over all peers, so that large clusters ask less often.
+POLL_TIMEOUT_S = 1.0
+SHUN_S = 3.0
+
+
+@dataclass(eq=False, slots=True)
+class Peer:
+    node: Node
+    copies: Caller  # Carries only second copies that a lane is waiting for.
+    holdings: Holdings | None = None  # Its last answer.
+    asked_at: float = 0.0  # When that was asked for.
+    reachable: bool = False
+    shunned_until: float = 0.0
+
+    @property
+    def accepting(self) -> bool:
+        return self.reachable and self.holdings is not None and self.holdings.accepting
+
+
+class Peers:
+    def __init__(self, host: Host, node: Node, nodes: Sequence[Node]) -> None:
+        self._host = host
+        self.by_name = {
+            other.name: Peer(other, Caller(host, other.address), asked_at=host.now())
+            for other in in_order_of_preference(node, nodes)
+        }
+
+    def partners(self) -> list[str]:
+        """Best first. The order changes only when a peer fails, which keeps what each holds in few ranges."""
+        now = self._host.now()
+        peers = sorted(self.by_name.values(), key=lambda peer: (not peer.accepting, now < peer.shunned_until))
+        return [peer.node.name for peer in peers]
+
+    def shun(self, name: str) -> None:
+        self.by_name[name].shunned_until = self._host.now() + SHUN_S
+
+    async def run(self) -> None:
+        await asyncio.gather(*map(self._poll, self.by_name.values()))
+
+    async def _poll(self, peer: Peer) -> NoReturn:
+        period_s = max(POLL_S, len(self.by_name) / POLLS_PER_S)
+        with closing(Caller(self._host, peer.node.address)) as caller, closing(peer.copies):
+            while True:
+                asked_at = self._host.now()
+                try:
+                    peer.holdings = await caller.call(AskHoldings(), Holdings, timeout_s=POLL_TIMEOUT_S)
+                    peer.asked_at, peer.reachable = asked_at, True
+                except BeamloopError:
+                    if peer.reachable:
+                        peer.copies.close()
+                    peer.reachable = False
+                await asyncio.sleep(period_s * self._host.random.uniform(0.8, 1.2))

@@ -1,0 +1,96 @@
+"""A node that keeps a two-copy log: all that edge and archive nodes have in common."""
+
+import asyncio
+from collections.abc import Sequence
+
+from beamloop.config.cluster import Node
+from beamloop.errors import Corrupt, Refused
+from beamloop.net.calls import Answer, Done, Router
+from beamloop.net.host import Connection, Host
+from beamloop.storage.batch import MAX_BATCH_BYTES, Batch, parse_all, select_rows
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.feed import Feed
+from beamloop.storage.log import Log
+from beamloop.storage.peers import Peers
+from beamloop.storage.protocol import (
+    AskHoldings,
+    BatchSaved,
+    CopyBatches,
+    FetchBatches,
+    Fetched,
+    FollowLog,
+    Holdings,
+    SaveBatch,
+)
+from beamloop.storage.upkeep import Upkeep
+from beamloop.storage.writer import Writer
+
+MAX_FETCH_BYTES = 32 << 20  # A reply ends with the batch that passes this.
+
+
+class Storage:
+    def __init__(self, host: Host, node: Node, nodes: Sequence[Node]) -> None:
+        """`nodes` are all of this tier, `node` included."""
+        self._host = host
+        self._node = node
+        self.log = Log(host, None if node.disk_gib is None else int(node.disk_gib * 2**30))
+        self.peers = Peers(host, node, nodes)
+        self.writer = Writer(self.log, self.peers)
+        self.archived = BatchSet()
+        self.router = Router()
+        self.router.call(SaveBatch, self._save)
+        self.router.call(CopyBatches, self._copy)
+        self.router.call(FetchBatches, self._fetch)
+        self.router.call(AskHoldings, self._holdings)
+        self.router.session(FollowLog, self._follow)
+
+    async def run(self) -> None:
+        """Nothing is answered until the disk has been read."""
+        await self.log.open()
+        async with self._host.listen(self._node.address, self.router), asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.log.commit_forever())
+            tasks.create_task(self.peers.run())
+            tasks.create_task(Upkeep(self.log).run())
+
+    def gauges(self) -> dict[str, float]:
+        return {
+            "stored_batches": len(self.log.batches),
+            "stored_bytes": self.log.space.used_bytes,
+            "disk_room_bytes": self.log.space.room_bytes,
+            "sync_s": self.log.sync_s,
+            "damaged_batches_total": self.log.damaged_batches,
+        }
+
+    def alarms(self) -> list[str]:
+        alarms = [f"disk: {self.writer.trouble}"] if self.writer.trouble else []
+        if self.log.unreadable:
+            alarms.append(
+                f"disk: {len(self.log.unreadable)} files cannot be read. Check or replace the disk."
+            )
+        return alarms
+
+    async def _save(self, _: SaveBatch, payload: memoryview) -> Answer:
+        batch = Batch.parse(payload)
+        if not batch.header.whole or not batch.pixels_intact():
+            raise Corrupt("The batch is cut short or fails its checksum.")
+        if batch.header.size_bytes > MAX_BATCH_BYTES:
+            raise Refused(f"A batch may hold {MAX_BATCH_BYTES >> 20} MiB. Save fewer records at a time.")
+        return BatchSaved(await self.writer.save([batch.records()]))
+
+    async def _copy(self, _: CopyBatches, payload: memoryview) -> Answer:
+        await self.log.append(list(parse_all(payload)))
+        return Done()
+
+    async def _fetch(self, request: FetchBatches, _: memoryview) -> Answer:
+        batches = await self.log.read(
+            BatchSet.of(request.batches), pixels=request.pixels, max_bytes=MAX_FETCH_BYTES
+        )
+        if request.rows is not None:
+            batches = [Batch.of(one.header.id, [select_rows(one.records(), request.rows)]) for one in batches]
+        return Fetched(), [part for batch in batches for part in batch.parts()]
+
+    async def _holdings(self, _: AskHoldings, __: memoryview) -> Answer:
+        return Holdings(self.log.batches, self.log.whole, self.archived, accepting=not self.log.trouble)
+
+    async def _follow(self, request: FollowLog, connection: Connection) -> None:
+        await Feed(self.log, request).serve(connection)

@@ -1,0 +1,81 @@
+"""Saving on two nodes. `store` returns only when this node and one other have both synced the batch.
+
+There is no falling back to one copy. A batch that fails may still lie on one or more disks, which does no
+harm.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Sequence
+
+from beamloop.errors import BeamloopError, Refused
+from beamloop.model.records import BatchId, Records
+from beamloop.net.calls import Done
+from beamloop.storage.batch import Batch
+from beamloop.storage.hedge import abandon, first_success
+from beamloop.storage.log import Log
+from beamloop.storage.peers import Peers
+from beamloop.storage.protocol import CopyBatches
+
+# Counted from this node's own sync, so that a stall of storage that all nodes share does not multiply the
+# writes.
+PARTNER_PATIENCE_S = 0.1
+COPY_TIMEOUT_S = 5.0
+MAX_PARTNERS_TRIED = 12
+HASH_IN_PLACE_BYTES = 1 << 20
+
+
+class Writer:
+    def __init__(self, log: Log, peers: Peers) -> None:
+        self._log = log
+        self._peers = peers
+        self._stream = log.host.random.getrandbits(63)
+        self._sequences = itertools.count()
+
+    @property
+    def trouble(self) -> str:
+        """Why nothing can be saved for now. Empty if nothing is wrong."""
+        if self._log.trouble or any(peer.accepting for peer in self._peers.by_name.values()):
+            return self._log.trouble
+        return "No other node can take a second copy. At least two must be running, with room on their disks."
+
+    async def save(self, pieces: Sequence[Records]) -> BatchId:
+        """Join pieces of one kind and run into a new batch, and store it."""
+        if self._log.write_error:
+            raise Refused(self._log.write_error)
+        name = BatchId(self._stream, next(self._sequences))
+        if sum(len(piece.bulk) for piece in pieces) > HASH_IN_PLACE_BYTES:
+            await self.store([await self._log.host.offload(Batch.of, name, pieces)])
+        else:
+            await self.store([Batch.of(name, pieces)])
+        return name
+
+    async def store(self, batches: Sequence[Batch]) -> None:
+        """Raises a `BeamloopError` unless there are two synced copies."""
+        parts = [part for batch in batches for part in batch.parts()]
+        partners = self._peers.partners()[:MAX_PARTNERS_TRIED]
+        if not partners:
+            raise Refused(self.trouble)
+
+        async def copy_to(name: str) -> None:
+            try:
+                await self._peers.by_name[name].copies.call(
+                    CopyBatches(), Done, *parts, timeout_s=COPY_TIMEOUT_S
+                )
+            except BeamloopError:
+                self._peers.shun(name)
+                raise
+
+        async def next_partner(name: str) -> None:
+            if name == partners[0]:
+                await first_copy
+            else:
+                self._peers.shun(partners[partners.index(name) - 1])
+                await copy_to(name)
+
+        first_copy = asyncio.create_task(copy_to(partners[0]))
+        try:
+            await self._log.append(batches)
+            await first_success(partners, next_partner, PARTNER_PATIENCE_S, "No node took a second copy")
+        finally:
+            abandon(first_copy)

@@ -1,0 +1,90 @@
+"""Following, saving and fetching, against edge nodes in virtual time."""
+
+import asyncio
+from contextlib import aclosing
+
+import numpy as np
+import pytest
+
+from beamloop.errors import Unreachable
+from beamloop.model.records import BatchId, Kind, Records
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import LogClient, follow
+from tests.storage.site import Site, pixels_of, records_for
+
+WITNESS = Records(Kind.WITNESS, 0, np.frombuffer(b"the map", np.uint8), np.empty(0, np.uint8))
+
+
+async def catch_up(site, node, have, kinds=tuple(Kind)):
+    found = []
+    async with aclosing(follow(site.world.host("ledger"), node, have, kinds)) as deliveries:
+        async for delivery in deliveries:
+            found += delivery.batches
+            if delivery.caught_up:
+                return found
+
+
+def test_a_follower_gets_old_and_new_batches_once_and_resumes_after_a_restart():
+    site, seen = Site(edges=2), []
+
+    async def listen():
+        async for delivery in follow(site.world.host("ledger"), site.edges[0], BatchSet()):
+            seen.extend(delivery.batches)
+
+    async def story():
+        await site.start()
+        await site.beam(1)
+        listening = asyncio.create_task(listen())
+        await site.beam(1)
+        site.world.power_loss("edge0")
+        with pytest.raises(Unreachable):
+            await listening
+        site.world.start("edge0")
+        await site.beam(1)
+        await site.flush()
+        seen.extend(await catch_up(site, site.edges[0], BatchSet.of(batch for batch, _ in seen)))
+
+    site.world.run(story())
+    assert len(seen) == len(dict(seen))
+    assert {frame for _, records in seen for frame in records.rows["frame"]} == site.offered_at.keys()
+    assert all(len(records.details) == records.rows["n_peaks"].sum() and not records.bulk for _, records in seen)
+
+
+def test_records_are_saved_twice_and_fetched_while_any_one_node_is_silent():
+    site = Site()
+
+    async def story():
+        await site.start(lanes=0)
+        client = LogClient(site.world.host("ledger"), site.edges)
+        for node in site.edges:
+            earlier = await client.save(records_for(0, 10))
+            site.world.pause(node.name)
+            began = site.world.now()
+            batch = await client.save(records_for(10, 10))
+            assert (await client.fetch(earlier, [6], pixels=True, holders=[node.name])).bulk == pixels_of(6)
+            assert len((await client.fetch(batch)).rows) == 10
+            assert site.world.now() - began < 1.5
+            holdings = await client.holdings()
+            assert holdings.pop(node.name) is None
+            assert all(batch in held.whole for held in holdings.values())
+            site.world.resume(node.name)
+        with pytest.raises(Unreachable, match="no readable copy"):
+            await client.fetch(BatchId(1, 1))
+        with pytest.raises(Unreachable, match="10 rows"):
+            await client.fetch(batch, [10])
+
+    site.world.run(story())
+
+
+def test_a_follower_can_ask_for_one_kind():
+    site = Site(edges=2)
+
+    async def story():
+        await site.start()
+        await site.beam(0.5)
+        batch = await LogClient(site.world.host("agent"), site.edges).save(WITNESS)
+        await site.beam(0.5)
+        [(found, records)] = await catch_up(site, site.edges[1], BatchSet(), [Kind.WITNESS])
+        assert (found, records.rows.tobytes()) == (batch, b"the map")
+
+    site.world.run(story())
