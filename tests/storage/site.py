@@ -40,7 +40,11 @@ class EveryThirdHits:
         rows = np.zeros(len(info), ROW)
         rows["frame"] = info["frame"]
         hit = rows["frame"] % 3 == 0
-        rows["flags"], rows["n_peaks"], rows["pixel_bytes"] = hit * RowFlag.HIT.value, hit * 2, hit * self.hit_bytes
+        rows["flags"], rows["n_peaks"], rows["pixel_bytes"] = (
+            hit * RowFlag.HIT.value,
+            hit * 2,
+            hit * self.hit_bytes,
+        )
         peaks = np.zeros(2 * hit.sum(), PEAK)
         peaks["intensity"] = rows["frame"][hit].repeat(2)
         bulk = b"".join(pixels_of(frame, self.hit_bytes) for frame in rows["frame"][hit])
@@ -59,7 +63,7 @@ class Site:
     def __init__(self, seed=0, edges=3, racks=None, disk_gib=None, hit_bytes=200):
         self.world = World(seed)
         self.edges = [
-            Node(f"edge{n}", "edge", f"edge{n}:1", racks and racks[n], threads=1, disk_gib=disk_gib)
+            Node(f"edge{n}", "edge", f"edge{n}:1", rack=racks and racks[n], threads=1, disk_gib=disk_gib)
             for n in range(edges)
         ]
         self.cluster = cluster_of(self.edges)
@@ -107,7 +111,9 @@ class Site:
                     records = batch.records()
                     frames = records.rows["frame"].tolist()
                     if batch.header.whole:
-                        assert records.bulk == b"".join(pixels_of(n, self.hit_bytes) for n in frames if n % 3 == 0)
+                        assert records.bulk == b"".join(
+                            pixels_of(n, self.hit_bytes) for n in frames if n % 3 == 0
+                        )
                     for frame in frames:
                         holders[frame].add(node.name)
         return holders

@@ -21,7 +21,8 @@ async def catch_up(site, node, have, kinds=tuple(Kind)):
         async for delivery in deliveries:
             found += delivery.batches
             if delivery.caught_up:
-                return found
+                break
+    return found
 
 
 def test_a_follower_gets_old_and_new_batches_once_and_resumes_after_a_restart():
@@ -47,7 +48,9 @@ def test_a_follower_gets_old_and_new_batches_once_and_resumes_after_a_restart():
     site.world.run(story())
     assert len(seen) == len(dict(seen))
     assert {frame for _, records in seen for frame in records.rows["frame"]} == site.offered_at.keys()
-    assert all(len(records.details) == records.rows["n_peaks"].sum() and not records.bulk for _, records in seen)
+    assert all(
+        len(records.details) == records.rows["n_peaks"].sum() and not records.bulk for _, records in seen
+    )
 
 
 def test_records_are_saved_twice_and_fetched_while_any_one_node_is_silent():

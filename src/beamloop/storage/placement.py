@@ -1,5 +1,6 @@
 """Which nodes should stand in for, or keep second copies for, which."""
 
+from collections import Counter
 from collections.abc import Sequence
 
 from beamloop.config.cluster import Node
@@ -10,18 +11,13 @@ def fail_apart(one: Node, other: Node) -> bool:
 
 
 def in_order_of_preference(node: Node, nodes: Sequence[Node]) -> list[Node]:
-    """The other nodes, with those of other racks first. Nodes of one rack get different first choices."""
-    place = nodes.index(node)
-    ring = [*nodes[place + 1 :], *nodes[:place]]
-    apart = [other for other in ring if fail_apart(node, other)]
-    turn = (
-        sum(not fail_apart(node, other) for other in nodes[:place]) if _next_to_its_rack(node, nodes) else 0
-    )
-    turn %= len(apart) or 1
-    return [*apart[turn:], *apart[:turn], *(other for other in ring if not fail_apart(node, other))]
+    """The other nodes, with those of other racks first.
 
-
-def _next_to_its_rack(node: Node, nodes: Sequence[Node]) -> bool:
-    """Where racks alternate in the list, the next node is already a different one for everybody."""
-    place = nodes.index(node)
-    return place > 0 and not fail_apart(node, nodes[place - 1])
+    The nodes stand in a ring, rack by rack, and each starts one largest rack further on. So every node is the first
+    choice of exactly one other, unless a rack holds more than half of them.
+    """
+    ring = sorted(nodes, key=lambda one: one.rack or "")
+    stride = max(Counter(one.rack for one in nodes if one.rack).values(), default=1)
+    first = (ring.index(node) + stride) % len(ring)
+    others = [other for other in ring[first:] + ring[:first] if other != node]
+    return sorted(others, key=lambda other: not fail_apart(node, other))
