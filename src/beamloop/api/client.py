@@ -75,7 +75,7 @@ class Client:
         return _decoded(self._transport.request(f"/api/v1/{path}"), kind)
 
     def current(self) -> Result:
-        """The current epoch's result. While no API answers, the last one known, until and after it is stale."""
+        """The current epoch's result. While no API answers, it is the last one known, growing stale."""
         try:
             answer = self._transport.request("/api/v1/epochs/current")
             self._accept(_decoded(answer, Result), answer.requested_s)
@@ -87,8 +87,8 @@ class Client:
     def epoch(self, number: int) -> Result:
         return self.get(f"epochs/{number}", Result)
 
-    def epochs(self) -> list[Result]:
-        return self.get("epochs", list[Result])
+    def epochs(self, last: int | None = None) -> list[Result]:
+        return self.get("epochs" if last is None else f"epochs?last={last}", list[Result])
 
     def compare(self, against: int, epoch: int) -> Result:
         """The result of `epoch`, with its verdict taken against the epoch `against`."""
@@ -133,9 +133,9 @@ class Client:
     ) -> Reply:
         """Ask for a move: `steer(jet_um=5)`, `steer({"jet_um": 5})`, `steer(step={"jet_um": -2})`.
 
-        It is issued against `epoch`: by default the one that this client last showed, so that it is rejected if
-        somebody else has moved since. The reply is `unknown` if no decision was heard within `timeout_s`; then
-        `retry()` asks again.
+        It is issued against `epoch`: by default the one that this client last showed, so that it is
+        rejected if somebody else has moved since. The reply is `unknown` if no decision was heard within
+        `timeout_s`; then `retry()` asks again.
         """
         with self._steering:
             deadline_s = time.monotonic() + timeout_s

@@ -41,7 +41,7 @@ class Held:
 
 
 class StreamClock:
-    """Turns the server's clock on one stream into the viewer's, so that time spent in buffers counts as age."""
+    """Turns the server's clock on one stream into the viewer's, so that time in buffers counts as age."""
 
     def __init__(self, requested_s: float) -> None:
         self._requested_s = requested_s

@@ -15,6 +15,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from beamloop.api.documents import Problem
 from beamloop.errors import InputError, Refused, Unreachable
 
 ANSWER_WITHIN_S = 5.0
@@ -26,12 +27,6 @@ class Answer(NamedTuple):
     status: int
     body: bytes
     requested_s: float
-
-
-class Problem(msgspec.Struct):
-    """The body of every HTTP error, except for the reply to a command."""
-
-    detail: str
 
 
 class Transport:

@@ -1,0 +1,35 @@
+"""The HTTP application: its routes, and the status that each kind of error gets."""
+
+from importlib.metadata import version
+
+from fastapi import FastAPI, Request, Response
+from fastapi.exceptions import RequestValidationError
+from starlette.requests import ClientDisconnect
+
+from beamloop.api.routes import add_command_routes, add_result_routes
+from beamloop.api.schema import Routes, problem
+from beamloop.api.services import Services
+from beamloop.errors import BeamloopError, InputError, Refused
+
+
+def make_app(services: Services) -> FastAPI:
+    # FastAPI's own documentation pages are off, because they load their scripts from the internet.
+    app = FastAPI(title="beamloop", version=version("beamloop"), docs_url=None, redoc_url=None)
+    routes = Routes(app)
+    add_result_routes(routes, services)
+    add_command_routes(routes, services)
+    routes.finish()
+
+    @app.exception_handler(BeamloopError)
+    async def failed(_: Request, error: BeamloopError) -> Response:
+        return problem(400 if isinstance(error, InputError | Refused) else 503, str(error))
+
+    @app.exception_handler(RequestValidationError)
+    async def malformed(_: Request, error: RequestValidationError) -> Response:
+        return problem(400, " ".join(f"{each['loc'][-1]}: {each['msg']}." for each in error.errors()))
+
+    @app.exception_handler(ClientDisconnect)
+    async def abandoned(_: Request, __: ClientDisconnect) -> Response:
+        return problem(400, "The request was cut short.")
+
+    return app

@@ -1,0 +1,145 @@
+"""What a viewer may be shown, by any API process. There is no HTTP here.
+
+**Never backwards.** A process shows only committed results, in rising order. Another process may be ahead, so
+before a viewer's first answer it reads the store's head and waits for its own copy to get there. If it cannot,
+it says so and shows nothing.
+
+**Honest age.** A result's own age dates from after the previous commit landed. That was after the start of the
+last read that had not yet seen the previous commit. Counting from there, on this process's clock alone, the age
+covers any pause of the ledger, the store, the network or this process.
+"""
+
+import asyncio
+from collections import deque
+from contextlib import aclosing, suppress
+from typing import NoReturn
+
+from beamloop.api.coalesce import Coalescer
+from beamloop.api.held import Held
+from beamloop.control.store import Store, Update
+from beamloop.errors import Unreachable
+from beamloop.ledger.published import HEAD_KEY, PREFIX, Published
+from beamloop.model.results import Result, Window
+from beamloop.net.host import Host
+
+READ_EVERY_S = 0.03  # Ages are overstated by up to this, and by one commit's period.
+CONFIRM_WITHIN_S = 1.0
+READS_KEPT = 256
+
+
+class AgeBound:
+    """Works out the earliest time, on this clock, at which each new head can have been computed."""
+
+    def __init__(self) -> None:
+        self._reads: deque[tuple[int, float]] = deque(
+            maxlen=READS_KEPT
+        )  # Version, and its last read's start.
+        self._previous_version = -1
+
+    def read(self, version: int, started_s: float) -> None:
+        while self._reads and self._reads[-1][0] >= version:
+            self._reads.pop()
+        self._reads.append((version, started_s))
+
+    def computed_after_s(self, version: int) -> float | None:
+        """Call it once for each head, in order. None: there is no bound yet."""
+        previous, self._previous_version = self._previous_version, version
+        return next((started_s for seen, started_s in reversed(self._reads) if seen < previous), None)
+
+
+class Feed:
+    """`alone` says that the cluster has no other API process, which could have been ahead of this one."""
+
+    def __init__(self, host: Host, store: Store, *, alone: bool = False) -> None:
+        self._host = host
+        self._store = store
+        self._alone = alone
+        self._copy = Published()
+        self._results: dict[int, Result] = {}  # Unlike the copy, these survive a store that is rolled back.
+        self._held = Held()
+        self._bound = AgeBound()
+        self._changed = asyncio.Event()
+        self._read_head = Coalescer(self._read_head_now)
+
+    async def run(self) -> NoReturn:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._read_head.run())
+            tasks.create_task(self._follow())
+            while True:
+                with suppress(Unreachable):
+                    await self._read_head()
+                await asyncio.sleep(READ_EVERY_S)
+
+    def held(self) -> Result | None:
+        """Only for a viewer whom this process has already given `current()`, with nothing in between."""
+        return self._held.shown(self._host.now())
+
+    async def news(self, timeout_s: float) -> None:
+        """Wait until `held()` has a new version or turns stale, or for `timeout_s`."""
+        fresh_for_s = self._held.stale_at_s - self._host.now()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(
+                min(timeout_s, fresh_for_s + 0.002) if fresh_for_s >= 0 else timeout_s
+            ):
+                await self._changed.wait()
+
+    async def current(self) -> Result:
+        """At least as new as anything that any viewer was shown before this call, or else `Unreachable`."""
+        trouble = (
+            "The control store is not answering, so this API process cannot tell whether it is up to date."
+        )
+        with suppress(TimeoutError):
+            async with asyncio.timeout(CONFIRM_WITHIN_S):
+                version = -1 if self._alone else await self._read_head()
+                while (result := self.held()) is None or result.version < version:
+                    trouble = "This API process is still waiting for results from the ledger."
+                    await self._changed.wait()
+                return result
+        raise Unreachable(trouble)
+
+    async def epochs(self) -> dict[int, Result]:
+        current = await self.current()
+        return self._results | {current.epoch: current}
+
+    async def epoch(self, number: int) -> Result | None:
+        current = await self.current()
+        return current if number == current.epoch else self._results.get(number)
+
+    async def windows(self, number: int) -> list[Window]:
+        await self.current()
+        return self._copy.windows(number)
+
+    @property
+    def ledger_address(self) -> str:
+        if self._copy.head is None:
+            raise Unreachable("No ledger has published a result yet.")
+        return self._copy.head.ledger
+
+    async def _read_head_now(self) -> int:
+        started_s, held = self._host.now(), self._held.result
+        found = Published()
+        if entry := await self._store.get(HEAD_KEY):
+            found.apply(HEAD_KEY, entry)
+        version = found.head.version if found.head else -1
+        self._bound.read(version, started_s)
+        if held and version < held.version:
+            raise Unreachable("The control store has lost results, and the ledger has not yet put them back.")
+        return version
+
+    async def _follow(self) -> None:
+        async with aclosing(self._store.watch(PREFIX)) as updates:
+            async for update in updates:
+                self._apply(update)
+
+    def _apply(self, update: Update) -> None:
+        before = self._copy.head
+        for key, value in update.entries.items():
+            if value is not None and (result := self._copy.apply(key, value)):
+                known = self._results.get(result.epoch)
+                self._results[result.epoch] = known if known and known.version > result.version else result
+        if (head := self._copy.head) is None or (before and before.version == head.version):
+            return
+        as_of_s = self._bound.computed_after_s(head.version)
+        if as_of_s is not None and self._held.accept(head.current, as_of_s):
+            self._changed.set()
+            self._changed.clear()

@@ -1,0 +1,55 @@
+"""Every node's health, asked for only while somebody is looking."""
+
+import asyncio
+import math
+from typing import NoReturn
+
+from beamloop.api.coalesce import Coalescer
+from beamloop.api.documents import NodeReport
+from beamloop.config.cluster import Cluster, Node
+from beamloop.errors import BeamloopError
+from beamloop.net.calls import Caller
+from beamloop.net.health import Health, HealthRequest
+from beamloop.net.host import Host
+
+ANSWER_WITHIN_S = 0.7
+REUSE_FOR_S = 0.5
+
+
+class Monitor:
+    def __init__(self, host: Host, cluster: Cluster) -> None:
+        self._host = host
+        self._callers = {
+            node: Caller(host, node.second_address if node.role == "api" else node.address)
+            for node in cluster.node
+            if node.address
+        }
+        self._reports: list[NodeReport] = []
+        self._asked_s = -math.inf
+        self.reports = Coalescer(self._ask_all)
+
+    async def run(self) -> NoReturn:
+        try:
+            await self.reports.run()
+        finally:
+            for caller in self._callers.values():
+                caller.close()
+
+    async def _ask_all(self) -> list[NodeReport]:
+        if self._host.now() > self._asked_s + REUSE_FOR_S:
+            self._reports = await asyncio.gather(*map(self._ask, self._callers))
+            self._asked_s = self._host.now()
+        return self._reports
+
+    async def _ask(self, node: Node) -> NodeReport:
+        try:
+            health = await self._callers[node].call(HealthRequest(), Health, timeout_s=ANSWER_WITHIN_S)
+        except BeamloopError:
+            return NodeReport(node.name, node.role, "silent")
+        return NodeReport(
+            node.name,
+            node.role,
+            "standby" if not health.active else "ready" if health.ready else "starting",
+            health.gauges,
+            health.alarms,
+        )

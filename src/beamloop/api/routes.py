@@ -1,0 +1,110 @@
+"""The routes for results and commands. Their docstrings are the text of /openapi.json."""
+
+import logging
+from typing import Annotated, Literal
+
+import msgspec
+from fastapi import HTTPException, Path, Query, Request, Response
+
+from beamloop.api.documents import NodeReport
+from beamloop.api.schema import Routes, as_json
+from beamloop.api.services import Services
+from beamloop.control.steering import read_decision
+from beamloop.ledger import queries
+from beamloop.model.commands import Command, Decision, Reply
+from beamloop.model.results import FrameList, FrameStory, Result, Window
+
+log = logging.getLogger(__name__)
+
+Number = Annotated[int, Path(ge=0, lt=1 << 63)]
+Count = Annotated[int, Query(ge=0, lt=1 << 63)]
+
+STATUS_OF_REPLY = {"accepted": 200, "rejected": 409, "unknown": 503}
+
+
+async def known_epoch(services: Services, number: int) -> Result:
+    if (result := await services.feed.epoch(number)) is None:
+        newest = await services.feed.current()
+        raise HTTPException(404, f"There is no epoch {number}. The newest is {newest.epoch}.")
+    return result
+
+
+def add_result_routes(routes: Routes, services: Services) -> None:
+    feed = services.feed
+
+    @routes.get("/epochs/current", Result)
+    async def current_epoch() -> Response:
+        """The current epoch's result. It is never older than one that any API process has given before."""
+        return as_json(await feed.current())
+
+    @routes.get("/stream", Result, "text/event-stream")
+    async def stream() -> Response:
+        """Server-sent events, with one result of the current epoch each. A slow reader skips results."""
+        return await services.broadcast.open()
+
+    @routes.get("/epochs", list[Result])
+    async def epochs(last: Count = 0, since: Count = 0) -> Response:
+        """Every epoch's result, oldest first; or only the `last` ones, or those of a version above `since`."""
+        results = await feed.epochs()
+        return as_json(
+            [results[n] for n in sorted(results)[-last:] if results[n].version > since or not since]
+        )
+
+    @routes.get("/epochs/{n}", Result)
+    async def epoch(n: Number) -> Response:
+        """One epoch's result."""
+        return as_json(await known_epoch(services, n))
+
+    @routes.get("/epochs/{n}/windows", list[Window])
+    async def windows(n: Number) -> Response:
+        """Each tier's coverage for every finished second of the epoch."""
+        await known_epoch(services, n)
+        return as_json(await feed.windows(n))
+
+    @routes.get("/epochs/{n}/against/{other}", Result)
+    async def compare(n: Number, other: Number) -> Response:
+        """The epoch's result, with its verdict taken against another epoch."""
+        result, _ = await known_epoch(services, n), await known_epoch(services, other)
+        answer = await services.ask_ledger(queries.CompareQuery(n, other), queries.CompareAnswer)
+        return as_json(msgspec.structs.replace(result, verdict=answer.verdict))
+
+    @routes.get("/epochs/{n}/frames/{which}", FrameList)
+    async def frames(
+        n: Number, which: Literal["missing", "shed", "failed"], from_frame: Count = 0
+    ) -> Response:
+        """The epoch's missing frames, its shed hits, or the hits that hung or killed their indexer."""
+        await known_epoch(services, n)
+        query = queries.FrameListQuery(n, which, from_frame)
+        return as_json((await services.ask_ledger(query, queries.FrameListAnswer)).frames)
+
+    @routes.get("/frames/{run}/{frame}", FrameStory)
+    async def frame(run: Number, frame: Number) -> Response:
+        """Where one frame is, and what became of it."""
+        return as_json((await services.ask_ledger(queries.FrameQuery(run, frame), queries.FrameAnswer)).story)
+
+    @routes.get("/nodes", list[NodeReport])
+    async def nodes() -> Response:
+        """The health of every node that has a port."""
+        return as_json(await services.monitor.reports())
+
+
+def add_command_routes(routes: Routes, services: Services) -> None:
+    @routes.post("/commands", Command, dict.fromkeys(STATUS_OF_REPLY.values(), Reply))
+    async def steer(request: Request) -> Response:
+        """Submit a command. If the reply is `unknown`, or none comes, send the same command again."""
+        try:
+            command = msgspec.json.decode(await request.body(), type=Command)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            example = '{"id": "c1", "epoch": 6, "set": {"distance_mm": 120}}'
+            raise HTTPException(400, f"This is not a command: {error}. One looks like {example}.") from None
+        sender = request.client.host if request.client else ""
+        reply = await services.steering.submit(command, f"{sender} via {services.host.name}")
+        log.info("%s sent %.1000r: %r", sender, command, reply)
+        return as_json(reply, STATUS_OF_REPLY[reply.status])
+
+    @routes.get("/commands/{id:path}", Decision)
+    async def command(id: str) -> Response:
+        """How one command was decided, who sent it, and how far its move has come."""
+        if (decision := await read_decision(services.store, id)) is None:
+            raise HTTPException(404, f"No command with the id {id!r} has been decided.")
+        return as_json(decision)

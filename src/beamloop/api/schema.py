@@ -1,0 +1,47 @@
+"""Joins FastAPI to msgspec, so that one definition of each document serves the code and /openapi.json."""
+
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+from fastapi import FastAPI, Response
+
+from beamloop.api.documents import Problem
+
+_REFERENCE = "#/components/schemas/{name}"
+
+
+def as_json(value: object, status: int = 200) -> Response:
+    return Response(msgspec.json.encode(value), status, media_type="application/json")
+
+
+def problem(status: int, detail: str) -> Response:
+    return as_json(Problem(detail), status)
+
+
+class Routes:
+    """Declares routes below /api/v1 together with the documents that they take and give."""
+
+    def __init__(self, app: FastAPI) -> None:
+        self.app = app
+        self._components: dict[str, Any] = {}
+
+    def get(self, path: str, gives: object, media_type: str = "application/json") -> Callable[[Any], Any]:
+        responses = {200: self._content(gives, media_type), "default": self._content(Problem)}
+        return self.app.get(f"/api/v1{path}", response_class=Response, responses=responses)  # type: ignore[arg-type]
+
+    def post(self, path: str, takes: object, gives: dict[int, object]) -> Callable[[Any], Any]:
+        return self.app.post(
+            f"/api/v1{path}",
+            response_class=Response,
+            responses={"default": self._content(Problem)} | {s: self._content(g) for s, g in gives.items()},
+            openapi_extra={"requestBody": {"required": True, **self._content(takes)}},
+        )
+
+    def finish(self) -> None:
+        self.app.openapi().setdefault("components", {}).setdefault("schemas", {}).update(self._components)
+
+    def _content(self, kind: object, media_type: str = "application/json") -> dict[str, Any]:
+        (schema,), components = msgspec.json.schema_components([kind], ref_template=_REFERENCE)
+        self._components |= components
+        return {"content": {media_type: {"schema": schema}}}

@@ -1,0 +1,58 @@
+"""What one API process knows and can ask, as the HTTP routes use it."""
+
+import asyncio
+from contextlib import closing
+from typing import NoReturn, TypeVar
+
+from beamloop.api.feed import Feed
+from beamloop.api.monitor import Monitor
+from beamloop.api.stream import Broadcast
+from beamloop.config.cluster import Cluster
+from beamloop.control.steering import Steering
+from beamloop.control.store import open_store
+from beamloop.errors import Unreachable
+from beamloop.net.calls import Caller
+from beamloop.net.health import Health
+from beamloop.net.host import Host
+from beamloop.net.wire import Message
+
+M = TypeVar("M", bound=Message)
+
+LEDGER_ANSWERS_WITHIN_S = 3.0
+MAX_LEDGER_QUERIES = 8  # At once. Further ones wait, so that viewers cannot crowd out the ledger's own work.
+
+
+class Services:
+    def __init__(self, host: Host, cluster: Cluster) -> None:
+        self.host = host
+        self.cluster = cluster
+        self.store = open_store(host, cluster)
+        self.feed = Feed(host, self.store, alone=len(cluster.nodes("api")) == 1)
+        self.broadcast = Broadcast(host, self.feed)
+        self.steering = Steering(host, cluster)
+        self.monitor = Monitor(host, cluster)
+        self._ledgers: dict[str, Caller] = {}
+        self._ledger_room = asyncio.Semaphore(MAX_LEDGER_QUERIES)
+
+    async def run(self) -> NoReturn:
+        try:
+            with closing(self.store), closing(self.steering):
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self.broadcast.run())
+                    tasks.create_task(self.monitor.run())
+                    await self.feed.run()
+        finally:
+            for ledger in self._ledgers.values():
+                ledger.close()
+
+    def health(self) -> Health:
+        return Health(ready=self.feed.held() is not None, gauges={"viewers": self.broadcast.viewers})
+
+    async def ask_ledger(self, query: Message, answer: type[M]) -> M:
+        address = self.feed.ledger_address
+        ledger = self._ledgers.setdefault(address, Caller(self.host, address))
+        try:
+            async with asyncio.timeout(LEDGER_ANSWERS_WITHIN_S), self._ledger_room:
+                return await ledger.call(query, answer, timeout_s=LEDGER_ANSWERS_WITHIN_S)
+        except TimeoutError:
+            raise Unreachable("The ledger is busy or not answering. Try again.") from None

@@ -1,0 +1,20 @@
+"""`beamloop status`: the current result, once."""
+
+from beamloop.cli._options import Json, Url, print_json
+
+
+def status(url: Url = None, as_json: Json = False) -> None:
+    """Show whether the last change helped, and how complete and fresh that answer is."""
+    from beamloop.api.client import connect
+
+    with connect(url) as client:
+        result = client.current()
+        if as_json:
+            print_json(result)
+            return
+        from beamloop.api.documents import NodeReport
+        from beamloop.cli._render import node_view, result_view, show
+
+        against = None if result.verdict.against is None else client.epoch(result.verdict.against)
+        show(result_view(result, against))
+        show(node_view(client.get("nodes", list[NodeReport])))

@@ -1,0 +1,87 @@
+"""`beamloop steer`: ask for a change of setting."""
+
+import re
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from beamloop.cli._options import Json, Url, print_json
+from beamloop.errors import InputError
+
+EXIT_CODES = {"accepted": 0, "rejected": 1, "unknown": 3}
+
+
+def steer(
+    moves: Annotated[
+        list[str] | None,
+        typer.Argument(metavar="KNOB=VALUE...", help="Targets, or steps such as jet_um+=5 and jet_um-=5."),
+    ] = None,
+    url: Url = None,
+    as_json: Json = False,
+    epoch: Annotated[
+        int | None, typer.Option(min=0, help="Move only if this epoch is still the current one.")
+    ] = None,
+    command_id: Annotated[str | None, typer.Option("--id", help="To retry a command, give its id.")] = None,
+    cell: Annotated[
+        Path | None, typer.Option(exists=True, dir_okay=False, help="With sample=NAME: its .cell file.")
+    ] = None,
+    stop: Annotated[bool, typer.Option("--stop", help="Halt the move that is under way.")] = False,
+    wait: Annotated[float, typer.Option(min=0, help="Wait up to this many seconds for the verdict.")] = 0,
+) -> None:
+    """Move one or more knobs. Exits with 0 if accepted, 1 if rejected and 3 if the outcome is unknown."""
+    from beamloop.api.client import connect
+
+    targets, steps = parse_moves(moves or [])
+    if bool(targets) + bool(steps) + stop != 1:
+        raise InputError("Give either targets (jet_um=5), or steps (jet_um+=5), or --stop.")
+    with connect(url) as client:
+        epoch = client.current().epoch if epoch is None else epoch
+        cell_text = cell.read_text(encoding="utf-8-sig", errors="replace") if cell else None
+        reply = client.steer(targets, step=steps, stop=stop, cell=cell_text, epoch=epoch, id=command_id)
+        if as_json:
+            print_json(reply)
+        elif reply.status == "accepted":
+            print(f"Accepted as command {reply.order}, against epoch {epoch}.")
+        elif reply.status == "rejected":
+            print(f"Rejected, and nothing was moved. {reply.reason}", file=sys.stderr)
+        else:
+            print(
+                f"The outcome is unknown. {reply.reason}\n"
+                f"To find out without moving twice, repeat this with: --id {reply.id} --epoch {epoch}",
+                file=sys.stderr,
+            )
+        if wait and reply.status == "accepted":
+            from beamloop.cli._render import result_view, show
+
+            result = client.wait_for_verdict(timeout_s=wait)
+            against = result.verdict.against
+            if as_json:
+                print_json(result)
+            else:
+                show(result_view(result, None if against is None else client.epoch(against)))
+    raise typer.Exit(EXIT_CODES[reply.status])
+
+
+def parse_moves(moves: list[str]) -> tuple[dict[str, float | str], dict[str, float]]:
+    targets: dict[str, float | str] = {}
+    steps: dict[str, float] = {}
+    for move in moves:
+        if not (match := re.fullmatch(r"\s*(.+?)\s*([+-]?)=\s*(.+?)\s*", move)):
+            raise InputError(f"{move!r} is not a move. Write KNOB=VALUE, such as distance_mm=120.")
+        knob, sign, text = match.groups()
+        if knob in targets or knob in steps:
+            raise InputError(f"{knob} is given twice. Give each knob once.")
+        if knob == "sample" and not sign:
+            targets[knob] = text
+            continue
+        try:
+            value = float(text)
+        except ValueError:
+            raise InputError(f"{knob} needs a plain number, such as 12.5, and not {text!r}.") from None
+        if sign:
+            steps[knob] = -value if sign == "-" else value
+        else:
+            targets[knob] = value
+    return targets, steps

@@ -1,0 +1,28 @@
+"""`beamloop watch`: results as they come."""
+
+import math
+from contextlib import suppress
+from typing import Annotated
+
+import typer
+
+from beamloop.cli._options import Json, Url, print_json
+
+
+def watch(
+    url: Url = None,
+    as_json: Json = False,
+    seconds: Annotated[float | None, typer.Option(min=0, help="Stop after this long.")] = None,
+) -> None:
+    """Follow the current epoch live, until Ctrl-C."""
+    from beamloop.api.client import connect
+
+    seconds = math.inf if seconds is None else seconds
+    with connect(url) as client, suppress(KeyboardInterrupt):
+        if as_json:
+            for result in client.watch(seconds):
+                print_json(result)
+        else:
+            from beamloop.cli._live import show_live
+
+            show_live(client, seconds)

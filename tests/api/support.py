@@ -1,0 +1,198 @@
+"""A real store and real API nodes on one background loop, with a scripted ledger and agent beside them."""
+
+import asyncio
+import socket
+import threading
+import time
+from contextlib import closing, suppress
+
+import msgspec
+
+from beamloop.api import node as api_node
+from beamloop.config.cluster import Cluster, Node
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig, KnobConfig
+from beamloop.control import store_node
+from beamloop.control.steering import CommandDecided, SubmitCommand
+from beamloop.control.store import open_store
+from beamloop.errors import Refused, Unreachable
+from beamloop.ledger import published, queries
+from beamloop.model.commands import Reply
+from beamloop.model.results import Coverage, EdgeResult, Interval, RemoteResult, Result, Verdict
+from beamloop.net.calls import Caller, Router
+from beamloop.net.health import Health, HealthRequest, answer_health
+from beamloop.net.real import RealHost
+
+
+def make_result(version=1, epoch=0, age_s=0.05, **changes):
+    coverage = Coverage(100 * version, 100 * version + 50, None)
+    rate = Interval(0.2, 0.15, 0.25)
+    edge = EdgeResult(coverage, 0, age_s, False, 20 * version, rate)
+    remote = RemoteResult(coverage, 10, 2, 0, 5, rate, rate, Interval(2.1, 2.0, 2.2))
+    result = Result(version, epoch, "steady", "open", {"jet_um": 0.0}, 1, 0, None, edge, remote, Verdict())
+    return msgspec.structs.replace(result, **changes)
+
+
+def writes_for(result, ledger="ledger:1"):
+    return {
+        published.HEAD_KEY: msgspec.msgpack.encode(published.Head(result.version, result, ledger)),
+        published.result_key(result.epoch): msgspec.msgpack.encode(result),
+    }
+
+
+def make_cluster(nodes, folder="."):
+    instrument = InstrumentConfig("counter:1", knobs={"jet_um": KnobConfig((-200.0, 200.0))})
+    return Cluster(
+        DetectorConfig("detector.geom", 100.0),
+        instrument,
+        IndexingConfig("a.cell"),
+        tuple(nodes),
+        folder=str(folder),
+    )
+
+
+def free_address():
+    """A port whose successor is free too."""
+    while True:
+        with socket.create_server(("127.0.0.1", 0)) as first, socket.socket() as second:
+            port = first.getsockname()[1]
+            try:
+                second.bind(("127.0.0.1", port + 1))
+            except (OSError, OverflowError):
+                continue
+            return f"127.0.0.1:{port}"
+
+
+def wait_until(condition, timeout_s=60):
+    deadline = time.monotonic() + timeout_s
+    while not (value := condition()):
+        assert time.monotonic() < deadline, "the condition never came true"
+        time.sleep(0.02)
+    return value
+
+
+class Beamline:
+    """Set `shown` to change what the ledger publishes. Each accepted command opens a transition, then an epoch."""
+
+    def __init__(self, folder, apis=1, credentials=None):
+        roles = {"store0": "store", "agent0": "agent", "ledger0": "ledger"} | {
+            f"api{n}": "api" for n in range(apis)
+        }
+        self.cluster = make_cluster(
+            [Node(name, role, free_address()) for name, role in roles.items()], folder
+        )
+        self.urls = [f"http://{node.address}" for node in self.cluster.nodes("api")]
+        self.shown = {"epoch": 0}
+        self.publishing = True
+        self.received = []
+        self.replies = {}
+        self.replies_to_lose = 0
+        self.version = 0
+        self._credentials = credentials
+        self._tasks = {}
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+
+    def __enter__(self):
+        self._thread.start()
+        for node in self.cluster.node:
+            self.start(node.name)
+        return self
+
+    def __exit__(self, *_):
+        for name in reversed(list(self._tasks)):
+            self.stop(name)
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+
+    def ready(self):
+        async def answering(node):
+            with closing(
+                Caller(RealHost("test", credentials=self._credentials), node.second_address)
+            ) as caller:
+                while True:
+                    with suppress(Unreachable):
+                        if (await caller.call(HealthRequest(), Health, timeout_s=5)).ready:
+                            return
+                    await asyncio.sleep(0.02)
+
+        for node in self.cluster.nodes("api"):
+            self._call(answering(node))
+        return self
+
+    def start(self, name):
+        node = self.cluster.named(name)
+        run = {"store": store_node.run, "api": api_node.run, "agent": self._agent, "ledger": self._ledger}[
+            node.role
+        ]
+
+        async def begin():
+            host = RealHost(name, credentials=self._credentials)
+            self._tasks[name] = asyncio.create_task(run(host, self.cluster, node))
+
+        self._call(begin())
+
+    def stop(self, name):
+        async def end(task):
+            task.cancel()
+            await asyncio.wait([task])
+            if not task.cancelled():
+                task.result()
+
+        self._call(end(self._tasks.pop(name)))
+
+    def _call(self, coroutine):
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result(30)
+
+    async def _ledger(self, host, cluster, node):
+        async def compare(query, _):
+            return queries.CompareAnswer(Verdict(query.against, yield_="worse"))
+
+        router = Router()
+        router.call(queries.CompareQuery, compare)
+        answer_health(router, lambda: Health(gauges={"rows_total": 7}, alarms=("disk: nearly full",)))
+        written = -1
+        with closing(open_store(host, cluster)) as store:
+            async with host.listen(node.address, router):
+                while True:
+                    await asyncio.sleep(0.03)
+                    if not self.publishing:
+                        continue
+                    self.version += 1
+                    result = make_result(self.version, **self.shown)
+                    writes = {}
+                    for skipped in range(written + 1, result.epoch):
+                        kind = "transition" if skipped % 2 else "steady"
+                        writes |= writes_for(make_result(self.version, skipped, kind=kind, state="final"))
+                    try:
+                        await store.commit({}, writes | writes_for(result, node.address))
+                        written = result.epoch
+                    except Unreachable:
+                        pass
+
+    async def _agent(self, host, cluster, node):
+        async def decide(request, _):
+            command = request.command
+            self.received.append(request)
+            if command.id not in self.replies:
+                self.replies[command.id] = self._decide(command)
+            if self.replies_to_lose:
+                self.replies_to_lose -= 1
+                raise Refused("The reply was lost.")
+            return CommandDecided(self.replies[command.id])
+
+        router = Router()
+        router.call(SubmitCommand, decide)
+        answer_health(router, Health)
+        async with host.listen(node.address, router):
+            await asyncio.Event().wait()
+
+    def _decide(self, command):
+        epoch = self.shown["epoch"]
+        if command.epoch != epoch:
+            return Reply("rejected", command.id, reason=f"Epoch {command.epoch} is outdated.", epoch=epoch)
+        verdict = Verdict(epoch, hit_rate="better", yield_="better")
+        self.shown = {"epoch": epoch + 2, "setting": command.set or {"jet_um": 1.0}, "verdict": verdict}
+        return Reply("accepted", command.id, order=epoch // 2 + 1)

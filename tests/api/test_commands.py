@@ -1,0 +1,99 @@
+"""The scientist's commands, against real API nodes."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+from beamloop.api.wording import headline
+from beamloop.cli.main import main
+from beamloop.cli.steer import parse_moves
+from beamloop.errors import InputError
+from beamloop.model.results import Verdict
+from tests.api.support import free_address, make_result, wait_until
+
+
+@pytest.fixture
+def run(beamline, capsys):
+    def command(*arguments):
+        with pytest.raises(SystemExit) as end:
+            main([*arguments, "--url", beamline.urls[0]])
+        printed = capsys.readouterr()
+        return end.value.code, printed.out + printed.err
+
+    return command
+
+
+def test_a_short_shift(run):
+    assert "FIRST SETTING" in run("status")[1]
+    code, text = run("steer", "jet_um=5", "--wait", "60")
+    assert code == 0
+    assert "BETTER" in text
+    assert "jet_um 0 → 5" in text
+    assert "Better" in run("epochs")[1]
+    assert "WORSE" in run("compare", "0", "2")[1]
+    assert "epoch 2 ▲ Better" in run("watch", "--seconds", "0.1")[1]
+    code, text = run("steer", "jet_um+=5", "--epoch", "0")
+    assert code == 1
+    assert "outdated" in text
+
+
+@pytest.mark.parametrize(
+    "command", ["status", "epochs", "compare 0 0", "watch --seconds 0.1", "steer jet_um=1"]
+)
+def test_json_is_one_value_a_line(run, command):
+    code, text = run(*command.split(), "--json")
+    assert code == 0
+    assert all([json.loads(line) for line in text.splitlines()] or [False])
+
+
+def test_status_shows_alarms_silent_nodes_and_staleness(beamline, client, run):
+    beamline.stop("agent0")
+    beamline.publishing = False
+    wait_until(lambda: client.current().edge.stale)
+    text = run("status")[1]
+    assert "STALE" in text
+    assert "silent: agent0" in text
+    assert "ledger0: disk: nearly full" in text
+
+
+def test_names_stay_text(beamline, client, run):
+    beamline.shown = {"epoch": 0, "setting": {"sample": "[/bold]\x1b[2J"}}
+    wait_until(lambda: "sample" in client.current().setting)
+    for command in ("status", "epochs"):
+        assert "sample=[/bold]?[2J" in run(command)[1]
+
+
+def test_moves():
+    assert parse_moves(["a=1e2", " b = -3", "sample=42"]) == ({"a": 100, "b": -3, "sample": "42"}, {})
+    assert parse_moves(["a+=2", "b-=2"]) == ({}, {"a": 2, "b": -2})
+
+
+@pytest.mark.parametrize("moves", [["a"], ["a="], ["=1"], ["a=1,5"], ["a=5mm"], ["a=1", "a=2"]])
+def test_a_malformed_move_is_refused(moves):
+    with pytest.raises(InputError):
+        parse_moves(moves)
+
+
+@pytest.mark.parametrize(
+    ("calls", "tone", "words"),
+    [
+        ({"yield_": "worse", "resolution": "better"}, "mixed", "Sharper, but fewer"),
+        ({"yield_": "better", "resolution": "worse"}, "mixed", "More, but less sharp"),
+        ({"yield_": "worse", "hit_rate": "better"}, "worse", "More hits, but fewer indexed"),
+        ({"hit_rate": "better"}, "undecided", "hit rate is better, but yield is not known"),
+    ],
+)
+def test_the_headline_follows_yield_and_does_not_choose_against_resolution(calls, tone, words):
+    said = headline(make_result(verdict=Verdict(0, **calls)))
+    assert said.tone == tone
+    assert words in f"{said.title} {said.detail}"
+
+
+def test_status_fails_without_a_traceback_and_loads_no_heavy_library():
+    command = [sys.executable, "-X", "importtime", "-m", "beamloop", "status", "--url", free_address()]
+    ran = subprocess.run(command, capture_output=True, text=True)
+    assert ran.returncode == 1
+    assert "No answer from beamloop" in ran.stderr
+    assert not any(word in ran.stderr for word in ("Traceback", "numpy", "fastapi"))

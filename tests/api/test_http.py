@@ -1,0 +1,84 @@
+"""The HTTP interface, as a client that is not ours sees it."""
+
+import asyncio
+import json
+import re
+import socket
+
+import httpx
+import pytest
+
+from beamloop.api import node as api_node
+from beamloop.errors import InputError
+from beamloop.net.real import RealHost
+from beamloop.net.sockets import split_address
+
+
+def results_of(response):
+    return (json.loads(line[6:]) for line in response.iter_lines() if line.startswith("data: "))
+
+
+def test_the_stream_rises_and_repeats_a_version_only_to_turn_it_stale(beamline):
+    with httpx.stream("GET", f"{beamline.urls[0]}/api/v1/stream") as response:
+        assert response.headers["content-type"] == "text/event-stream"
+        results = results_of(response)
+        seen = [next(results) for _ in range(5)]
+        beamline.publishing = False
+        while not seen[-1]["edge"]["stale"]:
+            seen.append(next(results))
+    places = [(result["version"], result["edge"]["stale"]) for result in seen]
+    assert places == sorted(set(places))
+
+
+def test_a_viewer_that_stops_reading_delays_nobody_and_then_skips_ahead(beamline):
+    beamline.shown = {"epoch": 0, "warnings": ("x" * 100_000,)}
+    address = beamline.cluster.named("api0").address
+    with socket.socket() as stalled:
+        stalled.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        stalled.connect(split_address(address))
+        stalled.sendall(f"GET /api/v1/stream HTTP/1.0\r\nHost: {address}\r\n\r\n".encode())
+        lines = stalled.makefile("rb")
+        versions = (int(line[4:]) for line in lines if line.startswith(b"id: "))
+        first = next(versions)
+        with httpx.stream("GET", f"http://{address}/api/v1/stream") as response:
+            newest = next(r["version"] for r in results_of(response) if r["version"] > first + 30)
+        backlog = next(count for count, version in enumerate(versions) if version >= newest)
+        lines.close()
+    assert backlog < 6
+
+
+def test_replies_to_commands(beamline):
+    def post(**command):
+        response = httpx.post(f"{beamline.urls[0]}/api/v1/commands", json=command)
+        return response.status_code, response.json()
+
+    assert post(id="a", epoch=0, set={"jet_um": 1}) == (200, {"status": "accepted", "id": "a", "order": 1})
+    status, reply = post(id="b", epoch=0, set={"jet_um": 1})
+    assert (status, reply["status"], reply["epoch"]) == (409, "rejected", 2)
+    status, reply = post(id="c", epoch=2, sett={})
+    assert status == 400
+    assert "sett" in reply["detail"]
+    assert beamline.received[0].sender == "127.0.0.1 via api0"
+
+
+@pytest.mark.parametrize("path", ["epochs/-1", "epochs/x", f"frames/1/{1 << 70}", "epochs?last=-2"])
+def test_a_bad_number_is_named(beamline, path):
+    response = httpx.get(f"{beamline.urls[0]}/api/v1/{path}")
+    assert response.status_code == 400
+    assert "Input should be" in response.json()["detail"]
+
+
+def test_openapi_has_every_route_of_the_interface_and_no_loose_reference(beamline):
+    response = httpx.get(f"{beamline.urls[0]}/openapi.json")
+    document = response.json()
+    promised = ["epochs", "epochs/current", "epochs/{n}", "epochs/{n}/windows", "stream", "commands"]
+    assert {f"/api/v1/{path}" for path in [*promised, "frames/{run}/{frame}"]} <= set(document["paths"])
+    assert set(re.findall(r"#/components/schemas/(\w+)", response.text)) <= set(
+        document["components"]["schemas"]
+    )
+
+
+def test_a_port_in_use_is_named(beamline):
+    node = beamline.cluster.named("api0")
+    with pytest.raises(InputError, match=f"{node.address} is in use"):
+        asyncio.run(api_node.run(RealHost("second"), beamline.cluster, node))
