@@ -1,0 +1,216 @@
+"""Carries out the scheduler's choices: fetches the vectors, sends them to brokers, and saves what comes back.
+
+Every hit that the scheduler has chosen is in exactly one place until its outcome is saved: outstanding at a broker (from
+the moment its vectors are asked for), waiting to be sent again, or among the unsaved outcomes. None of that is durable,
+and none needs to be: a successor finds the same hits without an outcome in its books.
+"""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import NoReturn, Protocol
+
+import numpy as np
+
+from beamloop.errors import BeamloopError, Corrupt
+from beamloop.model.records import Kind, Records
+from beamloop.net.calls import receive_within
+from beamloop.net.host import Connection, Host
+from beamloop.refine.protocol import (
+    SILENCE_S,
+    VECTOR_BYTES,
+    Hit,
+    OfferSlots,
+    Priority,
+    Rerank,
+    WorkCredit,
+    WorkCreditSeen,
+    WorkDone,
+    pack_work,
+    unpack_outcomes,
+)
+from beamloop.refine.review import Review
+from beamloop.refine.scheduler import Order, Scheduler
+
+log = logging.getLogger(__name__)
+
+ROUND_S = 0.01  # Between two looks for room and work.
+RETRY_S = 0.25  # Before vectors that could not be had are asked for again.
+SAVES_AT_ONCE = 4  # So that one slow edge node does not hold up fresh outcomes.
+MAX_UNSAVED = 50_000  # Outcomes. Beyond it no more work is sent.
+MAX_SET_ASIDE = 50_000  # Hits whose vectors could not be had. Beyond it no new hits are chosen.
+
+
+class Backlog(Protocol):
+    async def vectors(self, epoch: int, frames: list[int], /) -> Sequence[Hit | None]:
+        """One for each frame: None where no holder answers now."""
+
+    async def save_outcomes(self, records: Records, /) -> object:
+        """Returns once they are on two nodes."""
+
+
+class _Broker:
+    def __init__(self, connection: Connection) -> None:
+        self.connection = connection
+        self.credit = WorkCredit(0, 0.0, 0, 0, 0.0)
+        self.hits: dict[tuple[int, int], tuple[int, Priority, int]] = {}  # (run, frame): epoch, priority, bytes.
+        self.outstanding = dict.fromkeys(Priority, 0)
+        self.vector_bytes = dict.fromkeys(Priority, 0)
+
+    def add(self, run: int, frame: int, epoch: int, priority: Priority, size: int = 0) -> None:
+        self.remove(run, frame)
+        self.hits[run, frame] = (epoch, priority, size)
+        self.outstanding[priority] += 1
+        self.vector_bytes[priority] += size
+
+    def remove(self, run: int, frame: int) -> None:
+        if known := self.hits.pop((run, frame), None):
+            self.outstanding[known[1]] -= 1
+            self.vector_bytes[known[1]] -= known[2]
+
+    def used(self) -> dict[Priority, int]:
+        """The credit that each priority has used up: by its count or by its bytes, whichever is more."""
+        hits_a_byte = self.credit.hits / max(self.credit.vector_bytes, 1)
+        return {each: max(self.outstanding[each], int(self.vector_bytes[each] * hits_a_byte)) for each in Priority}
+
+
+class Dispatcher:
+    def __init__(self, host: Host, review: Review, backlog: Backlog) -> None:
+        self._host, self._review, self._backlog = host, review, backlog
+        self._scheduler = Scheduler(review)
+        self._brokers: list[_Broker] = []
+        self._again: deque[Order] = deque()  # They keep their place in the sample, and go first.
+        self._set_aside: deque[tuple[float, Order]] = deque()  # With the time of the next try.
+        self._unsaved: deque[Records] = deque()
+        self._n_unsaved = 0
+        self._has_unsaved = asyncio.Event()
+        self._urgent: list[int] = []
+
+    def gauges(self) -> dict[str, float]:
+        return {
+            "brokers": len(self._brokers),
+            "slots": sum(broker.credit.slots for broker in self._brokers),
+            "hits_outstanding": sum(len(broker.hits) for broker in self._brokers),
+            "outcomes_unsaved": self._n_unsaved,
+        }
+
+    async def serve(self, offer: OfferSlots, connection: Connection) -> NoReturn:
+        """One broker's session. A standby keeps it open, so that work flows the moment it takes over."""
+        self._brokers.append(broker := _Broker(connection))
+        try:
+            while True:
+                message, payload, _ = await receive_within(connection, SILENCE_S)
+                if isinstance(message, WorkCredit):
+                    broker.credit = message
+                    connection.send(WorkCreditSeen(message.stamp))
+                elif isinstance(message, WorkDone):
+                    self._receive(broker, unpack_outcomes(message, bytes(payload)))
+                else:
+                    raise Corrupt(f"Broker {offer.name} sent {type(message).__name__}.")
+        finally:
+            self._brokers.remove(broker)
+            lost: dict[tuple[int, Priority], list[int]] = {}
+            for (_, frame), (epoch, priority, _) in broker.hits.items():
+                lost.setdefault((epoch, priority), []).append(frame)
+            self._again += (Order(epoch, frames, priority) for (epoch, priority), frames in lost.items())
+            broker.hits.clear()
+
+    async def run(self) -> NoReturn:
+        """Give out work until cancelled. Only the ledger that holds the lease runs this."""
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(SAVES_AT_ONCE):
+                tasks.create_task(self._save())
+            while True:
+                self._demote_old_work()
+                while self._set_aside and self._set_aside[0][0] <= self._host.now():
+                    self._again.append(self._set_aside.popleft()[1])
+                # The emptiest broker chooses first, so that a trickle of work is spread over all of them.
+                for broker in sorted(self._brokers, key=lambda each: len(each.hits) / max(each.credit.hits, 1)):
+                    for order in self._choose(broker):
+                        run = self._review.samples[order.epoch].book.epoch.run
+                        for frame in order.frames:
+                            broker.add(run, frame, order.epoch, order.priority)
+                        tasks.create_task(self._send(broker, run, order))
+                await asyncio.sleep(ROUND_S)
+
+    def _choose(self, broker: _Broker) -> list[Order]:
+        if not broker.credit.slots or self._n_unsaved > MAX_UNSAVED:
+            return []
+        used, orders = broker.used(), []
+        for _ in range(len(self._again)):
+            epoch, frames, priority = self._again.popleft()
+            if epoch in self._review.samples:
+                room = max(broker.credit.hits - sum(used[each] for each in Priority if each <= priority), 0)
+                used[priority] += len(frames[:room])
+                orders += [Order(epoch, frames[:room], priority)] if room else []
+                self._again += [Order(epoch, frames[room:], priority)] if frames[room:] else []
+        if sum(len(order.frames) for _, order in self._set_aside) > MAX_SET_ASIDE:
+            return orders
+        return orders + self._scheduler.choose(broker.credit.hits, used)
+
+    def _demote_old_work(self) -> None:
+        """When the verdict that people wait for changes, what was urgent for the last one must not stand in its way."""
+        urgent, before = self._scheduler.urgent_epochs(), self._urgent
+        self._urgent = urgent
+        for number in before:
+            if number not in urgent and (sample := self._review.samples.get(number)):
+                book = sample.book
+                end_frame = book.first_frame_of(len(book.slices))
+                end_frame = end_frame if book.epoch.end_frame is None else book.epoch.end_frame
+                for broker in self._brokers:
+                    broker.connection.send(Rerank(book.epoch.run, book.epoch.first_frame, end_frame, Priority.SAMPLE))
+                    for (run, frame), (epoch, _, size) in list(broker.hits.items()):
+                        if epoch == number:
+                            broker.add(run, frame, epoch, Priority.SAMPLE, size)
+
+    async def _send(self, broker: _Broker, run: int, order: Order) -> None:
+        hits: Sequence[Hit | None] = [None] * len(order.frames)
+        try:
+            with suppress(BeamloopError, TimeoutError):
+                hits = await self._backlog.vectors(order.epoch, order.frames)
+        finally:
+            ready, absent = [], []
+            for frame, hit in zip(order.frames, hits, strict=True):
+                if (run, frame) not in broker.hits:
+                    continue  # The session ended meanwhile, and has handed the hit on.
+                if hit is None:
+                    broker.remove(run, frame)
+                    absent.append(frame)
+                else:
+                    broker.add(run, frame, order.epoch, order.priority, len(hit.q) * VECTOR_BYTES)
+                    ready.append(hit)
+            if ready:
+                broker.connection.send(*pack_work(ready, order.priority))
+            if absent:
+                self._set_aside.append((self._host.now() + RETRY_S, Order(order.epoch, absent, order.priority)))
+
+    def _receive(self, broker: _Broker, records: Records) -> None:
+        for frame in records.rows["frame"].tolist():
+            broker.remove(records.run, frame)
+        self._unsaved.append(records)
+        self._n_unsaved += len(records.rows)
+        self._has_unsaved.set()
+
+    async def _save(self) -> NoReturn:
+        while True:
+            while not self._unsaved:
+                self._has_unsaved.clear()
+                await self._has_unsaved.wait()
+            parts = [self._unsaved.popleft()]
+            while self._unsaved and self._unsaved[0].run == parts[0].run:
+                parts.append(self._unsaved.popleft())
+            rows = np.concatenate([part.rows for part in parts])
+            records = Records(Kind.OUTCOMES, parts[0].run, rows, np.concatenate([part.details for part in parts]))
+            saved = False
+            try:
+                await self._backlog.save_outcomes(records)
+                saved = True
+                self._n_unsaved -= len(rows)
+            except (BeamloopError, TimeoutError) as error:
+                log.debug("outcomes are not saved yet: %s", error)
+            finally:
+                if not saved:
+                    self._unsaved.appendleft(records)
+            await asyncio.sleep(SAVES_AT_ONCE * ROUND_S if saved else RETRY_S)

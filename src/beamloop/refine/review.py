@@ -1,0 +1,148 @@
+"""Every epoch's sample and evidence, and from them the intervals and verdicts that the ledger publishes.
+
+An epoch that still has work keeps a `Sample`. A retired one keeps only its `Evidence`, so any two epochs of a shift can
+be compared at once.
+"""
+
+from bisect import bisect_left, insort
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.model.entries import Grid
+from beamloop.model.results import Interval, Verdict
+from beamloop.refine.sample import Book, Sample
+from beamloop.verdicts.evidence import STANDARDS, Evidence, judge, weigh
+from beamloop.verdicts.tally import TALLY
+
+
+@dataclass(frozen=True, slots=True)
+class Report:
+    hit_rate: Interval | None
+    index_rate: Interval | None
+    yield_: Interval | None
+    resolution_a: Interval | None
+    pending: int
+    covered: npt.NDArray[np.int32]  # Remote coverage of each slice.
+    verdict: Verdict
+
+
+class _Checkpoint(msgspec.Struct, frozen=True):
+    steady: bool
+    evidence: bytes
+    tallies: bytes = b""
+    covered: bytes = b""
+
+
+class Review:
+    def __init__(self, grid: Grid) -> None:
+        self.grid = grid
+        self.samples: dict[int, Sample] = {}
+        self.newest = -1
+        self._steady: list[int] = []  # In rising order.
+        self._evidence: dict[int, Evidence] = {}
+        self._outdated: set[int] = set()  # Evidence is weighed when it is next asked for.
+        self._restored: dict[int, _Checkpoint] = {}
+        self._verdicts: dict[int, Verdict] = {}
+
+    def update(self, book: Book, changed: Iterable[int]) -> None:
+        """Take in the slices of an epoch that changed. Call it again, changes or not, until `is_current`."""
+        number = book.epoch.number
+        if number not in self.samples:
+            self.samples[number] = sample = Sample(book)
+            self._enter(number, book.epoch.kind == "steady")
+            known = self._restored.pop(number, _Checkpoint(False, b""))
+            tallies = np.frombuffer(known.tallies, TALLY)[: len(book.slices)]
+            sample.adopt(tallies, np.frombuffer(known.covered, np.int32)[: len(tallies)])
+            changed = [*changed, *_disagreeing(book, tallies)]
+        self.samples[number].book = book
+        self.samples[number].refresh(changed)
+        self._outdated.add(number)
+
+    def is_current(self, number: int) -> bool:
+        """False while the epoch's report waits for entries from disk."""
+        return number not in self.samples or self.samples[number].is_current
+
+    def report(self, number: int) -> Report:
+        evidence, sample = self._weighed(number), self.samples[number]
+        hit_rate, index_rate, yield_, resolution_a = map(evidence.interval, STANDARDS)
+        against = self.steady_before(number) if sample.book.epoch.kind == "steady" else None
+        self._verdicts[number] = verdict = Verdict() if against is None else self.verdict(number, against)
+        return Report(hit_rate, index_rate, yield_, resolution_a, int(sample.pending.sum()), sample.covered(), verdict)
+
+    def verdict(self, number: int, against: int) -> Verdict:
+        """Undecided throughout unless both epochs are steady."""
+        if not (self._is_steady(number) and self._is_steady(against)):
+            return Verdict(against)
+        return judge(self._weighed(number), self._weighed(against), against)
+
+    def last_verdict(self, number: int) -> Verdict:
+        return self._verdicts.get(number, Verdict())
+
+    def best(self, since: int = 0) -> int | None:
+        """The steady epoch with the highest yield that can be vouched for: a lucky second does not win."""
+        yields = {n: self._weighed(n).interval("yield") for n in self._steady if n >= since}
+        return max(((each.low, n) for n, each in yields.items() if each), default=(0, None))[1]
+
+    def steady_before(self, number: int) -> int | None:
+        place = bisect_left(self._steady, number)
+        return self._steady[place - 1] if place else None
+
+    def is_pending(self, number: int, frame: int) -> bool:
+        return number in self.samples and self.samples[number].is_pending(frame)
+
+    def retire(self, number: int) -> None:
+        """Keep only the evidence. A later `update` reads the whole epoch again."""
+        self._weighed(number)
+        self.samples.pop(number, None)
+        self._verdicts.pop(number, None)
+
+    def checkpoint(self, number: int) -> bytes:
+        saved = self._restored.get(number) or _Checkpoint(self._is_steady(number), self._weighed(number).encode())
+        if sample := self.samples.get(number):
+            saved = _Checkpoint(saved.steady, saved.evidence, sample.tallies.tobytes(), sample.covered().tobytes())
+        return msgspec.msgpack.encode(saved)
+
+    def restore(self, number: int, checkpoint: bytes) -> None:
+        saved = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
+        self._enter(number, saved.steady)
+        self._evidence[number] = Evidence.decode(saved.evidence)
+        if saved.tallies:
+            self._restored[number] = saved
+
+    def _enter(self, number: int, steady: bool) -> None:
+        self.newest = max(self.newest, number)
+        if steady and not self._is_steady(number):
+            insort(self._steady, number)
+
+    def _is_steady(self, number: int) -> bool:
+        return self.steady_before(number + 1) == number
+
+    def _weighed(self, number: int) -> Evidence:
+        # Oldest first, since each epoch starts from what the one before taught.
+        for outdated in sorted(n for n in self._outdated if n <= number):
+            self._outdated.remove(outdated)
+            sample = self.samples[outdated]
+            if sample.is_current or outdated not in self._evidence:
+                before = self.steady_before(outdated)
+                earlier = Evidence() if before is None else self._evidence.get(before, Evidence())
+                self._evidence[outdated] = weigh(sample.tallies, sample.sent, earlier, self.grid.slice_s)
+        return self._evidence.get(number, Evidence())
+
+
+def _disagreeing(book: Book, tallies: npt.NDArray[np.void]) -> list[int]:
+    """The slices that hold something that these tallies lack."""
+    slices = book.slices
+    differs = slices["included"] > 0
+    known = slices[: len(tallies)]
+    differs[: len(tallies)] = (
+        (known["usable"] != tallies["frames"])
+        | (known["usable_hits"] != tallies["hits"])
+        | (known["usable_refined"] != tallies["answered"])
+        | (known["usable_indexed"] != tallies["indexed"])
+    )
+    indices: list[int] = np.flatnonzero(differs).tolist()
+    return indices

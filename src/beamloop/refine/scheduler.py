@@ -1,0 +1,125 @@
+"""Decides which hits to send next, at the moment when there is room for them.
+
+There is no queue: the backlog is the saved hits that have no outcome, read from the ledger's books. In order of urgency:
+
+1. the current epoch until its verdict is settled, and the epoch that it is compared with if that one's sample is thin;
+2. a steady sample of the current epoch, spread evenly over its slices;
+3. backfill, oldest first. It also gets a small share of the urgent work, so that no run of changes can starve it.
+"""
+
+import heapq
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from beamloop.refine.protocol import Priority
+from beamloop.refine.review import Review
+from beamloop.refine.sample import Sample
+
+URGENT_S = 6.0  # Of beam time. A change that has not shown by then is small, and more hits would not hurry it.
+ENOUGH_HITS = 600  # A sample of this size knows an indexing rate to a few percent.
+STEADY_SHARE = 0.3  # Of the credit.
+URGENT_FOR_ONE_BACKFILL = 19
+SLICES_AT_ONCE = 16  # The most slices that one choice reads.
+
+
+class Order(NamedTuple):
+    epoch: int
+    frames: list[int]
+    priority: Priority
+
+
+class Scheduler:
+    def __init__(self, review: Review) -> None:
+        self._review = review
+        self._backfill_owed = 0.0
+
+    def choose(self, credit: int, outstanding: Mapping[Priority, int]) -> list[Order]:
+        """Fill one broker's credit. The hits count as pending from now on, so the caller must see them answered."""
+        urgent, sampled, backfilled = (outstanding[priority] for priority in Priority)
+        orders = []
+        focus = self.urgent_epochs()
+        for place, number in enumerate(focus):
+            room = (credit - urgent) // (len(focus) - place)
+            owed = self._backfill(min(int(self._backfill_owed), room), Priority.URGENT)
+            self._backfill_owed %= 1
+            frames = _spread(self._review.samples[number], room - _size(owed))
+            self._backfill_owed += len(frames) / URGENT_FOR_ONE_BACKFILL
+            orders += [Order(number, frames, Priority.URGENT), *owed]
+            urgent += len(frames) + _size(owed)
+        if (current := self._current()) is not None and current not in focus:
+            room = min(credit - urgent, max(round(STEADY_SHARE * credit), 1)) - sampled
+            frames = _spread(self._review.samples[current], room)
+            orders.append(Order(current, frames, Priority.SAMPLE))
+            sampled += len(frames)
+        orders += self._backfill(credit - urgent - sampled - backfilled, Priority.BACKFILL)
+        return [order for order in orders if order.frames]
+
+    def urgent_epochs(self) -> list[int]:
+        """The epochs that a verdict is waiting for."""
+        review, current = self._review, self._current()
+        if current is None:
+            return []
+        sample = review.samples[current]
+        beam_s = np.count_nonzero(sample.tallies["frames"]) * review.grid.slice_s
+        settled = review.last_verdict(current).yield_ != "undecided" and not _is_thin(sample)
+        if settled or (beam_s > URGENT_S and not _is_thin(sample)):
+            return []
+        against = review.steady_before(current)
+        if against in review.samples and _is_thin(reference := review.samples[against]) and reference.waiting().any():
+            return [against, current]
+        return [current]
+
+    def _current(self) -> int | None:
+        """During a transition this is still the steady epoch before it, which the next will be compared with."""
+        number = self._review.steady_before(self._review.newest + 1)
+        return number if number in self._review.samples else None
+
+    def _backfill(self, room: int, priority: Priority) -> list[Order]:
+        orders: list[Order] = []
+        slices_left = SLICES_AT_ONCE + room // 4
+        for number in sorted(self._review.samples):
+            if room <= 0 or slices_left <= 0:
+                break
+            sample, frames = self._review.samples[number], list[int]()
+            for index in np.flatnonzero(sample.waiting() > 0)[:slices_left].tolist():
+                if len(frames) == room:
+                    break
+                frames += sample.take(index, room - len(frames))
+                slices_left -= 1
+            orders.append(Order(number, frames, priority))
+            room -= len(frames)
+        return orders
+
+
+def _size(orders: list[Order]) -> int:
+    return sum(len(order.frames) for order in orders)
+
+
+def _is_thin(sample: Sample) -> bool:
+    return int(sample.tallies["answered"].sum()) + len(sample.sent) < ENOUGH_HITS
+
+
+def _spread(sample: Sample, room: int) -> list[int]:
+    """Take hits from whichever slices have had the smallest share taken."""
+    if room <= 0:
+        return []
+    waiting = sample.waiting()
+    indices = np.flatnonzero(waiting > 0)
+    hits, waiting = sample.book.slices["hits"][indices], waiting[indices]
+    # Among equals the newest goes first: its peaks are still in memory.
+    thinnest = np.lexsort((-indices, -waiting / hits))[: SLICES_AT_ONCE + room // 4]
+    heap = [(-left / size, -index, left, size) for index, left, size in _columns(thinnest, indices, waiting, hits)]
+    counts: dict[int, int] = {}
+    while heap and room:
+        _, key, left, size = heapq.heappop(heap)
+        counts[-key] = counts.get(-key, 0) + 1
+        room -= 1
+        if left > 1:
+            heapq.heappush(heap, (-(left - 1) / size, key, left - 1, size))
+    return [frame for index, count in counts.items() for frame in sample.take(index, count)]
+
+
+def _columns(chosen: np.ndarray, *columns: np.ndarray) -> list[tuple[int, ...]]:
+    return list(zip(*(column[chosen].tolist() for column in columns), strict=True))

@@ -1,0 +1,95 @@
+"""Estimates of the hit rate, and what the other metrics share with it."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from scipy.special import betaincinv, ndtr
+
+from beamloop.model.records import Table
+from beamloop.verdicts import wander
+from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
+from beamloop.verdicts.wander import Floats
+
+# Hits and blanks of a batch are saved or refused together, so frames that go missing in blocks are taken to have a hit
+# rate within this factor of their neighbours'.
+BLOCK_LOSS_FACTOR = 1.25
+# A slice with this much more scattered loss than is usual for its epoch is still arriving, and waits.
+UNUSUAL_SCATTER = 0.05
+
+_TAIL = float(ndtr(-TYPICAL_DEVIATIONS))
+
+
+class Jet(NamedTuple):
+    """What the edge alone says about an epoch."""
+
+    hit_rate: Estimate
+    belief: Floats
+    dispersion: float  # Variance of a count of hits, over what independent frames would give.
+    scattered: float  # Share of frames that went missing one by one.
+    hidden_hits: float  # Share of hits that this loss could hide.
+
+
+def counting_limits(share: float, trials: float) -> tuple[float, float]:
+    """Where the true share may lie, `TYPICAL_DEVIATIONS` out. Neither limit is ever 0."""
+    successes = share * trials
+    a, b = successes + 0.5, trials - successes + 0.5
+    return float(betaincinv(a, b, _TAIL)), float(betaincinv(a, b, 1 - _TAIL))
+
+
+def log_share(share: float, trials: float) -> float:
+    return math.log(max(share, 0.25 / max(trials, 1.0)))
+
+
+def variance_out_to(log_distance: float) -> float:
+    return (log_distance / TYPICAL_DEVIATIONS) ** 2
+
+
+def effective_count(weights: Floats) -> float:
+    return float(weights.sum() ** 2 / (weights @ weights))
+
+
+def learn_from_shares(prior: Floats, successes: Floats, trials: Floats, dispersion: float, slice_s: float) -> Floats:
+    share = (successes.sum() + 0.5) / (trials.sum() + 1)
+    with np.errstate(divide="ignore"):
+        noise = dispersion * max(1 - share, 0.02) / (share * trials)
+    return wander.learn(prior, successes / (share * np.maximum(trials, 1)) - 1, noise, slice_s)
+
+
+def study_jet(tallies: Table, prior: Floats, slice_s: float) -> Jet | None:
+    """None until there is a usable frame."""
+    frames, hits = tallies["frames"].astype(np.float64), tallies["hits"].astype(np.float64)
+    if not frames.any():
+        return None
+    if tallies["scattered"].max() > UNUSUAL_SCATTER:
+        arriving = tallies["scattered"] > np.median(tallies["scattered"][frames > 0]) + UNUSUAL_SCATTER
+        frames[arriving] = hits[arriving] = 0
+    total = float(frames.sum())
+    rate = float(hits.sum()) / total
+    dispersion = _dispersion(tallies, rate)
+    belief = learn_from_shares(prior, hits, frames, dispersion, slice_s)
+    blocked, scattered = (float(frames @ tallies[name]) / total for name in ("blocked", "scattered"))
+    trials = total / dispersion
+    centre = log_share(rate, trials)
+    low, high = counting_limits(rate, trials)
+    below = Side(
+        -math.log1p(blocked * (1 / BLOCK_LOSS_FACTOR - 1)),
+        variance_out_to(centre - math.log(low)),
+        -math.log1p(-scattered),
+    )
+    above = Side(
+        math.log1p(blocked * (BLOCK_LOSS_FACTOR - 1)),
+        variance_out_to(math.log(high) - centre),
+        math.log1p(scattered * math.expm1(-centre)),
+    )
+    error = wander.error_of_mean(belief, effective_count(frames), slice_s)
+    hidden_hits = scattered / (scattered + (1 - scattered) * math.exp(centre))
+    return Jet(Estimate(centre, below, above, error), belief, dispersion, scattered, hidden_hits)
+
+
+def _dispersion(tallies: Table, rate: float) -> float:
+    """A crystal that stays in the beam gives runs of hits. Their length shows at once in pairs of neighbouring frames."""
+    followed, repeats = int(tallies["followed"].sum()), int(tallies["repeats"].sum())
+    # Without the 2, a handful of hits in a row would claim that the run never ends.
+    correlation = max(repeats - rate * followed, 0) / ((1 - rate) * followed + 2)
+    return (1 + correlation) / (1 - correlation)
