@@ -55,7 +55,9 @@ class _Broker:
     def __init__(self, connection: Connection) -> None:
         self.connection = connection
         self.credit = WorkCredit(0, 0.0, 0, 0, 0.0)
-        self.hits: dict[tuple[int, int], tuple[int, Priority, int]] = {}  # (run, frame): epoch, priority, bytes.
+        self.hits: dict[
+            tuple[int, int], tuple[int, Priority, int]
+        ] = {}  # (run, frame): epoch, priority, bytes.
         self.outstanding = dict.fromkeys(Priority, 0)
         self.vector_bytes = dict.fromkeys(Priority, 0)
 
@@ -73,7 +75,9 @@ class _Broker:
     def used(self) -> dict[Priority, int]:
         """The credit that each priority has used up: by its count or by its bytes, whichever is more."""
         hits_a_byte = self.credit.hits / max(self.credit.vector_bytes, 1)
-        return {each: max(self.outstanding[each], int(self.vector_bytes[each] * hits_a_byte)) for each in Priority}
+        return {
+            each: max(self.outstanding[each], int(self.vector_bytes[each] * hits_a_byte)) for each in Priority
+        }
 
 
 class Dispatcher:
@@ -127,7 +131,9 @@ class Dispatcher:
                 while self._set_aside and self._set_aside[0][0] <= self._host.now():
                     self._again.append(self._set_aside.popleft()[1])
                 # The emptiest broker chooses first, so that a trickle of work is spread over all of them.
-                for broker in sorted(self._brokers, key=lambda each: len(each.hits) / max(each.credit.hits, 1)):
+                for broker in sorted(
+                    self._brokers, key=lambda each: len(each.hits) / max(each.credit.hits, 1)
+                ):
                     for order in self._choose(broker):
                         run = self._review.samples[order.epoch].book.epoch.run
                         for frame in order.frames:
@@ -160,7 +166,9 @@ class Dispatcher:
                 end_frame = book.first_frame_of(len(book.slices))
                 end_frame = end_frame if book.epoch.end_frame is None else book.epoch.end_frame
                 for broker in self._brokers:
-                    broker.connection.send(Rerank(book.epoch.run, book.epoch.first_frame, end_frame, Priority.SAMPLE))
+                    broker.connection.send(
+                        Rerank(book.epoch.run, book.epoch.first_frame, end_frame, Priority.SAMPLE)
+                    )
                     for (run, frame), (epoch, _, size) in list(broker.hits.items()):
                         if epoch == number:
                             broker.add(run, frame, epoch, Priority.SAMPLE, size)
@@ -184,7 +192,9 @@ class Dispatcher:
             if ready:
                 broker.connection.send(*pack_work(ready, order.priority))
             if absent:
-                self._set_aside.append((self._host.now() + RETRY_S, Order(order.epoch, absent, order.priority)))
+                self._set_aside.append(
+                    (self._host.now() + RETRY_S, Order(order.epoch, absent, order.priority))
+                )
 
     def _receive(self, broker: _Broker, records: Records) -> None:
         for frame in records.rows["frame"].tolist():
@@ -202,7 +212,9 @@ class Dispatcher:
             while self._unsaved and self._unsaved[0].run == parts[0].run:
                 parts.append(self._unsaved.popleft())
             rows = np.concatenate([part.rows for part in parts])
-            records = Records(Kind.OUTCOMES, parts[0].run, rows, np.concatenate([part.details for part in parts]))
+            records = Records(
+                Kind.OUTCOMES, parts[0].run, rows, np.concatenate([part.details for part in parts])
+            )
             saved = False
             try:
                 await self._backlog.save_outcomes(records)

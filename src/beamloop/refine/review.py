@@ -14,8 +14,9 @@ import numpy.typing as npt
 
 from beamloop.model.entries import Grid
 from beamloop.model.results import Interval, Verdict
-from beamloop.refine.sample import Book, Sample
+from beamloop.refine.sample import Book, Sample, compile_kernels
 from beamloop.verdicts.evidence import STANDARDS, Evidence, judge, weigh
+from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.tally import TALLY
 
 
@@ -71,7 +72,9 @@ class Review:
         hit_rate, index_rate, yield_, resolution_a = map(evidence.interval, STANDARDS)
         against = self.steady_before(number) if sample.book.epoch.kind == "steady" else None
         self._verdicts[number] = verdict = Verdict() if against is None else self.verdict(number, against)
-        return Report(hit_rate, index_rate, yield_, resolution_a, int(sample.pending.sum()), sample.covered(), verdict)
+        return Report(
+            hit_rate, index_rate, yield_, resolution_a, int(sample.pending.sum()), sample.covered(), verdict
+        )
 
     def verdict(self, number: int, against: int) -> Verdict:
         """Undecided throughout unless both epochs are steady."""
@@ -101,9 +104,13 @@ class Review:
         self._verdicts.pop(number, None)
 
     def checkpoint(self, number: int) -> bytes:
-        saved = self._restored.get(number) or _Checkpoint(self._is_steady(number), self._weighed(number).encode())
+        saved = self._restored.get(number) or _Checkpoint(
+            self._is_steady(number), self._weighed(number).encode()
+        )
         if sample := self.samples.get(number):
-            saved = _Checkpoint(saved.steady, saved.evidence, sample.tallies.tobytes(), sample.covered().tobytes())
+            saved = _Checkpoint(
+                saved.steady, saved.evidence, sample.tallies.tobytes(), sample.covered().tobytes()
+            )
         return msgspec.msgpack.encode(saved)
 
     def restore(self, number: int, checkpoint: bytes) -> None:
@@ -131,6 +138,12 @@ class Review:
                 earlier = Evidence() if before is None else self._evidence.get(before, Evidence())
                 self._evidence[outdated] = weigh(sample.tallies, sample.sent, earlier, self.grid.slice_s)
         return self._evidence.get(number, Evidence())
+
+
+def warm_up() -> None:
+    """Compile or load every kernel, so that the first result does not wait for them."""
+    evidence = weigh(compile_kernels(), np.zeros(0, SENT), Evidence(), 1.0)
+    evidence.interval("yield")
 
 
 def _disagreeing(book: Book, tallies: npt.NDArray[np.void]) -> list[int]:

@@ -13,9 +13,9 @@ from typing import Protocol
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.model.entries import Mark
+from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import Table
+from beamloop.model.records import Status, Table
 from beamloop.science.jit import kernel
 from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.tally import TALLY, count_slice, resolution_code
@@ -53,7 +53,9 @@ class Sample:
         self._progress = np.zeros(0, _PROGRESS)
         self._size = 0
         self._stale: set[int] = set()  # Slices whose tally is out of date.
-        self._tickets: dict[int, Tickets] = {}  # By slice, for every frame; 0 is none. Only while one is in `sent`.
+        self._tickets: dict[
+            int, Tickets
+        ] = {}  # By slice, for every frame; 0 is none. Only while one is in `sent`.
         self._front = 1
         self._sent = np.zeros(0, SENT)
         self._n_sent = 0
@@ -123,10 +125,14 @@ class Sample:
         """The next frames of a slice's sample, at most `count`. None while its entries are awaited from disk."""
         if (entries := self.book.entries(index)) is None:
             return []
-        tickets = self._tickets[index] = _at_least(self._tickets.get(index, np.zeros(0, np.int64)), len(entries))
+        tickets = self._tickets[index] = _at_least(
+            self._tickets.get(index, np.zeros(0, np.int64)), len(entries)
+        )
         first_frame = self.book.first_frame_of(index)
         rows = np.flatnonzero(
-            (entries["marks"] & _HIT != 0) & (entries["status"] == 0) & (tickets[: len(entries)] < self._front)
+            (entries["marks"] & _HIT != 0)
+            & (entries["status"] == 0)
+            & (tickets[: len(entries)] < self._front)
         )
         rows = rows[np.argsort(sample_keys(self.book.epoch.run, first_frame + rows))[:count]]
         start, self._n_sent = self._n_sent, self._n_sent + len(rows)
@@ -163,6 +169,16 @@ class Sample:
         keys = sample_keys(self.book.epoch.run, self.book.first_frame_of(index) + np.arange(len(entries)))
         covered = self._progress["covered"]
         covered[index] = max(covered[index], _below_threshold(entries, keys))
+
+
+def compile_kernels() -> Table:
+    """Run this module's kernels on a made-up slice, and return its tally."""
+    entries, tallies = np.zeros(1, ENTRY), np.zeros(1, TALLY)
+    entries["marks"], entries["status"] = _INCLUDED | _HIT | _USABLE, Status.INDEXED
+    _note_answers(np.zeros(1, SENT), 1, entries, np.ones(1, np.int64))
+    _below_threshold(entries, sample_keys(0, np.arange(1)))
+    count_slice(tallies, 0, entries, np.zeros(1, np.bool_))
+    return tallies
 
 
 def _at_least(array: Table, size: int) -> Table:

@@ -17,7 +17,9 @@ from beamloop.refine.protocol import Priority
 from beamloop.refine.review import Review
 from beamloop.refine.sample import Sample
 
-URGENT_S = 6.0  # Of beam time. A change that has not shown by then is small, and more hits would not hurry it.
+URGENT_S = (
+    6.0  # Of beam time. A change that has not shown by then is small, and more hits would not hurry it.
+)
 ENOUGH_HITS = 600  # A sample of this size knows an indexing rate to a few percent.
 STEADY_SHARE = 0.3  # Of the credit.
 URGENT_FOR_ONE_BACKFILL = 19
@@ -67,7 +69,11 @@ class Scheduler:
         if settled or (beam_s > URGENT_S and not _is_thin(sample)):
             return []
         against = review.steady_before(current)
-        if against in review.samples and _is_thin(reference := review.samples[against]) and reference.waiting().any():
+        if (
+            against in review.samples
+            and _is_thin(reference := review.samples[against])
+            and reference.waiting().any()
+        ):
             return [against, current]
         return [current]
 
@@ -110,7 +116,9 @@ def _spread(sample: Sample, room: int) -> list[int]:
     hits, waiting = sample.book.slices["hits"][indices], waiting[indices]
     # Among equals the newest goes first: its peaks are still in memory.
     thinnest = np.lexsort((-indices, -waiting / hits))[: SLICES_AT_ONCE + room // 4]
-    heap = [(-left / size, -index, left, size) for index, left, size in _columns(thinnest, indices, waiting, hits)]
+    heap = [
+        (-left / size, -index, left, size) for index, left, size in _columns(thinnest, indices, waiting, hits)
+    ]
     counts: dict[int, int] = {}
     while heap and room:
         _, key, left, size = heapq.heappop(heap)

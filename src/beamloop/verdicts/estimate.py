@@ -27,7 +27,9 @@ class Side(NamedTuple):
     scattered: float  # Further, if the frames that went missing one by one were picked for their content.
 
     def plus(self, other: "Side") -> "Side":
-        return Side(self.unknown + other.unknown, self.variance + other.variance, self.scattered + other.scattered)
+        return Side(
+            self.unknown + other.unknown, self.variance + other.variance, self.scattered + other.scattered
+        )
 
     def with_scattered_share(self, share: float) -> "Side":
         return Side(self.unknown, self.variance, math.log1p(share * math.expm1(self.scattered)))
@@ -67,7 +69,9 @@ class Standard:
 
     def interval(self, estimate: Estimate) -> Interval:
         low, high = (
-            side.unknown + side.scattered + _radius(estimate.wander, LADDER, side.variance, self.effect, self.odds)
+            side.unknown
+            + side.scattered
+            + _radius(estimate.wander, LADDER, side.variance, self.effect, self.odds)
             for side in (estimate.below, estimate.above)
         )
         centre = estimate.log_value

@@ -28,13 +28,15 @@ STANDARDS = {
 }
 
 # What is believed of the wander before any data. Jets do wander. Crystal quality mostly does not.
-_QUIET = wander.belief_from(np.where(wander.SIZES == wander.SIZES[0], 30.0, 1.0))
+_QUIET = wander.belief_from(np.where(wander.SIZES[0] == wander.SIZES, 30.0, 1.0))
 FIRST_BELIEFS = {
     "hit_rate": wander.belief_from(np.ones(len(wander.SIZES))),
     "index_rate": _QUIET,
     "resolution": _QUIET,
 }
-FRESH_START = 0.05  # The chance that a move changes how a metric wanders, so that the past says nothing about it.
+FRESH_START = (
+    0.05  # The chance that a move changes how a metric wanders, so that the past says nothing about it.
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,7 +74,10 @@ def weigh(tallies: Table, sent: Table, earlier: Evidence, slice_s: float) -> Evi
     if jet is None:
         return Evidence(beliefs=earlier.beliefs)
     outcomes = Outcomes(tallies, sent, jet, slice_s)
-    index_rate, resolution = outcomes.index_rate(priors["index_rate"]), outcomes.resolution(priors["resolution"])
+    index_rate, resolution = (
+        outcomes.index_rate(priors["index_rate"]),
+        outcomes.resolution(priors["resolution"]),
+    )
     estimates = {"hit_rate": jet.hit_rate}
     if index_rate.estimate:
         estimates |= {"index_rate": index_rate.estimate, "yield": jet.hit_rate.times(index_rate.estimate)}
@@ -86,7 +91,9 @@ def judge(evidence: Evidence, reference: Evidence, against: int) -> Verdict:
     """Is the epoch of `evidence` better than epoch `against`, whose evidence is `reference`?"""
     # Loss that both epochs suffer alike cannot fake a change. Only the excess of one over the other can.
     common = min(evidence.scattered, reference.scattered)
-    excess, reference_excess = (1 - common / each.scattered if each.scattered else 0.0 for each in (evidence, reference))
+    excess, reference_excess = (
+        1 - common / each.scattered if each.scattered else 0.0 for each in (evidence, reference)
+    )
     calls: dict[str, Call] = dict.fromkeys(STANDARDS, "undecided")
     change = {}
     for metric, standard in STANDARDS.items():

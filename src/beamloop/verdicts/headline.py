@@ -29,5 +29,7 @@ _YIELD_ALONE: dict[Call, str] = {
 
 def headline(hit_rate: Call, yield_: Call, resolution: Call) -> str:
     return (
-        _WITH_RESOLUTION.get((yield_, resolution)) or _WITH_HIT_RATE.get((yield_, hit_rate)) or _YIELD_ALONE[yield_]
+        _WITH_RESOLUTION.get((yield_, resolution))
+        or _WITH_HIT_RATE.get((yield_, hit_rate))
+        or _YIELD_ALONE[yield_]
     )

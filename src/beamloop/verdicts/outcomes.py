@@ -35,7 +35,7 @@ _INDEXED, _NONE = Status.INDEXED.value, Status.NONE.value
 
 
 class Prefix(NamedTuple):
-    """The tallied hits and the first `length` of those sent since. Shares are weighted by each slice's count of hits."""
+    """The tallied hits and the first `length` of those sent since, weighted by each slice's count of hits."""
 
     length: int
     weights: Floats  # For each slice: the hits that one sampled hit stands for.
@@ -122,10 +122,12 @@ class Outcomes:
         steps = np.diff(means[seen]) ** 2 / (1 / counts[seen][1:] + 1 / counts[seen][:-1])
         variance = max(float(steps.mean()), spread**2, CODE_STEP**2) / RESOLUTION_WANDER**2
         with np.errstate(divide="ignore"):
-            return wander.learn(prior, (means - means[seen][0]) / RESOLUTION_WANDER, variance / counts, self._slice_s)
+            return wander.learn(
+                prior, (means - means[seen][0]) / RESOLUTION_WANDER, variance / counts, self._slice_s
+            )
 
     def _dispersion(self, sampled: float) -> float:
-        """Frames of one crystal share an outcome, which matters as far as the sample is dense enough to take several."""
+        """Frames of one crystal share an outcome, which matters if the sample is dense enough to take several."""
         return 1 + (self._jet.dispersion - 1) * min(sampled / max(float(self._hits.sum()), 1), 1)
 
     def _prefix(self, length: int) -> Prefix:

@@ -49,7 +49,9 @@ def effective_count(weights: Floats) -> float:
     return float(weights.sum() ** 2 / (weights @ weights))
 
 
-def learn_from_shares(prior: Floats, successes: Floats, trials: Floats, dispersion: float, slice_s: float) -> Floats:
+def learn_from_shares(
+    prior: Floats, successes: Floats, trials: Floats, dispersion: float, slice_s: float
+) -> Floats:
     share = (successes.sum() + 0.5) / (trials.sum() + 1)
     with np.errstate(divide="ignore"):
         noise = dispersion * max(1 - share, 0.02) / (share * trials)
@@ -88,7 +90,7 @@ def study_jet(tallies: Table, prior: Floats, slice_s: float) -> Jet | None:
 
 
 def _dispersion(tallies: Table, rate: float) -> float:
-    """A crystal that stays in the beam gives runs of hits. Their length shows at once in pairs of neighbouring frames."""
+    """A crystal that stays in the beam gives a run of hits, which shows at once in pairs of neighbouring frames."""
     followed, repeats = int(tallies["followed"].sum()), int(tallies["repeats"].sum())
     # Without the 2, a handful of hits in a row would claim that the run never ends.
     correlation = max(repeats - rate * followed, 0) / ((1 - rate) * followed + 2)
