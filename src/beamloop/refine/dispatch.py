@@ -1,8 +1,8 @@
 """Carries out the scheduler's choices: fetches the vectors, sends them to brokers, and saves what comes back.
 
-Every hit that the scheduler has chosen is in exactly one place until its outcome is saved: outstanding at a broker (from
-the moment its vectors are asked for), waiting to be sent again, or among the unsaved outcomes. None of that is durable,
-and none needs to be: a successor finds the same hits without an outcome in its books.
+Every hit that the scheduler has chosen is in exactly one place until its outcome is saved: outstanding at a broker
+(from the moment its vectors are asked for), waiting to be sent again, or among the unsaved outcomes. None of that is
+durable, and none needs to be: a successor finds the same hits without an outcome in its books.
 """
 
 import asyncio

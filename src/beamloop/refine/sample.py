@@ -1,10 +1,11 @@
 """Which of an epoch's hits have been sent for indexing, and in what order.
 
-Within a slice, hits are taken in the order of a fixed hash of their identity, so the sample is fair, grows to everything,
-and is the same for any ledger. The choice never looks at an outcome.
+Within a slice, hits are taken in the order of a fixed hash of their identity, so the sample is fair, grows to
+everything, and is the same for any ledger. The choice never looks at an outcome.
 
-Every hit that is taken gets the next *ticket*. All tickets below the *front* are answered, and their outcomes are in the
-tallies. Outcomes from the front on are held back in `sent`, in order, because whatever finishes first is a biased sample.
+Every hit that is taken gets the next *ticket*. All tickets below the *front* are answered, and their outcomes are in
+the tallies. Outcomes from the front on are held back in `sent`, in order, because whatever finishes first is a biased
+sample.
 """
 
 from collections.abc import Iterable

@@ -1,6 +1,7 @@
 """Decides which hits to send next, at the moment when there is room for them.
 
-There is no queue: the backlog is the saved hits that have no outcome, read from the ledger's books. In order of urgency:
+There is no queue: the backlog is the saved hits that have no outcome, read from the ledger's books. In order of
+urgency:
 
 1. the current epoch until its verdict is settled, and the epoch that it is compared with if that one's sample is thin;
 2. a steady sample of the current epoch, spread evenly over its slices;

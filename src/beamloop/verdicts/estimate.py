@@ -1,8 +1,8 @@
 """One metric of one epoch, and the test that turns estimates into intervals and calls.
 
 Everything is on the log scale, so that yield is a sum and a comparison is a difference. A value is ruled out when the
-data are `odds` times likelier if the truth lies elsewhere than if it is that value. That ratio is a martingale under the
-model, so the chance that it ever gets there is at most 1 / `odds`, however often anyone looks.
+data are `odds` times likelier if the truth lies elsewhere than if it is that value. That ratio is a martingale under
+the model, so the chance that it ever gets there is at most 1 / `odds`, however often anyone looks.
 """
 
 import math
@@ -95,7 +95,8 @@ def _radius(weights: Floats, ladder: Floats, counting: float, effect: float, odd
         for rung in range(len(weights)):
             if weights[rung] > 1e-7:
                 null = ladder[rung] + counting
-                # The second, broad alternative keeps the test sharp when counts are so small that errors dwarf `effect`.
+                # The second, broad alternative keeps the test sharp when counts are so small that errors dwarf
+                # `effect`.
                 near, far = null + effect**2, null + 16 * effect**2
                 here += weights[rung] * np.exp(-0.5 * error**2 / null) / np.sqrt(null)
                 elsewhere += weights[rung] * 0.9 * np.exp(-0.5 * error**2 / near) / np.sqrt(near)

@@ -1,8 +1,9 @@
 """Estimates of the indexing rate and the resolution, from a sample that is not all answered.
 
-Failures may take far longer than successes, or the reverse, so what has finished is not a fair sample. What was *sent* is.
-So every estimate rests on a prefix of the order of sending, and its unanswered hits count as failures for the lower
-limit and as successes for the upper one. Each limit takes the prefix that serves it best: the test allows for looking often.
+Failures may take far longer than successes, or the reverse, so what has finished is not a fair sample. What was
+*sent* is. So every estimate rests on a prefix of the order of sending, and its unanswered hits count as failures for
+the lower limit and as successes for the upper one. Each limit takes the prefix that serves it best: the test allows
+for looking often.
 """
 
 import math
@@ -118,7 +119,8 @@ class Outcomes:
         seen = counts > 0
         if seen.sum() < 3:
             return prior
-        # Neighbouring slices differ by little but counting noise, which shows it even when the distribution has far tails.
+        # Neighbouring slices differ by little but counting noise, which shows it even when the distribution has far
+        # tails.
         steps = np.diff(means[seen]) ** 2 / (1 / counts[seen][1:] + 1 / counts[seen][:-1])
         variance = max(float(steps.mean()), spread**2, CODE_STEP**2) / RESOLUTION_WANDER**2
         with np.errstate(divide="ignore"):
@@ -151,7 +153,7 @@ class Outcomes:
 def _best_lengths(sent: Table, answered: float, indexed: float, deviations: float) -> tuple[int, int, int]:
     """The prefixes with the highest lower limit, the narrowest limits and the lowest upper limit.
 
-    The choice looks at which hits are unanswered, but not at how the answered ones turned out.
+    The choice looks at which hits are unanswered, but not at which of the answered ones were indexed.
     """
     finished, successes = answered, indexed
     for place in range(len(sent)):
@@ -159,20 +161,18 @@ def _best_lengths(sent: Table, answered: float, indexed: float, deviations: floa
         successes += sent[place]["status"] == _INDEXED
     rate = (successes + 1) / (finished + 2)
     spread = deviations * np.sqrt(rate * (1 - rate))
-    best_low = best_both = best_high = np.inf
-    low = both = high = unanswered = 0
+    # What an unanswered hit costs each of the three, on the scale of one limit's counting error.
+    prices = (rate, 0.5, 1 - rate)
+    costs, lengths, unanswered = [np.inf, np.inf, np.inf], [0, 0, 0], 0
     for length in range(len(sent) + 1):
         unanswered += length > 0 and sent[length - 1]["status"] == _NONE
         size = answered + length
         if size > unanswered:
-            counting, open_share = spread / np.sqrt(size) + 3 / size, unanswered / size
-            if (cost := counting + rate * open_share) <= best_low:
-                best_low, low = cost, length
-            if (cost := 2 * counting + open_share) <= best_both:
-                best_both, both = cost, length
-            if (cost := counting + (1 - rate) * open_share) <= best_high:
-                best_high, high = cost, length
-    return low, both, high
+            for goal in range(3):
+                cost = spread / np.sqrt(size) + (3 + prices[goal] * unanswered) / size
+                if cost <= costs[goal]:
+                    costs[goal], lengths[goal] = cost, length
+    return lengths[0], lengths[1], lengths[2]
 
 
 @kernel()

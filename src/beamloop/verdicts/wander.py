@@ -1,9 +1,9 @@
 """How much a metric wanders while nothing is changed, learned from the slices themselves.
 
 A metric is its epoch's level, plus wander of some size and correlation time, plus counting noise. Nobody knows the size
-or the time, so a *belief* gives a weight to every pair on a grid. The error that wander leaves in an epoch's mean is then
-a *mixture*: a weight for each rung of a ladder of variances. No step keeps only the best fit, because the unlikely rough
-jets are the ones that cause false verdicts.
+or the time, so a *belief* gives a weight to every pair on a grid. The error that wander leaves in an epoch's mean is
+then a *mixture*: a weight for each rung of a ladder of variances. No step keeps only the best fit, because the
+unlikely rough jets are the ones that cause false verdicts.
 """
 
 from typing import TypeAlias
