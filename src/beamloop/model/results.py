@@ -53,6 +53,8 @@ class Verdict(Snapshot, frozen=True):
     index_rate: Call = "undecided"
     yield_: Call = msgspec.field(name="yield", default="undecided")
     resolution: Call = "undecided"
+    headline: str = ""
+    change: dict[str, Interval] = {}  # For each metric, by its name in JSON: this epoch's value over the other's.
 
 
 class Result(Snapshot, frozen=True):
