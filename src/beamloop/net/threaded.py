@@ -29,6 +29,8 @@ _LINGER_S = 1.0
 class ThreadedConnection:
     def __init__(self, sock: socket.socket, peer: str, digest: Digest | None = None) -> None:
         sock.setblocking(True)
+        # These connections stay inside the hutch, where BBR's pacing only costs time. Reno is always permitted.
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
         self._socket, self._peer, self._digest = sock, peer, digest
         self._loop = asyncio.get_running_loop()
         self._inbox = Inbox()
