@@ -1,0 +1,137 @@
+"""Promise 2: each frame is counted exactly once, and only under the epoch in force when it was captured."""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+
+from beamloop.model.records import Status
+from beamloop.sim.checks.check import Check, breaches
+from beamloop.sim.checks.record import Json, Record
+from beamloop.sim.scenario import KNOBS, Scenario
+
+MAX_SETTLED_IN_TRANSITION_S = 0.15
+_POSITION_TOLERANCE = 0.01
+_RECOVERY_S = 5.0
+_CRYSTAL_MARGIN = 0.03
+
+
+def check_counting(scenario: Scenario, record: Record) -> Iterator[Check]:
+    epochs = f"{len(record.final)} epochs, {len(record.truth)} frames"
+    yield breaches("Promise 2: every frame lies in exactly one epoch", _gaps(record), epochs)
+    yield breaches(
+        "Promise 2: a steady epoch holds only frames of its setting", _mixed(scenario, record), epochs
+    )
+    yield breaches(
+        "Promise 2: final counts equal a recount",
+        (breach for result in record.final for breach in _miscounts(scenario, record, result)),
+        epochs,
+    )
+    yield breaches("Promise 2: no result runs ahead of the detector or moves a boundary", _premature(record))
+    yield breaches(
+        "Transitions take in at most 150 ms of settled frames", _long_transitions(scenario, record)
+    )
+
+
+def _gaps(record: Record) -> Iterator[str]:
+    if [result["epoch"] for result in record.final] != list(range(len(record.final))):
+        yield "the epochs are not numbered without gaps"
+    owners = np.zeros(len(record.truth), int)
+    for result in record.final:
+        owners[record.span(result)] += 1
+    for row in np.flatnonzero(owners != 1):
+        yield f"frame {record.truth['run'][row]}/{record.truth['frame'][row]} is in {owners[row]} epochs"
+
+
+def _mixed(scenario: Scenario, record: Record) -> Iterator[str]:
+    for epoch, place in record.setting_of.items():
+        result = next(result for result in record.final if result["epoch"] == epoch)
+        settings = record.truth["setting"][record.span(result)]
+        if place < 0 or (settings != place).any():
+            yield f"epoch {epoch} holds frames of settings {np.unique(settings).tolist()}"
+            continue
+        setting = scenario.setting[place]
+        position = setting.value if setting.stalls_at is None else setting.stalls_at
+        if setting.knob in KNOBS and isinstance(position, int | float) and not setting.relative:
+            said = result["setting"].get(setting.knob, math.nan)
+            if not math.isclose(said, position, abs_tol=_POSITION_TOLERANCE):
+                yield f"epoch {epoch} says {setting.knob} = {said}, but it was {position}"
+
+
+def _miscounts(scenario: Scenario, record: Record, result: Json) -> Iterator[str]:
+    span, edge, remote = record.span(result), result["edge"], result["remote"]
+    truth, stored = record.truth[span], record.stored[span]
+    twice, once = stored[stored["copies"] >= 2], stored[stored["copies"] >= 1]
+    beyond = any(fault.beyond_promise for fault in scenario.fault)
+    # Ice and salt are kept as hits, but must not be counted as such.
+    screened = len(truth) and any(
+        event.at_s <= truth["t"][-1] and truth["t"][0] < event.until_s
+        for event in scenario.events("ice", "salt")
+    )
+
+    def between(column: str, value: int) -> tuple[float, float]:
+        least, most = (int((rows[column] == value).sum()) for rows in (twice, once))
+        return least, math.inf if beyond else most
+
+    crystals = int((truth["crystals"][stored["copies"] >= 1] > 0).sum())
+    margin = 2 + _CRYSTAL_MARGIN * crystals
+    indexed = between("outcome", Status.INDEXED)
+    wanted = {
+        "captured": (edge["coverage"]["captured"], (len(truth), len(truth))),
+        "included": (edge["coverage"]["included"], (len(twice), len(truth) if beyond else len(once))),
+        "included + missing": (edge["coverage"]["included"] + edge["missing"], (len(truth), len(truth))),
+        "hits": (edge["hits"], (crystals - margin, crystals + margin) if screened else between("hit", 1)),
+        "indexed": (
+            remote["indexed"],
+            (0, indexed[1]) if screened or result["state"] != "final" else indexed,
+        ),
+    }
+    for name, (said, (least, most)) in wanted.items():
+        if not least <= said <= most:
+            yield f"epoch {result['epoch']} says {name} = {said}, but it is {least}" + f" to {most}" * (
+                least != most
+            )
+
+
+def _premature(record: Record) -> Iterator[str]:
+    final = {result["epoch"]: result for result in record.final}
+    times = {epoch: record.truth["t"][record.span(result)] for epoch, result in final.items()}
+    for line in record.results:
+        result = line["result"]
+        epoch, said = result["epoch"], f"at {line['t']:.2f} s, epoch {result['epoch']}"
+        if epoch not in final:
+            yield f"{said} was shown, and later vanished"
+            continue
+        fixed = ["run", "first_frame", "kind"] + ["end_frame"] * (result["end_frame"] is not None)
+        if changed := [name for name in fixed if result[name] != final[epoch][name]]:
+            yield f"{said} had another {changed[0]} than at the end"
+        # A counter may lead the end of an exposure, or the readout of a pulse train, by a little.
+        existing = np.searchsorted(times[epoch], line["t"] + 0.1, "right")
+        if (captured := result["edge"]["coverage"]["captured"]) > existing:
+            yield f"{said} claimed {captured} captured frames of {existing}"
+
+
+def _long_transitions(scenario: Scenario, record: Record) -> Iterator[str]:
+    """Faults may cost time, and so does a sample's lag, which is declared for the knob and not for one move."""
+    instrument, lag_s = scenario.instrument, max(setting.lag_s for setting in scenario.setting)
+    allowed_s = (
+        MAX_SETTLED_IN_TRANSITION_S + 2 * (instrument.readback_lag_s + instrument.counter_lag_s) + lag_s
+    )
+    if train := scenario.detector.train:
+        allowed_s += 1 / train.hz
+    for result in record.final[1:-1]:
+        frames = record.truth[record.span(result)]
+        if result["kind"] != "transition" or not (frames["setting"] < 0).any():
+            continue
+        settled_s = (frames["setting"] >= 0).sum() / scenario.detector.rate_hz
+        stalled = any(
+            setting.stalls_at is not None
+            for setting in scenario.setting
+            if frames["t"][0] - 1 <= setting.at_s <= frames["t"][-1]
+        )
+        if (
+            settled_s > allowed_s
+            and not stalled
+            and not record.faulty(frames["t"][0] - _RECOVERY_S, frames["t"][-1])
+        ):
+            yield f"epoch {result['epoch']} holds {settled_s:.3f} s of them"

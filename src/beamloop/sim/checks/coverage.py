@@ -1,0 +1,78 @@
+"""Promise 3: every result states its coverage, and coverage never decreases."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from beamloop.sim.checks.check import Check, breaches, not_run
+from beamloop.sim.checks.record import Json, Record
+
+_TIERS = ("edge", "remote")
+
+
+def check_coverage(record: Record) -> Iterator[Check]:
+    if not record.results:
+        yield not_run("Promise 3: coverage never decreases", "no viewer held a result")
+        return
+    seen = f"{len(record.results)} results, {len(record.by_viewer)} viewers"
+    every = [line["result"] for line in record.results] + record.final
+    yield breaches(
+        "Promise 3: every result's coverage adds up", filter(None, map(_inconsistency, every)), seen
+    )
+    yield breaches("Promise 3: coverage never decreases", _decreases(every), seen)
+    yield breaches("Promise 3: no viewer steps backwards", _steps_back(record), seen)
+
+
+def _counts(result: Json) -> dict[str, int]:
+    return {
+        f"{tier} {name}": result[tier]["coverage"][name]
+        for tier in _TIERS
+        for name in ("included", "captured")
+    }
+
+
+def _inconsistency(result: Json) -> str | None:
+    said, edge, remote = (
+        f"epoch {result['epoch']}, version {result['version']}",
+        result["edge"],
+        result["remote"],
+    )
+    for tier in _TIERS:
+        coverage = result[tier]["coverage"]
+        if not 0 <= coverage["included"] <= coverage["captured"]:
+            return f"{said}: {tier} coverage is {coverage}"
+        if (coverage["fraction"] is None) != (result["state"] == "open"):
+            return f"{said}: it is {result['state']}, and its {tier} fraction is {coverage['fraction']}"
+    if remote["hits_refined"] + remote["hits_pending"] + remote["hits_shed"] != edge["hits"]:
+        return f"{said}: refined, pending and shed do not add up to {edge['hits']} hits"
+    if result["state"] == "final" and remote["hits_refined"] != edge["hits"]:
+        return f"{said}: it is final with hits unrefined"
+    return None
+
+
+def _decreases(results: list[Json]) -> Iterator[str]:
+    """Versions give one order for all viewers."""
+    by_epoch = defaultdict(list)
+    for result in results:
+        by_epoch[result["epoch"]].append(result)
+    for epoch, versions in by_epoch.items():
+        for before, after in pairwise(sorted(versions, key=lambda result: result["version"])):
+            old, new = _counts(before), _counts(after)
+            said = f"epoch {epoch}, versions {before['version']} and {after['version']}"
+            if before["version"] == after["version"] and old != new:
+                yield f"{said}: one version with two contents"
+            yield from (
+                f"{said}: {name} fell from {old[name]} to {new[name]}"
+                for name in old
+                if new[name] < old[name]
+            )
+
+
+def _steps_back(record: Record) -> Iterator[str]:
+    for viewer, lines in record.by_viewer.items():
+        held: dict[int, int] = {}
+        for line in lines:
+            epoch, version = line["result"]["epoch"], line["result"]["version"]
+            if version < held.get(epoch, version):
+                yield f"at {line['t']:.2f} s, {viewer} went from version {held[epoch]} to {version} of epoch {epoch}"
+            held[epoch] = version

@@ -1,0 +1,104 @@
+"""The record of a drill, and the views of it that several checks need."""
+
+import json
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any, Self
+
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.model.records import Table
+
+Json = dict[str, Any]
+Keys = npt.NDArray[np.int64]
+
+
+def identity(run: Any, frame: Any) -> Keys:
+    """One sortable number for (run, frame)."""
+    return np.asarray(np.asarray(run, np.int64) << 44 | np.asarray(frame, np.int64))
+
+
+@dataclass
+class Record:
+    truth: Table
+    saved: Table
+    results: list[Json]
+    commands: list[Json]
+    actuations: list[Json]
+    faults: list[Json]
+    final: list[Json]
+
+    def __post_init__(self) -> None:
+        self.truth = self.truth[np.argsort(identity(self.truth["run"], self.truth["frame"]), kind="stable")]
+        self.keys = identity(self.truth["run"], self.truth["frame"])
+        self.results = sorted(self.results, key=lambda line: line["t"])
+        self.final = sorted(self.final, key=lambda result: result["epoch"])
+
+    @classmethod
+    def read(cls, folder: Path) -> Self:
+        def lines(name: str) -> list[Json]:
+            with (folder / f"{name}.jsonl").open() as file:
+                return list(map(json.loads, file))
+
+        return cls(
+            np.load(folder / "truth.npy"),
+            np.load(folder / "saved.npy"),
+            *(lines(name) for name in ("results", "commands", "actuations", "faults")),
+            final=json.loads((folder / "final.json").read_bytes()),
+        )
+
+    @cached_property
+    def stored(self) -> Table:
+        """The row of `saved` for each row of `truth`. Zeros where nothing was saved."""
+        stored = np.zeros(len(self.truth), self.saved.dtype)
+        keys = identity(self.saved["run"], self.saved["frame"])
+        real = np.isin(keys, self.keys)
+        stored[np.searchsorted(self.keys, keys[real])] = self.saved[real]
+        return stored
+
+    @cached_property
+    def end_t(self) -> float:
+        return float(self.truth["t"].max(initial=0.0))
+
+    @cached_property
+    def by_viewer(self) -> dict[str, list[Json]]:
+        lines = defaultdict(list)
+        for line in self.results:
+            lines[str(line["viewer"])].append(line)
+        return dict(lines)
+
+    @cached_property
+    def setting_of(self) -> dict[int, int]:
+        """The setting that most frames of each steady epoch had."""
+        found = {}
+        for result in self.final:
+            settings, counts = np.unique(self.truth["setting"][self.span(result)], return_counts=True)
+            if result["kind"] == "steady" and len(settings):
+                found[result["epoch"]] = int(settings[counts.argmax()])
+        return found
+
+    def span(self, result: Json) -> slice:
+        """The rows of `truth` that lie in this result's epoch."""
+        end = (1 << 44) - 1 if result["end_frame"] is None else result["end_frame"]
+        return slice(
+            *np.searchsorted(self.keys, identity(result["run"], [result["first_frame"], end])).tolist()
+        )
+
+    def current(self, viewer: str) -> list[Json]:
+        """The viewer's lines about the newest epoch that it knew of."""
+        newest, lines = -1, []
+        for line in self.by_viewer[viewer]:
+            if line["result"]["epoch"] >= newest:
+                newest = line["result"]["epoch"]
+                lines.append(line)
+        return lines
+
+    def faulty(self, from_t: float, to_t: float) -> bool:
+        """Whether any fault was in force during this time."""
+        return any(
+            fault["t"] <= to_t and (fault["until_t"] is None or from_t <= fault["until_t"])
+            for fault in self.faults
+        )

@@ -1,0 +1,129 @@
+"""Promise 5: commands apply once, in issue order, and are rejected if issued against an outdated epoch."""
+
+import json
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from beamloop.sim.checks.check import Check, breaches, not_run
+from beamloop.sim.checks.record import Json, Record
+
+
+def check_steering(record: Record) -> Iterator[Check]:
+    if not record.commands and not record.actuations:
+        yield not_run("Promise 5: commands apply once, in order", "no command was sent")
+        return
+    accepted = {
+        line["request"]["id"]: line for line in reversed(record.commands) if _status(line) == "accepted"
+    }
+    seen = f"{len(record.commands)} tries, {len(accepted)} accepted, {len(record.actuations)} moves"
+    yield breaches("Promise 5: a command has one answer", _two_answers(record), seen)
+    yield breaches(
+        "Promise 5: a command applies once, and only if accepted", _wrong_moves(record, accepted), seen
+    )
+    yield breaches("Promise 5: commands apply in order", _disorder(record, accepted), seen)
+    yield breaches(
+        "Promise 5: a command against an outdated epoch is rejected", _outdated(record, accepted), seen
+    )
+
+
+def _status(line: Json) -> str:
+    return str((line["reply"] or {}).get("status", "unknown"))
+
+
+def _two_answers(record: Record) -> Iterator[str]:
+    contents: defaultdict[str, set[str]] = defaultdict(set)
+    orders: dict[str, int] = {}
+    rejected_t: dict[str, float] = {}
+    for line in sorted(record.commands, key=lambda line: line["sent_t"]):
+        name = line["request"]["id"]
+        content = json.dumps(
+            {key: value for key, value in line["request"].items() if key != "by"}, sort_keys=True
+        )
+        if _status(line) == "accepted":
+            contents[name].add(content)
+            if orders.setdefault(content, line["reply"]["order"]) != line["reply"]["order"]:
+                yield f"{name} was accepted twice, in different places"
+        elif _status(line) == "rejected":
+            rejected_t[content] = line["reply_t"]
+        if content in orders and content in rejected_t:
+            yield f"{name} was both accepted and rejected"
+    yield from (
+        f"{name} was accepted with two contents" for name, kinds in contents.items() if len(kinds) > 1
+    )
+
+
+def _wrong_moves(record: Record, accepted: dict[str, Json]) -> Iterator[str]:
+    undecided = {line["request"]["id"] for line in record.commands if _status(line) == "unknown"}
+    undecided -= {line["request"]["id"] for line in record.commands if _status(line) == "rejected"}
+    moves = Counter((move["command"], knob) for move in record.actuations for knob in move["set"] or ())
+    for (name, knob), count in moves.items():
+        if count > 1:
+            yield f"{name} moved {knob} {count} times"
+        if name not in accepted and name not in undecided:
+            yield f"{name} moved {knob}, but was not accepted"
+    for move in record.actuations:
+        asked = accepted[move["command"]]["request"].get("set", {}) if move["command"] in accepted else {}
+        if any(asked.get(knob, value) != value for knob, value in (move["set"] or {}).items()):
+            yield f"{move['command']} asked for {asked}, and the instrument was told {move['set']}"
+    moved, stopped = (
+        {name for name, _ in moves},
+        any(line["request"].get("stop") for line in accepted.values()),
+    )
+    for name, line in accepted.items():
+        # A command that a fault catches between being started and being sent is failed, never repeated.
+        if name not in moved and not stopped and not record.faulty(line["sent_t"] - 3, line["reply_t"] + 3):
+            yield f"{name} was accepted, and nothing moved"
+
+
+def _disorder(record: Record, accepted: dict[str, Json]) -> Iterator[str]:
+    order = {name: line["reply"]["order"] for name, line in accepted.items()}
+    yield from (
+        f"{count} commands have order {place}"
+        for place, count in Counter(order.values()).items()
+        if count > 1
+    )
+    moved = [
+        move["command"]
+        for move in sorted(record.actuations, key=lambda move: move["t"])
+        if move["command"] in order
+    ]
+    yield from (
+        f"{later} moved after {earlier}"
+        for earlier, later in pairwise(moved)
+        if order[later] < order[earlier]
+    )
+    for name, line in accepted.items():
+        if order.get(line["request"].get("after"), -1) > order[name]:
+            yield f"{name} was placed before the command that it follows"
+    first_sent_t = _first_sent_t(record)
+    for earlier, later in pairwise(sorted(order, key=order.__getitem__)):
+        if accepted[later]["reply_t"] < first_sent_t[earlier]:
+            yield f"{later} was accepted before {earlier} was sent, but is placed after it"
+
+
+def _outdated(record: Record, accepted: dict[str, Json]) -> Iterator[str]:
+    moves = {
+        name: line["request"]["epoch"] for name, line in accepted.items() if not line["request"].get("stop")
+    }
+    yield from (
+        f"{count} commands were accepted against epoch {epoch}"
+        for epoch, count in Counter(moves.values()).items()
+        if count > 1
+    )
+    first_sent_t, kinds = _first_sent_t(record), {result["epoch"]: result["kind"] for result in record.final}
+    for name, epoch in moves.items():
+        known = max(
+            (line["result"]["epoch"] for line in record.results if line["t"] < first_sent_t[name]), default=0
+        )
+        if known > epoch:
+            yield f"{name} was accepted against epoch {epoch}, though epoch {known} had been shown"
+        if kinds.get(epoch) == "transition":
+            yield f"{name} was accepted during transition {epoch}"
+
+
+def _first_sent_t(record: Record) -> dict[str, float]:
+    return {
+        line["request"]["id"]: line["sent_t"]
+        for line in sorted(record.commands, key=lambda line: -line["sent_t"])
+    }
