@@ -39,6 +39,11 @@ class Node(Section, frozen=True):
         host, port = split_address(self.address)
         return f"{host}:{port + 1}"
 
+    @property
+    def health_address(self) -> str:
+        """An API node's first port speaks HTTP."""
+        return self.second_address if self.role == "api" else self.address
+
 
 class Cluster(Section, frozen=True):
     detector: DetectorConfig

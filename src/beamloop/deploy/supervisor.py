@@ -98,7 +98,7 @@ class Supervisor:
         del self.processes[name]
 
     async def health(self, node: Node) -> Health | None:
-        with closing(Caller(self._host, node.address)) as caller, suppress(Unreachable):
+        with closing(Caller(self._host, node.health_address)) as caller, suppress(Unreachable):
             return await caller.call(HealthRequest(), Health, timeout_s=2.0)
         return None
 

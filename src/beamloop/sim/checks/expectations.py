@@ -36,9 +36,12 @@ class Timing(msgspec.Struct, frozen=True):
 def check_expectations(scenario: Scenario, record: Record, timings: list[Timing]) -> Iterator[Check]:
     """Adds each expected verdict's time to `timings`."""
     false_calls = []
+    published = record.results + [
+        {"viewer": None, "t": math.inf, "result": result} for result in record.final
+    ]
     for place, setting in enumerate(scenario.setting):
         expect = setting.expect
-        lines = [line for line in record.results if record.setting_of.get(line["result"]["epoch"]) == place]
+        lines = [line for line in published if record.setting_of.get(line["result"]["epoch"]) == place]
         # A fault can split a setting into two epochs. The second is then compared with the first.
         compared = [
             line for line in lines if record.setting_of.get(line["result"]["verdict"]["against"]) != place
@@ -91,7 +94,7 @@ def _time(
 ) -> Timing:
     first_t = dict.fromkeys(record.by_viewer, math.inf)
     for line in reversed(lines):
-        if line["result"]["verdict"][metric] == wanted.verdict:
+        if line["viewer"] is not None and line["result"]["verdict"][metric] == wanted.verdict:
             first_t[str(line["viewer"])] = line["t"]
     seconds = max(first_t.values(), default=math.inf) - _life(record, place)[0]
     return Timing(

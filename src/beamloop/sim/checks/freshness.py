@@ -47,7 +47,10 @@ def fresh_at(record: Record, viewer: str, times: npt.NDArray[np.float64]) -> npt
 
 
 def capture_to_viewer_s(record: Record, viewer: str) -> npt.NDArray[np.float64]:
-    """For the k-th saved frame of each epoch: the time until the viewer held a result that included k frames."""
+    """For the k-th saved frame of each epoch: the time until the viewer held a result that included k frames.
+
+    A viewer follows the current epoch, so its wait for an epoch's last frames ends when it sees a later one.
+    """
     waits = [np.empty(0)]
     for final in record.final:
         span = record.span(final)
@@ -56,7 +59,8 @@ def capture_to_viewer_s(record: Record, viewer: str) -> npt.NDArray[np.float64]:
         included = np.maximum.accumulate(
             [0] + [line["result"]["edge"]["coverage"]["included"] for line in lines]
         )
-        seen_t = np.array([0.0] + [line["t"] for line in lines] + [np.inf])
+        later = (line["t"] for line in record.by_viewer[viewer] if line["result"]["epoch"] > final["epoch"])
+        seen_t = np.minimum([0.0] + [line["t"] for line in lines] + [np.inf], next(later, np.inf))
         waits.append(seen_t[np.searchsorted(included, np.arange(1, len(captured_t) + 1))] - captured_t)
     return np.concatenate(waits)
 

@@ -46,8 +46,11 @@ class Record:
         return cls(
             np.load(folder / "truth.npy"),
             np.load(folder / "saved.npy"),
-            *(lines(name) for name in ("results", "commands", "actuations", "faults")),
-            final=json.loads((folder / "final.json").read_bytes()),
+            lines("results"),
+            lines("commands"),
+            lines("actuations"),
+            lines("faults"),
+            json.loads((folder / "final.json").read_bytes()),
         )
 
     @cached_property

@@ -1,0 +1,90 @@
+import asyncio
+import os
+import signal
+import socket
+import subprocess
+import sys
+
+import pytest
+
+from beamloop.config.cluster import Cluster
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.file import read_cluster, write_cluster
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.deploy.layout import free_addresses, local_nodes
+from beamloop.deploy.supervisor import Supervisor
+from beamloop.errors import BeamloopError, InputError
+from beamloop.model.addresses import split_address
+
+
+@pytest.fixture
+def cluster_file(tmp_path):
+    addresses = free_addresses()
+    cluster = Cluster(
+        DetectorConfig("detector.geom", 100.0),
+        InstrumentConfig(next(addresses)),
+        IndexingConfig("protein.cell"),
+        local_nodes({}, addresses),
+    )
+    write_cluster(cluster, tmp_path / "cluster.toml")
+    return tmp_path / "cluster.toml"
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "cause"),
+    [
+        ("rate_hz", "rate", "unknown field `rate`"),
+        ('"edge1"', '"edge0"', "2 nodes are called edge0"),
+        ('"edge1"', '"../edge1"', "matching regex"),
+        ('role = "agent"', 'role = "worker"', 'role = "agent"'),
+        ('address = "127.0.0.1:', 'address = "127.0.0.1;', "is not an address"),
+        ("[detector]", "[detector", "line"),
+    ],
+)
+def test_a_mistake_in_the_cluster_file_is_named(cluster_file, old, new, cause):
+    cluster_file.write_text(cluster_file.read_text().replace(old, new))
+    with pytest.raises(InputError, match=cause):
+        read_cluster(cluster_file)
+
+
+def test_paths_start_from_the_cluster_file_however_it_was_saved(cluster_file):
+    clean = read_cluster(cluster_file)
+    cluster_file.write_bytes(b"\xef\xbb\xbf" + cluster_file.read_bytes().replace(b"\n", b"\r\n"))
+    assert read_cluster(cluster_file) == clean
+    assert clean.path("detector.geom") == cluster_file.parent / "detector.geom"
+
+
+@pytest.mark.system
+def test_a_killed_node_is_started_again_and_none_is_left_behind(cluster_file):
+    async def story():
+        async with Supervisor(cluster_file) as supervisor:
+            supervisor.start_all(supervisor.cluster.nodes("store"))
+            await supervisor.wait_ready()
+            first = supervisor.processes["store0"].pid
+            supervisor.signal("store0", signal.SIGKILL)
+            while supervisor.processes["store0"].pid == first:
+                await asyncio.sleep(0.05)
+            await supervisor.wait_ready()
+            twin = subprocess.run(
+                [sys.executable, "-m", "beamloop", "node", "store", cluster_file],
+                capture_output=True,
+                text=True,
+            )
+            assert (twin.returncode, "running already" in twin.stderr) == (1, True)
+            return supervisor.processes["store0"].pid
+
+    with pytest.raises(ProcessLookupError):
+        os.kill(asyncio.run(story()), 0)
+
+
+@pytest.mark.system
+def test_a_port_in_use_stops_the_start_with_its_name(cluster_file):
+    async def story():
+        async with Supervisor(cluster_file) as supervisor:
+            supervisor.start_all([store])
+            await supervisor.wait_ready()
+
+    store = read_cluster(cluster_file).named("store0")
+    with socket.create_server(split_address(store.address)), pytest.raises(BeamloopError, match="is in use"):
+        asyncio.run(story())
