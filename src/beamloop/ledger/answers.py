@@ -51,7 +51,9 @@ def pages_with(book: Book, which: Which, from_frame: int) -> list[int]:
         slices = slices[: book.expired_slices]
         some = slices["included"] < slices["captured"]
     else:
-        some = slices["refined"] < slices["hits"] if which == "shed" else slices["indexed"] < slices["refined"]
+        some = (
+            slices["refined"] < slices["hits"] if which == "shed" else slices["indexed"] < slices["refined"]
+        )
     pages = np.unique(np.flatnonzero(some) // book.grid.window_slices)
     return list(map(int, pages[pages >= (from_frame - book.epoch.first_frame) // book.grid.window_frames]))
 
@@ -61,7 +63,9 @@ def frames_in(book: Book, number: int, page: Table, which: Which) -> npt.NDArray
     first = number * book.grid.window_frames
     hit = (page["marks"] & Mark.HIT.value) != 0
     if which == "missing":
-        chosen = page["marks"][: min(book.captured, book.expired_slices * book.grid.slice_frames) - first] == 0
+        chosen = (
+            page["marks"][: min(book.captured, book.expired_slices * book.grid.slice_frames) - first] == 0
+        )
     elif which == "shed":
         chosen = hit & (page["status"] == Status.NONE)
     else:

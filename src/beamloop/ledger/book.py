@@ -12,7 +12,7 @@ from beamloop.model.entries import ENTRY, SLICE, Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
 
-_COLUMNS = len(SLICE)
+_FIELDS = SLICE.names or ()
 
 
 class Book:
@@ -29,7 +29,7 @@ class Book:
         self.used: set[int] = set()  # Pages read or written since the last checkpoint.
         self.unsaved: set[int] = set()  # Pages written since the last checkpoint.
         self._slices = np.zeros(0, SLICE)
-        self._totals = np.zeros(_COLUMNS, np.int64)
+        self._totals = np.zeros(len(_FIELDS), np.int64)
         self._changed: set[int] = set()
 
     @property
@@ -40,7 +40,7 @@ class Book:
     @property
     def totals(self) -> dict[str, int]:
         """The sum of each field of SLICE."""
-        return dict(zip(SLICE.names or (), self._totals.tolist(), strict=True))
+        return dict(zip(_FIELDS, self._totals.tolist(), strict=True))
 
     @property
     def missing(self) -> int:
@@ -48,6 +48,16 @@ class Book:
         young = self.slices[self.expired_slices :]
         totals = self.totals
         return totals["captured"] - totals["included"] - int((young["captured"] - young["included"]).sum())
+
+    @property
+    def final(self) -> bool:
+        """Closed, with every frame included or missing, and every hit answered."""
+        totals = self.totals
+        return (
+            self.epoch.end_frame is not None
+            and totals["refined"] == totals["hits"]
+            and totals["included"] + self.missing == self.captured
+        )
 
     @property
     def expired_slices(self) -> int:
@@ -109,7 +119,7 @@ class Book:
             if number not in self.pages:
                 continue
             slices = self._slices[number * width : (number + 1) * width]
-            columns = slices.view(np.int32).reshape(-1, _COLUMNS)
+            columns = slices.view(np.int32).reshape(-1, len(_FIELDS))
             self._totals -= columns.sum(axis=0)
             kernels.summarise(self.pages[number], self.grid.slice_frames, np.array(which), slices)
             self._totals += columns.sum(axis=0)

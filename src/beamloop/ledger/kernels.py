@@ -15,9 +15,9 @@ _INDEXED = Status.INDEXED.value
 
 
 @kernel()
-def _row_order(marks: int, checksum: int) -> int:
+def _row_order(marks: np.int64, checksum: np.int64) -> np.int64:
     """`records.row_rank`, with the marks to settle ties: all blanks have one checksum."""
-    return ((marks & _STORED_HIT) == 0) << 48 | checksum << 16 | marks
+    return np.int64((marks & _STORED_HIT) == 0) << 48 | checksum << 16 | marks
 
 
 @kernel()

@@ -56,7 +56,8 @@ class PeakSource:
 
     def vectors(self, epoch: Epoch, entries: Table) -> list[Vectors | None]:
         """For each entry, (n, 3) in 1/angstrom. None where its batch needs `fetch`."""
-        pieces, energies, spans, total = [], [], [], 0
+        spans: list[slice | None] = []
+        pieces, energies, total = [], [], 0
         for stream, sequence, row, first, count in entries[
             ["stream", "sequence", "row", "first_peak", "n_peaks"]
         ].tolist():

@@ -48,7 +48,9 @@ class Published:
     def __init__(self) -> None:
         self.head: Head | None = None
         self.results: dict[int, Result] = {}
-        self.window_pages: defaultdict[int, dict[int, bytes]] = defaultdict(dict)  # Decoded only when asked for.
+        self.window_pages: defaultdict[int, dict[int, bytes]] = defaultdict(
+            dict
+        )  # Decoded only when asked for.
 
     def apply(self, key: str, value: bytes) -> Result | None:
         """Returns the result that this key holds, if it holds one."""

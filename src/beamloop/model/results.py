@@ -12,7 +12,9 @@ STALE_AFTER_S = 1.0
 class Snapshot(msgspec.Struct, frozen=True):
     def __getitem__(self, name: str) -> Any:
         """A field by its name in JSON, as in `result["remote"]["yield"]`."""
-        return getattr(self, dict(zip(self.__struct_encode_fields__, self.__struct_fields__, strict=True))[name])
+        return getattr(
+            self, dict(zip(self.__struct_encode_fields__, self.__struct_fields__, strict=True))[name]
+        )
 
 
 class Interval(Snapshot, frozen=True):
@@ -54,7 +56,9 @@ class Verdict(Snapshot, frozen=True):
     yield_: Call = msgspec.field(name="yield", default="undecided")
     resolution: Call = "undecided"
     headline: str = ""
-    change: dict[str, Interval] = {}  # For each metric, by its name in JSON: this epoch's value over the other's.
+    change: dict[
+        str, Interval
+    ] = {}  # For each metric, by its name in JSON: this epoch's value over the other's.
 
 
 class Result(Snapshot, frozen=True):

@@ -1,0 +1,86 @@
+"""Keeps `refine.review` in step with the books, and reads each epoch's intervals and verdict from it. No I/O.
+
+An epoch that can get no more work is retired from the review, and only its last intervals are kept. A late record
+brings it back.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.ledger.book import Book
+from beamloop.ledger.floor import coverage
+from beamloop.ledger.tally import Changes, Tally
+from beamloop.model.results import Interval, RemoteResult, Verdict
+from beamloop.refine.review import Review
+
+
+class Assessment(NamedTuple):
+    hit_rate: Interval | None
+    remote: RemoteResult
+    verdict: Verdict
+
+
+class Judge:
+    def __init__(self, tally: Tally) -> None:
+        self.review = Review(tally.grid)
+        self.retired: dict[int, Assessment] = {}
+        self._books = tally.books
+        self._unread: set[int] = set()  # Epochs whose review is waiting for pages.
+        self._pending: dict[int, int] = {}  # As last assessed.
+
+    def note(self, changes: Changes) -> Changes:
+        """Returns the changes, with every other epoch whose assessment may differ because of them."""
+        changes = {number: [] for number in sorted(self._unread)} | changes
+        affected = dict(changes)
+        for number, slices in changes.items():
+            if number in self.retired and not slices:
+                continue
+            self.retired.pop(number, None)
+            self.review.update(book := self._books[number], slices)
+            self._unread.discard(number)
+            if not self.review.is_current(number):
+                self._unread.add(number)
+            elif book.final:
+                self.retired[number] = self.assess(book)
+                self.review.retire(number)
+                self._pending.pop(number)
+            if book.epoch.kind == "steady" and (later := self._steady_after(number)) is not None:
+                affected.setdefault(later, [])
+        return affected
+
+    def dispatched(self) -> Changes:
+        """The epochs that have more or fewer hits on their way than when they were last assessed."""
+        samples = self.review.samples
+        return {n: [] for n, known in self._pending.items() if int(samples[n].pending.sum()) != known}
+
+    def assess(self, book: Book) -> Assessment:
+        number, totals = book.epoch.number, book.totals
+        if kept := self.retired.get(number):
+            against = self.review.steady_before(number) if book.epoch.kind == "steady" else None
+            return kept if against is None else kept._replace(verdict=self.review.verdict(number, against))
+        report = self.review.report(number)
+        self._pending[number] = report.pending
+        unanswered = totals["hits"] - totals["refined"]
+        pending = min(report.pending, unanswered)
+        remote = RemoteResult(
+            coverage(int(report.covered.sum()), book.captured, closed=book.epoch.end_frame is not None),
+            totals["refined"],
+            pending,
+            unanswered - pending,
+            totals["indexed"],
+            report.index_rate,
+            report.yield_,
+            report.resolution_a,
+        )
+        return Assessment(report.hit_rate, remote, report.verdict)
+
+    def sampled(self, book: Book) -> npt.NDArray[np.int32]:
+        """The remote coverage of each slice."""
+        sample = self.review.samples.get(book.epoch.number)
+        return sample.covered() if sample else book.slices["included"]
+
+    def _steady_after(self, number: int) -> int | None:
+        later = range(number + 1, len(self._books))
+        return next((n for n in later if self._books[n].epoch.kind == "steady"), None)

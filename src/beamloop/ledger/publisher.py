@@ -1,0 +1,176 @@
+"""Turns books into results and windows, and chooses what each commit carries. No I/O.
+
+Every commit rewrites the current epoch's result, and then as many changed older ones as fit, newest first. What a
+commit may have failed to write is written again. All of it passes through the floor.
+"""
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from beamloop.control.store import Writes
+from beamloop.ledger.book import Book
+from beamloop.ledger.capture_clock import CaptureClock
+from beamloop.ledger.floor import PROGRESS_KEY, Floor, Progress, coverage, result_above
+from beamloop.ledger.judging import Judge
+from beamloop.ledger.published import (
+    HEAD_KEY,
+    RESULTS_PREFIX,
+    WINDOWS_A_KEY,
+    Head,
+    decode_result,
+    result_key,
+)
+from beamloop.ledger.tally import Changes, Tally
+from beamloop.ledger.warnings import warnings_of
+from beamloop.model.results import STALE_AFTER_S, EdgeResult, Result, Window
+from beamloop.refine.sample import RIPE_SLICES
+from beamloop.storage.batchset import BatchSet
+
+MAX_EPOCHS_A_COMMIT = 6
+MAX_PAGES_A_COMMIT = 24
+MAX_KEYS_A_COMMIT = 100
+VERSIONS_A_TERM = 10**9  # Terms rise even across a lost store, so versions do too.
+UNKNOWN_AGE_S = 86_400.0
+
+
+class Publisher:
+    def __init__(self, tally: Tally, judge: Judge, clock: CaptureClock, floor: Floor, address: str) -> None:
+        self._tally = tally
+        self._judge = judge
+        self._clock = clock
+        self._floor = floor
+        self._address = address
+        self._version = 0
+        self._due: dict[int, set[int]] = {}  # Epochs to look at again, with their pages of windows.
+
+    def begin(self, term: int) -> None:
+        """Start of a tenure: anything may differ from what the store holds."""
+        self._version = max(self._version, (term - 1) * VERSIONS_A_TERM)
+        self.note({book.epoch.number: [] for book in self._tally.books})
+        for number, pages in self._due.items():
+            pages.update(range(self._page_of(len(self._tally.books[number].slices) - 1) + 1))
+
+    def note(self, changes: Changes) -> None:
+        for number, slices in changes.items():
+            pages = self._due.setdefault(number, set())
+            pages.update(map(self._page_of, slices))
+            # The newest slices join the remote sample as they ripen, and the last window ends with its epoch.
+            newest = len(self._tally.books[number].slices) - 1
+            pages.update(self._page_of(max(0, index)) for index in (newest - RIPE_SLICES - 1, newest))
+
+    def covers_floor(self) -> bool:
+        """Whether this ledger's map has reached the one behind what was published."""
+        books, newest = self._tally.books, self._floor.result(self._floor.newest_epoch)
+        if newest is None:
+            return bool(books)
+        if newest.epoch >= len(books):
+            return False
+        book = books[newest.epoch]
+        return book.captured >= newest.edge.coverage.captured or book.epoch.end_frame is not None
+
+    def prepare(self, counted: BatchSet, now: float) -> Writes:
+        """The next commit. Pass it to `committed` once the store has confirmed it."""
+        floor, books = self._floor, self._tally.books
+        current = len(books) - 1
+        self._due.setdefault(current, set())
+        budget = MAX_PAGES_A_COMMIT
+        for number in sorted(self._due, reverse=True)[:MAX_EPOCHS_A_COMMIT]:
+            self._raise_result(books[number], now, always=number == current)
+            pages = self._due[number]
+            for page in sorted(pages, reverse=True)[:budget]:
+                floor.raise_windows(number, page, self._windows(books[number], page))
+                pages.remove(page)
+                budget -= 1
+            if not pages:
+                del self._due[number]
+        current_key = result_key(current)
+        keys = [key for key in reversed(floor.unwritten) if key != current_key][:MAX_KEYS_A_COMMIT]
+        for key in [*sorted(keys), current_key]:
+            if key.startswith(RESULTS_PREFIX):
+                floor.raise_result(newest := replace(decode_result(floor.values[key]), version=self._next()))
+        return {key: floor.values[key] for key in [*keys, current_key]} | {
+            HEAD_KEY: msgspec.msgpack.encode(Head(newest.version, newest, self._address)),
+            PROGRESS_KEY: msgspec.msgpack.encode(Progress(counted, self._tally.expired)),
+        }
+
+    def committed(self, writes: Writes) -> None:
+        for key, value in writes.items():
+            if self._floor.values.get(key) == value:
+                self._floor.unwritten.pop(key, None)
+
+    def _next(self) -> int:
+        self._version = max(self._version, self._floor.version) + 1
+        return self._version
+
+    def _page_of(self, index: int) -> int:
+        return index // (self._tally.grid.window_slices * WINDOWS_A_KEY)
+
+    def _raise_result(self, book: Book, now: float, *, always: bool) -> None:
+        old = self._floor.result(book.epoch.number)
+        new = result_above(self._result(book, now), old)
+        if always or old is None or _content(new) != _content(old):
+            self._floor.raise_result(replace(new, version=self._floor.version + 1))
+
+    def _result(self, book: Book, now: float) -> Result:
+        epoch, totals, missing = book.epoch, book.totals, book.missing
+        closed = epoch.end_frame is not None
+        age_s = self._age_s(book, now)
+        hit_rate, remote, verdict = self._judge.assess(book)
+        return Result(
+            version=0,
+            epoch=epoch.number,
+            kind=epoch.kind,
+            state="open" if not closed else "final" if epoch.number in self._judge.retired else "closed",
+            setting=epoch.setting,
+            run=epoch.run,
+            first_frame=epoch.first_frame,
+            end_frame=epoch.first_frame + book.captured if closed else None,
+            edge=EdgeResult(
+                coverage(totals["included"], book.captured, closed=closed),
+                missing,
+                age_s,
+                age_s > STALE_AFTER_S,
+                totals["hits"],
+                hit_rate,
+            ),
+            remote=remote,
+            verdict=verdict,
+            warnings=warnings_of(book),
+        )
+
+    def _age_s(self, book: Book, now: float) -> float:
+        """An epoch that has no full slice yet is as fresh as the one before it."""
+        for number in range(book.epoch.number, -1, -1):
+            if (index := (book := self._tally.books[number]).newest_full_slice) >= 0:
+                end_frame = book.first_frame_of(index) + int(book.slices["captured"][index])
+                age_s = self._clock.age_s(book.epoch.run, end_frame, now)
+                return UNKNOWN_AGE_S if age_s is None else round(age_s, 4)
+        return UNKNOWN_AGE_S
+
+    def _windows(self, book: Book, page: int) -> list[Window]:
+        grid = book.grid
+        finished = book.captured // grid.window_frames * grid.window_slices
+        end = len(book.slices) if book.epoch.end_frame is not None else finished
+        first = page * WINDOWS_A_KEY * grid.window_slices
+        end = min(end, first + WINDOWS_A_KEY * grid.window_slices)
+        if end <= first:
+            return []
+        slices, starts = book.slices[first:end], np.arange(0, end - first, grid.window_slices)
+        columns = [slices[name] for name in ("captured", "included", "hits", "refined", "indexed")]
+        sums = np.add.reduceat(np.stack([self._judge.sampled(book)[first:end], *columns], axis=1), starts)
+        return [
+            Window(
+                second,
+                first_frame := book.epoch.first_frame + second * grid.window_frames,
+                first_frame + captured,
+                coverage(included, captured, closed=True),
+                coverage(sampled, captured, closed=True),
+                *hits,
+            )
+            for second, (sampled, captured, included, *hits) in enumerate(sums.tolist(), page * WINDOWS_A_KEY)
+        ]
+
+
+def _content(result: Result) -> Result:
+    return replace(result, version=0, edge=replace(result.edge, age_s=0.0, stale=False))
