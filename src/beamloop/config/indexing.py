@@ -1,8 +1,13 @@
 """`[indexing]`: the sample's cell, and the program that looks for it."""
 
+from typing import Annotated
+
+from msgspec import Meta
+
 from beamloop.config.section import Section
 
 
 class IndexingConfig(Section, frozen=True):
     cell: str  # A CrystFEL .cell file.
     indexer: str = "builtin"
+    timeout_s: Annotated[float, Meta(gt=0)] = 20.0  # A try at a hit that takes longer has hung.

@@ -5,8 +5,8 @@ broker) and opens with `OfferSlots`. From then on it sends `WorkCredit` every `C
 work answers each with `WorkCreditSeen`. Either side hangs up after `SILENCE_S` without a packet.
 
 A hit is *outstanding* from the `Work` that carries it until the `WorkDone` that answers it. Its lease is the
-connection: when that ends, nothing is outstanding, and the giver sends the hits again to whoever has room. An answer may
-therefore come twice, or for a hit that is not outstanding. Both are harmless.
+connection: when that ends, nothing is outstanding, and the giver sends the hits again to whoever has room. An answer
+may therefore come twice, or for a hit that is not outstanding. Both are harmless.
 
 Credit is absolute, so a lost or repeated message cannot leak any. Each priority is limited only by what is outstanding
 at that priority or a more urgent one, so backfill never uses up the room of a new epoch.
@@ -15,11 +15,12 @@ at that priority or a more urgent one, so backfill never uses up the room of a n
 from collections.abc import Sequence
 from enum import IntEnum
 from itertools import accumulate
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import numpy as np
 import numpy.typing as npt
 import xxhash
+from msgspec import Meta
 
 from beamloop.errors import Corrupt
 from beamloop.model.records import CRYSTAL, OUTCOME, Kind, Reason, Records, Status, Table
@@ -28,6 +29,7 @@ from beamloop.net.wire import Buffer, Message
 CREDIT_EVERY_S = 0.1
 SILENCE_S = 1.5
 VECTOR_BYTES = 12
+MAX_VECTOR_BYTES = 32 << 20
 
 
 class Priority(IntEnum):
@@ -44,7 +46,7 @@ class OfferSlots(Message, frozen=True):
 
 class WorkCredit(Message, frozen=True):
     slots: int  # Hits that can be indexed at once. 0: send nothing.
-    cost_s: float  # How long a hit has lately held a slot, on average.
+    cost_s: Annotated[float, Meta(gt=0)]  # How long a hit has lately held a slot, on average.
     hits: int  # The most hits outstanding: enough to keep the slots busy for a round trip and a little more.
     vector_bytes: int  # Nothing more is sent while this many bytes of vectors are outstanding.
     stamp: float  # The sender's clock, to be echoed.

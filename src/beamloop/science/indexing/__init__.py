@@ -5,5 +5,6 @@ evidence for it, and `indexer` decides how hard to look. `lattice` holds what is
 """
 
 from beamloop.science.indexing.indexer import Crystal, Indexer
+from beamloop.science.indexing.spots import predict_spots
 
-__all__ = ["Crystal", "Indexer"]
+__all__ = ["Crystal", "Indexer", "predict_spots"]

@@ -87,6 +87,11 @@ class Indexer:
                 crystals.append(Crystal(basis, resolution_a(lengths[peaks]), peaks))
         return sorted(crystals, key=lambda crystal: -len(crystal.peaks))
 
+    def warm_up(self) -> None:
+        """Load the kernels, or on the first use after installing, compile them."""
+        hkl = np.random.default_rng(0).integers(-5, 6, (40, 3))
+        self.index(hkl @ np.linalg.inv(self._lattice.reduced).T)
+
     def _search(self, q: Floats, efforts: tuple[_Effort, ...]) -> _Solution | None:
         lattice, best = self._lattice, None
         for effort in efforts:

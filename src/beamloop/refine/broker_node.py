@@ -1,0 +1,87 @@
+"""A broker: it dials every ledger for work, and shares that among the workers that dial it.
+
+It keeps nothing on disk. Whatever it held when it died is still in the ledger's backlog.
+"""
+
+import asyncio
+from functools import partial
+
+from beamloop.config.cluster import Cluster, Node
+from beamloop.errors import Corrupt
+from beamloop.net.calls import Router, keep_trying, receive_within
+from beamloop.net.health import Health, answer_health
+from beamloop.net.host import Connection, Host
+from beamloop.refine.broker import Broker
+from beamloop.refine.intake import Intake
+from beamloop.refine.protocol import (
+    SILENCE_S,
+    OfferSlots,
+    WorkCredit,
+    WorkCreditSeen,
+    WorkDone,
+    unpack_answers,
+)
+
+
+async def run(host: Host, cluster: Cluster, node: Node) -> None:
+    broker = _BrokerNode(host)
+    router = Router()
+    router.session(OfferSlots, broker.serve_worker)
+    answer_health(router, broker.health)
+    async with host.listen(node.address, router), asyncio.TaskGroup() as tasks:
+        for ledger in cluster.nodes("ledger"):
+            tasks.create_task(keep_trying(partial(broker.intake.take_from, ledger.address)))
+        await broker.keep_dealing()
+
+
+class _BrokerNode:
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._broker = Broker()
+        self._changed = asyncio.Event()
+        self._answered = 0
+        self.intake = Intake(host, self._broker, self._changed.set)
+
+    async def serve_worker(self, _: OfferSlots, worker: Connection) -> None:
+        try:
+            while True:
+                message, payload, _call = await receive_within(worker, SILENCE_S)
+                if isinstance(message, WorkCredit):
+                    self._broker.worker_offered(worker, message)
+                    worker.send(WorkCreditSeen(message.stamp))
+                elif isinstance(message, WorkDone):
+                    answers = unpack_answers(message, payload)
+                    for job, answer in self._broker.worker_answered(worker, message.run, answers):
+                        self.intake.answer(job, answer)
+                        self._answered += 1
+                else:
+                    raise Corrupt(f"A worker sent {type(message).__name__}.")
+                self._changed.set()
+        finally:
+            self._broker.worker_lost(worker)
+            self._changed.set()
+
+    async def keep_dealing(self) -> None:
+        broker = self._broker
+        while True:
+            await self._changed.wait()
+            self._changed.clear()
+            broker.deal()
+            for worker, packet in broker.outbox:
+                worker.send(*packet)
+            broker.outbox.clear()
+            if broker.backlog.jobs and not broker.workers:
+                self.intake.hang_up()
+
+    def health(self) -> Health:
+        broker = self._broker
+        credit = broker.credit(0.0, self._host.now())
+        gauges = {
+            "workers": len(broker.workers),
+            "slots": credit.slots,
+            "hit_cost_s": credit.cost_s,
+            "hits_held": len(broker.backlog.jobs),
+            "hits_waiting": sum(map(len, broker.backlog.waiting)),
+            "hits_answered_total": self._answered,
+        }
+        return Health(gauges=gauges)

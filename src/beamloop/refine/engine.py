@@ -1,0 +1,55 @@
+"""What fills a worker's slots: the indexer that the cluster file names."""
+
+import asyncio
+import os
+from functools import lru_cache
+from typing import Protocol
+
+import numpy as np
+
+from beamloop.config.cluster import Cluster, Node
+from beamloop.errors import BeamloopError
+from beamloop.model.records import CRYSTAL, Table
+from beamloop.net.host import Host
+from beamloop.refine.protocol import Hit
+
+
+class IndexerCrashed(BeamloopError):
+    """This try at a hit killed the indexer. The engine can still be used."""
+
+
+class Engine(Protocol):
+    async def prepare(self) -> None:
+        """Load and compile, so that the first hit is as quick as the rest."""
+
+    async def index(self, hit: Hit) -> Table:
+        """The hit's CRYSTALs, or none. Called once for each busy slot. Cancelling it frees the slot."""
+
+
+def engine_for(host: Host, cluster: Cluster, node: Node) -> Engine:
+    return BuiltinEngine(host, cluster, node.slots)
+
+
+class BuiltinEngine:
+    """Runs on threads of the worker: its work for a hit is bounded, and mostly done without the GIL."""
+
+    def __init__(self, host: Host, cluster: Cluster, slots: int) -> None:
+        # Imported here, so that a process with another engine never loads numba.
+        from beamloop.science.cell import parse_cell, read_cell
+        from beamloop.science.indexing import Indexer
+
+        self._host = host
+        self._cores = asyncio.Semaphore(min(slots, len(os.sched_getaffinity(0))))
+        self._first = Indexer(read_cell(cluster.path(cluster.indexing.cell)))
+        self._indexer_for = lru_cache(8)(lambda text: Indexer(parse_cell(text)))
+
+    async def prepare(self) -> None:
+        await self._host.offload(self._first.warm_up)
+
+    async def index(self, hit: Hit) -> Table:
+        async with self._cores:
+            return await self._host.offload(self._index, hit)
+
+    def _index(self, hit: Hit) -> Table:
+        crystals = self._indexer_for(hit.cell).index(hit.q)
+        return np.array([(it.basis, it.resolution_a, len(it.peaks)) for it in crystals], CRYSTAL)

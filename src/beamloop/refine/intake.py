@@ -1,0 +1,107 @@
+"""The side of `protocol` that takes work: a broker towards the ledgers, or a worker towards its broker.
+
+Answers wait `GATHER_S` at most, so that many share a packet. An answer whose giver has gone is dropped: the hit is then
+still in the ledger's backlog, and will be sent again.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Protocol
+
+from beamloop.errors import Corrupt, Refused
+from beamloop.net.calls import Refusal, receive_within, session
+from beamloop.net.host import Connection, Host
+from beamloop.refine.backlog import Backlog, Job, Key
+from beamloop.refine.protocol import (
+    CREDIT_EVERY_S,
+    SILENCE_S,
+    Abandon,
+    Answer,
+    OfferSlots,
+    Rerank,
+    Work,
+    WorkCredit,
+    WorkCreditSeen,
+    pack_answers,
+    unpack_work,
+)
+
+GATHER_S = 0.003
+_LONGEST_ROUND_TRIP_S = 0.5  # Credit does not grow beyond this, or a stall would breed a long queue.
+
+
+class Taker(Protocol):
+    backlog: Backlog
+
+    def credit(self, round_trip_s: float, now: float) -> WorkCredit: ...
+
+    def rerank(self, order: Rerank) -> None: ...
+
+    def forget(self, keys: list[Key]) -> None:
+        """These hits have left the backlog unanswered."""
+
+
+class Intake:
+    def __init__(self, host: Host, taker: Taker, changed: Callable[[], None]) -> None:
+        self._host = host
+        self._taker = taker
+        self._changed = changed
+        self._round_trips_s: dict[Connection, float] = {}
+        self._unsent: defaultdict[tuple[Connection, int], list[Answer]] = defaultdict(list)
+
+    async def take_from(self, address: str) -> None:
+        """One session. It ends only by an error."""
+        async with session(self._host, address, OfferSlots(self._host.name)) as giver:
+            self._round_trips_s[giver] = 0.0
+            try:
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self._offer(giver))
+                    await self._listen(giver)
+            finally:
+                del self._round_trips_s[giver]
+                self._taker.forget(self._taker.backlog.withdraw(giver, self._taker.backlog.jobs))
+                self._changed()
+
+    def answer(self, job: Job, answer: Answer) -> None:
+        if not self._unsent:
+            asyncio.get_running_loop().call_later(GATHER_S, self._send_answers)
+        for giver in job.givers:
+            self._unsent[giver, job.hit.run].append(answer)
+
+    def hang_up(self) -> None:
+        """Give back every hit."""
+        self._send_answers()
+        for giver in self._round_trips_s:
+            giver.close()
+
+    def _send_answers(self) -> None:
+        for (giver, run), answers in self._unsent.items():
+            giver.send(*pack_answers(run, answers))
+        self._unsent.clear()
+
+    async def _offer(self, giver: Connection) -> None:
+        while True:
+            giver.send(self._taker.credit(self._round_trips_s[giver], self._host.now()))
+            await asyncio.sleep(CREDIT_EVERY_S)
+
+    async def _listen(self, giver: Connection) -> None:
+        backlog = self._taker.backlog
+        while True:
+            message, payload, _ = await receive_within(giver, SILENCE_S)
+            match message:
+                case WorkCreditSeen(stamp):
+                    sample_s = min(self._host.now() - stamp, _LONGEST_ROUND_TRIP_S)
+                    self._round_trips_s[giver] += (sample_s - self._round_trips_s[giver]) / 4
+                    continue
+                case Work():
+                    backlog.add(giver, unpack_work(message, payload), message.priority)
+                case Rerank():
+                    self._taker.rerank(message)
+                case Abandon(run, frames):
+                    self._taker.forget(backlog.withdraw(giver, [(run, frame) for frame in frames]))
+                case Refusal(reason):
+                    raise Refused(reason)
+                case _:
+                    raise Corrupt(f"Expected work, but the peer sent {type(message).__name__}.")
+            self._changed()
