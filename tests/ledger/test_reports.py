@@ -1,0 +1,21 @@
+from beamloop.ledger.reports import Reports
+from beamloop.model.records import BatchId
+from beamloop.storage.batchset import BatchSet
+
+BATCH = BatchId(5, 0)
+
+
+def test_a_batch_counts_once_and_only_when_a_second_node_reports_it():
+    reports = Reports(BatchSet())
+    assert [reports.report(node, BATCH) for node in "aabbc"] == [False, False, True, False, False]
+
+
+def test_a_published_batch_counts_on_one_report_which_is_asked_for_again():
+    reports = Reports(BatchSet())
+    reports.report("a", BATCH)
+    reports.report("b", BatchId(6, 0))
+    assert reports.vouch(BatchSet.of([BATCH])) == ["a"]
+    assert BATCH in reports.owed()
+    assert reports.report("a", BATCH)
+    assert not reports.owed()
+    assert not reports.report("b", BatchId(6, 0))

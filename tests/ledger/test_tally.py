@@ -1,0 +1,131 @@
+"""The fold, as a pure function of records and the map."""
+
+from dataclasses import replace
+
+import numpy as np
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from beamloop.ledger.capture_clock import Place
+from beamloop.ledger.tally import Tally
+from beamloop.model.entries import Grid, Mark
+from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.records import OUTCOME, BatchId, Status, outcome_rank, row_rank
+from tests.ledger.hutch import frame_records, outcome_records
+
+GRID = Grid.at(100)
+
+
+def epoch(number, first, end=None, run=1, **fields):
+    return Epoch(number, "steady", run, first, end, {}, **fields)
+
+
+def mark(frame, run=1):
+    return Watermark(run, frame, frame, 0.0, 0)
+
+
+def tally_of(epochs, watermark, *batches):
+    tally = Tally(GRID)
+    tally.chart(epochs, watermark)
+    take(tally, *batches)
+    return tally
+
+
+def take(tally, *batches):
+    for sequence, records in enumerate(batches):
+        tally.take(BatchId(7, sequence), records)
+    return tally.fold()
+
+
+def included(tally):
+    return [book.totals["included"] for book in tally.books]
+
+
+def test_a_row_waits_for_the_watermark_and_joins_by_frame_number():
+    tally = tally_of([epoch(0, 0)], mark(30), frame_records(np.arange(100)))
+    assert included(tally) == [30]
+    assert BatchId(7, 0) in tally.unfolded()
+    tally.chart([epoch(0, 0, 42), epoch(1, 42)], mark(100))
+    tally.fold()
+    assert included(tally) == [42, 58]
+    assert not tally.unfolded()
+
+
+def test_captured_comes_from_the_map_and_missing_only_after_the_resend_window():
+    tally = tally_of([epoch(0, 0)], mark(200), frame_records(np.arange(0, 200, 2)))
+    book = tally.books[0]
+    assert (book.captured, book.missing) == (200, 0)
+    tally.expire(Place(1, 100))
+    assert book.missing == 50
+
+
+def test_runs_that_reuse_frame_numbers_are_kept_apart():
+    epochs = [epoch(0, 0, 50), epoch(1, 0, run=2)]
+    tally = tally_of(epochs, mark(20, run=2), frame_records(np.arange(50)), frame_records(np.arange(20), 2))
+    assert included(tally) == [50, 20]
+
+
+def test_frames_beyond_the_last_reading_of_a_run_join_its_last_epoch():
+    epochs = [epoch(0, 0, 50), epoch(1, 0, run=2)]
+    tally = tally_of(epochs, mark(0, run=2), frame_records(np.arange(260)), frame_records([10**12, -5]))
+    assert (included(tally), tally.books[0].captured, tally.strays) == ([260, 0], 260, 2)
+
+
+def test_frames_without_beam_or_of_another_reduction_are_counted_but_not_usable():
+    records = frame_records(np.arange(50))
+    records.rows["reduction"][10:], records.rows["monitor"][40:], records.rows["monitor"][20] = 3, 0, np.nan
+    totals = tally_of([epoch(0, 0, 50, reduction=3)], None, records).books[0].totals
+    assert [totals[name] for name in ("included", "other_reduction", "no_beam", "usable")] == [50, 10, 10, 30]
+
+
+def test_two_different_frames_under_one_number_count_once_and_are_noticed():
+    other = frame_records([3])
+    other.rows["time_s"] += 61.234567
+    book = tally_of([epoch(0, 0, 5)], None, frame_records([3]), frame_records([3])).books[0]
+    assert (book.totals["included"], book.conflicts) == (1, 0)
+    book = tally_of([epoch(0, 0, 5)], None, frame_records([3]), other).books[0]
+    assert (book.totals["included"], book.conflicts) == (1, 1)
+
+
+FRAMES = st.integers(0, 12).map(lambda n: 19 * n)
+ROWS = st.tuples(st.just("row"), FRAMES, st.booleans(), st.integers(0, 3) | st.just(2**32 - 1))
+OUTCOMES = st.tuples(st.just("outcome"), FRAMES, st.booleans(), st.integers(0, 3))
+
+
+def records_of(kind, frame, good, checksum):
+    if kind == "row":
+        records = frame_records([frame], hit=good)
+    else:
+        records = outcome_records([1 if good else 0])
+        records = replace(records, rows=records.rows.copy())
+    records.rows["frame"], records.rows["checksum"] = frame, checksum
+    return records
+
+
+@settings(deadline=None, max_examples=60)
+@given(st.lists(ROWS | OUTCOMES, max_size=40), st.randoms(use_true_random=False))
+def test_the_winner_is_the_lowest_rank_whatever_the_order_repeats_and_pace_of_the_map(events, random):
+    tally, watermark = tally_of([epoch(0, 0)], mark(0)), 0
+    shuffled = events + events[::3]
+    random.shuffle(shuffled)
+    for event in shuffled:
+        watermark = min(250, watermark + random.randrange(30))
+        tally.chart([], mark(watermark))
+        take(tally, records_of(*event))
+    tally.chart([], mark(250))
+    tally.fold()
+    book, hits, indexed = tally.books[0], 0, 0
+    for frame in range(0, 250, 19):
+        entry = book.entries(frame // GRID.slice_frames)[frame % GRID.slice_frames]
+        rows = [records_of(*event).rows for event in events if event[:2] == ("row", frame)]
+        outcomes = [records_of(*event).rows for event in events if event[:2] == ("outcome", frame)]
+        outcome = min(outcomes, key=outcome_rank, default=np.zeros(1, OUTCOME))[0]
+        assert (entry["status"], entry["outcome_checksum"]) == (outcome["status"], outcome["checksum"])
+        assert bool(entry["marks"]) == bool(rows)
+        if rows:
+            row = min(rows, key=row_rank)[0]
+            assert (bool(entry["marks"] & Mark.HIT), entry["checksum"]) == (row["flags"], row["checksum"])
+            hits += int(row["flags"])
+            indexed += bool(row["flags"]) and outcome["status"] == Status.INDEXED
+    assert (book.totals["hits"], book.totals["indexed"]) == (hits, indexed)
+    assert book.totals["included"] == len({event[1] for event in events if event[0] == "row"})
