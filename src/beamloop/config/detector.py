@@ -1,14 +1,37 @@
 """`[detector]`: what the frames are, and how they are reduced."""
 
 from beamloop.config.section import Section
+from beamloop.errors import InputError
+
+
+class Thresholds(Section, frozen=True):
+    min_peaks: int = 12  # A frame with this many peaks is a hit.
+    false_peaks: float = 0.05  # How many peaks photon noise may give in a frame, on average.
+    lone_pixels: bool = False  # Whether one bright pixel is a peak: for pixels larger than the spots.
+
+    def __post_init__(self) -> None:
+        if not 1 <= self.min_peaks <= 4096:
+            raise InputError(f"min_peaks is {self.min_peaks}. Give a number from 1 to 4096.")
+        if not 1e-9 <= self.false_peaks <= self.min_peaks / 4:
+            raise InputError(
+                f"false_peaks is {self.false_peaks}. Give a number above 0 and at most a quarter of "
+                "min_peaks, or noise alone will make hits."
+            )
 
 
 class DetectorConfig(Section, frozen=True):
     geometry: str  # A CrystFEL .geom file.
     rate_hz: float  # Mean frame rate. Time slices and windows are cut by frame number at this rate.
-    distance_mm: float | None = None  # These two replace the geometry's values, or supply those that it lacks.
+    # These two replace the geometry's values, or supply those that it lacks.
+    distance_mm: float | None = None
     photon_ev: float | None = None
     calibration: str | None = None  # An .npz with `pedestal` and `gain`. None: pixels are photon counts.
     mask: str | None = None  # An .npy that is true for bad pixels.
     min_peaks: int = 12
+    false_peaks: float = 0.05
+    lone_pixels: bool = False
     resend_window_s: float = 5.0
+
+    @property
+    def thresholds(self) -> Thresholds:
+        return Thresholds(self.min_peaks, self.false_peaks, self.lone_pixels)

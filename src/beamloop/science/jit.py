@@ -1,6 +1,7 @@
 """The one way that kernels are compiled: cached on disk, and run without the GIL."""
 
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
@@ -10,4 +11,29 @@ F = TypeVar("F", bound=Callable[..., Any])
 
 def kernel(**options: Any) -> Callable[[F], F]:
     """`numba.njit` that keeps the function's annotations visible to the type checker."""
-    return cast(Callable[[F], F], numba.njit(cache=True, nogil=True, error_model="numpy", **options))
+
+    def compile_lazily(function: F) -> F:
+        compiled = _njit(function, cache=True, **options)
+        # numba only watches the kernel's own file, and would keep running an old copy of what it calls.
+        compiled._cache._cache_file._source_stamp = sorted(compiled.sources)
+        return cast(F, compiled)
+
+    return compile_lazily
+
+
+def step(**options: Any) -> Callable[[F], F]:
+    """A part of a kernel. Python cannot call it and it cannot allocate, so it counts no references.
+
+    One that returns an array may only be called from a kernel that counts none either (`_nrt=False`).
+    """
+    options |= {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "_nrt": False}
+    return lambda function: cast(F, _njit(function, **options))
+
+
+def _njit(function: Callable[..., Any], **options: Any) -> Any:
+    compiled = numba.njit(nogil=True, error_model="numpy", **options)(function)
+    source = Path(function.__code__.co_filename)
+    compiled.sources = {(source.name, source.stat().st_mtime_ns)}.union(
+        *(value.sources for value in function.__globals__.values() if isinstance(value, type(compiled)))
+    )
+    return compiled

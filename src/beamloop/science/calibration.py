@@ -1,0 +1,70 @@
+"""What turns a detector's words into photons: photons = (word - pedestal) / (gain x photon energy in keV)."""
+
+import zipfile
+from pathlib import Path
+
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.errors import InputError
+
+
+class Calibration:
+    """`pedestal` in ADU and `gain` in ADU/keV, each (stages, rows, columns) for one or three gain stages.
+
+    A pixel whose constants are not finite, or whose gain is zero, is masked in that stage.
+    """
+
+    def __init__(self, pedestal: npt.ArrayLike, gain: npt.ArrayLike, photon_energy_ev: float) -> None:
+        self.pedestal = np.array(pedestal, np.float32, ndmin=3, order="C")
+        self.gain = np.array(gain, np.float32, ndmin=3, order="C")
+        self.photon_energy_ev = float(photon_energy_ev)
+        if self.pedestal.ndim != 3 or self.stages not in (1, 3) or self.gain.shape != self.pedestal.shape:
+            raise InputError(
+                f"The pedestal has shape {self.pedestal.shape} and the gain {self.gain.shape}. "
+                "Give both as (1, rows, columns), or as (3, rows, columns) for three gain stages."
+            )
+        if not 100 <= self.photon_energy_ev < np.inf:
+            raise InputError(f"The photon energy is {photon_energy_ev}. Give it in eV, such as 12400.")
+
+    @property
+    def stages(self) -> int:
+        return len(self.pedestal)
+
+    def photons_per_adu(self) -> npt.NDArray[np.float32]:
+        """NaN where a pixel cannot be calibrated."""
+        with np.errstate(divide="ignore", over="ignore"):
+            scale = np.float32(1000 / self.photon_energy_ev) / self.gain
+        scale[~(np.isfinite(scale) & np.isfinite(self.pedestal) & np.isfinite(self.gain))] = np.nan
+        return scale
+
+    def save(self, path: str | Path) -> None:
+        with Path(path).open("wb") as file:
+            np.savez(file, pedestal=self.pedestal, gain=self.gain, photon_energy_ev=self.photon_energy_ev)
+
+
+class Jungfrau(Calibration):
+    """JUNGFRAU's three stages, G0 to G2. Pedestals are of the 14-bit value, without the gain bits."""
+
+    def __init__(self, pedestal: npt.ArrayLike, gain: npt.ArrayLike, photon_energy_ev: float) -> None:
+        super().__init__(pedestal, gain, photon_energy_ev)
+        if self.stages != 3:
+            raise InputError("JUNGFRAU has three gain stages. Give pedestal and gain as (3, rows, columns).")
+        # Some programs average whole words. No 14-bit value reaches 0x4000, so the two kinds cannot be confused.
+        for pedestal_of_stage, gain_bits in zip(self.pedestal[1:], (0x4000, 0xC000), strict=True):
+            if np.mean(pedestal_of_stage >= gain_bits) > 0.5:
+                pedestal_of_stage -= gain_bits
+
+
+def read_calibration(path: str | Path) -> Calibration:
+    """Read an .npz that holds `pedestal`, `gain` and `photon_energy_ev`."""
+    try:
+        with np.lib.npyio.NpzFile(path) as file:
+            pedestal, gain, photon_energy_ev = file["pedestal"], file["gain"], file["photon_energy_ev"].item()
+        kind = Jungfrau if pedestal.ndim == 3 and len(pedestal) == 3 else Calibration
+        return kind(pedestal, gain, photon_energy_ev)
+    except (OSError, ValueError, KeyError, zipfile.BadZipFile) as error:
+        raise InputError(
+            f"Cannot use the calibration {path}: {error} "
+            "(it must be an .npz that holds `pedestal`, `gain` and `photon_energy_ev`)."
+        ) from None

@@ -1,0 +1,126 @@
+"""Finds the peaks of a batch of frames in one call that holds no lock. A frame's result depends on it alone."""
+
+import threading
+from statistics import NormalDist
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from beamloop.model.records import PEAK, Table
+from beamloop.science.geometry import Geometry
+from beamloop.science.jit import kernel
+from beamloop.science.peaks.background import (
+    Background,
+    count_dark_panels,
+    estimate_background,
+    mean_photons,
+    new_background,
+    pedestal_offset,
+    sample_conversion,
+    solvent_height,
+)
+from beamloop.science.peaks.measure import Patch, Shape, measure, new_patch
+from beamloop.science.peaks.plan import Plan, make_plan
+from beamloop.science.peaks.scan import Scan, find_candidates, new_scan
+from beamloop.science.photons import Array, Conversion, Converter, Raw, frame_of
+
+MAX_PEAKS = 4096  # For each frame. Beyond it, the weakest are dropped.
+
+FOUND = np.dtype([*PEAK.descr, ("shape", "u1"), ("frame", "<u4")], align=True)
+"""`shape` is a `Shape`; `frame` counts from the start of the batch."""
+
+SIGNALS = np.dtype(
+    [
+        ("background", "<f4"),
+        ("solvent", "<f4"),
+        ("offset", "<f4"),
+        ("n_dark_modules", "<u2"),
+        ("n_streak", "<u2"),
+    ]
+)
+
+_SCAN_MARGIN_SIGMAS = 1.3  # A sharp or a broad spot stands out less in the scan's 3 x 3 sum than in its own.
+
+
+class _Workspace(NamedTuple):
+    background: Background
+    scan: Scan
+    patch: Patch
+    found: Table
+
+
+class PeakFinder:
+    def __init__(self, geometry: Geometry, converter: Converter, false_peaks: float) -> None:
+        """`false_peaks`: how many peaks photon noise may give in a frame, on average."""
+        self._converter = converter
+        self._plan = make_plan(geometry, converter)
+        self._sigmas = -NormalDist().inv_cdf(min(false_peaks / max(converter.usable.sum(), 1), 1e-3))
+        self._conversions: dict[np.dtype[Any], tuple[Conversion, Conversion]] = {}
+        self._thread = threading.local()
+
+    def conversion(self, dtype: np.dtype[Any]) -> Conversion:
+        if dtype not in self._conversions:
+            conversion = self._converter.conversion(dtype)
+            self._conversions[dtype] = conversion, sample_conversion(conversion, self._plan)
+        return self._conversions[dtype][0]
+
+    def find(self, frames: Raw, dtype: np.dtype[Any]) -> tuple[Table, Table]:
+        """FOUND in the order of the frames, and SIGNALS for each. `dtype` is the one that the detector sent."""
+        if (work := getattr(self._thread, "work", None)) is None:
+            background = new_background(len(self._plan.bin_share))
+            work = _Workspace(background, new_scan(self._plan), new_patch(), np.zeros(4 * MAX_PEAKS, FOUND))
+            self._thread.work = work
+        constants = self.conversion(dtype), self._conversions[dtype][1], self._plan, self._sigmas
+        signals, parts, done = np.zeros(len(frames.words), SIGNALS), [], 0
+        while done < len(signals):
+            done, n_found = _find(frames, done, *constants, *work, signals)
+            parts.append(work.found[:n_found].copy())
+        return parts[0] if len(parts) == 1 else np.concatenate(parts), signals
+
+
+@kernel(_nrt=False)
+def _find(
+    frames: Raw,
+    first: int,
+    conversion: Conversion,
+    sample: Conversion,
+    plan: Plan,
+    sigmas: float,
+    background: Background,
+    scan: Scan,
+    patch: Patch,
+    found: Array,
+    signals: Array,
+) -> tuple[int, int]:
+    """Work from frame `first` until `found` might overflow. Returns the next frame, and how many were found."""
+    count = 0
+    for number in range(first, len(signals)):
+        if count + MAX_PEAKS > len(found):
+            return number, count
+        frame, signal, begin = frame_of(frames, number), signals[number], count
+        estimate_background(frame, sample, plan, background)
+        signal["background"] = mean_photons(plan, background)
+        signal["solvent"] = solvent_height(background)
+        signal["offset"] = pedestal_offset(background) if len(conversion.pedestal) else 0.0
+        signal["n_dark_modules"] = count_dark_panels(frame, conversion, plan, background)
+        n_candidates = find_candidates(
+            frame, conversion, plan, background, sigmas - _SCAN_MARGIN_SIGMAS, scan
+        )
+        for pixel in scan.pixel[:n_candidates]:
+            shape, fs, ss, intensity = measure(frame, conversion, plan, background, sigmas, pixel, patch)
+            if shape == Shape.STREAK:
+                signal["n_streak"] = min(signal["n_streak"] + 1, 0xFFFF)
+            elif shape != Shape.NOTHING:
+                place = count
+                if count - begin < MAX_PEAKS:
+                    count += 1
+                else:
+                    place = begin
+                    for other in range(begin, count):
+                        place = other if found[other]["intensity"] < found[place]["intensity"] else place
+                    if found[place]["intensity"] > intensity:
+                        continue
+                peak = found[place]
+                peak["fs"], peak["ss"], peak["intensity"] = fs, ss, intensity
+                peak["shape"], peak["frame"] = shape.value, number
+    return len(signals), count

@@ -1,0 +1,184 @@
+"""Raw pixels to photons, for any stretch of a flattened frame.
+
+A masked pixel, or a word that is a flag and not a count, never yields a number of photons. Frames of every type go
+through one compiled kernel, so a change of bit depth never waits for the compiler.
+"""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.errors import InputError
+from beamloop.science.calibration import Calibration
+from beamloop.science.geometry import Geometry
+from beamloop.science.jit import step
+
+Array = npt.NDArray[Any]
+
+_VALUE_BITS = 0x3FFF
+_SWITCH_CHUNK = 128
+
+
+class Raw(NamedTuple):
+    """Flattened frames in one of three types. The other two arrays have no pixels."""
+
+    words: Array  # uint16
+    wide: Array  # int32
+    real: Array  # float32
+
+
+class Conversion(NamedTuple):
+    pedestal: Array  # (stages, pixels). No stages: there is no pedestal.
+    scale: Array  # (1 or 3, pixels), photons for each ADU. NaN masks a pixel.
+    bad_values: Array
+    lowest: np.float32  # Words outside this range are flags, or belong to a later gain stage.
+    highest: np.float32
+
+
+def as_raw(frames: Array) -> Raw:
+    """For (n, rows, columns). The common types are not copied."""
+    if frames.dtype.kind == "f":
+        place, flat = 2, frames.astype(np.float32, copy=False)
+    elif frames.dtype.kind == "u" and frames.itemsize <= 2:
+        place, flat = 0, frames.astype(np.uint16, copy=False)
+    elif frames.dtype == np.uint32:
+        place, flat = 1, frames.view(np.int32)  # The flags at the top of the range turn negative.
+    elif frames.itemsize <= 4:
+        place, flat = 1, frames.astype(np.int32, copy=False)
+    else:
+        place, flat = 1, np.where(frames == frames.astype(np.int32), frames, 2**31 - 1).astype(np.int32)
+    arrays = [np.empty((len(frames), 0), dtype) for dtype in (np.uint16, np.int32, np.float32)]
+    arrays[place] = np.require(flat, requirements="CA").reshape(len(frames), -1)
+    for array in arrays:
+        array.flags.writeable = False  # Writable arrays would be another type to the compiler.
+    return Raw(*arrays)
+
+
+class Converter:
+    """The constants of one detector, mask and calibration."""
+
+    def __init__(self, geometry: Geometry, calibration: Calibration | None, bad: Array) -> None:
+        self._panels = geometry.panels
+        if calibration is None:
+            self.pedestal = np.empty((0, bad.size), np.float32)
+            self.scale = np.ones((1, bad.size), np.float32)
+        elif calibration.pedestal.shape[1:] == geometry.shape:
+            self.pedestal = calibration.pedestal.reshape(-1, bad.size)
+            self.scale = calibration.photons_per_adu().reshape(-1, bad.size)
+        else:
+            raise InputError(
+                f"The calibration is for frames of {calibration.pedestal.shape[1:]} pixels, but the geometry "
+                f"describes {geometry.shape}. Use files for the same detector."
+            )
+        self.scale[:, bad.ravel()] = np.nan
+        self.usable = np.isfinite(self.scale[0]).reshape(bad.shape)
+        # Far below a real pedestal, a zero is what receivers write for a lost packet.
+        self._zero_is_flag = calibration is not None and np.mean(self.pedestal[0, ::97] > 100) > 0.5
+
+    def conversion(self, dtype: np.dtype[Any]) -> Conversion:
+        if dtype.kind not in "uif" or (len(self.scale) == 3 and dtype.kind == "f"):
+            raise InputError(
+                f"Frames of type {dtype} cannot be reduced. Send the detector's own integer words."
+            )
+        if len(self.scale) == 3:
+            lowest, highest = 0.0, float(_VALUE_BITS - 1)
+        elif dtype.kind == "f":
+            lowest, highest = -(2.0**30), 2.0**30
+        else:
+            # The two largest values are flags, and a photon counter's negative ones too.
+            limits = np.iinfo(dtype)
+            signed = dtype.kind == "i" and len(self.pedestal) > 0
+            lowest, highest = (
+                max(limits.min + 2.0, -(2.0**30)) if signed else 0.0,
+                min(limits.max - 2.0, 2.0**30),
+            )
+        if self._zero_is_flag:
+            lowest = 1.0
+        bad_values: set[float] = set()
+        if len(self.scale) == 1:  # A geometry's limits are for plain values, not for words with gain bits.
+            lowest = max(lowest, *(panel.lowest_value for panel in self._panels))
+            highest = min(highest, *(panel.highest_value for panel in self._panels))
+            bad_values = {v for panel in self._panels for v in panel.bad_values if lowest <= v <= highest}
+        flags = np.array(sorted(bad_values), np.float32)
+        return Conversion(self.pedestal, self.scale, flags, np.float32(lowest), np.float32(highest))
+
+
+@step()
+def frame_of(frames: Raw, number: int) -> Raw:
+    return Raw(frames.words[number], frames.wide[number], frames.real[number])
+
+
+@step()
+def to_photons(frame: Raw, conversion: Conversion, start: int, out: Array, invalid: np.float32) -> None:
+    """Fill `out` from the pixel `start` on, with `invalid` for pixels that say nothing."""
+    stop = start + len(out)
+    if len(frame.words):
+        words = frame.words[start:stop]
+        for i in range(len(out)):
+            out[i] = words[i]
+    elif len(frame.wide):
+        wide = frame.wide[start:stop]
+        for i in range(len(out)):
+            out[i] = wide[i]
+    else:
+        real = frame.real[start:stop]
+        for i in range(len(out)):
+            out[i] = real[i]
+    if convert_first_stage(out, conversion, start, invalid):
+        convert_later_stages(frame, conversion, start, out, invalid)
+
+
+@step()
+def convert_first_stage(values: Array, conversion: Conversion, start: int, invalid: np.float32) -> bool:
+    """Convert raw values in place. True if some are left to a later gain stage."""
+    for bad_value in conversion.bad_values:
+        for i in range(len(values)):
+            values[i] = np.float32(np.nan) if values[i] == bad_value else values[i]
+    lowest, highest = conversion.lowest, conversion.highest
+    scale = conversion.scale[0][start : start + len(values)]
+    if len(conversion.pedestal) == 0:
+        for i in range(len(values)):
+            value = values[i]
+            photons = value * scale[i]
+            values[i] = photons if (value >= lowest) & (value <= highest) & (photons == photons) else invalid
+        return False
+    pedestal = conversion.pedestal[0][start : start + len(values)]
+    beyond = False
+    for i in range(len(values)):
+        value = values[i]
+        photons = (value - pedestal[i]) * scale[i]
+        beyond |= (value > highest) & (photons == photons)
+        values[i] = photons if (value >= lowest) & (value <= highest) & (photons == photons) else invalid
+    return beyond and len(conversion.scale) == 3
+
+
+@step()
+def later_stage_photons(word: int, conversion: Conversion, pixel: int, invalid: np.float32) -> np.float32:
+    """The gain bits are 01 for G1 and 11 for G2. 10 is illegal; a value of zero and 0xFFFF are flags."""
+    gain_bits, value = word >> 14, word & _VALUE_BITS
+    if (gain_bits != 1 and gain_bits != 3) or value == 0 or word == 0xFFFF:
+        return invalid
+    stage = (gain_bits + 1) >> 1
+    photons: np.float32 = (np.float32(value) - conversion.pedestal[stage, pixel]) * conversion.scale[
+        stage, pixel
+    ]
+    return photons if photons == photons else invalid
+
+
+@step()
+def convert_later_stages(
+    frame: Raw, conversion: Conversion, start: int, out: Array, invalid: np.float32
+) -> None:
+    for first in range(0, len(out), _SWITCH_CHUNK):
+        last = min(first + _SWITCH_CHUNK, len(out))
+        if len(frame.words):
+            words, seen = frame.words[start + first : start + last], np.uint16(0)
+            for i in range(len(words)):
+                seen = np.uint16(seen | words[i])
+            if seen <= _VALUE_BITS:
+                continue
+        for i in range(first, last):
+            word = np.int64(frame.words[start + i]) if len(frame.words) else np.int64(frame.wide[start + i])
+            if word > _VALUE_BITS:
+                out[i] = later_stage_photons(word, conversion, start + i, invalid)
