@@ -23,6 +23,7 @@ from beamloop.model.results import Coverage, EdgeResult, Interval, RemoteResult,
 from beamloop.net.calls import Caller, Router
 from beamloop.net.health import Health, HealthRequest, answer_health
 from beamloop.net.real import RealHost
+from beamloop.verdicts.headline import headline
 
 
 def make_result(version=1, epoch=0, age_s=0.05, **changes):
@@ -32,6 +33,11 @@ def make_result(version=1, epoch=0, age_s=0.05, **changes):
     remote = RemoteResult(coverage, 10, 2, 0, 5, rate, rate, Interval(2.1, 2.0, 2.2))
     result = Result(version, epoch, "steady", "open", {"jet_um": 0.0}, 1, 0, None, edge, remote, Verdict())
     return msgspec.structs.replace(result, **changes)
+
+
+def make_verdict(against, hit_rate="undecided", yield_="undecided", resolution="undecided"):
+    words = headline(hit_rate, yield_, resolution)
+    return Verdict(against, hit_rate, "undecided", yield_, resolution, words)
 
 
 def writes_for(result, ledger="ledger:1"):
@@ -148,7 +154,7 @@ class Beamline:
 
     async def _ledger(self, host, cluster, node):
         async def compare(query, _):
-            return queries.CompareAnswer(Verdict(query.against, yield_="worse"))
+            return queries.CompareAnswer(make_verdict(query.against, yield_="worse"))
 
         router = Router()
         router.call(queries.CompareQuery, compare)
@@ -193,6 +199,6 @@ class Beamline:
         epoch = self.shown["epoch"]
         if command.epoch != epoch:
             return Reply("rejected", command.id, reason=f"Epoch {command.epoch} is outdated.", epoch=epoch)
-        verdict = Verdict(epoch, hit_rate="better", yield_="better")
+        verdict = make_verdict(epoch, hit_rate="better", yield_="better")
         self.shown = {"epoch": epoch + 2, "setting": command.set or {"jet_um": 1.0}, "verdict": verdict}
         return Reply("accepted", command.id, order=epoch // 2 + 1)

@@ -6,7 +6,7 @@ import pytest
 import beamloop
 from beamloop.errors import InputError, Unreachable
 from beamloop.model.results import Verdict
-from tests.api.support import free_address, wait_until
+from tests.api.support import free_address, make_verdict, wait_until
 
 
 def test_steer_then_wait_gives_the_verdict_of_the_epoch_after_the_move(client):
@@ -80,7 +80,7 @@ def test_epochs_and_compare(beamline, client):
     wait_until(lambda: client.current().epoch == 4)
     assert [result.epoch for result in client.epochs()] == [0, 1, 2, 3, 4]
     assert [result.epoch for result in client.epochs(last=2)] == [3, 4]
-    assert client.compare(0, 4).verdict == Verdict(0, yield_="worse")
+    assert client.compare(0, 4).verdict == make_verdict(0, yield_="worse")
     with pytest.raises(InputError, match=r"no epoch 9\. The newest is 4"):
         client.epoch(9)
 

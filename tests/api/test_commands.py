@@ -10,8 +10,7 @@ from beamloop.api.wording import headline
 from beamloop.cli.main import main
 from beamloop.cli.steer import parse_moves
 from beamloop.errors import InputError
-from beamloop.model.results import Verdict
-from tests.api.support import free_address, make_result, wait_until
+from tests.api.support import free_address, make_result, make_verdict, wait_until
 
 
 @pytest.fixture
@@ -81,12 +80,12 @@ def test_a_malformed_move_is_refused(moves):
     [
         ({"yield_": "worse", "resolution": "better"}, "mixed", "Sharper, but fewer"),
         ({"yield_": "better", "resolution": "worse"}, "mixed", "More, but less sharp"),
-        ({"yield_": "worse", "hit_rate": "better"}, "worse", "More hits, but fewer indexed"),
-        ({"hit_rate": "better"}, "undecided", "hit rate is better, but yield is not known"),
+        ({"yield_": "worse", "hit_rate": "better"}, "worse", "Worse more hits, but fewer indexed"),
+        ({"hit_rate": "better"}, "undecided", "More hits yield still open"),
     ],
 )
 def test_the_headline_follows_yield_and_does_not_choose_against_resolution(calls, tone, words):
-    said = headline(make_result(verdict=Verdict(0, **calls)))
+    said = headline(make_result(verdict=make_verdict(0, **calls)))
     assert said.tone == tone
     assert words in f"{said.title} {said.detail}"
 

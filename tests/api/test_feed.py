@@ -46,6 +46,19 @@ class Hutch:
 
         return await self.world.hosts[name].spawn(answer())
 
+    async def disturb(self):
+        world = self.world
+        while True:
+            name, for_s = world.random.choice(["a", "b", "store", "ledger"]), world.random.uniform(0.05, 2)
+            if world.random.random() < 0.5:
+                world.pause(name)
+            else:
+                world.partition(["store"], [name], one_way=world.random.random() < 0.5)
+            await asyncio.sleep(for_s)
+            world.resume(name)
+            world.heal()
+            await asyncio.sleep(world.random.uniform(0, 1))
+
     async def _api(self, host):
         self.feeds[host.name] = Feed(host, open_store(host, CLUSTER), alone=self._alone)
         await self.feeds[host.name].run()
@@ -132,21 +145,9 @@ def test_a_viewer_that_hops_between_processes_never_steps_backwards(seed):
     hutch = Hutch(seed)
     world = hutch.world
 
-    async def disturb():
-        while True:
-            name, for_s = world.random.choice(["a", "b", "store", "ledger"]), world.random.uniform(0.05, 2)
-            if world.random.random() < 0.5:
-                world.pause(name)
-            else:
-                world.partition(["store"], [name], one_way=world.random.random() < 0.5)
-            await asyncio.sleep(for_s)
-            world.resume(name)
-            world.heal()
-            await asyncio.sleep(world.random.uniform(0, 1))
-
     async def story():
         await hutch.start()
-        disturbing = asyncio.create_task(disturb())
+        disturbing = asyncio.create_task(hutch.disturb())
         versions = []
         while world.now() < 20:
             if result := await hutch.ask(world.random.choice("ab")):

@@ -24,48 +24,19 @@ class Headline(NamedTuple):
 
 
 def headline(result: Result) -> Headline:
-    """Yield decides. Where resolution disagrees, it says both and does not choose."""
+    """The verdict's own words, cut into a title and the rest, with the tone that picks a symbol and colour."""
     verdict = result.verdict
     if result.kind == "transition":
-        return Headline(
-            "moving", "Changing", "These frames are saved and counted, but are part of no verdict."
-        )
+        return Headline("moving", "Changing", "these frames are saved, but are part of no verdict")
     if verdict.against is None:
-        return Headline("undecided", "First setting", "Change a knob to see whether it helps.")
-    match verdict.yield_, verdict.resolution, verdict.hit_rate:
-        case "worse", "better", _:
-            return Headline("mixed", "Sharper, but fewer", "Resolution is better and yield is worse.")
-        case "better", "worse", _:
-            return Headline("mixed", "More, but less sharp", "Yield is better and resolution is worse.")
-        case "better", _, "worse":
-            return Headline("better", "Better", "Fewer hits, but more indexed frames.")
-        case "better", sharpness, _:
-            return Headline(
-                "better", "Better", f"More indexed frames{', and sharper' * (sharpness == 'better')}."
-            )
-        case "worse", _, "better":
-            return Headline("worse", "Worse", "More hits, but fewer indexed frames.")
-        case "worse", sharpness, _:
-            return Headline(
-                "worse", "Worse", f"Fewer indexed frames{', and less sharp' * (sharpness == 'worse')}."
-            )
-        case "same", "better", _:
-            return Headline("better", "Sharper", "Resolution is better, at the same yield.")
-        case "same", "worse", _:
-            return Headline("worse", "Less sharp", "Resolution is worse, at the same yield.")
-        case "same", _, _:
-            return Headline("same", "No change", "Yield is surely within the margin.")
-    hints = [
-        f"{name} is {call}"
-        for name, call in (("hit rate", verdict.hit_rate), ("resolution", verdict.resolution))
-        if call in ("better", "worse")
-    ]
-    detail = (
-        f"So far {' and '.join(hints)}, but yield is not known well enough."
-        if hints
-        else "Too close to call."
-    )
-    return Headline("undecided", "Undecided", detail)
+        return Headline("undecided", "First setting", "change a knob to see whether it helps")
+    tone: Tone = verdict.yield_
+    if {verdict.yield_, verdict.resolution} == {"better", "worse"}:
+        tone = "mixed"
+    elif verdict.yield_ == "same" and verdict.resolution != "undecided":
+        tone = verdict.resolution
+    title, _, detail = (verdict.headline or tone.capitalize()).replace(";", ":").partition(": ")
+    return Headline(tone, title, detail)
 
 
 def knob_value(value: float | str | None) -> str:
@@ -97,6 +68,7 @@ class Metric(NamedTuple):
     name: str
     interval: Interval | None
     call: str
+    change: Interval | None  # This epoch's value over the other's.
 
     def number(self, value: float) -> str:
         return angstrom(value) if self.name == "resolution" else percent(value)
@@ -111,11 +83,20 @@ class Metric(NamedTuple):
             f"{self.number(self.interval.low)} to {self.number(self.interval.high)}" if self.interval else ""
         )
 
+    @property
+    def factor(self) -> str:
+        return (
+            f"x{self.change.value:.2f} ({self.change.low:.2f} to {self.change.high:.2f})"
+            if self.change
+            else ""
+        )
+
 
 def metrics(result: Result) -> list[Metric]:
+    remote, verdict = result.remote, result.verdict
     return [
-        Metric("yield", result.remote.yield_, result.verdict.yield_),
-        Metric("resolution", result.remote.resolution_a, result.verdict.resolution),
-        Metric("hit rate", result.edge.hit_rate, result.verdict.hit_rate),
-        Metric("indexing rate", result.remote.index_rate, result.verdict.index_rate),
+        Metric("yield", remote.yield_, verdict.yield_, verdict.change.get("yield")),
+        Metric("resolution", remote.resolution_a, verdict.resolution, verdict.change.get("resolution")),
+        Metric("hit rate", result.edge.hit_rate, verdict.hit_rate, verdict.change.get("hit_rate")),
+        Metric("indexing rate", remote.index_rate, verdict.index_rate, verdict.change.get("index_rate")),
     ]

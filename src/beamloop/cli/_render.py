@@ -102,7 +102,8 @@ def _metric_table(result: Result, against: Result | None) -> Table:
     table.add_column(f"epoch {against.epoch}" if against else "", justify="right")
     table.add_column(f"epoch {result.epoch}", justify="right", style="bold")
     table.add_column("interval", style="dim", min_width=16)
-    table.add_column("verdict" if against else "")
+    table.add_column("verdict" if against else "", no_wrap=True)
+    table.add_column("change" if against else "", style="dim")
     for now, before in zip(metrics(result), metrics(against or result), strict=True):
         call = Text(f"{SYMBOLS[now.call]} {now.call}", COLOURS[now.call])
         table.add_row(
