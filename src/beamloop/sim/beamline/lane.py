@@ -1,0 +1,127 @@
+"""One simulated detector lane. It offers each frame at its time, whatever became of the earlier ones.
+
+It keeps no pixels: a frame that has to be sent again is made again from its tick. Its clock follows the instrument's
+and is never ahead of it, so no frame arrives before the counter shows it.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import TypeAlias
+
+import numpy as np
+
+from beamloop.config.cluster import Cluster
+from beamloop.edge.lane import Lane
+from beamloop.edge.protocol import MAX_FRAMES_A_BLOCK
+from beamloop.model.records import Table
+from beamloop.net.calls import Caller, keep_trying
+from beamloop.net.host import Host
+from beamloop.sim.beamline.dispatch import Dispatch
+from beamloop.sim.beamline.protocol import DELIVERY, AskHorizon, Horizon
+from beamloop.sim.physics.sensor import Image
+from beamloop.sim.physics.truth import Truth, frame_info
+
+Render: TypeAlias = Callable[[Table], Sequence[Image]]
+
+TICK_S = 0.004
+BLOCK_BYTES = 2 << 20
+_ASKS_A_LOOKAHEAD = 6
+
+
+class SimulatedLane:
+    def __init__(self, host: Host, cluster: Cluster, number: int, truth: Truth, render: Render) -> None:
+        """`truth` must be this lane's own, and the one that `render` draws from."""
+        self._host, self._number, self._truth, self._render = host, number, truth, render
+        detector = truth.scenario.detector
+        frame_bytes = math.prod(detector.shape) * np.dtype(detector.dtype).itemsize
+        self._block_frames = int(np.clip(BLOCK_BYTES // frame_bytes, 1, MAX_FRAMES_A_BLOCK))
+        self._instrument = Caller(host, cluster.instrument.counter)
+        self._lane = Lane(
+            host,
+            cluster.nodes("edge"),
+            number,
+            detector.resend_window_s,
+            on_saved=self._saved,
+            on_lost=lambda run, info, reason: None,
+        )
+        self._dispatch = Dispatch(truth, number)
+        self._runs: list[int] = []
+        self._clock_offset_s = -math.inf
+        self._ready = False
+        # Grows only while the instrument is out of reach, and then no new frames are made.
+        self._unreported: list[Table] = []
+
+    async def run(self) -> None:
+        """Until cancelled."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._lane.run())
+                tasks.create_task(keep_trying(self._follow_instrument))
+                await self._lane.ready()
+                self._ready = True
+                while True:
+                    self._offer(self._dispatch.take(self._now_s(), len(self._runs)))
+                    await asyncio.sleep(
+                        max(TICK_S, min(self._dispatch.next_due_s - self._now_s(), 5 * TICK_S))
+                    )
+        finally:
+            self._instrument.close()
+
+    def _now_s(self) -> float:
+        return self._host.now() + self._clock_offset_s
+
+    async def _follow_instrument(self) -> None:
+        while True:
+            reports = self._unreported[:]
+            finished = self._dispatch.finished and not self._lane.unsettled_blocks
+            request = AskHorizon(self._number, len(self._truth.phases), self._ready, finished)
+            horizon = await self._instrument.call(request, Horizon, b"".join(reports), timeout_s=1.0)
+            del self._unreported[: len(reports)]
+            self._runs = horizon.runs
+            for phase in horizon.phases:
+                self._truth.add(phase)
+            if horizon.now_s is None:
+                await asyncio.sleep(0.05)
+                continue
+            self._clock_offset_s = max(self._clock_offset_s, horizon.now_s - self._host.now())
+            self._dispatch.plan(horizon.now_s, horizon.until_s)
+            await asyncio.sleep((horizon.until_s - max(horizon.now_s, -0.1)) / _ASKS_A_LOOKAHEAD)
+
+    def _offer(self, due: Table) -> None:
+        if not len(due):
+            return
+        self._report(due["tick"], math.nan)
+        info = frame_info(due)
+        series, torn = due["series"], due["torn"]
+        # A block holds frames of one run. A torn frame goes alone, so that it spoils no other.
+        cuts = (np.flatnonzero((series[1:] != series[:-1]) | torn[1:] | torn[:-1]) + 1).tolist()
+        for start, end in zip([0, *cuts], [*cuts, len(due)], strict=True):
+            for first in range(start, end, self._block_frames):
+                block = slice(first, min(first + self._block_frames, end))
+                pixels = partial(self._render, due[block])
+                self._lane.offer(
+                    self._runs[series[first]], info[block], _TornOnce(pixels) if torn[first] else pixels
+                )
+
+    def _saved(self, run: int, info: Table) -> None:
+        self._report(self._truth.timing.tick(self._runs.index(run), 0) + info["frame"], self._now_s())
+
+    def _report(self, ticks: Table, acked_t: float) -> None:
+        deliveries = np.empty(len(ticks), DELIVERY)
+        deliveries["tick"], deliveries["acked_t"] = ticks, acked_t
+        self._unreported.append(deliveries)
+
+
+class _TornOnce:
+    """Pixels whose first copy lacks its last rows."""
+
+    def __init__(self, pixels: Callable[[], Sequence[Image]]) -> None:
+        self._pixels, self._torn = pixels, False
+
+    def __call__(self) -> Sequence[Image]:
+        if self._torn:
+            return self._pixels()
+        self._torn = True
+        return [frame[: len(frame) * 2 // 3] for frame in self._pixels()]

@@ -1,0 +1,85 @@
+"""A simulated beamline for people to steer. Its truth is a function of the knobs, and it runs until it is stopped.
+
+The beam is at `jet_um` = 12. Less dilution gives more hits, until crystals clump and can no longer be indexed. A
+shorter distance sees finer detail, down to the crystals' own limit.
+"""
+
+import math
+import os
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from beamloop.control.instrument import Setting as Knobs
+from beamloop.deploy.layout import free_addresses
+from beamloop.net.sockets import listening_socket
+from beamloop.sim.beamline.motors import Plan
+from beamloop.sim.scenario import Detector, Instrument, Limits, Nodes, Sample, Scenario
+from beamloop.sim.site import Secrets, scenario_nodes, write_site
+from beamloop.sim.stage import Progress, staged
+
+BEAM_UM, JET_WIDTH_UM = 12.0, 7.0
+SPEEDS = {"distance_mm": 40.0, "dilution": 30.0, "jet_um": 100.0}  # A second.
+DURATION_S = 7 * 24 * 3600.0
+POOL_BYTES = 32 << 20
+
+
+def sample_at(knobs: Knobs) -> Sample:
+    overlap = 0.03 + 0.97 * math.exp(-0.5 * ((float(knobs["jet_um"]) - BEAM_UM) / JET_WIDTH_UM) ** 2)
+    dilution = float(knobs["dilution"])
+    crystals_a_shot = 0.5 * overlap / dilution
+    hit_prob = -math.expm1(-crystals_a_shot)
+    unclumped = 1 / (1 + (1.4 / dilution) ** 5)
+    return Sample(
+        hit_prob=hit_prob,
+        wander_sigma=0.05,
+        multi_lattice_frac=1 - crystals_a_shot * (1 - hit_prob) / hit_prob,
+        index_ok=(0.8 * unclumped, 0.6 * unclumped),
+        cell_spread=0.002,
+        solvent_ring_photons=0.5 + 1.5 * overlap,
+    )
+
+
+def respond(command: str, targets: Knobs, knobs: Knobs, sample: Sample) -> Plan:
+    travel_s = max(abs(float(target) - float(knobs[knob])) / SPEEDS[knob] for knob, target in targets.items())
+    return Plan(0, sample_at(knobs | targets), move_s=0.4 + travel_s, lag_s=0.3 * ("dilution" in targets))
+
+
+def demo_scenario(cores: int | None = None) -> Scenario:
+    """Sized to leave about half of the cores idle."""
+    cores = cores or len(os.sched_getaffinity(0))
+    instrument = Instrument(limits=Limits((80.0, 300.0), (0.5, 64.0), (-50.0, 50.0)))
+    return Scenario(
+        name="demo",
+        duration_s=DURATION_S,
+        detector=Detector(
+            rate_hz=float(min(10_000, 500 * cores)),
+            adu_per_photon=30.0,
+            pedestal_adu=(1000.0, 40.0),
+            read_noise_adu=4.0,
+            gain_spread=0.03,
+            masked_frac=0.003,
+        ),
+        nodes=Nodes(edge=2 if cores < 12 else 4, remote=min(max(cores // 3, 1), 8), archive=0),
+        instrument=instrument,
+        sample=sample_at(dict(instrument.knobs())),
+    )
+
+
+@asynccontextmanager
+async def simulated_beamline(
+    scenario: Scenario, folder: Path, api_port: int, progress: Progress = lambda _: None
+) -> AsyncIterator[str]:
+    """Run a cluster in `folder`, with frames flowing, and give its URL. The instrument needs the event loop free."""
+    address, addresses = f"127.0.0.1:{api_port}", free_addresses()
+    listening_socket(address).close()
+    nodes = [
+        replace(node, address=address) if node.role == "api" else node
+        for node in scenario_nodes(scenario, addresses, standbys=False)
+    ]
+    cluster_file = write_site(folder, Secrets(scenario, POOL_BYTES), nodes, next(addresses))
+    async with staged(cluster_file, addresses, progress, respond) as stage:
+        stage.instrument.begin()
+        yield f"http://{address}"

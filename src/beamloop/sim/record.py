@@ -1,0 +1,174 @@
+"""The record of a drill: what the detector, the instrument and the clients saw. docs/drills.md lists its files.
+
+Nothing in it comes from the pipeline's own counters. `t` is seconds since the first frame.
+"""
+
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack
+from pathlib import Path
+from typing import IO, Any, NamedTuple, Self, TypeVar
+
+import msgspec
+import numpy as np
+
+from beamloop.model.results import Result
+from beamloop.sim.physics.sensor import Image
+
+TRUTH = np.dtype(
+    [
+        ("run", "<i4"),  # 0 if the series was never given one.
+        ("frame", "<i8"),
+        ("t", "<f8"),
+        ("setting", "<i4"),  # -1 while a motor moves or the sample lags.
+        ("crystals", "u1"),
+        ("sent", "?"),
+        ("acked_t", "<f8"),  # NaN if never.
+        ("beam", "?"),
+        ("jet", "?"),
+        ("indexable", "?"),
+        ("lane", "<u2"),
+    ]
+)
+
+# A copy is a node that holds the record that counts, with its pixels if it has any.
+SAVED = np.dtype(
+    [
+        ("run", "<i4"),
+        ("frame", "<i8"),
+        ("hit", "?"),
+        ("copies", "u1"),
+        ("outcome", "u1"),
+        ("archive_copies", "u1"),  # Among `copies`.
+    ]
+)
+
+
+class Seen(msgspec.Struct, frozen=True):
+    """results.jsonl: the current epoch, as each recording viewer held it. history.jsonl: earlier ones, as polled."""
+
+    viewer: str  # "steady" and "reconnecting" are local; "remote" is beyond the link.
+    t: float
+    result: Result
+
+
+class Tried(msgspec.Struct, frozen=True):
+    """commands.jsonl. Without an answer, `reply_t` and `reply` are None."""
+
+    client: str
+    sent_t: float
+    reply_t: float | None
+    request: dict[str, Any]
+    reply: dict[str, Any] | None
+    setting: int | None = None  # The place in the scenario of the setting that it carries out,
+    command: int | None = None  # or of the extra command that it is.
+
+
+class Actuation(msgspec.Struct, frozen=True):
+    """actuations.jsonl. `set` is empty for a stop."""
+
+    t: float
+    command: str
+    set: dict[str, float | str]
+
+
+class Moved(msgspec.Struct, frozen=True):
+    """moves.jsonl: every real move, those by hand included."""
+
+    t: float
+    settled_t: float
+    setting: int
+    command: str
+    knobs: dict[str, float | str]  # All of them, afterwards.
+
+
+class Faulted(msgspec.Struct, frozen=True):
+    """faults.jsonl."""
+
+    t: float
+    until_t: float
+    kind: str
+    target: str
+    fault: int  # Its place in the scenario.
+    nodes: list[str]
+
+
+class Crash(msgspec.Struct, frozen=True):
+    """crashes.jsonl: processes that ended without being told to."""
+
+    node: str
+    last_words: str
+
+
+Line = Seen | Tried | Actuation | Moved | Faulted | Crash
+L = TypeVar("L", bound=Line)
+LINE_FILES = ("results", "history", "commands", "actuations", "moves", "faults", "crashes")
+
+
+class Journal:
+    """Writes the record's .jsonl files as things happen."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._stack = ExitStack()
+        self._files: dict[str, IO[bytes]] = {}
+
+    def __enter__(self) -> Self:
+        for name in LINE_FILES:
+            self._files[name] = self._stack.enter_context((self._folder / f"{name}.jsonl").open("wb"))
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._stack.close()
+
+    def write(self, name: str, line: Line) -> None:
+        self._files[name].write(msgspec.json.encode(line) + b"\n")
+
+
+def read_lines(folder: Path, name: str, kind: type[L]) -> list[L]:
+    """For example `read_lines(folder, "results", Seen)`."""
+    return msgspec.json.Decoder(kind).decode_lines((folder / f"{name}.jsonl").read_bytes())
+
+
+class Copy(NamedTuple):
+    pixels: Image  # Photons; -1 where masked.
+    peaks: Image  # (n, 3): fs, ss, photons.
+
+
+class SampledHit(NamedTuple):
+    """In samples.npz, each array is named RUN/FRAME/ and then truth/..., indexed/bases or copies/NODE/...."""
+
+    run: int
+    frame: int
+    truth: Copy
+    true_bases: Image  # (n, 3, 3). Empty for a hit whose spots lie on no lattice.
+    bases: Image  # As indexed. Empty unless it was.
+    copies: dict[str, Copy]
+
+
+def write_samples(path: Path, samples: Sequence[SampledHit]) -> None:
+    arrays: dict[str, Any] = {}
+    for sample in samples:
+        name = f"{sample.run}/{sample.frame}"
+        arrays[f"{name}/truth/bases"], arrays[f"{name}/indexed/bases"] = sample.true_bases, sample.bases
+        for place, copy in [("truth", sample.truth), *((f"copies/{n}", c) for n, c in sample.copies.items())]:
+            arrays[f"{name}/{place}/pixels"], arrays[f"{name}/{place}/peaks"] = copy
+    np.savez_compressed(path, **arrays)
+
+
+def read_samples(path: Path) -> Iterator[SampledHit]:
+    with np.load(path) as arrays:
+        keys = [key.split("/") for key in arrays]
+
+        def copy_at(*parts: str) -> Copy:
+            return Copy(*(arrays["/".join([*parts, field])] for field in Copy._fields))
+
+        for run, frame in dict.fromkeys((key[0], key[1]) for key in keys):
+            nodes = dict.fromkeys(key[3] for key in keys if key[:3] == [run, frame, "copies"])
+            yield SampledHit(
+                int(run),
+                int(frame),
+                copy_at(run, frame, "truth"),
+                arrays[f"{run}/{frame}/truth/bases"],
+                arrays[f"{run}/{frame}/indexed/bases"],
+                {node: copy_at(run, frame, "copies", node) for node in nodes},
+            )

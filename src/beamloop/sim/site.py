@@ -1,0 +1,114 @@
+"""The files that a cluster needs in order to serve a simulated beamline.
+
+The pipeline's files hold only what a real beamline would know. The scenario lies beside them, for the simulator's own
+processes. The same arguments give the same files on any machine.
+"""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from beamloop.config.cluster import Cluster, Node, Role
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.file import write_cluster
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig, KnobConfig, StoreConfig
+from beamloop.deploy.layout import WORKERS_PER_BROKER, local_nodes
+from beamloop.sim.beamline.motors import cell_text, starting_knobs
+from beamloop.sim.physics.camera import POOL_BYTES
+from beamloop.sim.physics.sensor import Sensor
+from beamloop.sim.scenario import Scenario
+
+StoreKind = Literal["sqlite", "etcd"]
+
+_SECRETS_FILE = "simulator.msgpack"
+_PIXELS_S_A_THREAD = 0.5e9
+
+
+class Secrets(msgspec.Struct, frozen=True):
+    """What the simulator's processes know, and the pipeline's do not."""
+
+    scenario: Scenario
+    pool_bytes: int = POOL_BYTES
+
+
+def read_secrets(folder: Path) -> Secrets:
+    return msgspec.msgpack.decode((folder / _SECRETS_FILE).read_bytes(), type=Secrets)
+
+
+def scenario_nodes(
+    scenario: Scenario, addresses: Iterator[str], store: StoreKind = "sqlite", standbys: bool = True
+) -> tuple[Node, ...]:
+    """The scenario's nodes. With `standbys`, every role that can have a second process has one."""
+    wanted, detector = scenario.nodes, scenario.detector
+    counts: dict[Role, int] = {"edge": wanted.edge, "worker": wanted.remote, "archive": wanted.archive}
+    counts["store"] = 3 if store == "etcd" else 1
+    if standbys:
+        counts |= {
+            "agent": 2,
+            "ledger": 2,
+            "api": 2,
+            "broker": max(2, -(-wanted.remote // WORKERS_PER_BROKER)),
+        }
+    pixels_s = detector.rate_hz * detector.shape[0] * detector.shape[1] / wanted.edge
+    threads = wanted.edge_cores or int(np.clip(round(pixels_s / _PIXELS_S_A_THREAD) + 2, 2, 8))
+    racks = {f"edge{n}": f"rack{rack}" for rack, members in enumerate(wanted.rack_members()) for n in members}
+    return tuple(
+        replace(node, rack=racks.get(node.name), disk_gib=wanted.edge_disk_gib)
+        if node.role == "edge"
+        else node
+        for node in local_nodes(counts, addresses, wanted.slots_per_remote, threads)
+    )
+
+
+def write_site(
+    folder: Path,
+    secrets: Secrets,
+    nodes: Sequence[Node],
+    instrument_address: str,
+    store: StoreKind = "sqlite",
+    credentials: str | None = None,
+) -> Path:
+    """Returns the cluster file."""
+    scenario = secrets.scenario
+    detector, instrument, sensor = scenario.detector, scenario.instrument, Sensor(scenario)
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / _SECRETS_FILE).write_bytes(msgspec.msgpack.encode(secrets))
+    (folder / "detector.geom").write_text(sensor.geometry.text())
+    (folder / "sample.cell").write_text(cell_text(scenario.samples()[0]))
+    np.save(folder / "mask.npy", sensor.mask)
+    if not sensor.counts_photons:
+        np.savez(
+            folder / "calibration.npz",
+            pedestal=sensor.pedestal,
+            gain=sensor.gain,
+            photon_energy_ev=sensor.photon_ev,
+        )
+    knobs = {knob: KnobConfig(getattr(instrument.limits, knob, None)) for knob in starting_knobs(scenario)}
+    cluster = Cluster(
+        detector=DetectorConfig(
+            geometry="detector.geom",
+            rate_hz=detector.rate_hz,
+            calibration=None if sensor.counts_photons else "calibration.npz",
+            mask="mask.npy",
+            min_peaks=detector.min_peaks,
+            resend_window_s=detector.resend_window_s,
+        ),
+        instrument=InstrumentConfig(
+            counter=instrument_address,
+            motors=instrument_address,
+            knobs=knobs,
+            readback_lag_s=instrument.readback_lag_s,
+            counter_lag_s=instrument.counter_lag_s,
+        ),
+        indexing=IndexingConfig(cell="sample.cell"),
+        node=tuple(nodes),
+        store=StoreConfig(kind=store),
+        credentials=credentials,
+    )
+    write_cluster(cluster, folder / "cluster.toml")
+    return folder / "cluster.toml"
