@@ -77,7 +77,12 @@ class SimulatedLane:
             reports = self._unreported[:]
             finished = self._dispatch.finished and not self._lane.unsettled_blocks
             request = AskHorizon(self._number, len(self._truth.phases), self._ready, finished)
-            horizon = await self._instrument.call(request, Horizon, b"".join(reports), timeout_s=1.0)
+            horizon = await self._instrument.call(
+                request,
+                Horizon,
+                np.concatenate([np.empty(0, DELIVERY), *reports], dtype=DELIVERY),
+                timeout_s=1.0,
+            )
             del self._unreported[: len(reports)]
             self._runs = horizon.runs
             for phase in horizon.phases:

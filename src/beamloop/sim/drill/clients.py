@@ -58,7 +58,7 @@ class Clients:
         )
         for issue in range(MAX_ISSUES):
             epoch = await self._steady_epoch(unless=cue.actuated[place])
-            request = self._change(place) | {"epoch": epoch, "by": setting.by}
+            request: Request = self._change(place) | {"epoch": epoch, "by": setting.by}
             request["id"] = f"{setting.id}/{issue + 1}" if issue else setting.id
             if setting.by in self._previous:
                 request["after"] = self._previous[setting.by]
@@ -81,8 +81,8 @@ class Clients:
         await self._cue.at(command.at_s)
         request, tag = await self._extra_request(place, command), {"command": place}
         if command.kind == "race":
-            names = command.clients
-            names = [f"{command.by}{n}" for n in range(names)] if isinstance(names, int) else names
+            many = command.clients
+            names = [f"{command.by}{n}" for n in range(many)] if isinstance(many, int) else many
             rivals = [request | {"id": f"{request['id']}-{n}", "by": name} for n, name in enumerate(names)]
             await asyncio.gather(
                 *(self._send(rival, tag, command.via or str(n)) for n, rival in enumerate(rivals))

@@ -77,7 +77,7 @@ class Session:
         self, path: str, body: bytes | None, silence_s: float
     ) -> AsyncGenerator[tuple[int, _Response], None]:
         response = _Response()
-        parser = httptools.HttpResponseParser(response)  # type: ignore[arg-type]
+        parser = httptools.HttpResponseParser(response)
         try:
             async with asyncio.timeout(silence_s):
                 reader = await self._send(path, body)
