@@ -1,0 +1,175 @@
+"""The ledger's CPU and latency behind many real edge nodes, with its scheduler sending every hit.
+
+    python benchmarks/ledger_load.py --rate 35000 --edges 64 --hits 0.02
+
+Lanes are uneven. Frames have no pixels, and a stand-in broker answers each hit after 50 ms. The edge nodes share a
+few processes. Every epoch's final counts are checked against the truth.
+"""
+
+import argparse
+import asyncio
+import multiprocessing
+import random
+import tempfile
+import time
+from contextlib import closing
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import uvloop
+from ledger_rig import Truth, Watcher, cpu_s, make_cluster, memory_mb, until
+from msgspec.structs import replace
+
+from beamloop.control.epoch_map import map_writes
+from beamloop.control.store import open_store
+from beamloop.deploy.supervisor import Supervisor
+from beamloop.edge import node as edge
+from beamloop.edge.lane import Lane
+from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.records import FRAME_INFO
+from beamloop.net.access import host_in
+from beamloop.net.calls import keep_trying, session
+from beamloop.refine.protocol import OfferSlots, Work, WorkCredit, WorkDone
+
+BLOCK_FRAMES = 8
+EPOCH_S = 5
+
+
+class Reducer(Truth):
+    def reduce(self, run, frames, info):
+        return self.frames(info["frame"])
+
+
+async def edges_and_lanes(cluster, options, share, began):
+    """One process's edge nodes, and the lanes that feed them."""
+    nodes, reducer = cluster.nodes("edge"), Reducer(options.seed, options.hits, options.rate)
+    draws = np.random.default_rng(options.seed)
+    weights = draws.uniform(1, 3, len(nodes))
+    lane_of = draws.choice(len(nodes), options.frames // BLOCK_FRAMES, p=weights / weights.sum())
+    host, pixels = host_in(cluster, "lanes"), np.zeros((BLOCK_FRAMES, 2, 2), np.uint16)
+    async with asyncio.TaskGroup() as tasks:
+        for number in share:
+            node = nodes[number]
+            tasks.create_task(edge.run(host_in(cluster, node.name), cluster, node, reducer=reducer))
+        # Each lane knows only a few nodes, which keeps the number of threads within bounds.
+        lanes = {number: Lane(host, (nodes * 2)[number : number + 2]) for number in share}
+        for lane in lanes.values():
+            tasks.create_task(lane.run())
+        await until(lambda: began.value)
+        for block in np.flatnonzero(np.isin(lane_of, share)).tolist():
+            if (wait_s := began.value + (block + 1) * BLOCK_FRAMES / options.rate - time.monotonic()) > 0:
+                await asyncio.sleep(wait_s)
+            info = np.zeros(BLOCK_FRAMES, FRAME_INFO)
+            info["frame"] = block * BLOCK_FRAMES + np.arange(BLOCK_FRAMES)
+            lanes[lane_of[block]].offer(1, info, pixels)
+
+
+async def broker(cluster, truth):
+    def answer(frames):
+        records = truth.outcomes(np.array(frames))
+        connection.send(WorkDone(1, [0.01] * len(frames)), records.rows, records.details)
+
+    async def offer():
+        while True:
+            connection.send(WorkCredit(1000, 0.01, 8000, 1 << 26, 0.0))
+            await asyncio.sleep(0.1)
+
+    host, ledger = host_in(cluster, "broker"), cluster.nodes("ledger")[0]
+    async with (
+        session(host, ledger.address, OfferSlots("broker")) as connection,
+        asyncio.TaskGroup() as tasks,
+    ):
+        tasks.create_task(offer())
+        while True:
+            if isinstance(work := (await connection.receive()).message, Work):
+                asyncio.get_running_loop().call_later(0.05, answer, work.frames)
+
+
+async def chart(store, options, began, epochs):
+    for beat in range(10**9):
+        captured = min(options.frames, max(0, int((time.monotonic() - began.value) * options.rate)))
+        last = epochs[-1]
+        if (
+            captured - last.first_frame >= EPOCH_S * options.rate
+            or last.first_frame < captured == options.frames
+        ):
+            epochs[-1:] = (
+                replace(last, end_frame=captured),
+                Epoch(len(epochs), "steady", 1, captured, None, {}),
+            )
+        await store.commit({}, map_writes(epochs[-2:], Watermark(1, captured, captured, 0.0, beat)))
+        await asyncio.sleep(0.05)
+
+
+async def measure(folder, cluster, options, began):
+    truth, watcher, waits_s = Truth(options.seed, options.hits, options.rate), Watcher(), []
+    epochs, shown = [Epoch(0, "steady", 1, 0, None, {})], 0
+
+    def note(head):
+        nonlocal shown
+        reached = head.current.first_frame + head.current.edge.coverage.included
+        waits_s.append(time.monotonic() - began.value - np.arange(shown, reached) / options.rate)
+        shown = max(shown, reached)
+
+    async with Supervisor(folder / "cluster.toml") as supervisor:
+        supervisor.start_all(cluster.nodes("store") + cluster.nodes("ledger"))
+        await supervisor.wait_ready()
+        await asyncio.sleep(3)
+        pids = {name: process.pid for name, process in supervisor.processes.items()}
+        with closing(open_store(host_in(cluster, "bench"), cluster)) as store:
+            began.value = time.monotonic() + 0.5
+            work = chart(store, options, began, epochs), watcher.run(store, note)
+            tasks = [*map(asyncio.create_task, (*work, keep_trying(partial(broker, cluster, truth))))]
+            await asyncio.sleep(0.5)
+            before = {name: cpu_s(pid) for name, pid in pids.items()}
+            await asyncio.sleep(options.seconds)
+            for name, pid in pids.items():
+                cores = (cpu_s(pid) - before[name]) / options.seconds
+                print(f"{name}: {cores:.2f} cores, {memory_mb(pid):.0f} MB")
+            await until(lambda: epochs[-1].first_frame == options.frames)
+            await until(lambda: all(map(watcher.is_final, range(len(epochs) - 1))))
+            for task in tasks:
+                task.cancel()
+    for number in range(len(epochs) - 1):
+        truth.check(watcher.results[number])
+    p50, p99 = np.percentile(np.concatenate(waits_s), [50, 99]) * 1000
+    print(f"capture to committed result: p50 {p50:.0f} ms, p99 {p99:.0f} ms; all counts right")
+
+
+def serve_edges(*arguments):
+    uvloop.run(edges_and_lanes(*arguments))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rate", type=int, default=35_000)
+    parser.add_argument("--edges", type=int, default=64)
+    parser.add_argument("--hits", type=float, default=0.02)
+    parser.add_argument("--seconds", type=int, default=20)
+    parser.add_argument("--processes", type=int, default=11, help="for the edge nodes")
+    parser.add_argument("--folder", default="/dev/shm")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6))
+    options = parser.parse_args()
+    options.frames = options.rate * options.seconds // BLOCK_FRAMES * BLOCK_FRAMES
+    print(options)
+    began = multiprocessing.Value("d", 0.0)
+    with tempfile.TemporaryDirectory(dir=options.folder) as folder:
+        cluster = make_cluster(Path(folder), options.rate, options.edges)
+        shares = np.array_split(np.arange(options.edges), min(options.processes, options.edges))
+        processes = [
+            multiprocessing.Process(target=serve_edges, args=(cluster, options, share.tolist(), began))
+            for share in shares
+        ]
+        try:
+            for process in processes:
+                process.start()
+            uvloop.run(measure(Path(folder), cluster, options, began))
+        finally:
+            for process in processes:
+                process.kill()
+                process.join()
+
+
+if __name__ == "__main__":
+    main()
