@@ -72,7 +72,11 @@ class Instrument:
         time = self.world.now() - self.world.random.uniform(0, self.config.counter_lag_s)
         return [
             Series(
-                str(index), 0, arming.captured(time if arming is self.armings[-1] else math.inf), arming.run
+                str(index),
+                0,
+                arming.captured(time if arming is self.armings[-1] else math.inf),
+                arming.run,
+                arming.ended <= time,
             )
             for index, arming in enumerate(self.armings)
         ]
@@ -81,8 +85,11 @@ class Instrument:
         arming = self.armings[int(series)]
         arming.run, arming.began = run, min(arming.began, self.world.now())
 
+    def end(self):
+        self.armings[-1].ended = min(self.armings[-1].ended, self.world.now())
+
     def restart(self, gap_s=0.0):
-        self.armings[-1].ended = self.world.now()
+        self.end()
         self.armings.append(Arming(began=self.world.now() + gap_s))
 
     def values(self, time):

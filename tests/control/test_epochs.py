@@ -172,3 +172,22 @@ def test_a_silent_counter_stops_the_watermark_and_costs_no_epoch():
         assert len(bench.map.epochs) == 1
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("lags", LAGS)
+def test_the_end_of_a_series_closes_its_epoch_and_the_knobs_can_still_be_moved(lags):
+    bench = Bench(**lags)
+
+    async def story():
+        await asyncio.sleep(1)
+        bench.instrument.end()
+        await bench.until(lambda: bench.map.current.end_frame is not None)
+        [epoch] = bench.map.epochs
+        assert epoch.end_frame == bench.instrument.armings[0].captured(bench.world.now())
+        await bench.change(set={"jet_um": 5.0})
+        bench.instrument.restart(gap_s=0.5)
+        await asyncio.sleep(2)
+        epoch = bench.map.current
+        assert (epoch.kind, epoch.run, epoch.first_frame, epoch.setting["jet_um"]) == ("steady", 2, 0, 5.0)
+
+    bench.run(story)

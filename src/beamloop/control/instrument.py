@@ -24,6 +24,9 @@ class Series(msgspec.Struct, frozen=True):
     first_frame: int
     captured: int  # One more than the newest frame's number; `first_frame` while there is none.
     run: int | None = None  # Frames can be sent once the agent has assigned this.
+    ended: bool = (
+        False  # `captured` is final, so the last epoch can close. Implied once a later series is listed.
+    )
 
 
 class ReadCounter(Message, frozen=True):

@@ -2,6 +2,7 @@
 
 - A steady epoch grows only by frames that were captured before a readback which shows that nothing has moved.
 - Anything else ends it at the watermark: a command, a changed readback, silent knobs, a new series.
+- Between two series the knobs can still be moved. The epochs that this makes hold no frames.
 - A transition ends at the first counter reading taken after the knobs came to rest and their lags have passed. Where
   rest needs confirming, the watermark waits at that reading meanwhile, so that no settled frame is given away.
 """
@@ -51,6 +52,7 @@ class Sequencer:
         # Readings asked for before this may still show the knobs as they were before the latest order.
         self._trusted_from = now + config.readback_lag_s
         self._rest: Rest | None = None
+        self._series_ended = False
         # Which knobs' lags the transition must wait for. A successor cannot know what was touched before it came.
         self._touched = set() if self.steady else set(config.knobs)
 
@@ -72,15 +74,25 @@ class Sequencer:
                 self._on_series(series, run, span, ended)
             if self.head.runs.get(series.id) == timeline.run:
                 timeline.counts.add(span, series.captured)
-                ended = True
+                ended, self._series_ended = True, series.ended
         if not ended:
             timeline.counts.add(span, timeline.counts.captured)
+        if timeline.epoch and not timeline.open and timeline.counts.captured > timeline.frame:
+            self._begin("transition", "restart", self.head.setting)
+            self._write(span.received)
 
     def on_knobs(self, reading: KnobReading, span: Span) -> None:
         self._read_at = span.received
         if self.steady:
             if self._unmoved(reading, self.head.readback, self.head.stamp):
                 self._vouch(span)
+                if (
+                    self._series_ended
+                    and self.timeline.open
+                    and self.timeline.frame == self.timeline.counts.captured
+                ):
+                    self.timeline.end()
+                    self._write(span.received)
                 return
             self._touched = set(differing(self._config, self.head.readback, reading.values))
             self._begin("transition", "hand", self.head.setting)
@@ -158,7 +170,7 @@ class Sequencer:
         if timeline.epoch is None and self.head.runs:
             self._begin("transition", "start", {})
         epoch = timeline.epoch
-        if self.steady and (not ended or timeline.frame < timeline.counts.captured):
+        if self.steady and timeline.open and (not ended or timeline.frame < timeline.counts.captured):
             self._begin("transition", "restart", self.head.setting)
         timeline.enter_run(run, series.first_frame)
         self.head.runs = dict([*self.head.runs.items(), (series.id, run)][-MAX_SERIES:])

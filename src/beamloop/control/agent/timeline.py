@@ -25,13 +25,17 @@ class Timeline:
         self._beat = max(mark.beat if mark else 0, term * _BEATS_PER_TERM)
         self._unwritten: dict[int, Epoch] = {}
 
+    @property
+    def open(self) -> bool:
+        return self.epoch is not None and self.epoch.end_frame is None
+
     def advance(self, frame: int | None) -> None:
         if frame is not None:
             self.frame = max(self.frame, frame)
 
     def begin(self, like: Epoch) -> None:
         """End the open epoch at the watermark, and begin one there. Only `like`'s place is ignored."""
-        self._end()
+        self.end()
         number = self.epoch.number + 1 if self.epoch else 0
         self.epoch = self._unwritten[number] = msgspec.structs.replace(
             like, number=number, run=self.run, first_frame=self.frame, end_frame=None
@@ -40,7 +44,7 @@ class Timeline:
     def enter_run(self, run: int, first_frame: int) -> None:
         """The open epoch takes the rest of its run. `begin` must follow before the next write."""
         self.advance(self.counts.captured)
-        self._end()
+        self.end()
         self.run, self.frame, self.counts = run, first_frame, Counts(self._config, first_frame)
 
     def take_unwritten(self) -> list[Epoch]:
@@ -53,7 +57,7 @@ class Timeline:
         self._beat += 1
         return Watermark(self.run, self.frame, self.counts.captured, lag_s, self._beat)
 
-    def _end(self) -> None:
+    def end(self) -> None:
         if self.epoch is not None and self.epoch.end_frame is None:
             self.epoch = msgspec.structs.replace(self.epoch, end_frame=self.frame)
             self._unwritten[self.epoch.number] = self.epoch

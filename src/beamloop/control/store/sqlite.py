@@ -1,6 +1,7 @@
 """The store's entries in an SQLite file, with a write-ahead log that is synced at every commit."""
 
 import sqlite3
+import threading
 from pathlib import Path
 
 from beamloop.control.store.protocol import Writes
@@ -13,10 +14,10 @@ class SqliteFile:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._connection: sqlite3.Connection | None = None
+        self._writing = threading.Lock()
 
     def load(self) -> dict[str, bytes]:
-        if self._connection is not None:
-            self._connection.close()
+        self.close()
         self._path.parent.mkdir(parents=True, exist_ok=True)
         try:
             self._connection = connection = sqlite3.connect(self._path, timeout=0, check_same_thread=False)
@@ -35,11 +36,16 @@ class SqliteFile:
         except sqlite3.Error as error:
             raise OSError(f"{self._path}: {error}") from error
 
+    def close(self) -> None:
+        with self._writing:
+            if self._connection is not None:
+                self._connection.close()
+
     def write(self, writes: Writes) -> None:
         if (connection := self._connection) is None:
             raise RuntimeError("The file is written before it was loaded.")
         try:
-            with connection:
+            with self._writing, connection:
                 for key, value in writes.items():
                     if value is None:
                         connection.execute("DELETE FROM entries WHERE key = ?", (key,))

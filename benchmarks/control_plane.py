@@ -1,0 +1,112 @@
+"""What the control plane adds to time to verdict, on real processes: `python benchmarks/control_plane.py`.
+
+A 10 kHz counter and one motor live in this process, which also follows the epoch map, so all times are on one clock.
+Every boundary is checked against the moment at which the motor really started and stopped.
+"""
+
+import argparse
+import asyncio
+import random
+import tempfile
+import time
+from collections import defaultdict
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+
+from beamloop.config.cluster import Cluster
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.file import write_cluster
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig, KnobConfig
+from beamloop.control.epoch_map import EpochMap
+from beamloop.control.instrument import KnobReading, Series, serve_counter, serve_knobs
+from beamloop.control.steering import Steering
+from beamloop.control.store import open_store
+from beamloop.deploy.layout import free_addresses, local_nodes
+from beamloop.deploy.supervisor import Supervisor
+from beamloop.model.commands import Command
+from beamloop.net.calls import Router
+from beamloop.net.real import RealHost
+
+RATE_HZ = 10_000
+
+
+class Instrument:
+    def __init__(self):
+        self.armed_at, self.run = time.monotonic(), None
+        self.position, self.moves, self.began, self.ends = 0.0, 0, 0.0, 0.0
+
+    def time_of(self, frame):
+        return self.armed_at + frame / RATE_HZ
+
+    def series(self):
+        return [Series("only", 0, int((time.monotonic() - self.armed_at) * RATE_HZ) + 1, self.run)]
+
+    def assign(self, _, run):
+        self.run = run
+
+    def read(self):
+        return KnobReading({"jet_um": self.position}, time.monotonic() < self.ends, str(self.moves))
+
+    def move(self, _, targets):
+        self.position, self.moves, self.began = targets["jet_um"], self.moves + 1, time.monotonic()
+        self.ends = self.began + random.uniform(0.05, 0.15)
+
+    def stop(self, _):
+        self.ends = time.monotonic()
+
+
+async def until(epochs, condition):
+    while not (epochs.current and condition(epochs.current)):
+        epochs.changed.clear()
+        await epochs.changed.wait()
+
+
+async def change(instrument, epochs, steering, figures):
+    before, sent = epochs.current.number, time.monotonic()
+    reply = await steering.submit(Command(str(random.random()), before, {"jet_um": random.uniform(-9, 9)}))
+    figures["command to reply"].append(time.monotonic() - sent)
+    assert reply.status == "accepted", reply
+    await until(epochs, lambda now: now.number == before + 2 and epochs.final_end(now) > now.first_frame)
+    figures["settled to first watermark"].append(time.monotonic() - instrument.ends)
+    early_s = instrument.began - instrument.time_of(epochs.epochs[before].end_frame - 1)
+    late_s = instrument.time_of(epochs.current.first_frame) - instrument.ends
+    assert early_s > 0 and late_s >= 0, (early_s, late_s)
+    figures["settled frames in the transition"].append(early_s + late_s)
+    for _ in range(10):
+        await asyncio.sleep(random.uniform(0.005, 0.03))
+        figures["age of the watermark"].append(time.monotonic() - instrument.time_of(epochs.watermark.frame))
+
+
+async def measure(folder, options):
+    addresses, instrument, figures = free_addresses(), Instrument(), defaultdict(list)
+    address = next(addresses)
+    config = InstrumentConfig(address, address, {"jet_um": KnobConfig((-10.0, 10.0))})
+    cluster = Cluster(
+        DetectorConfig("none", RATE_HZ), config, IndexingConfig("none"), local_nodes({}, addresses)
+    )
+    write_cluster(cluster, folder / "cluster.toml")
+    router, host, epochs = Router(), RealHost("benchmark"), EpochMap()
+    serve_counter(router, instrument.series, instrument.assign)
+    serve_knobs(router, instrument)
+    async with host.listen(address, router), Supervisor(folder / "cluster.toml") as supervisor:
+        supervisor.start_all(cluster.nodes("store") + cluster.nodes("agent"))
+        await supervisor.wait_ready()
+        with closing(open_store(host, cluster)) as store, closing(Steering(host, cluster)) as steering:
+            following = asyncio.create_task(epochs.follow(host, store))
+            await until(epochs, lambda now: now.kind == "steady")
+            for _ in range(options.changes):
+                await change(instrument, epochs, steering, figures)
+            following.cancel()
+    for name, seconds in figures.items():
+        median, p99, worst = 1000 * np.percentile(seconds, [50, 99, 100])
+        print(f"{name:34} median {median:6.1f}  p99 {p99:6.1f}  worst {worst:6.1f} ms  (n = {len(seconds)})")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--changes", type=int, default=100)
+    with tempfile.TemporaryDirectory() as scratch:
+        asyncio.run(measure(Path(scratch), parser.parse_args()))

@@ -1,0 +1,95 @@
+"""Commands, hand changes, detector restarts and faults, all drawn from one seed.
+
+Replay one with: pytest 'tests/control/test_seeded.py::test_no_fault_costs_a_right_answer[SEED]'
+Set CONTROL_SEEDS to run more.
+"""
+
+import asyncio
+import os
+from random import Random
+
+import pytest
+
+from beamloop.control.steering import read_decisions
+from tests.control.bench import Bench
+
+BEAM_S = 15
+
+
+async def steer(bench, random, replies):
+    while True:
+        await asyncio.sleep(random.expovariate(1.5))
+        change = random.choice(
+            [{"set": {"jet_um": random.uniform(-50, 50)}}, {"step": {"dilution": 0.5}}, {"stop": True}]
+        )
+        command = bench.command(**change)
+        while (reply := await bench.steering.submit(command)).status == "unknown":
+            pass
+        replies.append((command, reply))
+
+
+async def meddle(bench, random):
+    instrument = bench.instrument
+    while True:
+        await asyncio.sleep(random.expovariate(0.4))
+        instrument.move_s = random.choice([0.001, 0.05, 0.6])
+        instrument.stalls_at = random.choice([None, None, None, 1.5])
+        if random.random() < 0.3:
+            instrument.restart(random.choice([0, 0.5]))
+        elif not any(motion.ended > bench.world.now() for motion in instrument.motions):
+            instrument.turn("dilution", random.uniform(1, 9))
+
+
+async def break_one(bench, random):
+    world, names = bench.world, [node.name for node in bench.cluster.node]
+    name, for_s = random.choice(names), random.choice([0.05, 0.5, 1.0, 3.0])
+    match random.choice(["kill", "power_loss", "pause", "partition"]):
+        case "pause":
+            world.pause(name)
+            await asyncio.sleep(for_s)
+            world.resume(name)
+        case "partition":
+            others = random.sample([*names, "instrument", "client"], 2)
+            cuts = world.partition([name], others, one_way=random.random() < 0.3)
+            await asyncio.sleep(for_s)
+            world.heal(cuts)
+        case fault:
+            getattr(world, fault)(name)
+            await asyncio.sleep(for_s)
+            world.start(name)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("CONTROL_SEEDS", 20))))
+def test_no_fault_costs_a_right_answer(seed):
+    random = Random(seed)
+    bench = Bench(seed, readback_lag_s=random.choice([0, 0.15]), counter_lag_s=random.choice([0, 0.08]))
+    replies = []
+
+    async def story():
+        people = [steer(bench, random, replies), steer(bench, random, replies), meddle(bench, random)]
+        tasks = [asyncio.create_task(person) for person in people]
+        while bench.world.now() < BEAM_S:
+            await asyncio.sleep(random.expovariate(1))
+            await break_one(bench, random)
+        for task in tasks:
+            task.cancel()
+        await asyncio.sleep(6)
+
+        assert bench.map.current.kind == "steady"
+        assert bench.world.now() - bench.times(bench.map.current)[1] < 0.4
+        for command, reply in replies:
+            assert await bench.steering.submit(command) == reply
+        accepted = [decision for decision in await read_decisions(bench.store) if decision.reply.order]
+        assert [decision.reply.order for decision in accepted] == list(range(1, len(accepted) + 1))
+        for decision in accepted:
+            assert decision.state in ("settled", "failed")
+            assert bench.map.epochs[decision.command.epoch + 1].cause == decision.command.id
+        made = [command for command, _ in bench.instrument.actuations]
+        assert made == [
+            d.command.id for d in accepted if d.command.id in made or "stopped by" not in d.failure
+        ]
+        stored = type(bench.map)()
+        stored.apply(await bench.store.scan("map/"), None)
+        assert stored.epochs == bench.map.epochs
+
+    bench.run(story)
