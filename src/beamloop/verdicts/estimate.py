@@ -41,6 +41,7 @@ class Estimate:
     below: Side
     above: Side
     wander: Floats  # A mixture over `wander.LADDER`.
+    none_seen: bool = False  # Then `log_value` stands for a fraction of one event, as zero has no logarithm.
 
     def times(self, other: "Estimate") -> "Estimate":
         return Estimate(
@@ -48,6 +49,7 @@ class Estimate:
             self.below.plus(other.below),
             self.above.plus(other.above),
             add_errors(self.wander, other.wander),
+            self.none_seen or other.none_seen,
         )
 
     def inverse(self) -> "Estimate":

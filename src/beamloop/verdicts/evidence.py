@@ -51,6 +51,8 @@ class Evidence:
         interval = STANDARDS[metric].interval(self.estimates[metric])
         if metric == "resolution":
             return interval
+        if self.estimates[metric].none_seen:
+            return Interval(0.0, 0.0, min(interval.high, 1.0))
         return Interval(*(min(share, 1.0) for share in (interval.value, interval.low, interval.high)))
 
     def encode(self) -> bytes:
@@ -81,6 +83,8 @@ def weigh(tallies: Table, sent: Table, earlier: Evidence, slice_s: float) -> Evi
     estimates = {"hit_rate": jet.hit_rate}
     if index_rate.estimate:
         estimates |= {"index_rate": index_rate.estimate, "yield": jet.hit_rate.times(index_rate.estimate)}
+    elif jet.hit_rate.none_seen:
+        estimates["yield"] = jet.hit_rate  # No yield can exceed the hit rate.
     if resolution.estimate:
         estimates["resolution"] = resolution.estimate
     beliefs = {"hit_rate": jet.belief, "index_rate": index_rate.belief, "resolution": resolution.belief}

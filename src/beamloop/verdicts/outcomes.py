@@ -71,7 +71,8 @@ class Outcomes:
         belief = learn_from_shares(prior, self._indexed, self._answered, dispersion, self._slice_s)
         least, most = lower.indexed, min(upper.indexed + upper.unanswered, 1.0)
         log_least, log_most = log_share(least, lower.trials), log_share(most, upper.trials)
-        centre = log_share(middle.indexed / max(1 - middle.unanswered, 1e-9), middle.trials)
+        guess = (self._indexed.sum() + 0.5) / (self._answered.sum() + 1)
+        centre = log_share(middle.indexed + guess * middle.unanswered, middle.trials)
         centre = min(max(centre, log_least), log_most)
         hidden = self._jet.hidden_hits
         below = Side(
@@ -85,7 +86,7 @@ class Outcomes:
             math.log1p(hidden * math.expm1(-log_most)),
         )
         error = wander.error_of_mean(belief, min(lower.n_slices, upper.n_slices), self._slice_s)
-        return Study(Estimate(centre, below, above, error), belief)
+        return Study(Estimate(centre, below, above, error, most == 0), belief)
 
     def resolution(self, prior: Floats) -> Study:
         """The median. Its limits are quantiles of the crystals seen, so they assume no shape of distribution."""

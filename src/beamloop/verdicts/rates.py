@@ -86,7 +86,7 @@ def study_jet(tallies: Table, prior: Floats, slice_s: float) -> Jet | None:
     )
     error = wander.error_of_mean(belief, effective_count(frames), slice_s)
     hidden_hits = scattered / (scattered + (1 - scattered) * math.exp(centre))
-    return Jet(Estimate(centre, below, above, error), belief, dispersion, scattered, hidden_hits)
+    return Jet(Estimate(centre, below, above, error, rate == 0), belief, dispersion, scattered, hidden_hits)
 
 
 def _dispersion(tallies: Table, rate: float) -> float:

@@ -1,0 +1,104 @@
+"""The kinds of change and of jet that verdicts are measured on."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from benchmarks.verdicts.centre import BUILT_IN, EXPENSIVE, SLOW_FAILURES, SLOW_SUCCESSES, Indexer
+from benchmarks.verdicts.jet import Setting
+
+Step = Callable[[Setting, np.random.Generator], Setting]
+
+
+def no_effect(setting: Setting, _: np.random.Generator) -> Setting:
+    return setting
+
+
+def twofold_hits(setting: Setting, random: np.random.Generator) -> Setting:
+    choices = [prob for prob in (setting.hit_prob / 2, setting.hit_prob * 2) if 0.0199 < prob < 0.6001]
+    return replace(setting, hit_prob=float(random.choice(choices)))
+
+
+def twofold_indexing(setting: Setting, _: np.random.Generator) -> Setting:
+    return replace(setting, index_prob=0.975 - setting.index_prob)
+
+
+def clumps(setting: Setting, _: np.random.Generator) -> Setting:
+    """Twice the hits and half the yield, and back."""
+    factor = 2 if setting.index_prob > 0.5 else 0.5
+    return replace(setting, hit_prob=setting.hit_prob * factor, index_prob=setting.index_prob / factor**2)
+
+
+def roughen(setting: Setting, _: np.random.Generator) -> Setting:
+    return replace(setting, sigma=0.3 if setting.sigma == 0.1 else 0.1)
+
+
+def lose_hits(setting: Setting, _: np.random.Generator) -> Setting:
+    return replace(setting, lost_hits=0.5 - setting.lost_hits)
+
+
+def darken_lane(setting: Setting, _: np.random.Generator) -> Setting:
+    return replace(setting, dark_share=0.4 - setting.dark_share)
+
+
+@dataclass(frozen=True)
+class Case:
+    name: str
+    start: Setting  # Each run starts from this, at the next of `hit_probs`.
+    step: Step = no_effect
+    indexer: Indexer = BUILT_IN
+    hit_probs: tuple[float, ...] = (0.02, 0.0375, 0.08, 0.15, 0.32, 0.6)
+    changes_a_run: int = 14
+    targets_s: tuple[float, float] | None = None  # For hit rate and yield.
+    quantile: float = 0.99
+
+
+def _jet(**fields) -> Setting:
+    return Setting(0.0, **fields)
+
+
+_USUAL, _SLOW, _ROUGH = _jet(seconds=15), _jet(seconds=15, tau_s=3), _jet(seconds=30, sigma=0.3)
+_BROWN_OUT = replace(EXPENSIVE, round_trip_s=0.15)
+_BELOW_HALF = (0.02, 0.04, 0.08, 0.15, 0.3)
+
+SPEED = [
+    Case("10% over 0.5 s", _USUAL, twofold_hits, targets_s=(1.5, 2)),
+    Case("10% over 0.5 s, expensive", _USUAL, twofold_hits, EXPENSIVE, targets_s=(1.5, 4)),
+    Case("10% over 3 s", _SLOW, twofold_hits, targets_s=(2, 3)),
+    Case("10% over 3 s, expensive", _SLOW, twofold_hits, EXPENSIVE, targets_s=(2, 5)),
+    Case("30% over 0.5 s", _ROUGH, twofold_hits, targets_s=(3, 3), quantile=0.5),
+    Case("indexing rate alone", _USUAL, twofold_indexing),
+    Case("indexing rate alone, expensive", _USUAL, twofold_indexing, EXPENSIVE),
+    Case("hits up, yield down", _USUAL, clumps, hit_probs=_BELOW_HALF),
+    Case("hits up, yield down, expensive", _USUAL, clumps, EXPENSIVE, _BELOW_HALF),
+    Case("brown-out, expensive", _USUAL, twofold_hits, _BROWN_OUT, targets_s=(2.5, 5)),
+    Case("edge crash", replace(_USUAL, late_share=0.4), twofold_hits, targets_s=(2.5, 3)),
+]
+
+TRUST = [
+    Case("steady", _jet(sigma=0)),
+    *(
+        Case(
+            f"{sigma:.0%} over {tau_s:g} s{', afresh' * afresh}",
+            _jet(sigma=sigma, tau_s=tau_s, afresh=afresh),
+        )
+        for sigma in (0.1, 0.3)
+        for tau_s in (0.05, 0.5, 3)
+        for afresh in (False, True)
+    ),
+    Case("drop-outs", _jet(dropout_gap_s=2)),
+    Case("repeated crystals", _jet(repeat_frames=8)),
+    Case("pulse trains", _jet(train_hz=10, slot_factors=(1.5, 1.2, 1.0, 0.8, 0.5))),
+    Case("slow failures", _jet(), indexer=SLOW_FAILURES),
+    Case("slow successes", _jet(), indexer=SLOW_SUCCESSES),
+    Case("only hits go missing", _jet(), lose_hits),
+    Case("a lane goes dark", _jet(), darken_lane),
+    Case("60 s epochs", _jet(seconds=60), changes_a_run=7),
+]
+
+OPEN = [
+    Case("the move roughens the jet", _jet(), roughen),
+    Case("drift of 15% a minute, at random", _jet(seconds=30, drift=0.02)),
+    Case("drift of 40% a minute, at random", _jet(seconds=30, drift=0.05)),
+]

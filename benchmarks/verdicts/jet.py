@@ -1,0 +1,94 @@
+"""What is in each frame of one setting. It shares no code and no assumption with the estimates that it tests."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from scipy.signal import lfilter
+
+STEP_S = 0.005
+MAX_HIT_PROB = 0.98
+
+
+@dataclass(frozen=True)
+class Setting:
+    hit_prob: float
+    seconds: float = 10.0
+    index_prob: float = 0.65
+    resolution_a: float = 2.0  # Median; crystals scatter by 10% around it.
+    sigma: float = 0.1
+    tau_s: float = 0.5
+    afresh: bool = False  # The wander forgets its past at the move.
+    drift: float = 0.0  # Random walk of the log hit rate, for each square root of a second.
+    slope: float = 0.0  # Steady change of the log hit rate, each second of this setting.
+    dropout_gap_s: float = 0.0
+    dropout_s: float = 0.3
+    repeat_frames: float = 1.0
+    train_hz: float = 0.0  # All frames of a train see the jet at one instant.
+    slot_factors: tuple[float, ...] = (1.0,)
+    lost_hits: float = 0.0  # Chance that a hit never arrives.
+    lost_blanks: float = 0.0
+    dark_share: float = 0.0  # Of blocks of 16 frames that never arrive.
+    late_share: float = 0.0  # Of the blocks in the first `late_s`, which arrive only when that has passed.
+    late_s: float = 0.6
+
+
+@dataclass(frozen=True)
+class Frames:
+    jet: np.ndarray
+    hit: np.ndarray
+    indexable: np.ndarray
+    resolution_a: np.ndarray
+    ready_s: np.ndarray  # When the frame leaves the detector, from the start of the setting. Infinite: never.
+
+
+class Jet:
+    def __init__(self, random: np.random.Generator, rate_hz: float) -> None:
+        self.random, self.rate_hz = random, rate_hz
+        self.wander, self.drifted = random.normal(), 0.0
+
+    def frames(self, setting: Setting, seconds: float) -> Frames:
+        random, count = self.random, round(seconds * self.rate_hz)
+        ready_s = seen_s = np.arange(count) / self.rate_hz
+        if setting.train_hz:
+            seen_s = np.floor(seen_s * setting.train_hz) / setting.train_hz
+            ready_s = seen_s + 0.5 * (ready_s - seen_s)
+        factor, runs = self._history(setting, int(seconds / STEP_S) + 1)
+        steps = (seen_s / STEP_S).astype(int)
+        chance = setting.hit_prob * factor[steps] * np.resize(setting.slot_factors, count)
+        begins = random.random(count) < 1 / setting.repeat_frames
+        crystal = np.maximum.accumulate(np.where(begins, np.arange(count), 0))
+        hit = (random.random(count) < np.minimum(chance, MAX_HIT_PROB))[crystal] & runs[steps]
+        block = random.random(count // 16 + 1).repeat(16)[:count]
+        ready_s = np.where(block < setting.late_share, np.maximum(ready_s, setting.late_s), ready_s)
+        lost = random.random(count) < np.where(hit, setting.lost_hits, setting.lost_blanks)
+        return Frames(
+            runs[steps],
+            hit,
+            (random.random(count) < setting.index_prob)[crystal],
+            setting.resolution_a * np.exp(0.1 * random.normal(size=count))[crystal],
+            np.where(lost | (block > 1 - setting.dark_share), np.inf, ready_s),
+        )
+
+    def _history(self, setting: Setting, steps: int) -> tuple[np.ndarray, np.ndarray]:
+        random, memory = self.random, np.exp(-STEP_S / setting.tau_s)
+        start = random.normal() if setting.afresh else self.wander
+        kicks = np.sqrt(1 - memory**2) * random.normal(size=steps)
+        wander = lfilter([1], [1, -memory], kicks, zi=[memory * start])[0]
+        # Pulled back over minutes, so that a long shift stays near its hit rate.
+        pull = np.exp(-STEP_S / 300)
+        walk = setting.drift * np.sqrt(STEP_S) * random.normal(size=steps)
+        drifted = lfilter([1], [1, -pull], walk, zi=[self.drifted])[0]
+        self.wander, self.drifted = wander[-1], drifted[-1]
+        runs = np.ones(steps, bool)
+        if setting.dropout_gap_s:
+            for first in np.flatnonzero(random.random(steps) < STEP_S / setting.dropout_gap_s):
+                runs[first : first + round(setting.dropout_s * np.exp(0.5 * random.normal()) / STEP_S)] = False
+        trend = setting.slope * STEP_S * np.arange(steps)
+        return np.exp(setting.sigma * wander - setting.sigma**2 / 2 + drifted + trend), runs
+
+
+def true_hit_rate(setting: Setting) -> float:
+    """The long-run share of hits, which the cap lowers a little on a rough, rich jet."""
+    points, weights = np.polynomial.hermite_e.hermegauss(61)
+    factors = np.outer(setting.slot_factors, np.exp(setting.sigma * points - setting.sigma**2 / 2))
+    return float((np.minimum(setting.hit_prob * factors, MAX_HIT_PROB) @ weights).mean() / weights.sum())

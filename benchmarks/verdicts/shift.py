@@ -1,0 +1,119 @@
+"""A run of settings through the real fold, sample, scheduler and verdicts, in virtual time.
+
+Only the wires are modelled, by the delays below. Every result is looked at: 20 a second.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from beamloop.ledger.tally import Tally
+from beamloop.model.entries import Grid
+from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, BatchId, Kind, Records, RowFlag, Status
+from beamloop.refine.review import Report, Review
+from beamloop.refine.scheduler import Scheduler
+from benchmarks.verdicts.centre import Centre, Indexer
+from benchmarks.verdicts.jet import Frames, Jet, Setting
+
+TICK_S = 0.05
+MOVE_S = 0.3
+SETTLE_S = 0.1  # Settled frames that the transition takes in.
+EDGE_S = 0.1  # From the detector to the ledger, with two synced copies and the watermark.
+PUBLISH_S = 0.03
+
+_NO_PEAKS, _NO_CRYSTALS = np.zeros(0, PEAK), np.zeros(0, CRYSTAL)
+_RING_FRAMES = 1 << 23  # The truth is kept for this many of the newest frames.
+
+
+class Shift:
+    def __init__(self, indexer: Indexer, seed: int, rate_hz: float = 10_000) -> None:
+        random = np.random.default_rng(seed)
+        self.grid = Grid.at(rate_hz)
+        self.jet, self.centre = Jet(random, rate_hz), Centre(indexer, random, TICK_S)
+        self.tally, self.review = Tally(self.grid), Review(self.grid)
+        self.scheduler = Scheduler(self.review)
+        self.now_s = 0.0
+        self.indexable, self.resolution_a = np.zeros(_RING_FRAMES, bool), np.zeros(_RING_FRAMES, np.float32)
+        self._epoch: Epoch | None = None
+        self._captured = self._batches = 0
+        self._urgent: list[int] = []
+        self._answers = np.zeros(0, np.int64)
+
+    def run(self, setting: Setting) -> Iterator[tuple[float, Report]]:
+        """Move, then yield each published result with its time since the setting settled."""
+        if self._epoch:
+            for _ in self._capture("transition", self.jet.frames(setting, MOVE_S + SETTLE_S)):
+                pass
+        for elapsed_s in self._capture("steady", self.jet.frames(setting, setting.seconds)):
+            yield SETTLE_S + EDGE_S + elapsed_s + PUBLISH_S, self.review.report(self._epoch.number)
+
+    def drain(self, limit_s: float) -> None:
+        """Stop the beam, and work until nothing is shed."""
+        self._open("transition")
+        end_s = self.now_s + limit_s
+        while self.now_s < end_s and len(self.review.samples) > 1:
+            self.tick()
+
+    def tick(self) -> None:
+        self.now_s += TICK_S
+        # Outcomes take a tick to be saved twice and read back.
+        self._save(self._answers)
+        self._answers = self.centre.answers(self.now_s)
+        self.tally.chart([], Watermark(1, self._captured, self._captured, 0.0, 0))
+        for number, changed in self.tally.fold().items():
+            book = self.tally.books[number]
+            self.review.update(book, changed)
+            if book.epoch.end_frame is not None and book.totals["hits"] == book.totals["refined"]:
+                self.review.retire(number)
+                self.retired(book)
+        self.dispatch()
+
+    def retired(self, book) -> None:
+        book.pages.clear()
+
+    def dispatch(self) -> None:
+        urgent, before = self.scheduler.urgent_epochs(), self._urgent
+        self._urgent = urgent
+        if set(before) - set(urgent):
+            self.centre.demote()
+        for order in self.scheduler.choose(self.centre.credit, self.centre.outstanding):
+            frames = np.array(order.frames)
+            self.centre.send(self.now_s, frames, self.indexable[frames % _RING_FRAMES], order.priority)
+
+    def _open(self, kind: str) -> None:
+        number, closed = 0, []
+        if old := self._epoch:
+            number, closed = old.number + 1, [Epoch(old.number, old.kind, 1, old.first_frame, self._captured, {})]
+        self._epoch = Epoch(number, kind, 1, self._captured, None, {})
+        self.tally.chart([*closed, self._epoch], None)
+
+    def _capture(self, kind: str, frames: Frames) -> Iterator[float]:
+        self._open(kind)
+        first, count = self._captured, len(frames.hit)
+        rows = np.zeros(count, ROW)
+        rows["frame"], rows["flags"] = first + np.arange(count), frames.hit * RowFlag.HIT.value
+        rows["monitor"], rows["solvent"] = frames.jet, frames.jet * 2.0
+        places = rows["frame"] % _RING_FRAMES
+        self.indexable[places], self.resolution_a[places] = frames.indexable, frames.resolution_a
+        order = np.argsort(frames.ready_s, kind="stable")
+        rows, ready_s = rows[order], frames.ready_s[order]
+        ticks = round(count / self.grid.rate_hz / TICK_S)
+        ends = np.searchsorted(ready_s, TICK_S * np.arange(ticks + 1) - 1e-9)
+        for tick in range(1, ticks + 1):
+            self._take(Records(Kind.FRAMES, 1, rows[ends[tick - 1] : ends[tick]], _NO_PEAKS))
+            newest = rows["frame"][ends[tick] - 1] + 1 if ends[tick] else first
+            self._captured = max(self._captured, first + count * tick // ticks, int(newest))
+            self.tick()
+            yield tick * TICK_S
+
+    def _save(self, frames: np.ndarray) -> None:
+        outcomes, places = np.zeros(len(frames), OUTCOME), frames % _RING_FRAMES
+        indexed = self.indexable[places]
+        outcomes["frame"], outcomes["status"] = frames, np.where(indexed, Status.INDEXED, Status.FAILED)
+        outcomes["resolution_a"] = np.where(indexed, self.resolution_a[places], np.nan)
+        self._take(Records(Kind.OUTCOMES, 1, outcomes, _NO_CRYSTALS))
+
+    def _take(self, records: Records) -> None:
+        self._batches += 1
+        self.tally.take(BatchId(1, self._batches), records)

@@ -1,0 +1,59 @@
+"""A ledger's book that a test fills by hand."""
+
+import numpy as np
+
+from beamloop.ledger.book import Book
+from beamloop.model.entries import Grid, Mark
+from beamloop.model.epochs import Epoch
+from beamloop.model.records import Status
+
+GRID = Grid.at(10_000)
+BLANK = (Mark.INCLUDED | Mark.USABLE).value
+HIT = BLANK | (Mark.STORED_HIT | Mark.HIT).value
+
+
+class Hand:
+    def __init__(self, review, number=0, first_frame=0, kind="steady"):
+        self.review, self.number = review, number
+        self.book = Book(Epoch(number, kind, 1, first_frame, None, {}), GRID)
+        review.update(self.book, [])
+
+    @property
+    def sample(self):
+        return self.review.samples[self.number]
+
+    def capture(self, hits, arrived=True):
+        """Add one frame for each flag, and return the frame numbers of the hits."""
+        frames = self.book.epoch.first_frame + self.book.captured + np.arange(len(hits))
+        self.book.capture(self.book.captured + len(hits))
+        self.write(frames, marks=np.where(hits, HIT, BLANK) * arrived)
+        return frames[hits]
+
+    def answer(self, frames, indexed=True, resolution_a=2.0):
+        self.write(frames, status=np.where(indexed, Status.INDEXED, Status.FAILED), resolution_a=resolution_a)
+
+    def write(self, frames, **columns):
+        pages, places = np.divmod(np.array(frames, np.int64) - self.book.epoch.first_frame, GRID.window_frames)
+        for page in np.unique(pages).tolist():
+            here = pages == page
+            for name, values in columns.items():
+                self.book.page(page)[name][places[here]] = np.broadcast_to(values, len(places))[here]
+            self.book.wrote(page, np.sort(places[here]))
+        self.review.update(self.book, self.book.settle())
+
+    def report(self):
+        return self.review.report(self.number)
+
+
+def flags(share, seconds, seed=0):
+    return np.random.default_rng(seed).random(round(seconds * GRID.rate_hz)) < share
+
+
+def finished(review, number, hit_share, index_share=0.6, resolution_a=2.0, seconds=4, arrived=True):
+    """A steady epoch whose hits all have outcomes."""
+    hand = Hand(review, number, number * 1_000_000)
+    hits = hand.capture(flags(hit_share, seconds, number), arrived)
+    random = np.random.default_rng([1, number])
+    spread = np.exp(0.1 * random.normal(size=len(hits)))
+    hand.answer(hits, random.random(len(hits)) < index_share, resolution_a * spread)
+    return hand

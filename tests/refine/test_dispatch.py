@@ -1,0 +1,140 @@
+"""The dispatcher against scripted brokers, in virtual time: credit holds, and no failure loses a hit."""
+
+import asyncio
+from collections import Counter
+
+import numpy as np
+
+from beamloop.errors import Unreachable
+from beamloop.model.records import CRYSTAL, Reason
+from beamloop.net.calls import Router, session
+from beamloop.refine import protocol
+from beamloop.refine.dispatch import Dispatcher
+from beamloop.refine.review import Review
+from beamloop.sim.virtual import World
+from tests.refine.books import GRID, Hand, flags
+
+CREDIT = 40
+
+
+class Scene:
+    def __init__(self):
+        self.world, self.review = World(), Review(GRID)
+        self.hand = Hand(self.review)
+        self.hits = self.hand.capture(flags(0.1, 0.5)).tolist()
+        self.edge_is_up = self.log_is_up = True
+        self.indexed = Counter()
+        self.most_held = 0
+        self.reranks = []
+
+    async def vectors(self, epoch, frames):
+        await asyncio.sleep(0.003)
+        q = np.zeros((20, 3), np.float32)
+        return [protocol.Hit(1, frame, "cell", q) if self.edge_is_up else None for frame in frames]
+
+    async def save_outcomes(self, records):
+        await asyncio.sleep(0.01)
+        if not self.log_is_up:
+            raise Unreachable("no two edge nodes")
+        self.hand.answer(records.rows["frame"], indexed=False)
+
+    async def ledger(self, host):
+        dispatcher, router = Dispatcher(host, self.review, self), Router()
+        router.session(protocol.OfferSlots, dispatcher.serve)
+        async with host.listen("ledger:1", router):
+            await dispatcher.run()
+
+    async def broker(self, host, vector_bytes=1 << 20):
+        held = []
+
+        async def work(connection):
+            while True:
+                message, payload, _ = await connection.receive()
+                if isinstance(message, protocol.Work):
+                    held.extend(hit.frame for hit in protocol.unpack_work(message, payload))
+                    self.most_held = max(self.most_held, len(held))
+                elif isinstance(message, protocol.Rerank):
+                    self.reranks.append(message)
+
+        await asyncio.sleep(0.01)
+        async with session(host, "ledger:1", protocol.OfferSlots(host.name)) as connection:
+            reader = asyncio.create_task(work(connection))
+            while not reader.done():
+                connection.send(protocol.WorkCredit(4, 0.02, CREDIT, vector_bytes, 0.0))
+                done, held[:] = held[:20], held[20:]
+                self.indexed.update(done)
+                answers = [
+                    protocol.Answer(frame, Reason.NO_LATTICE, np.zeros(0, CRYSTAL), 0.1) for frame in done
+                ]
+                if answers:
+                    connection.send(*protocol.pack_answers(1, answers))
+                await asyncio.sleep(protocol.CREDIT_EVERY_S)
+
+    def play(self, story, broker=None):
+        async def whole():
+            self.world.start("ledger", self.ledger)
+            self.world.start("broker", broker or self.broker)
+            await story()
+            await asyncio.sleep(10)
+
+        self.world.run(whole())
+        assert self.hand.book.totals["refined"] == len(self.hits)
+        assert self.hand.report().pending == 0
+
+
+def test_every_hit_is_sent_once_and_within_the_credit():
+    scene = Scene()
+    scene.play(lambda: asyncio.sleep(0))
+    assert scene.indexed == Counter(scene.hits)
+    assert scene.most_held == CREDIT
+
+
+def test_the_hits_of_a_silent_broker_go_to_another():
+    scene = Scene()
+
+    async def story():
+        await asyncio.sleep(0.55)
+        scene.world.power_loss("broker")
+        scene.world.start("other", scene.broker)
+
+    scene.play(story)
+    assert scene.indexed.keys() == set(scene.hits)
+
+
+def test_hits_whose_peaks_cannot_be_fetched_are_tried_again():
+    scene = Scene()
+
+    async def story():
+        scene.edge_is_up = False
+        await asyncio.sleep(2)
+        assert not scene.indexed
+        scene.edge_is_up = True
+
+    scene.play(story)
+    assert scene.indexed == Counter(scene.hits)
+
+
+def test_outcomes_are_kept_until_the_log_takes_them():
+    scene = Scene()
+
+    async def story():
+        scene.log_is_up = False
+        await asyncio.sleep(5)
+        assert scene.hand.report().pending == len(scene.hits)
+        scene.log_is_up = True
+
+    scene.play(story)
+    assert scene.indexed == Counter(scene.hits)
+
+
+def test_a_new_setting_demotes_the_urgent_work_of_the_last():
+    scene = Scene()
+
+    async def story():
+        scene.hits += scene.hand.capture(flags(0.1, 1)).tolist()
+        await asyncio.sleep(5)
+        assert not scene.reranks
+        Hand(scene.review, 1, 100_000)
+
+    scene.play(story)
+    assert [(each.first_frame, each.priority) for each in scene.reranks] == [(0, protocol.Priority.SAMPLE)]

@@ -1,0 +1,89 @@
+"""The sample is fair, only grows, and says honestly what it covers."""
+
+import numpy as np
+from scipy.stats import kstest
+
+from beamloop.refine import sample as sample_module
+from beamloop.refine.review import Review
+from beamloop.refine.sample import sample_keys
+from tests.refine.books import GRID, HIT, Hand, flags
+
+
+def test_hash_order_has_no_favourite_place_in_a_slice_or_a_train():
+    firsts = sample_keys(3, np.arange(500 * 2000)).reshape(2000, 500).argmin(axis=1)
+    assert kstest(firsts / 500, "uniform").pvalue > 0.01
+    assert kstest((firsts % 10 + np.linspace(0, 1, 2000)) / 10, "uniform").pvalue > 0.01
+
+
+def test_the_sample_nests_and_is_the_same_for_any_ledger():
+    first, second = Hand(Review(GRID)), Hand(Review(GRID))
+    hits = first.capture(flags(0.3, 0.05))
+    second.capture(flags(0.3, 0.05))
+    pieces = first.sample.take(0, 10) + first.sample.take(0, 25) + first.sample.take(0, 999)
+    assert pieces == second.sample.take(0, 999)
+    assert sorted(pieces) == hits.tolist()
+
+
+def test_with_nothing_indexed_remote_coverage_is_zero_however_few_the_hits():
+    hand = Hand(Review(GRID))
+    hand.capture(flags(0.02, 1))
+    assert hand.report().covered.sum() == 0
+
+
+def test_coverage_follows_the_finished_prefix_and_ends_at_every_frame():
+    hand = Hand(Review(GRID))
+    hand.capture(np.r_[flags(0.6, 0.05), False])
+    order = hand.sample.take(0, 500)
+    hand.answer(order[1:150])
+    assert hand.report().covered[0] == 0
+    hand.answer(order[:1])
+    assert abs(hand.report().covered[0] - 500 * 150 / len(order)) < 30
+    hand.answer(order[150:])
+    assert hand.report().covered[0] == 500
+
+
+def test_a_late_hit_below_the_threshold_goes_first_and_coverage_does_not_fall():
+    hand = Hand(Review(GRID))
+    late = int(sample_keys(1, np.arange(500)).argmin())
+    hand.capture(flags(0.5, 0.05), arrived=np.arange(500) != late)
+    hand.answer(hand.sample.take(0, 100))
+    before = hand.report().covered[0]
+    hand.write([late], marks=HIT)
+    assert hand.report().covered[0] == before > 0
+    assert hand.sample.take(0, 1) == [late]
+
+
+def test_a_hit_is_pending_from_being_taken_until_its_outcome_is_counted():
+    hand = Hand(Review(GRID))
+    hits = hand.capture(flags(0.1, 0.05))
+    first, second = hand.sample.take(0, 2)
+    assert (hand.report().pending, hand.sample.waiting().sum()) == (2, len(hits) - 2)
+    hand.answer([second])
+    assert [frame for frame in hits if hand.review.is_pending(0, frame)] == [first]
+    assert (hand.report().pending, hand.sample.waiting().sum()) == (1, len(hits) - 2)
+
+
+def test_a_hit_that_is_never_answered_cannot_make_memory_grow(monkeypatch):
+    monkeypatch.setattr(sample_module, "MAX_SENT", 50)
+    hand = Hand(Review(GRID))
+    hand.capture(flags(0.6, 0.05))
+    stuck, *others = hand.sample.take(0, 500)
+    hand.answer(others)
+    assert len(hand.sample.sent) <= 50
+    assert hand.report().pending == 0
+    assert hand.sample.take(0, 500) == [stuck]
+
+
+def test_entries_on_disk_are_waited_for():
+    hand = Hand(Review(GRID))
+    hand.capture(flags(0.1, 1))
+    page = hand.book.pages.pop(0)
+    hand.book.spilled.add(0)
+    hand.review.update(hand.book, [3])
+    assert hand.sample.take(3, 5) == []
+    assert not hand.review.is_current(0)
+    hand.book.spilled.clear()
+    hand.book.pages[0] = page
+    hand.review.update(hand.book, [])
+    assert hand.review.is_current(0)
+    assert len(hand.sample.take(3, 5)) == 5

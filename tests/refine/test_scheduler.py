@@ -1,0 +1,76 @@
+"""What is sent first, and that everything is sent in the end."""
+
+from collections import Counter
+
+import numpy as np
+
+from beamloop.refine.protocol import Priority
+from beamloop.refine.review import Review
+from beamloop.refine.scheduler import Scheduler
+from tests.refine.books import GRID, Hand, flags
+
+IDLE = dict.fromkeys(Priority, 0)
+
+
+def sizes(orders):
+    counts = Counter()
+    for order in orders:
+        counts[order.epoch, order.priority] += len(order.frames)
+    return dict(counts)
+
+
+def behind_a_backlog():
+    review = Review(GRID)
+    old = Hand(review)
+    old.answer(old.capture(flags(0.6, 8))[::20])
+    return review, Scheduler(review), old
+
+
+def test_a_new_epoch_gets_the_whole_credit_although_backfill_has_filled_it():
+    review, scheduler, _ = behind_a_backlog()
+    Hand(review, 1, 100_000).capture(flags(0.3, 1))
+    assert sizes(scheduler.choose(1000, IDLE | {Priority.BACKFILL: 1000})) == {(1, Priority.URGENT): 1000}
+
+
+def test_backfill_gets_a_share_even_while_a_verdict_waits():
+    review, scheduler, _ = behind_a_backlog()
+    Hand(review, 1, 100_000).capture(flags(0.6, 2))
+    sent = sizes(order for _ in range(50) for order in scheduler.choose(100, IDLE))
+    assert sum(sent.values()) == 5000
+    assert 200 < sent[0, Priority.URGENT] < 300
+
+
+def test_once_the_hurry_is_over_the_current_epoch_keeps_a_share_and_backfill_takes_the_rest():
+    _, scheduler, _ = behind_a_backlog()
+    assert sizes(scheduler.choose(1000, IDLE)) == {(0, Priority.SAMPLE): 300, (0, Priority.BACKFILL): 700}
+
+
+def test_a_reference_with_a_thin_sample_is_as_urgent_as_the_new_epoch():
+    review = Review(GRID)
+    Hand(review).capture(flags(0.6, 2))
+    Hand(review, 1, 100_000).capture(flags(0.3, 1))
+    sent = sizes(Scheduler(review).choose(400, IDLE))
+    assert sent[0, Priority.URGENT] >= 200
+    assert sent[1, Priority.URGENT] >= 180
+
+
+def test_the_sample_takes_the_same_share_of_rich_and_poor_slices():
+    review = Review(GRID)
+    hand = Hand(review)
+    hand.capture(np.r_[flags(0.6, 0.5), flags(0.2, 0.5)])
+    Scheduler(review).choose(1000, IDLE)
+    shares = hand.sample.pending / hand.book.slices["hits"]
+    assert np.ptp(shares) < 0.02
+
+
+def test_every_hit_of_every_epoch_is_chosen_exactly_once():
+    review = Review(GRID)
+    hands = [Hand(review, n, n * 100_000, kind) for n, kind in enumerate(["steady", "transition", "steady"])]
+    hits = np.concatenate([hand.capture(flags(0.2, 1.2, hand.number)) for hand in hands])
+    scheduler, chosen = Scheduler(review), []
+    while orders := scheduler.choose(700, IDLE):
+        assert sum(sizes(orders).values()) <= 700
+        for order in orders:
+            chosen += order.frames
+            hands[order.epoch].answer(order.frames[::2])
+    assert sorted(chosen) == hits.tolist()

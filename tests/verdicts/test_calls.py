@@ -1,0 +1,161 @@
+"""Each kind of change gets its verdict, and nothing that is unknown is taken for known."""
+
+import numpy as np
+import pytest
+
+from beamloop.model.entries import Mark
+from beamloop.refine.review import Review
+from tests.refine.books import GRID, Hand, finished, flags
+
+
+def calls(verdict):
+    return verdict.hit_rate, verdict.index_rate, verdict.yield_, verdict.resolution
+
+
+@pytest.mark.parametrize(
+    ("after", "expected", "headline"),
+    [
+        ((0.4, 0.6, 2.0), ("better", "same", "better", "same"), "Better: more indexed"),
+        ((0.2, 0.3, 2.0), ("same", "worse", "worse", "same"), "Worse: fewer indexed"),
+        ((0.5, 0.1, 2.0), ("better", "worse", "worse", "same"), "Worse: more hits, but fewer indexed"),
+        ((0.1, 0.6, 1.8), ("worse", "same", "worse", "better"), "Sharper, but fewer"),
+        ((0.2, 0.6, 2.0), ("same", "same", "same", "same"), "No change"),
+        ((0.0, 0.6, 2.0), ("worse", "undecided", "worse", "undecided"), "Worse: fewer indexed"),
+        ((0.2, 0.0, 2.0), ("same", "worse", "worse", "undecided"), "Worse: fewer indexed"),
+    ],
+)
+def test_a_change_gets_its_verdict(after, expected, headline):
+    review = Review(GRID)
+    finished(review, 0, 0.2, seconds=30)
+    Hand(review, 1, 900_000, "transition").capture(flags(0.9, 0.3))
+    verdict = finished(review, 2, *after, seconds=30).report().verdict
+    assert (verdict.against, calls(verdict), verdict.headline) == (0, expected, headline)
+
+
+def test_values_are_the_plain_ratios_and_the_median():
+    hand = finished(Review(GRID), 0, 0.05)
+    report, totals = hand.report(), hand.book.totals
+    entries = np.concatenate(list(hand.book.pages.values()))
+    assert report.hit_rate.value == pytest.approx(totals["hits"] / totals["included"])
+    assert report.yield_.value == pytest.approx(totals["indexed"] / totals["included"])
+    assert report.resolution_a.value == pytest.approx(
+        np.median(entries["resolution_a"][entries["status"] == 1]), 1e-3
+    )
+
+
+def test_no_hits_is_a_rate_of_zero_with_an_upper_limit():
+    hit_rate = finished(Review(GRID), 0, 0.0).report().hit_rate
+    assert hit_rate.value == hit_rate.low == 0 < hit_rate.high < 0.005
+
+
+def test_the_first_epoch_and_transitions_have_no_verdict():
+    review = Review(GRID)
+    assert finished(review, 0, 0.1).report().verdict.against is None
+    moving = Hand(review, 1, 900_000, "transition")
+    moving.capture(flags(0.6, 2))
+    assert calls(moving.report().verdict) == calls(review.verdict(1, 0)) == ("undecided",) * 4
+
+
+@pytest.mark.parametrize("first_to_finish", [True, False])
+def test_unanswered_hits_widen_the_interval_instead_of_dropping_out(first_to_finish):
+    hand = Hand(Review(GRID))
+    hand.capture(flags(0.6, 10))
+    sent = np.array([frame for index in range(200) for frame in hand.sample.take(index, 100)])
+    indexable = np.random.default_rng(0).random(len(sent)) < 0.5
+    hand.answer(sent[indexable == first_to_finish], first_to_finish)
+    early = hand.report().index_rate
+    assert early.low < 0.5 < early.high
+    hand.answer(sent, indexable)
+    late = hand.report().index_rate
+    assert late.low < 0.5 < late.high < late.low + (early.high - early.low) / 2
+
+
+def test_slices_count_by_their_hits_not_by_how_many_were_sampled():
+    hand = Hand(Review(GRID))
+    hand.capture(flags(0.6, 2))
+    for index in range(40):
+        hand.answer(hand.sample.take(index, 200 if index < 20 else 20), index < 20)
+    assert hand.report().index_rate.value == pytest.approx(0.5, abs=0.02)
+
+
+def test_frames_without_jet_are_left_out():
+    review = Review(GRID)
+    finished(review, 0, 0.2)
+    hand = finished(review, 1, 0.2, seconds=1)
+    first = hand.book.epoch.first_frame + hand.book.captured
+    hand.capture(flags(0.0, 3))
+    hand.write(first + np.arange(30_000), marks=(Mark.INCLUDED | Mark.NO_JET).value)
+    assert hand.report().hit_rate.value == pytest.approx(0.2, abs=0.02)
+    assert "worse" not in calls(hand.report().verdict)
+
+
+def test_repeated_crystals_widen_the_interval():
+    single, repeated = Hand(Review(GRID)), Hand(Review(GRID))
+    single.capture(flags(0.02, 4))
+    repeated.capture(flags(0.02, 0.2).repeat(20))
+    narrow, wide = single.report().hit_rate, repeated.report().hit_rate
+    assert wide.high / wide.low > 1.5 * narrow.high / narrow.low
+
+
+def test_loss_that_picks_hits_is_not_taken_for_a_worse_setting():
+    review = Review(GRID)
+    finished(review, 0, 0.1)
+    report = finished(review, 1, 0.1, arrived=~(flags(0.1, 4, 1) & flags(0.6, 4, 7))).report()
+    assert report.hit_rate.value < 0.05 < 0.1 < report.hit_rate.high
+    assert "worse" not in calls(report.verdict)
+
+
+@pytest.mark.parametrize(
+    "arrived",
+    [np.arange(160_000) % 2 == 0, flags(0.6, 1, 9).repeat(16), flags(0.98, 16, 9)],
+    ids=["every other frame", "a dark lane", "a lossy network"],
+)
+def test_loss_that_lasts_widens_intervals_but_leaves_a_twofold_change_visible(arrived):
+    def halved(arrived):
+        review = Review(GRID)
+        finished(review, 0, 0.04, seconds=16, arrived=arrived)
+        return finished(review, 1, 0.02, seconds=16, arrived=arrived).report()
+
+    report, whole = halved(arrived), halved(True).hit_rate
+    assert report.verdict.hit_rate == "worse"
+    assert report.hit_rate.high / report.hit_rate.low > whole.high / whole.low
+
+
+def test_a_verdict_is_withdrawn_when_the_evidence_goes():
+    review = Review(GRID)
+    finished(review, 0, 0.1, seconds=10)
+    hand = Hand(review, 1, 900_000)
+    hand.capture(flags(0.3, 0.5))
+    assert hand.report().verdict.hit_rate == "better"
+    hand.capture(flags(0.09, 10))
+    assert hand.report().verdict.hit_rate == "undecided"
+
+
+def test_any_two_epochs_compare_and_the_best_is_the_one_that_is_sure():
+    review = Review(GRID)
+    for number, (share, seconds) in enumerate([(0.05, 4), (0.3, 8), (0.1, 4), (0.32, 0.1)]):
+        finished(review, number, share, seconds=seconds)
+        review.retire(number)
+    assert (review.verdict(2, 0).yield_, review.verdict(0, 2).yield_) == ("better", "worse")
+    assert (review.best(), review.best(since=2)) == (1, 3)
+
+
+def test_a_successor_gives_the_same_reports_from_a_checkpoint_without_reading_old_entries():
+    review, successor = Review(GRID), Review(GRID)
+    finished(review, 0, 0.05)
+    review.retire(0)
+    hand = Hand(review, 1, 900_000)
+    hand.capture(flags(0.1, 2))
+    hand.answer([frame for index in range(40) for frame in hand.sample.take(index, 20)])
+    for number in (0, 1):
+        successor.restore(number, review.checkpoint(number))
+    hand.book.spilled.update(hand.book.pages)
+    successor.update(hand.book, [])
+    before, after = hand.report(), successor.report(1)
+    assert successor.is_current(1)
+    assert (after.verdict, after.yield_, after.covered.tolist()) == (
+        before.verdict,
+        before.yield_,
+        before.covered.tolist(),
+    )
+    assert after.verdict.yield_ == "better"
