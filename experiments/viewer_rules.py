@@ -6,6 +6,7 @@ Run from the checkout: python -m experiments.viewer_rules
 import asyncio
 import statistics
 from contextlib import suppress
+from itertools import pairwise
 
 from beamloop.api.feed import AgeBound, Feed
 from beamloop.control.store import open_store
@@ -73,9 +74,7 @@ for name, bound, confirm in [
 ]:
     runs = [trial(seed, bound, confirm) for seed in range(SEEDS)]
     answers = [answer for run in runs for answer in run]
-    backwards = sum(
-        b.version < a.version for run in runs for (a, _), (b, _) in zip(run, run[1:], strict=False)
-    )
+    backwards = sum(b.version < a.version for run in runs for (a, _), (b, _) in pairwise(run))
     falsely_fresh = sum(age_s > 1 and not result.edge.stale for result, age_s in answers)
     errors_ms = [1000 * (result.edge.age_s - age_s) for result, age_s in answers]
     print(
