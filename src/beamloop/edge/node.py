@@ -179,6 +179,7 @@ async def run(host: Host, cluster: Cluster, node: Node, *, reducer: Reduces | No
 
 
 def _load_reducer(cluster: Cluster) -> Reduces:
+    # Importing numba takes a while, and the log need not wait for it.
     from beamloop.science.reducer import reducer_for
 
     return reducer_for(cluster)
