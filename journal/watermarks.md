@@ -1,0 +1,69 @@
+# Counting behind a watermark
+
+## Problem
+
+Rows reach the ledger from many nodes, late, twice and out of order, and a setting can change between any two frames.
+The ledger must put each frame in the right epoch, once, and still show a result a few tens of milliseconds after capture.
+
+## What stream processors do, and what carried over
+
+| Idea | Source (as summarised in our survey of prior work) | Here |
+|---|---|---|
+| A low watermark says that no earlier event time will come | MillWheel | Turned round. Our watermark says nothing about rows. It says that the *epoch map* is final below a frame number. That claim can be made exactly, by the one process that draws boundaries, so it is never wrong. |
+| Late data is dropped, or fires a correction | Beam | Nothing is late. A row is folded whenever it comes, and the result is a whole snapshot that replaces the last. |
+| A silent source is left out of the minimum | Flink | There is no minimum over sources. `captured` comes from the detector's counter, so a silent lane shows as coverage that is not there. |
+
+So two things that a stream processor's watermark does at once are separate here:
+
+- *Which window does this row belong to?* waits for the map's watermark. The wait is one beat, 50 ms.
+- *Is anything still to come?* never blocks a result. It only turns "awaited" into "missing", once the resend window has
+  passed on the ledger's own clock and it has read every log that answers.
+
+## Decisions
+
+**An open epoch's `captured` stops at the watermark, not at the counter.** The counter is newer, but a boundary may
+still fall anywhere between the two, and `captured` would then have to fall. The price is that it trails the detector by
+the declared lags.
+
+**One entry for every frame, not counters.** Counters need a set of seen frames to be exactly-once, and need the loser's
+contribution to apply the winner rule. A dense array by frame number is both, and also the scheduler's backlog and the
+answer to "what became of this frame?". Folding a row keeps the lower of two ranks, so order and repetition cannot
+matter. A slice's summary is recounted from its entries whenever one of them changes, so nothing is ever subtracted.
+`tests/ledger/test_tally.py` shuffles and repeats conflicting records against the ranks in `model/records.py`.
+
+**A first report is dropped, not kept.** A batch counts when a second node reports it, and that report brings the content
+again. Keeping first reports would halve the traffic, but a ledger that rebuilds from two logs at different speeds would
+have to hold the whole difference between them.
+
+**Age comes from the counter.** Each watermark says "the counter read N no more than `lag_s` ago". The ledger notes when
+it arrived, on its own monotonic clock, and dates frames from that. No time stamp crosses machines. A watermark that
+arrives after a gap is dated back to the start of the gap, since it may have spent that time in a paused store.
+
+## Online aggregation
+
+Online aggregation shows an estimate with an interval while rows are still arriving, and needs them in random order.
+The edge tier does not need the random order, because it reads every row within a beat. What it took from the idea is
+the form of a result: an estimate, an interval, and how much of the data it rests on, at all times. The remote tier does
+need it, and gets it from a fixed hash within each slice.
+
+The usual progress bar, included over captured, cannot be both current and monotone while its denominator grows. So an
+open epoch gives the two counts, and fractions are given only over fixed denominators: each finished second, and the
+closed epoch.
+
+The remote sample is the one count that is not a pure function of the records. Its threshold only rises, so it depends on
+whether a late hit came before or after the threshold passed it, and two ledgers can differ. We looked for a monotone pure
+definition. Treating every absent frame as an unanswered hit is one, but a single dropped frame would then cap its
+slice's coverage for ever. So the windows are committed to the store with the results, and a successor publishes the
+larger of its own count and its predecessor's.
+
+## Measured
+
+`python benchmarks/ledger_load.py`, first version, from a frame's capture to its committed result:
+
+| Edge nodes | Rate | Hits | p50 | p99 | Ledger CPU |
+|---|---|---|---|---|---|
+| 4 | 2 kHz | 2% | 41 ms | 71 ms | 0.21 cores |
+| 64 | 35 kHz | 2% | 122 ms | 170 ms | 0.56 cores, with a profiler attached for part of the run |
+
+We expected the fold to dominate. It was 8% of the samples. Most of the rest was waking up for some 8,000 small packets
+a second.
