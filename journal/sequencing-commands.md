@@ -1,0 +1,37 @@
+# Who decides a command
+
+## Problem
+
+Accepting a command must make its epoch outdated in the same compare-and-swap, and the epoch must close before anything
+moves. Closing it needs a frame number, and only the instrument agent knows one that is safe.
+
+## Options
+
+Only the second was built.
+
+1. **Each API process decides, against the store.** It commits the command and marks the epoch outdated; the agent
+   hears of it by a watch, and closes the epoch in a second commit. Steering then works during an agent failover. But
+   the map has two kinds of writer, there is a state in which an epoch is outdated and still current, and the agent's
+   commit of a change by hand races with acceptance.
+2. **The active agent decides.** The API forwards. One commit, fenced by the agent's lease, holds the decision, the
+   closed epoch and the new transition. All rules live in one pure class, and the control state has a single writer.
+
+The second gives up steering for the 0.7 s of an agent failover, in which nothing could have moved anyway; the API
+retries for 3 s, so a client sees only a slower reply. A command is answered in a median of 4.1 ms, worst 7.0
+(`benchmarks/control_plane.py`, 60 changes, SQLite).
+
+## Details that mattered
+
+- **Rejections are stored too.** A command that overtook its predecessor is rejected, and would be accepted on a retry
+  once the predecessor has arrived. One id must have one answer. A command too malformed to store is kept as a stub,
+  because otherwise the next one, which names it in `after`, would be rejected as well.
+- **The lease is one entry that every commit compares by value and advances.** Comparing revisions is unsafe when a store
+  comes back empty and counts them again. Advancing it fences the holder's own delayed requests, too: a commit that
+  timed out cannot land after a later one.
+- **A standby counts only silence during which the store answered it.** Otherwise every stall of the store would depose
+  a healthy holder.
+- **A successor sends an accepted move again, and the instrument drops it if it has seen that order.** An agent can die
+  between the commit and the move. Marking the command started beforehand would lose the move, and marking it
+  afterwards would repeat it. Where the instrument keeps the highest order number, neither happens.
+- **SQLite sits behind a server process.** A client that is paused inside a transaction would hold the file's lock and
+  stop everyone else.

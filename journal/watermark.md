@@ -1,0 +1,60 @@
+# The watermark: which frames have their final epoch
+
+## Problem
+
+A frame must be counted under the setting in force when it was captured. Near a change, neither its arrival time nor
+a node's idea of the current setting says which that was: frames queue in the detector, readbacks lag, and a person can
+turn a knob without telling anyone. The delay from settling to the first countable frame is part of time to verdict.
+
+## How watermarks shaped it
+
+In stream processors a watermark is a source's claim about event time, and records behind it are late and dropped or
+patched in. Three things here follow from turning that around:
+
+- **The watermark is about the map, not about the records.** It says "the epochs of frames below this number are
+  final", and promises nothing about what has arrived. So no record is ever late: one that turns up after an hour joins
+  the same epoch. Saving never waits for the watermark, and counting waits for nothing else.
+- **It is proved, not estimated.** Event time is the detector's frame number. A reading shows the instrument at some
+  instant between (sent minus its declared lag) and (received), on the agent's one clock. The watermark is the newest
+  count that was received before the earliest instant that an unchanged readback can show. A pause of the agent only
+  widens those spans, so it costs time and never a wrong boundary.
+- **Silence moves nothing.** There is no idle time-out. With the counter silent there is no beat, and results go stale.
+
+Every boundary is put at the watermark, so "a boundary never lies below it" holds by construction. It follows that an
+open epoch's `captured` must be the watermark and not the counter: a change by hand is noticed after the fact, and
+would take frames back.
+
+## Decisions
+
+**Equal readbacks are not enough.** A knob can leave and come back between two readings, or while no agent is active.
+The instrument therefore gives a stamp that changes with every motion. A successor that finds the same stamp carries on
+with the same epoch, so an agent failover costs no epoch and no verdict.
+
+**Confirm rest afterwards, and date the epoch back.** A motor that is on target has settled. One that rests elsewhere
+(a stall, a stop, a change by hand) may only be pausing, so it must rest for 250 ms. Starting the epoch after that wait
+would give away 250 ms of settled frames, and the design allows 150. Instead the watermark waits at the first counter
+reading after the motor came to rest, and the epoch starts there once the rest is confirmed. Under virtual time a
+stalled move's epoch starts within 20 ms of the stall.
+
+**Two polling rates.** `benchmarks/control_plane.py`, real processes, SQLite, 25 changes a row, one run each on a
+shared 32-core machine. Median and worst, in ms:
+
+| Beat | Poll while settling | Settled to first watermark | Settled frames in the transition | Age of the watermark |
+|---|---|---|---|---|
+| 50 | 50 | 128, 153 | 99, 149 | 29, 58 |
+| 50 | 5 | 63, 69 | 39, 61 | 28, 57 |
+| 25 | 25 | 68, 79 | 56, 70 | 16, 34 |
+| **25** | **5** | **38, 44** | **30, 40** | **17, 28** |
+| 10 | 10 | 30, 41 | 26, 33 | 9, 16 |
+| 10 | 5 | 22, 27 | 17, 28 | 8, 16 |
+
+The plain design, one loop at 20 Hz, uses up the whole 150 ms allowance on an idle machine: it loses one period in
+noticing rest, one more until the next counter reading, and one at the start. Polling faster only during a transition
+removes the first two at no cost in commits. A 10 ms beat would gain another 16 ms of a verdict that takes about a
+second, for 2.5 times the synced commits, each of which also makes the ledger publish. It was not taken.
+
+## What went wrong
+
+The first version had no way for a series to end except by the next one starting. So the last epoch of a run stayed
+open for ever and could never become final. A series can now say that its count is final. Knobs must still move between
+series, which is why an epoch may hold no frames.
