@@ -19,20 +19,16 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
-from beamloop.config.cluster import Cluster
-from beamloop.config.detector import DetectorConfig
-from beamloop.config.file import read_cluster, write_cluster
-from beamloop.config.indexing import IndexingConfig
-from beamloop.config.instrument import InstrumentConfig
+from beamloop.config.file import read_cluster
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.edge.lane import Lane
 from beamloop.model.records import RowFlag
 from beamloop.net.access import folder_of, host_in
 from beamloop.sim.physics.camera import Camera
-from beamloop.sim.physics.sensor import Sensor
 from beamloop.sim.physics.truth import Truth, frame_info
 from beamloop.sim.scenario import parse_scenario
+from beamloop.sim.site import Secrets, write_site
 from beamloop.storage.offline import read_folder
 
 BLOCK_BYTES = 2 << 20
@@ -57,21 +53,6 @@ def scenario_for(options):
         background_photons = {0.5 if options.side <= 256 else 0.1}
         solvent_ring_photons = {2.0 if options.side <= 256 else 0.4}
     """)
-
-
-def write_site(folder, options):
-    sensor = Sensor(scenario_for(options))
-    (folder / "detector.geom").write_text(sensor.geometry.text())
-    (folder / "sample.cell").touch()
-    np.savez(
-        folder / "gains.npz", pedestal=sensor.pedestal, gain=sensor.gain, photon_energy_ev=sensor.photon_ev
-    )
-    np.save(folder / "mask.npy", sensor.mask)
-    nodes = local_nodes({"edge": options.edges}, free_addresses(), threads=options.threads)
-    detector = DetectorConfig("detector.geom", options.rate, "gains.npz", "mask.npy")
-    cluster = Cluster(detector, InstrumentConfig("127.0.0.1:1"), IndexingConfig("sample.cell"), nodes)
-    write_cluster(cluster, folder / "cluster.toml")
-    return folder / "cluster.toml"
 
 
 def blocks_of(truth, number, options):
@@ -164,7 +145,9 @@ def main():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.data) as folder:
-        cluster_file = write_site(Path(folder), options)
+        addresses = free_addresses()
+        nodes = local_nodes({"edge": options.edges}, addresses, threads=options.threads)
+        cluster_file = write_site(Path(folder), Secrets(scenario_for(options)), nodes, next(addresses))
         lanes, edge_cpu_s = asyncio.run(measure(cluster_file, options))
         twice, wrong = check(read_cluster(cluster_file), options)
     delays, seconds, lane_cpu_s, resent = zip(*lanes, strict=True)

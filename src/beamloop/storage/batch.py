@@ -6,7 +6,7 @@ can be read, kept and trusted without the pixels. docs/storage.md gives the layo
 """
 
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -93,12 +93,12 @@ class Batch:
         return cls(header, table, pixels)
 
     @classmethod
-    def parse(cls, data: Buffer) -> "Batch":
+    def parse(cls, data: Buffer, header: Header | None = None) -> "Batch":
         """The batch at the start of `data`, pointing into it. Header and table are checked; see
         `pixels_intact`.
         """
         view = as_bytes(data)
-        header = Header.unpack(view)
+        header = header or Header.unpack(view)
         table = view[HEADER_BYTES : header.table_end]
         if len(view) < header.table_end or xxhash.xxh3_64_intdigest(table) != header.table_checksum:
             raise Corrupt(f"Batch {header.id} is cut short or fails its checksum.")
@@ -129,15 +129,16 @@ class Batch:
         return Records(header.kind, header.run, rows, details, bulk)
 
 
-def parse_all(data: Buffer) -> Iterator[Batch]:
+def parse_all(data: Buffer, wanted: Callable[[BatchId], bool] = lambda _: True) -> Iterator[Batch]:
     """Batches that lie back to back, as in a packet."""
     view = as_bytes(data)
     while view:
-        batch = Batch.parse(view)
-        if len(view) < batch.header.size_bytes:
-            raise Corrupt(f"Batch {batch.header.id} is cut short.")
-        yield batch
-        view = view[batch.header.size_bytes :]
+        header = Header.unpack(view)
+        if len(view) < header.size_bytes:
+            raise Corrupt(f"Batch {header.id} is cut short.")
+        if wanted(header.id):
+            yield Batch.parse(view, header)
+        view = view[header.size_bytes :]
 
 
 def select_rows(records: Records, chosen: Sequence[int]) -> Records:

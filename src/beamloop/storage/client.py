@@ -1,7 +1,7 @@
 """The two-copy log as its users see it: follow a node, save records, fetch a batch."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Callable, Sequence
 from typing import NamedTuple
 
 from beamloop.config.cluster import Node
@@ -34,20 +34,28 @@ class Delivery(NamedTuple):
 
 
 async def follow(
-    host: Host, node: Node, have: BatchSet, kinds: Sequence[Kind] = tuple(Kind)
+    host: Host,
+    node: Node,
+    have: BatchSet,
+    kinds: Sequence[Kind] = tuple(Kind),
+    *,
+    pause_s: float = 0.0,
+    wanted: Callable[[BatchId], bool] = lambda _: True,
 ) -> AsyncGenerator[Delivery, None]:
     """Each batch that `node` holds or comes to hold, once, except those in `have`.
 
     New batches go first, and older ones fill the gaps, oldest first. An idle node sends an empty delivery ten
     times a second. It ends only by raising `Unreachable`; call it again with what you have by then. To leave
     it early, wrap it in `contextlib.aclosing`.
+
+    `pause_s` between deliveries makes them fewer and larger. `wanted` sees each id, and may leave that batch out.
     """
-    async with session(host, node.address, FollowLog(have, tuple(kinds))) as connection:
+    async with session(host, node.address, FollowLog(have, tuple(kinds), pause_s)) as connection:
         while True:
             packet = await receive_within(connection, SILENCE_S)
             caught_up = expect(packet, Followed).caught_up
             yield Delivery(
-                [(batch.header.id, batch.records()) for batch in parse_all(packet.payload)], caught_up
+                [(batch.header.id, batch.records()) for batch in parse_all(packet.payload, wanted)], caught_up
             )
 
 

@@ -17,7 +17,7 @@ BACKLOG_CHUNK_BYTES = 1 << 20
 class Feed:
     def __init__(self, log: Log, request: FollowLog) -> None:
         self._log = log
-        self._kinds = request.kinds
+        self._kinds, self._pause_s = request.kinds, request.pause_s
         self._done = request.have  # Sent, or not wanted.
         self._live: list[Batch] = []
         self._live_bytes = 0
@@ -34,6 +34,7 @@ class Feed:
                 caught_up = not backlog and not self._log.unreadable
                 connection.send(Followed(caught_up), *(part for batch in batches for part in batch.parts()))
                 if not backlog:
+                    await asyncio.sleep(self._pause_s)
                     with suppress(TimeoutError):
                         async with asyncio.timeout(HEARTBEAT_S):
                             await self._arrived.wait()

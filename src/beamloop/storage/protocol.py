@@ -45,6 +45,7 @@ class FollowLog(Message, frozen=True):
 
     have: BatchSet
     kinds: tuple[Kind, ...]
+    pause_s: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
 
 
 class Followed(Message, frozen=True):
