@@ -1,15 +1,16 @@
 """The live view that `watch` and `demo` show."""
 
-import math
 import time
-from contextlib import suppress
-from threading import Thread
+from collections.abc import Iterable
+from contextlib import closing, suppress
+from threading import Event, Thread
 
 from rich.console import Console, Group, RenderableType
 from rich.live import Live
 
 from beamloop.api.client import Client
-from beamloop.cli._render import epoch_table, is_stale, result_line, result_view
+from beamloop.api.wording import headline
+from beamloop.cli._render import epoch_table, is_stale, plain, result_line, result_view
 from beamloop.errors import Unreachable
 from beamloop.model.results import Result
 
@@ -19,32 +20,46 @@ MAX_EARLIER_EPOCHS = 8
 LINE_EVERY_S = 5.0
 
 
-def show_live(client: Client, seconds: float = math.inf) -> None:
-    console = Console()
-    (_redraw if console.is_terminal else _print_lines)(client, console, seconds)
+class LiveView:
+    """Redraws itself in a terminal, and prints lines anywhere else. Another thread may set `note` and `done`."""
 
+    def __init__(self, client: Client, console: Console) -> None:
+        self.note = ""
+        self.done = Event()
+        self._client = client
+        self._console = console
 
-def _redraw(client: Client, console: Console, seconds: float) -> None:
-    earlier = _EarlierEpochs(client)
-    with Live(console=console, auto_refresh=False, vertical_overflow="crop") as live:
-        for result in client.watch(seconds):
-            epochs = earlier.before(result)
-            parts: list[RenderableType] = [result_view(result, epochs.get(result.verdict.against))]
-            room = min(MAX_EARLIER_EPOCHS, console.height - PANEL_LINES - len(result.warnings))
-            if rows := list(epochs.values())[::-1][: max(room, 0)]:
-                parts.append(epoch_table(rows))
-            live.update(Group(*parts), refresh=True)
-            time.sleep(REDRAW_S)
+    def show(self, seconds: float) -> None:
+        with closing(self._client.watch(seconds)) as results:
+            (self._redraw if self._console.is_terminal else self._print_lines)(results)
 
+    def _redraw(self, results: Iterable[Result]) -> None:
+        earlier = _EarlierEpochs(self._client)
+        with Live(console=self._console, auto_refresh=False, vertical_overflow="crop") as live:
+            for result in results:
+                epochs = earlier.before(result)
+                parts: list[RenderableType] = [result_view(result, epochs.get(result.verdict.against))]
+                parts += [plain(self.note, "italic")] * bool(self.note)
+                room = min(MAX_EARLIER_EPOCHS, self._console.height - PANEL_LINES - len(result.warnings))
+                if rows := list(epochs.values())[::-1][: max(room, 0)]:
+                    parts.append(epoch_table(rows))
+                live.update(Group(*parts), refresh=True)
+                if self.done.is_set():
+                    return
+                time.sleep(REDRAW_S)
 
-def _print_lines(client: Client, console: Console, seconds: float) -> None:
-    """A line when the answer changes, and now and then while it does not."""
-    said, due_s = None, 0.0
-    for result in client.watch(seconds):
-        news = (result.epoch, result.verdict, is_stale(result))
-        if news != said or time.monotonic() >= due_s:
-            console.print(result_line(result), soft_wrap=True)
-            said, due_s = news, time.monotonic() + LINE_EVERY_S
+    def _print_lines(self, results: Iterable[Result]) -> None:
+        """A line when the answer changes, and now and then while it does not."""
+        said, noted, due_s = None, "", 0.0
+        for result in results:
+            if self.note != noted:
+                self._console.print(plain(noted := self.note), soft_wrap=True)
+            news = (result.epoch, headline(result), is_stale(result))
+            if news != said or time.monotonic() >= due_s:
+                self._console.print(result_line(result), soft_wrap=True)
+                said, due_s = news, time.monotonic() + LINE_EVERY_S
+            if self.done.is_set():
+                return
 
 
 class _EarlierEpochs:

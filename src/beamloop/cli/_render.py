@@ -39,13 +39,15 @@ def result_view(result: Result, against: Result | None) -> RenderableType:
     stale = is_stale(result)
     parts: list[RenderableType] = []
     if stale:
-        parts.append(Text(f" STALE: the newest data is {result.edge.age_s:.0f} s old ", "bold white on red"))
+        counted = result.edge.coverage.included
+        why = f"the newest data is {result.edge.age_s:.0f} s old" if counted else "no frames have arrived"
+        parts.append(Text(f" STALE: {why} ", "bold white on red"))
     parts.append(Text.assemble((f"{SYMBOLS[tone]} {title.upper()}", f"bold {COLOURS[tone]}"), "   ", detail))
     if against is not None:
         parts.append(plain(f"against epoch {against.epoch}: {change_text(against.setting, result.setting)}"))
     parts += [_metric_table(result, against), _coverage_table(result)]
     parts += [plain(f"! {warning}", "bold yellow") for warning in result.warnings]
-    age = f"{result.edge.age_s:.2f} s old" if result.state == "open" else result.state
+    age = "stale" if stale else f"{result.edge.age_s:.2f} s old" if result.state == "open" else result.state
     return Panel(
         Group(*parts),
         title=plain(f"epoch {result.epoch}  {setting_text(result.setting)}"),
@@ -82,11 +84,11 @@ def epoch_table(results: Sequence[Result]) -> Table:
 
 def result_line(result: Result) -> Text:
     """For logs and pipes, where nothing can be redrawn."""
-    tone, title, _ = headline(result)
+    tone, title, detail = headline(result)
     values = ", ".join(f"{m.name} {m.value} ({m.call})" for m in metrics(result) if m.interval)
     coverage = result.edge.coverage
     return plain(
-        f"{'STALE ' * is_stale(result)}epoch {result.epoch} {SYMBOLS[tone]} {title} | {setting_text(result.setting)}"
+        f"{'STALE ' * is_stale(result)}epoch {result.epoch} {SYMBOLS[tone]} {title}{detail and f' ({detail})'} | {setting_text(result.setting)}"
         f" | {values or 'no rates yet'} | {coverage.included:,} of {coverage.captured:,} frames"
         + "".join(f" | ! {warning}" for warning in result.warnings)
     )

@@ -23,6 +23,8 @@ def watch(
             for result in client.watch(seconds):
                 print_json(result)
         else:
-            from beamloop.cli._live import show_live
+            from rich.console import Console
 
-            show_live(client, seconds)
+            from beamloop.cli._live import LiveView
+
+            LiveView(client, Console()).show(seconds)

@@ -24,6 +24,16 @@ BEAM_UM, JET_WIDTH_UM = 12.0, 7.0
 SPEEDS = {"distance_mm": 40.0, "dilution": 30.0, "jet_um": 100.0}  # A second.
 DURATION_S = 7 * 24 * 3600.0
 POOL_BYTES = 32 << 20
+MAX_RATE_HZ = 4000  # The demo keeps every hit twice and has no archive, so the disk sets this limit.
+
+TOUR: list[tuple[Knobs, str]] = [
+    ({"jet_um": BEAM_UM}, "move the jet into the beam."),
+    ({"dilution": 2.0}, "dilute less, for more crystals."),
+    ({"dilution": 1.0}, "less again. Hits rise, but the crystals clump."),
+    ({"dilution": 2.0}, "back to the best dilution."),
+    ({"distance_mm": 160.0}, "move the detector back, which costs resolution."),
+    ({"distance_mm": 100.0, "dilution": 4.0}, "detector in, and more dilute: sharper, but fewer."),
+]
 
 
 def sample_at(knobs: Knobs) -> Sample:
@@ -38,7 +48,8 @@ def sample_at(knobs: Knobs) -> Sample:
         multi_lattice_frac=1 - crystals_a_shot * (1 - hit_prob) / hit_prob,
         index_ok=(0.8 * unclumped, 0.6 * unclumped),
         cell_spread=0.002,
-        solvent_ring_photons=0.5 + 1.5 * overlap,
+        background_photons=0.1,
+        solvent_ring_photons=0.3 + 0.3 * overlap,
     )
 
 
@@ -55,7 +66,7 @@ def demo_scenario(cores: int | None = None) -> Scenario:
         name="demo",
         duration_s=DURATION_S,
         detector=Detector(
-            rate_hz=float(min(10_000, 500 * cores)),
+            rate_hz=float(min(MAX_RATE_HZ, 500 * cores)),
             adu_per_photon=30.0,
             pedestal_adu=(1000.0, 40.0),
             read_noise_adu=4.0,
@@ -74,7 +85,8 @@ async def simulated_beamline(
 ) -> AsyncIterator[str]:
     """Run a cluster in `folder`, with frames flowing, and give its URL. The instrument needs the event loop free."""
     address, addresses = f"127.0.0.1:{api_port}", free_addresses()
-    listening_socket(address).close()
+    for port in (api_port, api_port + 1):
+        listening_socket(f"127.0.0.1:{port}").close()
     nodes = [
         replace(node, address=address) if node.role == "api" else node
         for node in scenario_nodes(scenario, addresses, standbys=False)

@@ -1,0 +1,92 @@
+"""Runs the demo. The simulated instrument has the event loop; the view and the tour are clients, in threads."""
+
+import asyncio
+import shutil
+import signal
+import tempfile
+import threading
+from contextlib import AsyncExitStack, suppress
+from pathlib import Path
+
+import uvloop
+from rich.console import Console
+
+from beamloop.api.client import connect
+from beamloop.cli._live import LiveView
+from beamloop.errors import Unreachable
+from beamloop.sim.demo import TOUR, demo_scenario, simulated_beamline
+
+MAX_DATA_BYTES = 20 << 30
+FIRST_LOOK_S = 4.0
+VERDICT_PATIENCE_S = 12.0
+READING_TIME_S = 4.0
+
+
+def run_demo(port: int, seconds: float, tour: bool) -> None:
+    console = Console(highlight=False, markup=False, soft_wrap=True)
+    with tempfile.TemporaryDirectory(prefix="beamloop-demo-") as folder, suppress(asyncio.CancelledError):
+        uvloop.run(_demo(console, Path(folder), port, seconds, tour))
+    console.print("Every process has stopped, and the demo's data is deleted.")
+
+
+async def _demo(console: Console, folder: Path, port: int, seconds: float, tour: bool) -> None:
+    _cancel_on_first_signal()
+    scenario = demo_scenario()
+    console.print(
+        f"Simulating {scenario.detector.rate_hz:,.0f} frames/s for {scenario.nodes.edge} edge nodes, in {folder}.\n"
+        "The first start compiles the kernels, and takes longer than later ones."
+    )
+    async with AsyncExitStack() as running:
+        with console.status("Starting") as status:
+            url = await running.enter_async_context(simulated_beamline(scenario, folder, port, status.update))
+        console.print(
+            f"Dashboard: {url}\nSteer: beamloop steer jet_um=12 --url {url}\nCtrl-C stops everything."
+        )
+        view = LiveView(running.enter_context(connect(url)), console)
+        if tour:
+            threading.Thread(target=_tour, args=(url, view), daemon=True).start()
+        showing = asyncio.create_task(asyncio.to_thread(view.show, seconds))
+        try:
+            budget_bytes = min(MAX_DATA_BYTES, shutil.disk_usage(folder).free // 2)
+            while not showing.done() and await asyncio.to_thread(_size_bytes, folder) < budget_bytes:
+                await asyncio.wait([showing], timeout=2.0)
+            if not showing.done():
+                view.note = (
+                    f"The demo ends here: it has saved {budget_bytes / 2**30:.1f} GiB, and has no archive."
+                )
+        finally:
+            view.done.set()
+            await showing
+
+
+def _tour(url: str, view: LiveView) -> None:
+    """Each command names the epoch that the tour itself opened, so the first one after a person's is rejected."""
+    with connect(url, name="demo tour") as client, suppress(Unreachable):
+        pause_s, epoch = FIRST_LOOK_S, None
+        for move, why in TOUR:
+            if view.done.wait(pause_s) or client.steer(move, epoch=epoch).status != "accepted":
+                break
+            view.note = f"Tour: {why}"
+            pause_s, epoch = READING_TIME_S, client.wait_for_verdict(timeout_s=VERDICT_PATIENCE_S).epoch
+        if not view.done.wait(READING_TIME_S):
+            view.note = "The tour is over, and the beamline is yours."
+
+
+def _cancel_on_first_signal() -> None:
+    """Later signals are ignored, so that an impatient second Ctrl-C cannot cut the clearing up short."""
+    task = asyncio.current_task()
+
+    def cancel() -> None:
+        if task and not task.cancelling():
+            task.cancel()
+
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        asyncio.get_running_loop().add_signal_handler(number, cancel)
+
+
+def _size_bytes(folder: Path) -> int:
+    total = 0
+    for path in folder.rglob("*"):
+        with suppress(FileNotFoundError):
+            total += path.stat().st_size
+    return total
