@@ -130,7 +130,7 @@ def read_lines(folder: Path, name: str, kind: type[L]) -> list[L]:
 
 
 class Copy(NamedTuple):
-    pixels: Image  # Photons; -1 where masked.
+    pixels: Image  # Photons. Masked pixels are -1 in the truth, and `pixels.MASKED` in a copy.
     peaks: Image  # (n, 3): fs, ss, photons.
 
 
@@ -143,6 +143,8 @@ class SampledHit(NamedTuple):
     true_bases: Image  # (n, 3, 3). Empty for a hit whose spots lie on no lattice.
     bases: Image  # As indexed. Empty unless it was.
     copies: dict[str, Copy]
+    indexable: bool  # Its spots lie on a lattice of the cell that the pipeline was told.
+    answered: bool  # It has an outcome.
 
 
 def write_samples(path: Path, samples: Sequence[SampledHit]) -> None:
@@ -150,6 +152,10 @@ def write_samples(path: Path, samples: Sequence[SampledHit]) -> None:
     for sample in samples:
         name = f"{sample.run}/{sample.frame}"
         arrays[f"{name}/truth/bases"], arrays[f"{name}/indexed/bases"] = sample.true_bases, sample.bases
+        arrays[f"{name}/truth/indexable"], arrays[f"{name}/indexed/answered"] = (
+            sample.indexable,
+            sample.answered,
+        )
         for place, copy in [("truth", sample.truth), *((f"copies/{n}", c) for n, c in sample.copies.items())]:
             arrays[f"{name}/{place}/pixels"], arrays[f"{name}/{place}/peaks"] = copy
     np.savez_compressed(path, **arrays)
@@ -171,4 +177,6 @@ def read_samples(path: Path) -> Iterator[SampledHit]:
                 arrays[f"{run}/{frame}/truth/bases"],
                 arrays[f"{run}/{frame}/indexed/bases"],
                 {node: copy_at(run, frame, "copies", node) for node in nodes},
+                bool(arrays[f"{run}/{frame}/truth/indexable"]),
+                bool(arrays[f"{run}/{frame}/indexed/answered"]),
             )

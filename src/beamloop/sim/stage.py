@@ -32,9 +32,8 @@ async def staged(
     """Start what `write_site` described. Frames flow once the caller says `stage.instrument.begin()`."""
     scenario = read_secrets(cluster_file.parent).scenario
     link = scenario.link
-    rig = Rig(
-        cluster_file, addresses, LinkState(link.mbit_s, link.round_trip_ms, link.jitter_ms, link.loss_prob)
-    )
+    state = LinkState(link.mbit_s, link.round_trip_ms, link.jitter_ms, link.loss_prob)
+    rig = Rig(cluster_file, addresses, state, "beamloop.sim.beamline.slots:substitutes")
     instrument = SimulatedInstrument(host_in(rig.cluster, "instrument"), scenario, planner)
     async with instrument.serving(rig.cluster.instrument.counter), rig:
         rig.start_all()
@@ -44,14 +43,14 @@ async def staged(
                 [sys.executable, "-m", "beamloop.sim.beamline", str(rig.cluster_file), str(lane)],
             )
         await rig.wait_ready(START_PATIENCE_S, lambda names: progress(f"Starting {', '.join(names)}"))
-        progress("Starting the detector")
+        progress("Starting the detector and the workers")
         await _wait_for_detector(rig, instrument)
         yield Stage(rig, instrument)
 
 
 async def _wait_for_detector(rig: Rig, instrument: SimulatedInstrument) -> None:
     deadline = asyncio.get_running_loop().time() + START_PATIENCE_S
-    while not instrument.ready:
+    while not instrument.ready or not await _workers_ready(rig):
         for name, last_words in rig.crashes:
             raise BeamloopError(f"{name} could not start: {last_words} (Its log is {rig.log_of(name)}.)")
         if asyncio.get_running_loop().time() > deadline:
@@ -59,3 +58,9 @@ async def _wait_for_detector(rig: Rig, instrument: SimulatedInstrument) -> None:
                 f"The detector is not ready after {START_PATIENCE_S:g} s. The logs are in {rig.logs}."
             )
         await asyncio.sleep(0.05)
+
+
+async def _workers_ready(rig: Rig) -> bool:
+    answers = await asyncio.gather(*map(rig.health, rig.cluster.nodes("broker")))
+    offered = sum(health.gauges.get("slots", 0) for health in answers if health)
+    return offered >= sum(node.slots for node in rig.cluster.nodes("worker"))

@@ -87,13 +87,15 @@ class SimulatedInstrument:
 
     def _series(self) -> list[Series]:
         timing = self.truth.timing
-        newest, captured = timing.counter(self._lagged(self._scenario.instrument.counter_lag_s, 11))
+        read_s = self._lagged(self._scenario.instrument.counter_lag_s, 11)
+        newest, captured = timing.counter(read_s)
         return [
             Series(
                 f"{self._boot}-{number}",
                 series.first_frame,
                 captured if number == newest else series.first_frame + series.end_tick - series.first_tick,
                 self.runs[number] if number < len(self.runs) else None,
+                ended=read_s >= self._scenario.duration_s,
             )
             for number, series in enumerate(timing.series[: newest + 1])
         ]

@@ -109,7 +109,7 @@ def sampled_hits(camera: Camera, frames: Table, runs: Image, holdings: Sequence[
         winner = min(outcomes, key=lambda records: int(outcome_rank(records.rows)[0]), default=None)
         bases = winner.details["basis"] if winner else np.empty((0, 3, 3))
         truth = Copy(photons, pattern.spots)
-        samples.append(
-            SampledHit(int(runs[place]), int(row["frame"][0]), truth, pattern.bases, bases, copies)
-        )
+        run, frame = int(runs[place]), int(row["frame"][0])
+        indexable = bool(row["indexable"][0] and not row["second_cell"][0])
+        samples.append(SampledHit(run, frame, truth, pattern.bases, bases, copies, indexable, bool(outcomes)))
     return samples

@@ -1,4 +1,4 @@
-"""One process of a rig: `python -m beamloop.sim.launch CLUSTER.toml RIG_FOLDER NAME [MODULE:FUNCTION ARGUMENT]`."""
+"""One process of a rig: `python -m beamloop.sim.launch CLUSTER.toml RIG_FOLDER NAME [MODULE:FUNCTION]`."""
 
 import asyncio
 import pkgutil
@@ -27,7 +27,7 @@ async def _run_link(folder: Path) -> None:
                 await asyncio.sleep(0.25)
 
 
-def _main(cluster_file: str, folder: str, name: str, substitutes: str = "", argument: str = "") -> None:
+def _main(cluster_file: str, folder: str, name: str, substitutes: str = "") -> None:
     if name == "link":
         run_process(name, lambda: _run_link(Path(folder)))
         return
@@ -36,7 +36,7 @@ def _main(cluster_file: str, folder: str, name: str, substitutes: str = "", argu
     host, run = RigHost(cluster, node, Path(folder)), program_of(node.role)
     wall_clock = time.time
     time.time = lambda: wall_clock() + host.conditions().clock_offset_s
-    keywords = pkgutil.resolve_name(substitutes)(node, argument) if substitutes else {}
+    keywords = pkgutil.resolve_name(substitutes)(host, cluster, node) if substitutes else {}
     run_process(name, lambda: run(host, cluster, node, **keywords), host.folder)
 
 

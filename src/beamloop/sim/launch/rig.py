@@ -22,7 +22,7 @@ from beamloop.sim.link import LinkState
 class Rig(Supervisor):
     """`addresses` gives the link its ports: pass the iterator that the cluster's own came from.
 
-    `substitutes` is ("module:function", argument). Each process calls `function(node, argument)`, and passes the
+    `substitutes` is "module:function". Each process calls `function(host, cluster, node)`, and passes the
     dictionary that it returns to its role as keyword arguments.
     """
 
@@ -31,7 +31,7 @@ class Rig(Supervisor):
         cluster_file: Path,
         addresses: Iterator[str],
         link: LinkState | None = None,
-        substitutes: tuple[str, str] | None = None,
+        substitutes: str = "",
     ) -> None:
         super().__init__(cluster_file)
         self.folder = self.cluster.path(self.cluster.data) / ".rig"
@@ -49,7 +49,7 @@ class Rig(Supervisor):
                     for remote in (True, False)
                 )
             )
-        self._substitutes = substitutes or ()
+        self._substitutes = substitutes
 
     async def __aenter__(self) -> Self:
         await super().__aenter__()
@@ -63,7 +63,7 @@ class Rig(Supervisor):
         return self
 
     def command(self, node: Node) -> list[str]:
-        return [*self._command(node.name), *self._substitutes]
+        return [*self._command(node.name), self._substitutes]
 
     def set_conditions(self, name: str, **changes: Any) -> None:
         self.conditions[name] = replace(self.conditions[name], **changes)
