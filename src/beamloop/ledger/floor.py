@@ -45,10 +45,10 @@ def result_above(new: Result, old: Result | None) -> Result:
     if old is None:
         return new
     edge = replace(new.edge, coverage=_higher(new.edge.coverage, old.edge.coverage))
-    if new.edge.coverage.included < old.edge.coverage.included or new.edge.hits < old.edge.hits:
+    if new.edge.coverage.included < old.edge.coverage.included:
         missing = min(edge.missing, edge.coverage.captured - edge.coverage.included)
         edge = replace(edge, hits=max(edge.hits, old.edge.hits), missing=missing)
-    refined = max(new.remote.hits_refined, old.remote.hits_refined)
+    refined = min(edge.hits, max(new.remote.hits_refined, old.remote.hits_refined))
     pending = min(new.remote.hits_pending, edge.hits - refined)
     remote = replace(
         new.remote,
@@ -56,7 +56,7 @@ def result_above(new: Result, old: Result | None) -> Result:
         hits_refined=refined,
         hits_pending=pending,
         hits_shed=edge.hits - refined - pending,
-        indexed=max(new.remote.indexed, old.remote.indexed),
+        indexed=min(refined, max(new.remote.indexed, old.remote.indexed)),
     )
     state = "closed" if new.state == "final" and refined < edge.hits else new.state
     return replace(new, state=state, edge=edge, remote=remote)

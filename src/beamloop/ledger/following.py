@@ -15,6 +15,8 @@ from beamloop.storage.client import follow
 
 DOWN_AFTER_S = 1.0
 FULL_PAUSE_S = 0.02
+PACKETS_A_SECOND = 1000  # From all nodes together. Waking up costs more than folding.
+MAX_PAUSE_S = 0.06
 
 
 class Following:
@@ -54,16 +56,18 @@ class Following:
                 tasks.create_task(keep_trying(partial(self._follow, node)))
 
     async def _follow(self, node: Node) -> None:
-        name = node.name
+        name, reports = node.name, self._reports
+        pause_s, wanted = min(MAX_PAUSE_S, len(self._nodes) / PACKETS_A_SECOND), partial(reports.report, name)
         while True:
             self._repeat.discard(name)
             self._current.discard(name)
-            async with aclosing(follow(self._host, node, self._reports.accepted)) as deliveries:
+            deliveries = follow(self._host, node, reports.accepted, pause_s=pause_s, wanted=wanted)
+            async with aclosing(deliveries):
                 async for batches, caught_up in deliveries:
                     self._heard_at[name] = self._host.now()
                     for batch, records in batches:
-                        if self._reports.report(name, batch):
-                            self._take(batch, records)
+                        reports.accepted.add(batch)
+                        self._take(batch, records)
                     if name in self._repeat:
                         break
                     if caught_up:

@@ -108,6 +108,7 @@ class Ledger:
         self._desk = Desk(tally, self._judge.review, edge_log, lambda: self._active)
         self._caught_up = asyncio.Event()  # With the edge logs, at some time since this process started.
         self._active = False
+        self._folded_at = host.now()
 
     async def run(self) -> None:
         router = Router()
@@ -134,7 +135,7 @@ class Ledger:
             self._clock.hear(mark, self._host.now(), live=self._map.heard_at is not None)
 
     def _fold(self) -> None:
-        caught_up = self._following.caught_up()
+        self._folded_at, caught_up = self._host.now(), self._following.caught_up()
         if caught_up and (place := self._clock.captured_before(self._host.now() - self._expiry_s)):
             self._tally.expire(place)
         changes = self._judge.note(self._tally.fold())
@@ -145,7 +146,8 @@ class Ledger:
 
     async def _keep_folding(self) -> None:
         while True:
-            self._fold()
+            if self._host.now() - self._folded_at >= FOLD_EVERY_S / 2:
+                self._fold()
             await asyncio.sleep(FOLD_EVERY_S)
 
     async def _hear_published(self) -> None:

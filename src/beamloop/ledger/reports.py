@@ -18,18 +18,14 @@ class Reports:
         self._first_from: defaultdict[str, BatchSet] = defaultdict(BatchSet)
 
     def report(self, node: str, batch: BatchId) -> bool:
-        """Whether the batch counts from now on. True at most once for each batch."""
+        """Whether this report makes the batch count. If so, add it to `accepted` once its content is in hand."""
         if batch in self.accepted:
             return False
-        if batch not in self.vouched:
-            if batch not in self._once:
-                self._once.add(batch)
-                self._first_from[node].add(batch)
-                return False
-            if batch in self._first_from[node]:
-                return False
-        self.accepted.add(batch)
-        return True
+        if batch in self._once:
+            return batch not in self._first_from[node] or batch in self.vouched
+        self._once.add(batch)
+        self._first_from[node].add(batch)
+        return batch in self.vouched
 
     def vouch(self, batches: BatchSet) -> list[str]:
         """Accept these on one report. Returns the nodes that must repeat theirs."""
