@@ -63,7 +63,7 @@ def epoch_table(results: Sequence[Result]) -> Table:
     table = Table(box=box.SIMPLE_HEAD, pad_edge=False, collapse_padding=True, show_edge=False)
     table.add_column("epoch", justify="right")
     table.add_column("setting", overflow="fold")
-    for name in ("frames", "yield", "resol.", "hits", "indexed"):
+    for name in ("frames", "yield", "resol.", "hit rate", "idx rate"):
         table.add_column(name, justify="right", no_wrap=True)
     table.add_column("verdict", no_wrap=True)
     table.add_column("state", no_wrap=True)
@@ -87,11 +87,14 @@ def result_line(result: Result) -> Text:
     tone, title, detail = headline(result)
     values = ", ".join(f"{m.name} {m.value} ({m.call})" for m in metrics(result) if m.interval)
     coverage = result.edge.coverage
-    return plain(
-        f"{'STALE ' * is_stale(result)}epoch {result.epoch} {SYMBOLS[tone]} {title}{detail and f' ({detail})'} | {setting_text(result.setting)}"
-        f" | {values or 'no rates yet'} | {coverage.included:,} of {coverage.captured:,} frames"
-        + "".join(f" | ! {warning}" for warning in result.warnings)
-    )
+    parts = [
+        f"{'STALE ' * is_stale(result)}epoch {result.epoch} {SYMBOLS[tone]} {title}{detail and f' ({detail})'}",
+        setting_text(result.setting),
+        values or "no rates yet",
+        f"{coverage.included:,} of {coverage.captured:,} frames",
+        *(f"! {warning}" for warning in result.warnings),
+    ]
+    return plain(" | ".join(parts))
 
 
 def is_stale(result: Result) -> bool:
