@@ -59,7 +59,7 @@ class Jungfrau(Calibration):
 def read_calibration(path: str | Path) -> Calibration:
     """Read an .npz that holds `pedestal`, `gain` and `photon_energy_ev`."""
     try:
-        with np.lib.npyio.NpzFile(path) as file:
+        with Path(path).open("rb") as source, np.lib.npyio.NpzFile(source) as file:
             pedestal, gain, photon_energy_ev = file["pedestal"], file["gain"], file["photon_energy_ev"].item()
         kind = Jungfrau if pedestal.ndim == 3 and len(pedestal) == 3 else Calibration
         return kind(pedestal, gain, photon_energy_ev)

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
+from numba.core.types import unliteral
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -27,11 +28,18 @@ def step(**options: Any) -> Callable[[F], F]:
     One that returns an array may only be called from a kernel that counts none either (`_nrt=False`).
     """
     options |= {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "_nrt": False}
-    return lambda function: cast(F, _njit(function, **options))
+
+    def compile_lazily(function: F) -> F:
+        return cast(F, _njit(function, **options))
+
+    return compile_lazily
 
 
 def _njit(function: Callable[..., Any], **options: Any) -> Any:
     compiled = numba.njit(nogil=True, error_model="numpy", **options)(function)
+    # A constant argument would otherwise compile a copy of the function of its own.
+    template = compiled.get_call_template
+    compiled.get_call_template = lambda types, keywords: template(tuple(map(unliteral, types)), keywords)
     source = Path(function.__code__.co_filename)
     compiled.sources = {(source.name, source.stat().st_mtime_ns)}.union(
         *(value.sources for value in function.__globals__.values() if isinstance(value, type(compiled)))

@@ -49,7 +49,7 @@ def as_raw(frames: Array) -> Raw:
     else:
         place, flat = 1, np.where(frames == frames.astype(np.int32), frames, 2**31 - 1).astype(np.int32)
     arrays = [np.empty((len(frames), 0), dtype) for dtype in (np.uint16, np.int32, np.float32)]
-    arrays[place] = np.require(flat, requirements="CA").reshape(len(frames), -1)
+    arrays[place] = np.require(flat, requirements=["C", "A"]).reshape(len(frames), -1)
     for array in arrays:
         array.flags.writeable = False  # Writable arrays would be another type to the compiler.
     return Raw(*arrays)
@@ -154,7 +154,9 @@ def convert_first_stage(values: Array, conversion: Conversion, start: int, inval
 
 
 @step()
-def later_stage_photons(word: int, conversion: Conversion, pixel: int, invalid: np.float32) -> np.float32:
+def later_stage_photons(
+    word: np.int64, conversion: Conversion, pixel: int, invalid: np.float32
+) -> np.float32:
     """The gain bits are 01 for G1 and 11 for G2. 10 is illegal; a value of zero and 0xFFFF are flags."""
     gain_bits, value = word >> 14, word & _VALUE_BITS
     if (gain_bits != 1 and gain_bits != 3) or value == 0 or word == 0xFFFF:

@@ -117,7 +117,7 @@ def _smooth(background: Background) -> None:
     """Pool neighbouring bins, except where a narrower view differs by more than noise, as on an ice ring."""
     sums, running, n_bins = background.sums, background.running, len(background.mean)
     for b in range(n_bins):
-        count, total = np.float64(sums[0, b]), np.float64(sums[1, b])
+        count, total = sums[0, b] + 0.0, sums[1, b] + 0.0
         deviation = (sums[2, b] - total * total / count) * count / (count - 1) if count > 1 else 0.0
         running[0, b + 1] = running[0, b] + count
         running[1, b + 1] = running[1, b] + total

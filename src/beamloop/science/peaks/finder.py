@@ -70,10 +70,10 @@ class PeakFinder:
             background = new_background(len(self._plan.bin_share))
             work = _Workspace(background, new_scan(self._plan), new_patch(), np.zeros(4 * MAX_PEAKS, FOUND))
             self._thread.work = work
-        constants = self.conversion(dtype), self._conversions[dtype][1], self._plan, self._sigmas
+        conversion, sample = self.conversion(dtype), self._conversions[dtype][1]
         signals, parts, done = np.zeros(len(frames.words), SIGNALS), [], 0
         while done < len(signals):
-            done, n_found = _find(frames, done, *constants, *work, signals)
+            done, n_found = _find(frames, done, conversion, sample, self._plan, self._sigmas, work, signals)
             parts.append(work.found[:n_found].copy())
         return parts[0] if len(parts) == 1 else np.concatenate(parts), signals
 
@@ -86,13 +86,11 @@ def _find(
     sample: Conversion,
     plan: Plan,
     sigmas: float,
-    background: Background,
-    scan: Scan,
-    patch: Patch,
-    found: Array,
+    work: _Workspace,
     signals: Array,
 ) -> tuple[int, int]:
     """Work from frame `first` until `found` might overflow. Returns the next frame, and how many were found."""
+    background, scan, patch, found = work
     count = 0
     for number in range(first, len(signals)):
         if count + MAX_PEAKS > len(found):

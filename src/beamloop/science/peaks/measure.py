@@ -56,26 +56,26 @@ def measure(
 ) -> tuple[Shape, float, float, float]:
     """Shape, fs, ss and intensity of what lies at `pixel`."""
     row, column = divmod(pixel, plan.bins.shape[1])
-    _load(frame, conversion, plan, background, row, column, np.int64(_NEAR), patch)
+    _load(frame, conversion, plan, background, row, column, _NEAR, patch)
     level, noise = _surroundings(patch)
     top_y, top_x = _brightest(patch)
-    centre, centre_variance = _box(patch, _FAR - 1, _FAR - 1, np.int64(3), level, noise)
+    centre, centre_variance = _box(patch, _FAR - 1, _FAR - 1, 3, level, noise)
     best = max(_sigmas(centre, centre_variance), _sigmas(*_disc(patch, 5.0, level, noise)))
     for y in range(top_y - 1, top_y + 1):
         for x in range(top_x - 1, top_x + 1):
-            best = max(best, _sigmas(*_box(patch, y, x, np.int64(2), level, noise)))
+            best = max(best, _sigmas(*_box(patch, y, x, 2, level, noise)))
     if best < sigmas:
         return Shape.NOTHING, 0.0, 0.0, 0.0
 
-    top, top_variance = _box(patch, top_y, top_x, np.int64(1), level, noise)
-    around, around_variance = _box(patch, top_y - 1, top_x - 1, np.int64(3), level, noise)
+    top, top_variance = _box(patch, top_y, top_x, 1, level, noise)
+    around, around_variance = _box(patch, top_y - 1, top_x - 1, 3, level, noise)
     if around - top < 0.4 * top and _sigmas(around - top, around_variance - top_variance) < 3:
         return Shape.LONE, float(column + top_x - _FAR), float(row + top_y - _FAR), top
 
-    if not _clears(centre, centre_variance, _ridge(patch, np.int64(_NEAR - 1), level, noise), sigmas):
+    if not _clears(centre, centre_variance, _ridge(patch, _NEAR - 1, level, noise), sigmas):
         # Broad spots and rows of spots get this far. A streak goes on.
-        _load(frame, conversion, plan, background, row, column, np.int64(_FAR), patch)
-        if not _clears(centre, centre_variance, _ridge(patch, np.int64(_FAR - 1), level, noise), sigmas):
+        _load(frame, conversion, plan, background, row, column, _FAR, patch)
+        if not _clears(centre, centre_variance, _ridge(patch, _FAR - 1, level, noise), sigmas):
             return Shape.STREAK, float(column), float(row), centre
 
     intensity, variance = _disc(patch, 5.0, level, noise)
@@ -190,10 +190,10 @@ def _ridge(patch: Patch, reach: int, level: float, noise: float) -> float:
     highest = 0.0
     for turn in range(4 * reach):
         y, x = (turn - reach, reach) if turn < 2 * reach else (reach, 3 * reach - turn)
-        one, one_variance = _box(patch, _FAR - 1 + y, _FAR - 1 + x, np.int64(3), level, noise)
+        one, one_variance = _box(patch, _FAR - 1 + y, _FAR - 1 + x, 3, level, noise)
         if one_variance > 0 and one * abs(one) < 3 * one_variance:
             continue
-        other, other_variance = _box(patch, _FAR - 1 - y, _FAR - 1 - x, np.int64(3), level, noise)
+        other, other_variance = _box(patch, _FAR - 1 - y, _FAR - 1 - x, 3, level, noise)
         if other * abs(other) >= 3 * other_variance:
             # Where one side is off the panel, the other speaks for both.
             lower = min(one, other) if min(one_variance, other_variance) > 0 else one + other

@@ -88,7 +88,7 @@ def _rough_photons(frame: Raw, conversion: Conversion, plan: Plan, row: int, out
         to_photons(frame, conversion, start, out, _ZERO)
         return
     words, pedestal = frame.words[start : start + len(out)], plan.rough_pedestal[row]
-    scale, highest = plan.rough_scale[row // TILE_ROWS], np.uint16(max(conversion.highest, 0))
+    scale, highest = plan.rough_scale[row // TILE_ROWS], np.uint16(conversion.highest)
     seen = np.uint16(0)
     for i in range(len(out)):
         word = words[i] if pedestal[i] != MASKED_PEDESTAL else np.uint16(0)

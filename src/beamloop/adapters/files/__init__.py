@@ -1,0 +1,23 @@
+"""Frames in other people's files: CBF, CXI and NXmx."""
+
+from pathlib import Path
+
+from beamloop.adapters.files.cbf import open_cbf
+from beamloop.adapters.files.frame_file import FrameFile
+from beamloop.adapters.files.hdf5 import open_hdf5
+from beamloop.errors import InputError
+from beamloop.science.geometry import Geometry
+
+__all__ = ["FrameFile", "open_frames"]
+
+
+def open_frames(path: Path, geometry: Geometry | None) -> FrameFile:
+    """Read a file's headers. `geometry` may say where in the file the frames and their headers are."""
+    if not path.is_file():
+        raise InputError(f"There is no file {path}. Check the path.")
+    suffixes = {suffix.lower() for suffix in path.suffixes}
+    if ".cbf" in suffixes:
+        return open_cbf(path)
+    if suffixes & {".h5", ".hdf5", ".hdf", ".cxi", ".nxs"}:
+        return open_hdf5(path, geometry)
+    raise InputError(f"{path} is not a kind of file that holds frames. Give .cbf, .cxi, .h5 or .nxs files.")

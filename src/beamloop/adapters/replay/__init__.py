@@ -1,0 +1,1 @@
+"""Frames from files, through a whole cluster that runs on this machine for the occasion."""

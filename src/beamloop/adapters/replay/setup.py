@@ -1,0 +1,113 @@
+"""Writes the folder of a replay's cluster. Whatever is wrong with the input shows here, before any process starts."""
+
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import numpy as np
+
+from beamloop.adapters.files import FrameFile, open_frames
+from beamloop.config.cluster import Cluster, Role
+from beamloop.config.detector import DetectorConfig, Thresholds
+from beamloop.config.file import write_cluster
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.deploy.layout import free_addresses, local_nodes
+from beamloop.errors import InputError
+from beamloop.science.calibration import Calibration
+from beamloop.science.cell import read_cell
+from beamloop.science.geometry import Geometry, parse_geometry, read_geometry
+
+RATE_HZ = 100.0  # Files have no pace. This only sets how many frames make a time slice.
+RESEND_WINDOW_S = 120.0
+_SAME_DISTANCE_MM = 0.1
+_FRAMES_A_WORKER = 200
+
+
+@dataclass(frozen=True)
+class Request:
+    files: Sequence[Path]
+    cell: Path
+    geometry: Path | None = None
+    distance_mm: float | None = None
+    photon_ev: float | None = None
+    calibration: Path | None = None
+    mask: Path | None = None
+    thresholds: Thresholds | None = None
+
+
+def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
+    """The cluster file, and the files to send."""
+    cell = read_cell(request.cell)
+    given = (
+        read_geometry(request.geometry, request.distance_mm, request.photon_ev) if request.geometry else None
+    )
+    files = [open_frames(path, given) for path in request.files]
+    if not (n_frames := sum(map(len, files))):
+        raise InputError("Those files hold no frames.")
+    geometry = given or parse_geometry(files[0].own_geometry().text()).supplied(
+        request.distance_mm, request.photon_ev
+    )
+    if geometry.photon_ev is not None:
+        files = [replace(file, photon_ev=np.full(len(file), np.nan)) for file in files]
+    geometry = _completed(geometry, files)
+
+    (folder / "detector.geom").write_text(geometry.text())
+    (folder / "sample.cell").write_text(cell.text())
+    calibration = request.calibration.resolve() if request.calibration else _scale_from(geometry, folder)
+    thresholds, addresses = request.thresholds or Thresholds(), free_addresses()
+    workers = min(1 + n_frames // _FRAMES_A_WORKER, max(1, len(os.sched_getaffinity(0)) // 4))
+    counts: dict[Role, int] = {"worker": workers}
+    cluster = Cluster(
+        detector=DetectorConfig(
+            "detector.geom",
+            RATE_HZ,
+            calibration=str(calibration) if calibration else None,
+            mask=str(request.mask.resolve()) if request.mask else None,
+            min_peaks=thresholds.min_peaks,
+            false_peaks=thresholds.false_peaks,
+            lone_pixels=thresholds.lone_pixels,
+            resend_window_s=RESEND_WINDOW_S,
+        ),
+        instrument=InstrumentConfig(counter=next(addresses)),
+        indexing=IndexingConfig("sample.cell"),
+        node=local_nodes(counts, addresses),
+    )
+    write_cluster(cluster, folder / "cluster.toml")
+    return folder / "cluster.toml", files
+
+
+def _completed(geometry: Geometry, files: list[FrameFile]) -> Geometry:
+    """Take what the geometry lacks from the files' headers."""
+    distances_mm = np.concatenate([file.distance_mm for file in files])
+    energies_ev = np.concatenate([file.photon_ev for file in files])
+    if geometry.distance_mm is None and np.isfinite(distances_mm).all():
+        if np.ptp(distances_mm) > _SAME_DISTANCE_MM:
+            raise InputError(
+                f"These frames were taken at distances from {distances_mm.min():g} to {distances_mm.max():g} mm. "
+                "Replay each distance on its own."
+            )
+        geometry = geometry.supplied(distance_mm=float(np.median(distances_mm)))
+    if (
+        geometry.photon_ev is None
+        and (known := energies_ev[np.isfinite(energies_ev) & (energies_ev > 0)]).size
+    ):
+        geometry = geometry.supplied(photon_ev=float(np.median(known)))
+    geometry.require_complete()
+    return geometry
+
+
+def _scale_from(geometry: Geometry, folder: Path) -> Path | None:
+    """A calibration for frames that are corrected already, but not in photons, as the geometry says."""
+    photon_ev = geometry.photon_ev or 0.0
+    adu_per_photon = np.ones(geometry.shape, np.float32)
+    for panel in geometry.panels:
+        adu_per_photon[panel.area] = (
+            panel.adu_per_ev * photon_ev if panel.adu_per_ev else panel.adu_per_photon or 1
+        )
+    if np.allclose(adu_per_photon, 1, atol=0.25):
+        return None
+    gain = adu_per_photon * 1000 / photon_ev
+    Calibration(np.zeros_like(gain), gain, photon_ev).save(folder / "calibration.npz")
+    return Path("calibration.npz")

@@ -1,0 +1,95 @@
+"""`beamloop replay`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from beamloop.cli._options import Json, print_json
+
+if TYPE_CHECKING:
+    from beamloop.adapters.replay.report import FrameReport
+    from beamloop.model.results import Result
+
+_MOST_FRAMES_LISTED = 40
+
+
+def replay(
+    files: Annotated[list[Path], typer.Argument(metavar="FILE...", help="CBF, CXI or NXmx master files.")],
+    cell: Annotated[Path, typer.Option(help="A CrystFEL cell file, or a PDB file.")],
+    geom: Annotated[Path | None, typer.Option(help="A CrystFEL geometry. Default: the files' own.")] = None,
+    distance_mm: Annotated[float | None, typer.Option(help="In place of the geometry's.")] = None,
+    photon_ev: Annotated[float | None, typer.Option(help="In place of the geometry's.")] = None,
+    calibration: Annotated[Path | None, typer.Option(help="An .npz, for raw detector words.")] = None,
+    mask: Annotated[Path | None, typer.Option(help="An .npy that is true for bad pixels.")] = None,
+    min_peaks: Annotated[int, typer.Option(help="A frame with this many peaks is a hit.")] = 12,
+    lone_pixels: Annotated[bool, typer.Option("--lone-pixels", help="One pixel can be a peak.")] = False,
+    out: Annotated[Path | None, typer.Option(help="Keep the cluster's files in this new folder.")] = None,
+    as_json: Json = False,
+) -> None:
+    """Send recorded frames through a whole cluster on this machine, and show what became of them."""
+    import tempfile
+
+    from rich.console import Console
+
+    from beamloop.adapters.replay import run, setup
+    from beamloop.adapters.replay.report import frame_reports
+    from beamloop.config.detector import Thresholds
+    from beamloop.config.file import read_cluster
+    from beamloop.deploy.process import run_process
+    from beamloop.errors import InputError
+
+    thresholds = Thresholds(min_peaks, min(0.05, min_peaks / 4), lone_pixels)
+    request = setup.Request(files, cell, geom, distance_mm, photon_ev, calibration, mask, thresholds)
+    results: list[Result] = []
+
+    async def play() -> None:
+        results.append(await run.replay(cluster_file, opened, status.update))
+
+    with tempfile.TemporaryDirectory(prefix="beamloop-replay-") as scratch:
+        folder = out or Path(scratch)
+        try:
+            folder.mkdir(parents=True, exist_ok=True)
+        except OSError as error:
+            raise InputError(f"Cannot make {folder}: {error.strerror}. Choose another folder.") from None
+        if (folder / "cluster.toml").exists():
+            raise InputError(f"{folder} holds a cluster already. Choose a new folder.")
+        with Console(stderr=True).status("Reading the files' headers") as status:
+            cluster_file, opened = setup.prepare(request, folder)
+            run_process("replay", play)
+        if not results:
+            raise typer.Exit(130)
+        reports = list(frame_reports(read_cluster(cluster_file), opened))
+    if as_json:
+        for value in (*reports, results[0]):
+            print_json(value)
+    else:
+        _show(reports, results[0])
+
+
+def _show(reports: "list[FrameReport]", result: "Result") -> None:
+    from rich import box
+    from rich.table import Table
+
+    from beamloop.cli._render import plain, show
+
+    table = Table(
+        "file", "frame", "peaks", "outcome", "cell (angstrom, degrees)", "resolution", box=box.SIMPLE_HEAD
+    )
+    for report in reports[:_MOST_FRAMES_LISTED]:
+        table.add_row(
+            plain(Path(report.file).name),
+            str(report.event),
+            str(report.n_peaks),
+            "indexed" if report.crystals else "hit" if report.hit else "blank",
+            "\n".join(" ".join(f"{value:.1f}" for value in crystal.cell) for crystal in report.crystals),
+            "\n".join(f"{crystal.resolution_a:.2f}" for crystal in report.crystals),
+        )
+    if len(reports) > _MOST_FRAMES_LISTED:
+        table.caption = f"and {len(reports) - _MOST_FRAMES_LISTED:,} more, which --json lists"
+    show(table)
+    print(
+        f"{result.edge.coverage.included:,} frames, {result.edge.hits:,} hits, {result.remote.indexed:,} indexed."
+    )
+    for warning in result.warnings:
+        show(plain(f"! {warning}", "bold yellow"))
