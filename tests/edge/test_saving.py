@@ -153,7 +153,7 @@ def test_a_block_that_was_cut_short_is_made_and_sent_again():
 @pytest.mark.parametrize(
     ("pixels", "cause"),
     [
-        (np.zeros((2, *SHAPE), np.float32), "not float32"),
+        (np.zeros((2, *SHAPE), np.float64), "not float64"),
         (np.zeros((3, *SHAPE), np.uint16), "2 frames"),
         (np.zeros(SHAPE, np.uint16), "rows x columns"),
         ([np.zeros(SHAPE, np.uint16), np.zeros(SHAPE, np.uint8)], "same shape and type"),

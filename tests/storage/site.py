@@ -6,6 +6,7 @@ from functools import partial
 
 import numpy as np
 
+from beamloop.archive import node as archive
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
@@ -60,13 +61,15 @@ def cluster_of(nodes):
 
 
 class Site:
-    def __init__(self, seed=0, edges=3, racks=None, disk_gib=None, hit_bytes=200):
+    def __init__(self, seed=0, edges=3, racks=None, disk_gib=None, hit_bytes=200, archives=0):
         self.world = World(seed)
         self.edges = [
             Node(f"edge{n}", "edge", f"edge{n}:1", rack=racks and racks[n], threads=1, disk_gib=disk_gib)
             for n in range(edges)
         ]
-        self.cluster = cluster_of(self.edges)
+        self.archives = [Node(f"archive{n}", "archive", f"archive{n}:1") for n in range(archives)]
+        self.world.link.remote = {node.name for node in self.archives} | {"broker"}
+        self.cluster = cluster_of(self.edges + self.archives)
         self.hit_bytes = hit_bytes
         self.lanes = []
         self.offered_at, self.saved_at, self.lost = {}, {}, {}
@@ -75,6 +78,8 @@ class Site:
         for node in self.edges:
             reducer = EveryThirdHits(self.hit_bytes)
             self.world.start(node.name, partial(edge.run, cluster=self.cluster, node=node, reducer=reducer))
+        for node in self.archives:
+            self.world.start(node.name, partial(archive.run, cluster=self.cluster, node=node))
         host = self.world.host("detector")
         for number in range(len(self.edges) if lanes is None else lanes):
             lane = Lane(host, self.edges, number, window_s, on_saved=self._saved, on_lost=self._lost)

@@ -12,7 +12,7 @@ import itertools
 import logging
 from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack, closing
-from functools import partial
+from functools import cache, partial
 from typing import Any, Self, cast, get_args
 
 import numpy as np
@@ -213,11 +213,16 @@ class Lane:
         self._settled.set()
 
 
+@cache
+def _type_name(dtype: np.dtype[Any]) -> str:
+    return dtype.name
+
+
 def _pack(ticket: int, run: int, info: Table, pixels: Pixels) -> tuple[FrameBlock, list[Buffer]]:
     if len(pixels) != len(info) or pixels[0].ndim != 2:
         raise InputError(f"There must be {len(info)} frames of rows x columns, one for each row of `info`.")
     dtype, shape = pixels[0].dtype, pixels[0].shape
-    if dtype.kind not in "iu":
+    if (type_name := _type_name(dtype)) not in get_args(PixelType):
         raise InputError(
             f"Pixels must be one of {', '.join(get_args(PixelType))}, not {dtype}. Send raw counts."
         )
@@ -231,7 +236,7 @@ def _pack(ticket: int, run: int, info: Table, pixels: Pixels) -> tuple[FrameBloc
         run,
         len(info),
         (shape[0], shape[1]),
-        cast(PixelType, f"{'u' * (dtype.kind == 'u')}int{8 * dtype.itemsize}"),
+        cast(PixelType, type_name),
     )
     little_endian = dtype.newbyteorder("<")
     return message, [

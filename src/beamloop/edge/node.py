@@ -23,7 +23,7 @@ from beamloop.storage.service import Storage
 log = logging.getLogger(__name__)
 
 BATCH_PERIOD_S = 0.015  # The least time between two batches. A block that finds the node idle does not wait.
-BATCH_BYTES = 32 << 20  # Of pixels. A batch ends with the block that passes this.
+BATCH_BYTES = 2 << 20  # Of pixels; the block that passes this ends a batch. It crosses the link in one piece.
 WINDOW_BYTES = 1 << 30  # Raw bytes that one connection may have unanswered. Reduced, they take far less.
 # Reduced, over all connections. Beyond it the node is in trouble and takes no more.
 MAX_UNSAVED_BYTES = 1 << 30

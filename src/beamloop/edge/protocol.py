@@ -10,7 +10,7 @@ HEARTBEAT_S = 0.25
 MAX_FRAMES_A_BLOCK = 4096
 
 Count = Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)]
-PixelType = Literal["uint8", "uint16", "uint32", "uint64", "int8", "int16", "int32", "int64"]
+PixelType = Literal["uint8", "uint16", "uint32", "uint64", "int8", "int16", "int32", "int64", "float32"]
 
 
 class FrameBlock(Message, frozen=True):

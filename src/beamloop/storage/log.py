@@ -15,7 +15,7 @@ from typing import NoReturn
 import numpy as np
 
 from beamloop.errors import Corrupt, Refused
-from beamloop.model.records import Kind, Table
+from beamloop.model.records import BatchId, Kind, Table
 from beamloop.net.host import Host
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch
@@ -27,6 +27,7 @@ log = logging.getLogger(__name__)
 
 MAX_WAITING_BYTES = 512 << 20  # Beyond it, appends are refused.
 MAX_READ_BATCHES = 256
+MAX_LISTED_BATCHES = 512
 CACHED_INDEXES = 32
 
 
@@ -133,6 +134,19 @@ class Log:
             self._set_aside(segment, error)
             return []
         return [batch for batch in batches if batch]
+
+    async def sizes(self, wanted: BatchSet) -> list[tuple[BatchId, int]]:
+        """Of those that lie whole in the oldest segment that has any."""
+        segment = next((one for one in self.segments if one.whole.overlaps(wanted)), None)
+        if segment is None:
+            return []
+        try:
+            entries = await self.entries(segment)
+        except (OSError, Corrupt) as error:
+            self._set_aside(segment, error)
+            return []
+        entries = entries[files.among(entries, wanted) & entries["whole"]][:MAX_LISTED_BATCHES]
+        return [(BatchId(one[0], one[1]), one[3] + one[4]) for one in entries.tolist()]
 
     async def entries(self, segment: Segment) -> Table:
         """Raises `OSError` or `Corrupt`."""

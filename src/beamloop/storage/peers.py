@@ -10,6 +10,7 @@ from beamloop.config.cluster import Node
 from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
+from beamloop.storage.batchset import BatchSet
 from beamloop.storage.placement import in_order_of_preference
 from beamloop.storage.protocol import AskHoldings, Holdings
 
@@ -17,6 +18,11 @@ POLL_S = 0.25
 POLLS_PER_S = 50  # Over all peers, so that large clusters ask less often.
 POLL_TIMEOUT_S = 1.0
 SHUN_S = 3.0
+GRACE_S = 5.0  # A peer that has been silent for less than this is taken to hold what it last reported.
+
+
+def poll_period_s(n_nodes: int) -> float:
+    return max(POLL_S, n_nodes / POLLS_PER_S)
 
 
 @dataclass(eq=False, slots=True)
@@ -47,6 +53,18 @@ class Peers:
         peers = sorted(self.by_name.values(), key=lambda peer: (not peer.accepting, now < peer.shunned_until))
         return [peer.node.name for peer in peers]
 
+    def answering(self) -> list[tuple[Node, Holdings]]:
+        return [
+            (peer.node, peer.holdings) for peer in self.by_name.values() if peer.reachable and peer.holdings
+        ]
+
+    def vouched_for(self) -> BatchSet | None:
+        """All that the peers hold. None while one that has never answered may yet do so."""
+        now = self._host.now()
+        recent = [peer for peer in self.by_name.values() if peer.reachable or now < peer.asked_at + GRACE_S]
+        known = [peer.holdings.batches for peer in recent if peer.holdings]
+        return BatchSet.union(known) if len(known) == len(recent) else None
+
     def shun(self, name: str) -> None:
         self.by_name[name].shunned_until = self._host.now() + SHUN_S
 
@@ -54,7 +72,7 @@ class Peers:
         await asyncio.gather(*map(self._poll, self.by_name.values()))
 
     async def _poll(self, peer: Peer) -> NoReturn:
-        period_s = max(POLL_S, len(self.by_name) / POLLS_PER_S)
+        period_s = poll_period_s(len(self.by_name))
         with closing(Caller(self._host, peer.node.address)) as caller, closing(peer.copies):
             while True:
                 asked_at = self._host.now()

@@ -13,7 +13,7 @@ from beamloop.net.wire import Message
 from beamloop.storage.batchset import BatchSet
 
 HEARTBEAT_S = 0.1
-MAX_BATCHES_A_FETCH = 1024
+MAX_BATCHES_A_FETCH = 256
 
 
 class SaveBatch(Message, frozen=True):
@@ -52,8 +52,22 @@ class Followed(Message, frozen=True):
     caught_up: bool
 
 
+class AskSizes(Message, frozen=True):
+    batches: BatchSet
+
+
+class BatchSizes(Message, frozen=True):
+    """The oldest few of those asked about that the node holds whole, and the bytes that each takes."""
+
+    sizes: list[tuple[BatchId, int]]
+
+
+class Probe(Message, frozen=True):
+    """Measures the round trip. The answer is `Done`."""
+
+
 class AskHoldings(Message, frozen=True):
-    pass
+    archived: BatchSet | None = None  # From an archive node: what the archive now holds twice.
 
 
 class Holdings(Message, frozen=True):
@@ -63,3 +77,4 @@ class Holdings(Message, frozen=True):
     whole: BatchSet  # Those of `batches` that it holds with their pixels, or that have none.
     archived: BatchSet  # Batches of any node that, as far as this one has heard, the archive holds twice.
     accepting: bool  # Whether it can store more.
+    pulling: bool = False  # It is an archive node that reaches the edge.

@@ -14,12 +14,15 @@ from beamloop.storage.log import Log
 from beamloop.storage.peers import Peers
 from beamloop.storage.protocol import (
     AskHoldings,
+    AskSizes,
     BatchSaved,
+    BatchSizes,
     CopyBatches,
     FetchBatches,
     Fetched,
     FollowLog,
     Holdings,
+    Probe,
     SaveBatch,
 )
 from beamloop.storage.upkeep import Upkeep
@@ -35,9 +38,13 @@ class Storage:
         self._node = node
         self.log = Log(host, None if node.disk_gib is None else int(node.disk_gib * 2**30))
         self.peers = Peers(host, node, nodes)
-        self.writer = Writer(self.log, self.peers)
+        self.writer = Writer(self.log, self.peers, nodes.index(node))
         self.archived = BatchSet()
+        self.pulling = False
+        self.opened = asyncio.Event()
         self.router = Router()
+        self.router.call(AskSizes, self._sizes)
+        self.router.call(Probe, self._probe)
         self.router.call(SaveBatch, self._save)
         self.router.call(CopyBatches, self._copy)
         self.router.call(FetchBatches, self._fetch)
@@ -47,6 +54,7 @@ class Storage:
     async def run(self) -> None:
         """Nothing is answered until the disk has been read."""
         await self.log.open()
+        self.opened.set()
         async with self._host.listen(self._node.address, self.router), asyncio.TaskGroup() as tasks:
             tasks.create_task(self.log.commit_forever())
             tasks.create_task(self.peers.run())
@@ -89,8 +97,16 @@ class Storage:
             batches = [Batch.of(one.header.id, [select_rows(one.records(), request.rows)]) for one in batches]
         return Fetched(), [part for batch in batches for part in batch.parts()]
 
-    async def _holdings(self, _: AskHoldings, __: memoryview) -> Answer:
-        return Holdings(self.log.batches, self.log.whole, self.archived, accepting=not self.log.trouble)
+    async def _sizes(self, request: AskSizes, _: memoryview) -> Answer:
+        return BatchSizes(await self.log.sizes(request.batches))
+
+    async def _probe(self, _: Probe, __: memoryview) -> Answer:
+        return Done()
+
+    async def _holdings(self, request: AskHoldings, _: memoryview) -> Answer:
+        if request.archived is not None:
+            self.archived = request.archived
+        return Holdings(self.log.batches, self.log.whole, self.archived, not self.log.trouble, self.pulling)
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:
         await Feed(self.log, request).serve(connection)

@@ -23,13 +23,22 @@ PARTNER_PATIENCE_S = 0.1
 COPY_TIMEOUT_S = 5.0
 MAX_PARTNERS_TRIED = 12
 HASH_IN_PLACE_BYTES = 1 << 20
+_PLACE_BITS = 8
+
+
+def writer_place(stream: int) -> int:
+    """A stream is random but for its lowest bits, by which the archive spreads the streams evenly over its nodes."""
+    return stream % (1 << _PLACE_BITS)
 
 
 class Writer:
-    def __init__(self, log: Log, peers: Peers) -> None:
+    def __init__(self, log: Log, peers: Peers, place: int) -> None:
+        """`place` is the node's, among those of its tier."""
         self._log = log
         self._peers = peers
-        self._stream = log.host.random.getrandbits(63)
+        self._stream = log.host.random.getrandbits(63 - _PLACE_BITS) << _PLACE_BITS | place % (
+            1 << _PLACE_BITS
+        )
         self._sequences = itertools.count()
 
     @property

@@ -1,0 +1,212 @@
+"""The archive node: it dials the edge, pulls its share of what the archive lacks, and saves it on two archive nodes.
+
+It keeps no cursor. What is left to do is always what the edge holds minus what the archive holds, so it resumes after
+any break. The edge is told only of batches that two archive nodes have both reported as synced.
+"""
+
+import asyncio
+import itertools
+from contextlib import ExitStack, closing, suppress
+from dataclasses import dataclass
+from functools import partial
+from typing import NoReturn
+
+from beamloop.archive.shares import fetches_for, held_twice, share_of
+from beamloop.archive.window import Window
+from beamloop.config.cluster import Cluster, Node
+from beamloop.errors import BeamloopError, Corrupt, InputError
+from beamloop.model.records import BatchId
+from beamloop.net.calls import Caller, Done, expect, keep_trying
+from beamloop.net.health import Health, answer_health
+from beamloop.net.host import Host
+from beamloop.storage.batch import Batch, parse_all
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.peers import poll_period_s
+from beamloop.storage.protocol import (
+    AskHoldings,
+    AskSizes,
+    BatchSizes,
+    FetchBatches,
+    Fetched,
+    Holdings,
+    Probe,
+)
+from beamloop.storage.service import Storage
+
+ASK_TIMEOUT_S = 2.0
+FETCH_TIMEOUT_S = 10.0
+BUSY_PROBE_S = 0.01
+IDLE_PROBE_S = 0.25
+MAX_UNSAVED_BYTES = 256 << 20  # Pulled and not yet synced twice. Beyond it, nothing more is asked for.
+
+
+@dataclass(eq=False, slots=True)
+class _Source:
+    """An edge node. Pixels have a connection of their own."""
+
+    questions: Caller
+    pixels: Caller
+    whole: BatchSet | None = None  # What it holds. None while it does not answer.
+
+
+class Archive:
+    def __init__(self, host: Host, cluster: Cluster, node: Node) -> None:
+        self._host = host
+        self._name = node.name
+        self.storage = Storage(host, node, cluster.nodes("archive"))
+        self._sources = [
+            _Source(Caller(host, one.address), Caller(host, one.address)) for one in cluster.nodes("edge")
+        ]
+        self._window = Window()
+        self._claimed = BatchSet()  # About to be fetched, crossing, or being saved.
+        self._turn = asyncio.Lock()
+        self._room = asyncio.Event()
+        self._unsaved_bytes = 0
+        self._pulled_bytes = 0
+        self._pull_after = 0.0
+
+    async def run(self) -> None:
+        with ExitStack() as stack:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self.storage.run())
+                await self.storage.opened.wait()
+                for source in self._sources:
+                    stack.enter_context(closing(source.questions))
+                    stack.enter_context(closing(source.pixels))
+                    tasks.create_task(self._poll(source))
+                    tasks.create_task(keep_trying(partial(self._pull, source)))
+                await self._probe_forever(tasks)
+
+    def health(self) -> Health:
+        at_edge = BatchSet.union(source.whole for source in self._sources if source.whole)
+        gauges = {
+            "backlog_batches": len(at_edge - self._held_twice()),
+            "pulled_bytes_total": self._pulled_bytes,
+            "window_bytes": self._window.size_bytes,
+            "round_trip_s": self._window.round_trip_s,
+        }
+        alarms = self.storage.alarms()
+        if not self.storage.pulling:
+            alarms.append("link: No edge node answers. Their disks fill until it is back.")
+        return Health(
+            not self.storage.writer.trouble, gauges=self.storage.gauges() | gauges, alarms=tuple(alarms)
+        )
+
+    def _held_twice(self) -> BatchSet:
+        return held_twice([self.storage.log.whole, *(one.whole for _, one in self.storage.peers.answering())])
+
+    def _wanted_from(self, source: _Source) -> BatchSet:
+        storage = self.storage
+        elsewhere = storage.peers.vouched_for()
+        if (
+            source.whole is None
+            or elsewhere is None
+            or storage.log.trouble
+            or self._host.now() < self._pull_after
+        ):
+            return BatchSet()
+        others = (node.name for node, one in storage.peers.answering() if one.accepting and one.pulling)
+        missing = source.whole - storage.log.whole - elsewhere - self._claimed
+        return share_of(self._name, sorted([self._name, *others]), missing)
+
+    async def _poll(self, source: _Source) -> NoReturn:
+        while True:
+            try:
+                question = AskHoldings(archived=self._held_twice())
+                source.whole = (
+                    await source.questions.call(question, Holdings, timeout_s=ASK_TIMEOUT_S)
+                ).whole
+            except BeamloopError:
+                source.whole = None
+                source.pixels.close()
+            if not self.storage.pulling:
+                # The link comes back for all at once. Each waits to hear of the others before it takes its share.
+                self._pull_after = self._host.now() + 2 * poll_period_s(len(self.storage.peers.by_name))
+            self.storage.pulling = any(one.whole is not None for one in self._sources)
+            await asyncio.sleep(poll_period_s(len(self._sources)) * self._host.random.uniform(0.8, 1.2))
+
+    async def _pull(self, source: _Source) -> None:
+        async with asyncio.TaskGroup() as fetches:
+            while wanted := self._wanted_from(source):
+                answer = await source.questions.call(AskSizes(wanted), BatchSizes, timeout_s=ASK_TIMEOUT_S)
+                if not answer.sizes:
+                    return
+                # The other holder's task may have claimed some in the meantime.
+                wanted = self._wanted_from(source)
+                sizes = [(batch, size_bytes) for batch, size_bytes in answer.sizes if batch in wanted]
+                planned = list(fetches_for(sizes, self._window.size_bytes))
+                unsent = BatchSet.of(batch for batches, _ in planned for batch in batches)
+                self._claimed.update(unsent)
+                try:
+                    for batches, size_bytes in planned:
+                        await self._admit(size_bytes)
+                        fetch = fetches.create_task(self._fetch(source, batches, size_bytes))
+                        fetch.add_done_callback(partial(self._release, batches))
+                        unsent -= BatchSet.of(batches)
+                        # Let it start: a task that is cancelled before that would keep its part of the window.
+                        await asyncio.sleep(0)
+                finally:
+                    self._claimed -= unsent
+
+    def _release(self, batches: list[BatchId], _: object) -> None:
+        for batch in batches:
+            self._claimed.discard(batch)
+
+    async def _admit(self, size_bytes: int) -> None:
+        async with self._turn:
+            while self._unsaved_bytes > MAX_UNSAVED_BYTES or not self._window.admit(size_bytes):
+                self._room.clear()
+                await self._room.wait()
+
+    async def _fetch(self, source: _Source, batches: list[BatchId], size_bytes: int) -> None:
+        try:
+            packet = await source.pixels.exchange(
+                FetchBatches(batches, pixels=True), timeout_s=FETCH_TIMEOUT_S
+            )
+        finally:
+            self._window.arrived(size_bytes)
+            self._room.set()
+        expect(packet, Fetched)
+        found = list(parse_all(packet.payload))
+        if not all(batch.header.whole and batch.pixels_intact() for batch in found):
+            raise Corrupt("Pixels were damaged on their way from the edge.")
+        self._pulled_bytes += len(packet.payload)
+        self._unsaved_bytes += size_bytes
+        try:
+            await self._save(found)
+        finally:
+            self._unsaved_bytes -= size_bytes
+            self._room.set()
+
+    async def _save(self, batches: list[Batch]) -> None:
+        """With no partner, one copy is kept so that the link is not wasted. Repair makes the second."""
+        if not self.storage.writer.trouble:
+            with suppress(BeamloopError):
+                await self.storage.writer.store(batches)
+        await self.storage.log.append(batches)
+
+    async def _probe_forever(self, tasks: asyncio.TaskGroup) -> None:
+        probed_at = self._host.now()
+        for turn in itertools.count():
+            await asyncio.sleep(BUSY_PROBE_S)
+            sources = [source for source in self._sources if source.whole is not None]
+            if sources and (self._window.crossing_bytes or self._host.now() > probed_at + IDLE_PROBE_S):
+                probed_at = self._host.now()
+                tasks.create_task(self._probe(sources[turn % len(sources)]))
+
+    async def _probe(self, source: _Source) -> None:
+        began = self._host.now()
+        with suppress(BeamloopError):
+            await source.questions.call(Probe(), Done, timeout_s=ASK_TIMEOUT_S)
+            self._window.probed(self._host.now() - began, self._host.now())
+            self._room.set()
+
+
+async def run(host: Host, cluster: Cluster, node: Node) -> None:
+    if len(cluster.nodes("archive")) < 2:
+        raise InputError(
+            "The archive keeps two copies, but the cluster file has one archive node. Add another."
+        )
+    archive = Archive(host, cluster, node)
+    answer_health(archive.storage.router, archive.health)
+    await archive.run()

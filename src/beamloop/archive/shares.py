@@ -1,0 +1,54 @@
+"""Which archive node pulls what, and what the edge may be told is safe. No I/O."""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+from beamloop.model.records import BatchId
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.protocol import MAX_BATCHES_A_FETCH
+from beamloop.storage.writer import writer_place
+
+MAX_FETCH_BYTES = 1 << 20
+FETCHES_A_WINDOW = 4
+WINDOWS_CLAIMED = (
+    4  # More would keep two nodes pulling the same batches long after their shares have changed.
+)
+
+
+def share_of(name: str, pullers: Sequence[str], batches: BatchSet) -> BatchSet:
+    """Whole streams, dealt out by their writers. Nodes that disagree on `pullers` only pull twice, or late."""
+    mine = {
+        stream: bounds
+        for stream, bounds in batches.bounds.items()
+        if pullers[writer_place(stream) % len(pullers)] == name
+    }
+    return BatchSet(mine)
+
+
+def held_twice(holdings: Iterable[BatchSet]) -> BatchSet:
+    once, twice = BatchSet(), BatchSet()
+    for held in holdings:
+        twice.update(once & held)
+        once.update(held)
+    return twice
+
+
+def fetches_for(
+    sizes: Iterable[tuple[BatchId, int]], window_bytes: float
+) -> Iterator[tuple[list[BatchId], int]]:
+    """The batches of the next few fetches, and the size of each. Small batches go together."""
+    fetch_bytes, left_bytes = (
+        min(window_bytes / FETCHES_A_WINDOW, MAX_FETCH_BYTES),
+        WINDOWS_CLAIMED * window_bytes,
+    )
+    batches: list[BatchId] = []
+    total_bytes = 0
+    for batch, size_bytes in sizes:
+        if batches and (total_bytes + size_bytes > fetch_bytes or len(batches) == MAX_BATCHES_A_FETCH):
+            yield batches, total_bytes
+            if (left_bytes := left_bytes - total_bytes) <= 0:
+                return
+            batches, total_bytes = [], 0
+        batches.append(batch)
+        total_bytes += size_bytes
+    if batches:
+        yield batches, total_bytes

@@ -1,0 +1,62 @@
+"""How many bytes of pixels may be crossing the link. No I/O.
+
+Peak lists wait in the same queue as pixels, so the window follows the round trip of small probes: it aims at a queue
+of `TARGET_QUEUE_S`, which keeps the link busy and costs a peak list little. Every archive node sees the same queue, so
+they back off together without talking to each other.
+"""
+
+import math
+from collections import deque
+
+TARGET_QUEUE_S = 0.02
+LEAST_BYTES = 32 << 10
+MOST_BYTES = 256 << 20
+PROBES_FILTERED = 4  # The least of this many counts, since jitter and busy processes only ever add time.
+RISE_GAIN = 0.4
+FALL_GAIN = 0.5
+REBASE_AFTER_S = 2.0
+
+
+class Window:
+    def __init__(self) -> None:
+        self.size_bytes: float = LEAST_BYTES
+        self.crossing_bytes = 0
+        self.round_trip_s = 0.0
+        self._base_s = math.inf  # The round trip of an empty link.
+        self._probes: deque[float] = deque(maxlen=PROBES_FILTERED)
+        self._probed_at = -math.inf
+        self._limited = False  # Since the last probe, the window has held something back.
+        self._shut_since = math.inf
+
+    def admit(self, size_bytes: int) -> bool:
+        """If true, the bytes count as crossing until `arrived`. An empty window admits anything."""
+        if self.crossing_bytes and self.crossing_bytes + size_bytes / 2 > self.size_bytes:
+            self._limited = True
+            return False
+        self.crossing_bytes += size_bytes
+        return True
+
+    def arrived(self, size_bytes: int) -> None:
+        self.crossing_bytes -= size_bytes
+
+    def probed(self, round_trip_s: float, now: float) -> None:
+        self._probes.append(round_trip_s)
+        self.round_trip_s = min(self._probes)
+        self._base_s = min(self._base_s, round_trip_s)
+        aim_s = self._base_s + TARGET_QUEUE_S
+        # Scaling the window by this ratio would meet the aim. Each probe takes a part of that step.
+        ratio = min(aim_s / max(self.round_trip_s, 1e-6), 2.0)
+        part = min((now - self._probed_at) / aim_s, 1.0)
+        if ratio < 1:
+            self.size_bytes = max(self.size_bytes * ratio ** (FALL_GAIN * part), LEAST_BYTES)
+        elif self._limited:
+            # The added term evens out the shares of several nodes.
+            grown = self.size_bytes * ratio ** (RISE_GAIN * part) + LEAST_BYTES * part / 2
+            self.size_bytes = min(grown, MOST_BYTES)
+        self._probed_at, self._limited = now, False
+        # A delay that outlasts a shut window is not ours: the route has changed.
+        self._shut_since = (
+            min(self._shut_since, now) if ratio < 1 and self.size_bytes == LEAST_BYTES else math.inf
+        )
+        if now > self._shut_since + REBASE_AFTER_S:
+            self._base_s, self._shut_since = self.round_trip_s, math.inf
