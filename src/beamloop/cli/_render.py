@@ -112,7 +112,12 @@ def _metric_table(result: Result, against: Result | None) -> Table:
     for now, before in zip(metrics(result), metrics(against or result), strict=True):
         call = Text(f"{SYMBOLS[now.call]} {now.call}", COLOURS[now.call])
         table.add_row(
-            now.name, before.value if against else "", now.value, now.range, call if against else ""
+            now.name,
+            before.value if against else "",
+            now.value,
+            now.range,
+            call if against else "",
+            now.factor,
         )
     return table
 
