@@ -154,7 +154,9 @@ class Archive:
 
     async def _admit(self, size_bytes: int) -> None:
         async with self._turn:
-            while self._unsaved_bytes > MAX_UNSAVED_BYTES or not self._window.admit(size_bytes):
+            while self._unsaved_bytes > MAX_UNSAVED_BYTES or not self._window.admit(
+                size_bytes, self._host.now()
+            ):
                 self._room.clear()
                 await self._room.wait()
 
@@ -195,10 +197,10 @@ class Archive:
                 tasks.create_task(self._probe(sources[turn % len(sources)]))
 
     async def _probe(self, source: _Source) -> None:
-        began = self._host.now()
+        self._window.probing(began := self._host.now())
         with suppress(BeamloopError):
             await source.questions.call(Probe(), Done, timeout_s=ASK_TIMEOUT_S)
-            self._window.probed(self._host.now() - began, self._host.now())
+            self._window.probed(began, self._host.now())
             self._room.set()
 
 

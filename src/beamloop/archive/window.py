@@ -8,7 +8,8 @@ they back off together without talking to each other.
 import math
 from collections import deque
 
-TARGET_QUEUE_S = 0.02
+TARGET_QUEUE_S = 0.015
+LATE_QUEUE_S = 0.04
 LEAST_BYTES = 32 << 10
 MOST_BYTES = 256 << 20
 PROBES_FILTERED = 4  # The least of this many counts, since jitter and busy processes only ever add time.
@@ -24,12 +25,22 @@ class Window:
         self.round_trip_s = 0.0
         self._base_s = math.inf  # The round trip of an empty link.
         self._probes: deque[float] = deque(maxlen=PROBES_FILTERED)
+        self._unanswered: deque[float] = deque(
+            maxlen=256
+        )  # When each probe since the last answered one was sent.
         self._probed_at = -math.inf
         self._limited = False  # Since the last probe, the window has held something back.
         self._shut_since = math.inf
 
-    def admit(self, size_bytes: int) -> bool:
+    def admit(self, size_bytes: int, now: float) -> bool:
         """If true, the bytes count as crossing until `arrived`. An empty window admits anything."""
+        # When the link slows, the answers that would show it are stuck in the queue. Their lateness shows it sooner.
+        if (
+            self.crossing_bytes
+            and self._unanswered
+            and now - self._unanswered[0] > self._base_s + LATE_QUEUE_S
+        ):
+            return False
         if self.crossing_bytes and self.crossing_bytes + size_bytes / 2 > self.size_bytes:
             self._limited = True
             return False
@@ -39,7 +50,13 @@ class Window:
     def arrived(self, size_bytes: int) -> None:
         self.crossing_bytes -= size_bytes
 
-    def probed(self, round_trip_s: float, now: float) -> None:
+    def probing(self, now: float) -> None:
+        self._unanswered.append(now)
+
+    def probed(self, sent_at: float, now: float) -> None:
+        while self._unanswered and self._unanswered[0] <= sent_at:
+            self._unanswered.popleft()
+        round_trip_s = now - sent_at
         self._probes.append(round_trip_s)
         self.round_trip_s = min(self._probes)
         self._base_s = min(self._base_s, round_trip_s)

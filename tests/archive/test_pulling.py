@@ -1,0 +1,100 @@
+"""Archive nodes and edge nodes on both sides of a narrow link, in virtual time."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from beamloop.archive.window import LEAST_BYTES, Window
+from beamloop.net.calls import Caller, Done
+from beamloop.storage.client import LogClient
+from beamloop.storage.protocol import Probe
+from tests.storage.site import Site
+
+
+def pixel_bytes(site):
+    return site.hit_bytes * sum(frame % 3 == 0 for frame in site.saved_at)
+
+
+@pytest.mark.parametrize("archives", [2, 4])
+def test_pixels_cross_once_land_twice_and_the_edge_hears_of_it(archives):
+    site = Site(edges=4, archives=archives, hit_bytes=30_000)
+
+    async def story():
+        await site.start()
+        await site.beam(3)
+        await asyncio.sleep(2)
+        return await LogClient(site.world.host("ledger"), site.edges).holdings()
+
+    holdings = site.world.run(story())
+    assert all(one.batches and one.batches <= one.archived for one in holdings.values())
+    assert {len(holders) for holders in site.holders(site.archives).values()} == {2}
+    assert site.fewest_copies(site.archives) == 2
+    assert site.world.link.carried_bytes < 1.05 * pixel_bytes(site)
+
+
+def test_transfers_resume_after_the_link_and_nodes_on_both_sides_have_failed():
+    site = Site(archives=3, hit_bytes=30_000)
+
+    async def story():
+        await site.start()
+        await site.beam(1)
+        site.world.set_link_down(True)
+        await site.beam(2)
+        await asyncio.sleep(60)
+        site.world.link.bytes_per_s = 2e6
+        site.world.set_link_down(False)
+        await site.beam(2)
+        site.world.power_loss("edge0")
+        await site.beam(1)
+        site.world.partition(["archive1"], [node.name for node in site.edges])
+        await site.beam(1)
+        await asyncio.sleep(15)
+
+    site.world.run(story())
+    assert site.fewest_copies(site.archives) >= 2
+    assert site.world.link.carried_bytes < 1.2 * pixel_bytes(site)
+
+
+def test_pixels_fill_the_link_and_yield_to_peak_lists_through_a_brown_out():
+    site, trips_s, used = Site(archives=2, hit_bytes=45_000), [], []
+    link = site.world.link
+
+    async def time_a_peak_list(caller):
+        began = site.world.now()
+        await caller.call(Probe(), Done, timeout_s=5)
+        trips_s.append(site.world.now() - began)
+
+    async def run_at(bytes_per_s, seconds, caller):
+        link.bytes_per_s, before = bytes_per_s, link.carried_bytes
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(50 * seconds):
+                tasks.create_task(time_a_peak_list(caller))
+                await asyncio.sleep(0.02)
+            used.append((link.carried_bytes - before) / bytes_per_s / seconds)
+
+    async def story():
+        await site.start()
+        site.world.set_link_down(True)
+        await site.beam(20, blocks_per_s=180)
+        link.bytes_per_s = 18e6
+        site.world.set_link_down(False)
+        await asyncio.sleep(2)
+        caller = Caller(site.world.host("broker"), site.edges[0].address)
+        await run_at(18e6, 1, caller)
+        await run_at(6e6, 20, caller)
+        await run_at(18e6, 3, caller)
+
+    site.world.run(story())
+    assert min(used) > 0.85
+    assert np.percentile(trips_s[50:1050], 99) < 0.15
+
+
+def test_a_longer_route_is_not_taken_for_a_queue_for_ever():
+    window = Window()
+    window.admit(1 << 30, now=0)
+    for step in range(1000):
+        now = step / 100
+        window.admit(1, now)
+        window.probed(now - (0.04 if step < 100 else 0.12), now)
+    assert window.size_bytes > 100 * LEAST_BYTES
