@@ -1,8 +1,8 @@
 """Refining a basis, and weighing the evidence that it is a crystal.
 
-The model: a share of the peaks lie near lattice points, and the rest lie anywhere. A peak's error is heavy-tailed, grows
-with |q|, and has one width along the Ewald sphere (centroids) and another across it (partial reflections). The share
-and both widths are learnt from the frame, so no tolerance has to suit every detector.
+The model: a share of the peaks lie near lattice points, and the rest lie anywhere. A peak's error is heavy-tailed,
+grows with |q|, and has one width along the Ewald sphere (centroids) and another across it (partial reflections).
+The share and both widths are learnt from the frame, so no tolerance has to suit every detector.
 
 The lattice is the given cell, turned, strained and shifted: `q = (g, 1) @ (I + change)`, with 4 x 3 unknowns under a
 Gaussian prior. The evidence is the log of the Bayes factor against "no lattice", with those unknowns integrated out. So
@@ -12,6 +12,7 @@ it already allows for the many orientations and cells that the search has tried.
 import math
 
 import numpy as np
+import numpy.typing as npt
 
 from beamloop.science.indexing.algebra import Floats, determinant, eliminate, inverse, product
 from beamloop.science.jit import kernel
@@ -27,8 +28,8 @@ _PEAK_DENSITY = math.gamma((_TAIL + 3) / 2) / math.gamma(_TAIL / 2) / (_TAIL * m
 @kernel()
 def fit(
     q: Floats, n_trusted: int, start: Floats, reduced: Floats, strain_modes: Floats
-) -> tuple[Floats, float, Floats]:
-    """The refined basis, its evidence, and each peak's probability of belonging to it.
+) -> tuple[Floats, float, npt.NDArray[np.bool_]]:
+    """The refined basis, its evidence, and which peaks more likely than not belong to it.
 
     `q` is sorted by length, and `start` is known to fit only its first `n_trusted`.
     """
@@ -60,7 +61,10 @@ def fit(
             affine[i // 3, i % 3] = system[i, 12] + (i % 4 == 0)
         rounds += n == len(q)
         n = min(len(q), n + n // 2)
-    return inverse(product(ideal, affine)), evidence, members
+    belongs = np.empty(len(q), np.bool_)
+    for peak in range(len(q)):
+        belongs[peak] = members[peak] > 0.5
+    return inverse(product(ideal, affine)), evidence, belongs
 
 
 @kernel()

@@ -13,6 +13,7 @@ from beamloop.errors import InputError
 from beamloop.science.cell import Cell, cell_parameters
 from beamloop.science.indexing.algebra import Floats
 from beamloop.science.indexing.fit import fit
+from beamloop.science.indexing.illusions import is_illusion
 from beamloop.science.indexing.lattice import Lattice
 from beamloop.science.indexing.search import MIN_PEAKS, propose
 from beamloop.science.jit import kernel
@@ -20,7 +21,7 @@ from beamloop.science.jit import kernel
 MAX_CRYSTALS = 6
 MAX_PEAKS = 4000  # Beyond these, the ones at the highest resolution are ignored.
 MIN_EVIDENCE = 10.0
-MAX_STRAIN = 0.05
+_ECHO_RADIANS = 0.05
 _MAX_Q = 2.5  # In 1/angstrom. No detector reaches it.
 
 
@@ -31,7 +32,7 @@ class _Effort(NamedTuple):
     n_fits: int
 
 
-_EFFORTS = (_Effort(32, 0.3, 4, 1), _Effort(80, 0.2, 24, 2), _Effort(200, 0.15, 64, 3))
+_EFFORTS = (_Effort(32, 0.3, 4, 1), _Effort(80, 0.2, 12, 1), _Effort(200, 0.15, 24, 2))
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,14 +78,18 @@ class Indexer:
         lengths = np.sqrt(np.einsum("ij,ij->i", vectors, vectors))
         left = _distinct(vectors, lengths, lengths.argsort()[:MAX_PEAKS], self._lattice.spacing)
         crystals: list[Crystal] = []
-        while len(left) >= MIN_PEAKS + 4 * bool(crystals) and len(crystals) < self._max_crystals:
+        found: list[Floats] = []
+        while len(left) >= MIN_PEAKS + 5 * bool(crystals) and len(found) < self._max_crystals:
             solution = self._search(vectors[left], _EFFORTS[:2] if crystals else _EFFORTS)
             if solution is None:
                 break
+            for other in self._lattice.relabelled(solution.basis):
+                solution = self._better(solution, vectors[left], len(left), other) or solution
             peaks, left = left[solution.members], left[~solution.members]
-            basis = self._lattice.conventional(solution.basis)
-            if not any(self._is_echo(vectors[peaks], crystal) for crystal in crystals):
+            if not any(_is_echo(solution.basis, earlier) for earlier in found):
+                basis = self._lattice.to_conventional @ solution.basis
                 crystals.append(Crystal(basis, resolution_a(lengths[peaks]), peaks))
+            found.append(solution.basis)
         return sorted(crystals, key=lambda crystal: -len(crystal.peaks))
 
     def warm_up(self) -> None:
@@ -93,29 +98,37 @@ class Indexer:
         self.index(hkl @ np.linalg.inv(self._lattice.reduced).T)
 
     def _search(self, q: Floats, efforts: tuple[_Effort, ...]) -> _Solution | None:
-        lattice, best = self._lattice, None
+        best = None
         for effort in efforts:
             chosen = q[: effort.n_peaks]
-            for route in lattice.routes:
+            for route in self._lattice.routes:
                 bases, counts = propose(chosen, *route, effort.step_turns, effort.n_firsts)
                 for k in (-counts).argsort()[: effort.n_fits]:
-                    if counts[k] < 4:
+                    if counts[k] < MIN_PEAKS - 1:
                         break
-                    basis, evidence, members = fit(
-                        q, len(chosen), bases[k], lattice.reduced, lattice.strain_modes
-                    )
-                    if evidence > (best.evidence if best else MIN_EVIDENCE):
-                        best = _Solution(basis, evidence, members > 0.5)
-                        if evidence > 2 * MIN_EVIDENCE and best.members.mean() > 0.55:
-                            return best
+                    best = self._better(best, q, len(chosen), bases[k])
+                    if best and best.evidence > 2 * MIN_EVIDENCE and best.members.mean() > 0.75:
+                        return best
             if best and effort is not efforts[0]:
                 break
         return best
 
-    def _is_echo(self, q: Floats, crystal: Crystal) -> bool:
-        """Whether these peaks are only the stragglers of a crystal that was found before."""
-        hkl = q @ (self.cell.to_primitive @ crystal.basis).T
-        return bool((abs(hkl - hkl.round()).max(axis=1) < 0.3).mean() > 0.6)
+    def _better(self, best: _Solution | None, q: Floats, n_trusted: int, start: Floats) -> _Solution | None:
+        """The refined `start` if it is a crystal and beats `best`, otherwise `best`."""
+        basis, evidence, members = fit(q, n_trusted, start, self._lattice.reduced, self._lattice.strain_modes)
+        # The evidence takes peaks to be independent. Those of a foreign crystal are not, and it shows in long lists.
+        needed = best.evidence if best else MIN_EVIDENCE + min(len(q), 200) / 5
+        if evidence > needed and not is_illusion(q, members, basis):
+            return _Solution(basis, evidence, members)
+        return best
+
+
+def _is_echo(basis: Floats, earlier: Floats) -> bool:
+    """Whether this is an earlier lattice again, fitted to the peaks that strayed from it. Both bases are primitive."""
+    renamed = np.rint(basis @ np.linalg.inv(earlier)) @ earlier
+    return bool(
+        (np.linalg.norm(renamed - basis, axis=1) < _ECHO_RADIANS * np.linalg.norm(basis, axis=1)).all()
+    )
 
 
 @kernel()

@@ -36,7 +36,9 @@ class Lattice:
         self.reduced = _reduce(primitive)
         self.to_conventional = cell.basis @ np.linalg.inv(self.reduced)
         self.rotations = _near_symmetries(self.reduced, 1e-3)
-        self.settings = _near_symmetries(self.reduced, 4 * TOLERANCE)
+        self._relabellings = _without_equivalents(
+            _near_symmetries(self.reduced, 3 * TOLERANCE), self.rotations
+        )
         symmetric = _symmetric_strains(self.reduced, self.rotations)
         self.strain_modes = np.concatenate(
             [[_SCALE_SIGMA * np.eye(3)], _SYMMETRIC_SIGMA * symmetric, _ASYMMETRIC_SIGMA * _all_strains()]
@@ -46,12 +48,9 @@ class Lattice:
         steps = np.array([step for step in itertools.product((-1, 0, 1), repeat=3) if any(step)])
         self.spacing = float(np.linalg.norm(steps @ np.linalg.inv(self.reduced).T, axis=1).min())
 
-    def conventional(self, basis: Floats) -> Floats:
-        """Where two edges are nearly equal, this is the labelling that agrees best with the given cell."""
-        if len(self.settings) > len(self.rotations):
-            options = self.settings @ basis
-            basis = options[_strain_size(options, self.reduced).argmin()]
-        return self.to_conventional @ basis
+    def relabelled(self, basis: Floats) -> list[Floats]:
+        """Other bases of this lattice that nearly have the given shape, as when two edges are almost equal."""
+        return list(self._relabellings[1:] @ basis) if len(self._relabellings) > 1 else []
 
 
 def _reduce(basis: Floats) -> Floats:
@@ -75,6 +74,16 @@ def _near_symmetries(reduced: Floats, strain: float) -> Floats:
     changes = np.array(list(itertools.product(*alike)))
     changes = changes[np.linalg.det(changes).round() == 1]
     return np.asarray(changes[_strain_size(changes @ reduced, reduced) <= strain])
+
+
+def _without_equivalents(changes: Floats, rotations: Floats) -> Floats:
+    """One of each set of changes that differ only by a rotation of the lattice. The identity comes first."""
+    kept = {
+        min(map(bytes, (rotations @ change).astype(np.int8).reshape(-1, 9))): change for change in changes
+    }
+    return np.array(
+        [np.eye(3), *(it for it in kept.values() if not (it == rotations).all(axis=(1, 2)).any())]
+    )
 
 
 def _all_strains() -> Floats:

@@ -12,7 +12,7 @@ from beamloop.science.indexing.algebra import Floats, cross, determinant, dot, n
 from beamloop.science.indexing.vectors import Singles, polish, scan_rings
 from beamloop.science.jit import kernel
 
-MIN_PEAKS = 6
+MIN_PEAKS = 5
 _FITS = 0.22  # A peak fits a vector when q . v is this close to a whole number.
 _NEAR_SHAPES = 32  # Strained cells that are tried for one first vector.
 _SECONDS = 2  # Second vectors that are followed up for one first vector.

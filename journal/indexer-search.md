@@ -1,0 +1,71 @@
+# How the indexer searches, and when it believes itself
+
+## The problem
+
+Yield needs every sampled hit indexed, so the cost of a hit sets how many cores a verdict takes. The design's trial
+(score directions at the given length, turn the rest of the cell about the best, trim outliers) was quick, but it failed
+on the thaumatin frames, whose given cell is 1.4% off, and on weak patterns from large centred cells.
+
+The arithmetic shows why. A 150 A edge that is 1.4% off moves `q . v` by 0.6 of a turn at 3.3 A. No search over
+orientations alone survives that, and a weak pattern has too few low-resolution peaks to retreat to.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Match pairs of peaks to pairs of reflections | Not built. Estimated at 1,200 guesses a pair for a 600,000 A^3 cell that is 2% off, each still needing its own cell refinement, and four pairs in nine are good when a third of the peaks are spurious |
+| Search every vector's length as well as its direction | Chosen. About 180,000 trial points for a 129 A vector, which is affordable only if a trial is very cheap |
+
+A trial point times a peak, in 16-bit integers whose overflow does the rounding, on one AMD EPYC core with AVX-512:
+
+| Inner loop | Ring of 64 points | 192 | 640 |
+|---|---|---|---|
+| One peak a pass | 7 a nanosecond | 14 | 19 |
+| Four peaks a pass (kept) | 20 | 42 | 52 |
+
+So that shell costs about 0.1 ms for 24 peaks. Both the shell and the cone for the second vector are made of rings, so one
+kernel and one table of sines serve both, and no grid is stored.
+
+## No tolerances: evidence
+
+Peak errors run from 1e-4 per angstrom (LD91) to 2e-3 (the mosaic thaumatin crystal), so a fixed window on `hkl` is
+either deaf or gullible. The fit learns the error widths from the frame, and accepts on a Bayes factor against "no
+lattice", which pays for the search by itself. At the first try it accepted 0 of 900 evenly scattered lists, and got
+242 of 243 CPV frames.
+
+It was wrong to think that this was enough. The factor assumes independent, evenly spread peaks. Lists accepted, of
+300 each, against the cells of lysozyme, CPV and a C2 crystal:
+
+| Lattice-free list | Evidence alone | With `illusions.py`, and a bar that rises with the list's length |
+|---|---|---|
+| A streak through the beam | 185, 13, 133 | 0, 0, 0 |
+| Peaks below 8 A only | 10, 0, 0 | 0, 0, 0 |
+| Ice rings | 0, 0, 2 | 0, 0, 0 |
+| A crystal of thaumatin's cell | 46, 10, 195 | 10, 1, 86 |
+
+The last row is still weak. Thaumatin's lattice holds vectors of 82 and 150 A, so it shares a sublattice with those cells,
+and the peaks that fit really do lie on it. An unrelated cell (67, 72, 94 A) gives 0 of 200.
+
+The first test for a shared sublattice counted every peak that missed the third vector. It threw out thaumatin frame
+0007, where 1,625 of 1,648 peaks fit: that crystal is mosaic, and misses its long axis by 0.21 turns r.m.s. Now only peaks
+outside the crystal count. The same frame then showed a second crystal of 17 stragglers. Recognising such echoes by
+their `hkl` failed for the same reason; comparing orientations works.
+
+## How hard to look
+
+A list without a lattice pays for every level of effort, and in a bad setting most hits are such lists. Patterns of 8 to 15
+true peaks and as many spurious ones, right of 150 (F432, C2, lysozyme):
+
+| First vectors followed up at each level; grid steps in turns | Right | CPV, of 243 | A failure costs |
+|---|---|---|---|
+| 4, 24, 64; 0.3, 0.2, 0.15 | 84, 94, 142 | 242 | 1.7 ms |
+| 4, 12, 24; the same (kept) | 84, 93, 140 | 242 | 0.9 ms |
+| 4, 8, 24; 0.3, 0.25, 0.2 | 82, 92, 139 | 241 | 0.7 ms |
+
+The search first stopped at any solution with 55% of the peaks. In an I422 cell with c near a / sqrt(3), where a twin shares
+half the lattice, that returned the twin for 6 of 500 weak patterns. It now stops early only at 75%.
+
+## What did not help
+
+Compiling takes 11 to 16 s on a busy machine, once. Leaving out numba's Python wrappers for the inner kernels changed
+nothing that could be measured.

@@ -1,0 +1,71 @@
+"""Fits that the evidence favours, although there is no crystal of this cell.
+
+The evidence compares a lattice with peaks that are scattered evenly. These are the ways in which peaks can be far from
+even in only one or two of a lattice's three dimensions.
+"""
+
+import math
+
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.science.indexing.algebra import Floats, determinant, dot
+from beamloop.science.indexing.search import MIN_PEAKS
+from beamloop.science.jit import kernel
+
+Mask = npt.NDArray[np.bool_]
+
+
+@kernel()
+def is_illusion(q: Floats, members: Mask, basis: Floats) -> bool:
+    turns, count = np.empty((len(q), 3)), 0
+    for peak in range(len(q)):
+        count += int(members[peak])
+        for i in range(3):
+            turns[peak, i] = dot(q[peak], basis[i])
+    if count < MIN_PEAKS:
+        return True
+    spread = _scatter(q, members, False)
+    across, area = spread[0, 0] + spread[1, 1], spread[0, 0] * spread[1, 1] - spread[0, 1] ** 2
+    if area <= (0.12 * across) ** 2:  # A streak fits any row of the lattice that is laid along it.
+        return True
+    # Near the beam, every peak lies in a plane of the lattice that is laid across it.
+    if determinant(_scatter(turns, members, True)) < 0.5 and count < 0.7 * len(q):
+        return True
+    return _has_a_stray_vector(turns, members, count)
+
+
+@kernel()
+def _scatter(points: Floats, members: Mask, rounded: bool) -> Floats:
+    """Second moments about the origin."""
+    moments = np.zeros((3, 3))
+    for peak in range(len(points)):
+        for i in range(3 * members[peak]):
+            for j in range(3):
+                x, y = points[peak, i], points[peak, j]
+                moments[i, j] += np.rint(x) * np.rint(y) if rounded else x * y
+    return moments
+
+
+@kernel()
+def _has_a_stray_vector(turns: Floats, members: Mask, count: int) -> bool:
+    """A crystal of another cell may share two vectors. Then its members fit the third loosely, and as many not at all.
+
+    A twin also shares two vectors with its partner, but its own peaks fit the third one well.
+    """
+    widths = np.zeros(3)
+    for peak in range(len(turns)):
+        for i in range(3):
+            turns[peak, i] = abs(turns[peak, i] - np.rint(turns[peak, i]))
+            widths[i] += members[peak] * turns[peak, i] ** 2 / count
+    for i in range(3):
+        widths[i] = min(2.5 * math.sqrt(widths[i]), 0.3)
+    for i in range(3):
+        strays = 0
+        for peak in range(len(turns)):
+            fits_two = turns[peak, i - 1] < widths[i - 1] and turns[peak, i - 2] < widths[i - 2]
+            strays += fits_two and turns[peak, i] > 0.25 and not members[peak]
+        by_chance = (len(turns) - count) * 2 * widths[i - 1] * widths[i - 2]
+        if widths[i] > 0.15 and strays > by_chance + 2 * math.sqrt(by_chance) + 0.25 * count:
+            return True
+    return False
