@@ -1,7 +1,6 @@
 """A real store and real API nodes on one background loop, with a scripted ledger and agent beside them."""
 
 import asyncio
-import socket
 import threading
 import time
 from contextlib import closing, suppress
@@ -16,6 +15,7 @@ from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.control import store_node
 from beamloop.control.steering import CommandDecided, SubmitCommand
 from beamloop.control.store import open_store
+from beamloop.deploy.layout import free_addresses
 from beamloop.errors import Refused, Unreachable
 from beamloop.ledger import published, queries
 from beamloop.model.commands import Reply
@@ -59,15 +59,7 @@ def make_cluster(nodes, folder="."):
 
 
 def free_address():
-    """A port whose successor is free too."""
-    while True:
-        with socket.create_server(("127.0.0.1", 0)) as first, socket.socket() as second:
-            port = first.getsockname()[1]
-            try:
-                second.bind(("127.0.0.1", port + 1))
-            except (OSError, OverflowError):
-                continue
-            return f"127.0.0.1:{port}"
+    return next(free_addresses())
 
 
 def wait_until(condition, timeout_s=60):
@@ -86,7 +78,8 @@ class Beamline:
             f"api{n}": "api" for n in range(apis)
         }
         self.cluster = make_cluster(
-            [Node(name, role, free_address()) for name, role in roles.items()], folder
+            [Node(*named, address) for named, address in zip(roles.items(), free_addresses(), strict=False)],
+            folder,
         )
         self.urls = [f"http://{node.address}" for node in self.cluster.nodes("api")]
         self.shown = {"epoch": 0}

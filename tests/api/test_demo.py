@@ -35,7 +35,10 @@ def test_on_two_cores_it_shows_a_verdict_and_ctrl_c_leaves_nothing_behind(tmp_pa
     address = free_address()
     with start_demo(tmp_path, address.split(":")[1]) as demo:
         try:
-            assert any("Better" in line for line in demo.stdout)
+            printed = ""
+            while "Better" not in printed:
+                assert (line := demo.stdout.readline()), printed
+                printed += line
             with beamloop.connect(address) as client:
                 assert client.epoch(2).setting["jet_um"] == 12
                 assert client.get("frames/1/10")["state"] == "included"
