@@ -1,7 +1,7 @@
 """Unit cells, and the files that describe them.
 
-A `Cell` always encloses a volume and has the metric that its lattice type demands. A line of a file is either understood
-or refused with its number: none is skipped, because a skipped line would silently give another cell.
+A `Cell` always encloses a volume and has the metric that its lattice type demands. A line of a file is either
+understood or refused with its number: none is skipped, because a skipped line would silently give another cell.
 """
 
 import math
