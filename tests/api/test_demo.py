@@ -37,7 +37,8 @@ def test_on_two_cores_it_shows_a_verdict_and_ctrl_c_leaves_nothing_behind(tmp_pa
         try:
             printed = ""
             while "Better" not in printed:
-                assert (line := demo.stdout.readline()), printed
+                line = demo.stdout.readline()
+                assert line, printed
                 printed += line
             with beamloop.connect(address) as client:
                 assert client.epoch(2).setting["jet_um"] == 12
