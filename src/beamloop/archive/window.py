@@ -67,6 +67,8 @@ class Window:
         if ratio < 1:
             self.size_bytes = max(self.size_bytes * ratio ** (FALL_GAIN * part), LEAST_BYTES)
         elif self._limited:
+            # An empty queue says nothing of how much room there is, so the step is large on a long route too.
+            ratio = max(ratio, 1 + (aim_s - self.round_trip_s) / TARGET_QUEUE_S / 3)
             # The added term evens out the shares of several nodes.
             grown = self.size_bytes * ratio ** (RISE_GAIN * part) + LEAST_BYTES * part / 2
             self.size_bytes = min(grown, MOST_BYTES)

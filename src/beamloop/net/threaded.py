@@ -24,6 +24,7 @@ log = logging.getLogger(__name__)
 MAX_WAITING_PACKETS = 256  # Beyond this, the socket is not read.
 _DRAINED_BYTES = 16 << 20
 _LINGER_S = 1.0
+_MAX_PIECES = 1024  # Linux's IOV_MAX.
 
 
 class ThreadedConnection:
@@ -90,8 +91,7 @@ class ThreadedConnection:
             with suppress(OSError):
                 while item := self._outbox.get():
                     message, payload, call, size = item
-                    for piece in wire.encode(message, payload, call):
-                        self._socket.sendall(piece)
+                    self._send_all(wire.encode(message, payload, call))
                     self._sent_bytes += size
                     if self._draining:
                         self._on_loop(self._progress.set)
@@ -99,6 +99,15 @@ class ThreadedConnection:
             self._shut_down()
             self._reader.join()
             self._socket.close()
+
+    def _send_all(self, pieces: list[memoryview]) -> None:
+        """In as few calls as possible: after each, this thread has to wait for the GIL again."""
+        while pieces:
+            sent_bytes = self._socket.sendmsg(pieces[:_MAX_PIECES])
+            while pieces and sent_bytes >= len(pieces[0]):
+                sent_bytes -= len(pieces.pop(0))
+            if sent_bytes:
+                pieces[0] = pieces[0][sent_bytes:]
 
     def _read(self) -> None:
         header, reused = memoryview(bytearray(wire.HEADER_BYTES)), memoryview(b"")
