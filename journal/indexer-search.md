@@ -63,7 +63,13 @@ true peaks and as many spurious ones, right of 150 (F432, C2, lysozyme):
 | 4, 8, 24; 0.3, 0.25, 0.2 | 82, 92, 139 | 241 | 0.7 ms |
 
 The search first stopped at any solution with 55% of the peaks. In an I422 cell with c near a / sqrt(3), where a twin shares
-half the lattice, that returned the twin for 6 of 500 weak patterns. It now stops early only at 75%.
+half the lattice, that returned the twin for 6 of 500 weak patterns. At 75% it was 2, and in those every true
+peak lay on both lattices.
+
+That still left 2 of 400 clean simulated hits wrong, which a smaller sample had hidden. A misoriented lattice that shares
+one zone with the true one can widen its errors until it claims every peak: 133 of 134, with evidence 161, where the
+truth had 816. So the search stops early only on a tight fit, and a fit needs evidence in proportion to the peaks that it
+claims. That also brought the last row of the table above down to 7, 2 and 58.
 
 ## What did not help
 

@@ -65,6 +65,13 @@ def test_each_of_three_crystals_gets_its_own_peaks_and_the_largest_comes_first()
             assert (owners[crystal.peaks] == owner).mean() > 0.9
 
 
+def test_a_loose_fit_that_claims_every_peak_never_beats_the_true_lattice():
+    indexer, random = Indexer(LYSOZYME), np.random.default_rng(9)
+    for _ in range(1500):
+        q, truth = patterns.crystal(random, LYSOZYME, 60, 2.8, cell_error=0.005, offset=1e-3, noise=4e-4)
+        assert is_correct(indexer.index(q)[0].basis, [truth])
+
+
 def test_the_resolution_follows_the_crystal_and_not_its_number_of_peaks():
     indexer, random = Indexer(LYSOZYME), np.random.default_rng(3)
 

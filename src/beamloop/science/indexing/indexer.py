@@ -20,7 +20,7 @@ from beamloop.science.jit import kernel
 
 MAX_CRYSTALS = 6
 MAX_PEAKS = 4000  # Beyond these, the ones at the highest resolution are ignored.
-MIN_EVIDENCE = 10.0
+MIN_EVIDENCE = 7.0
 _ECHO_RADIANS = 0.05
 _MAX_Q = 2.5  # In 1/angstrom. No detector reaches it.
 
@@ -107,7 +107,7 @@ class Indexer:
                     if counts[k] < MIN_PEAKS - 1:
                         break
                     best = self._better(best, q, len(chosen), bases[k])
-                    if best and best.evidence > 2 * MIN_EVIDENCE and best.members.mean() > 0.75:
+                    if best and counts[k] > 0.6 * len(chosen) and best.members.mean() > 0.75:
                         return best
             if best and effort is not efforts[0]:
                 break
@@ -116,11 +116,16 @@ class Indexer:
     def _better(self, best: _Solution | None, q: Floats, n_trusted: int, start: Floats) -> _Solution | None:
         """The refined `start` if it is a crystal and beats `best`, otherwise `best`."""
         basis, evidence, members = fit(q, n_trusted, start, self._lattice.reduced, self._lattice.strain_modes)
-        # The evidence takes peaks to be independent. Those of a foreign crystal are not, and it shows in long lists.
-        needed = best.evidence if best else MIN_EVIDENCE + min(len(q), 200) / 5
+        needed = max(_needed_evidence(len(q), int(members.sum())), best.evidence if best else 0)
         if evidence > needed and not is_illusion(q, members, basis):
             return _Solution(basis, evidence, members)
         return best
+
+
+def _needed_evidence(n_peaks: int, n_members: int) -> float:
+    """The evidence takes peaks to be independent. Those of a foreign or misoriented lattice are not, and can pile up
+    a little each: a fit must do better than that."""
+    return MIN_EVIDENCE + max(min(n_peaks, 200) / 5, 1.6 * (n_members - 10))
 
 
 def _is_echo(basis: Floats, earlier: Floats) -> bool:
