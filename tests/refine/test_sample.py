@@ -5,8 +5,12 @@ from scipy.stats import kstest
 
 from beamloop.refine import sample as sample_module
 from beamloop.refine.review import Review
-from beamloop.refine.sample import sample_keys
+from beamloop.refine.sample import sample_key
 from tests.refine.books import GRID, HIT, Hand, flags
+
+
+def sample_keys(run, frames):
+    return np.array([sample_key(run, frame) for frame in frames])
 
 
 def test_hash_order_has_no_favourite_place_in_a_slice_or_a_train():

@@ -1,5 +1,7 @@
 """Each kind of change gets its verdict, and nothing that is unknown is taken for known."""
 
+from itertools import groupby
+
 import numpy as np
 import pytest
 
@@ -159,3 +161,23 @@ def test_a_successor_gives_the_same_reports_from_a_checkpoint_without_reading_ol
         before.covered.tolist(),
     )
     assert after.verdict.yield_ == "better"
+
+
+def test_a_call_near_the_threshold_does_not_flicker():
+    review, seen = Review(GRID), []
+    finished(review, 0, 0.05, seconds=20)
+    hand = Hand(review, 1, 900_000)
+    for tick in range(200):
+        hand.capture(flags(0.065, 0.05, tick + 1))
+        verdict = hand.report().verdict
+        seen.append(verdict.hit_rate)
+        assert (verdict.change["hit_rate"].low >= 1) == (verdict.hit_rate == "better")
+    assert [call for call, _ in groupby(seen)] == ["undecided", "better"]
+
+
+def test_an_epoch_without_beam_is_not_the_reference():
+    review = Review(GRID)
+    finished(review, 0, 0.05)
+    Hand(review, 1, 900_000)
+    verdict = finished(review, 2, 0.2).report().verdict
+    assert (verdict.against, verdict.yield_) == (0, "better")

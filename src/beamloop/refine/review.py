@@ -11,6 +11,7 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 import numpy.typing as npt
+from msgspec.structs import replace
 
 from beamloop.model.entries import Grid
 from beamloop.model.results import Interval, Verdict
@@ -34,6 +35,7 @@ class Report:
 class _Checkpoint(msgspec.Struct, frozen=True):
     steady: bool
     evidence: bytes
+    verdict: Verdict
     tallies: bytes = b""
     covered: bytes = b""
 
@@ -55,7 +57,7 @@ class Review:
         if number not in self.samples:
             self.samples[number] = sample = Sample(book)
             self._enter(number, book.epoch.kind == "steady")
-            known = self._restored.pop(number, _Checkpoint(False, b""))
+            known = self._restored.pop(number, _Checkpoint(False, b"", Verdict()))
             tallies = np.frombuffer(known.tallies, TALLY)[: len(book.slices)]
             sample.adopt(tallies, np.frombuffer(known.covered, np.int32)[: len(tallies)])
             changed = [*changed, *_disagreeing(book, tallies)]
@@ -70,17 +72,29 @@ class Review:
     def report(self, number: int) -> Report:
         evidence, sample = self._weighed(number), self.samples[number]
         hit_rate, index_rate, yield_, resolution_a = map(evidence.interval, STANDARDS)
-        against = self.steady_before(number) if sample.book.epoch.kind == "steady" else None
-        self._verdicts[number] = verdict = Verdict() if against is None else self.verdict(number, against)
+        verdict = self.own_verdict(number)
         return Report(
             hit_rate, index_rate, yield_, resolution_a, int(sample.pending.sum()), sample.covered(), verdict
         )
+
+    def own_verdict(self, number: int) -> Verdict:
+        """Against the last steady epoch before it that had any beam and jet. Also for a retired epoch."""
+        against = self.steady_before(number) if self._is_steady(number) else None
+        while against is not None and not self._weighed(against).estimates:
+            against = self.steady_before(against)
+        self._verdicts[number] = Verdict() if against is None else self.verdict(number, against)
+        return self._verdicts[number]
 
     def verdict(self, number: int, against: int) -> Verdict:
         """Undecided throughout unless both epochs are steady."""
         if not (self._is_steady(number) and self._is_steady(against)):
             return Verdict(against)
-        return judge(self._weighed(number), self._weighed(against), against)
+        last = self.last_verdict(number)
+        return judge(
+            self._weighed(number),
+            self._weighed(against),
+            last if last.against == against else Verdict(against),
+        )
 
     def last_verdict(self, number: int) -> Verdict:
         return self._verdicts.get(number, Verdict())
@@ -101,22 +115,20 @@ class Review:
         """Keep only the evidence. A later `update` reads the whole epoch again."""
         self._weighed(number)
         self.samples.pop(number, None)
-        self._verdicts.pop(number, None)
 
     def checkpoint(self, number: int) -> bytes:
         saved = self._restored.get(number) or _Checkpoint(
-            self._is_steady(number), self._weighed(number).encode()
+            self._is_steady(number), self._weighed(number).encode(), self.last_verdict(number)
         )
         if sample := self.samples.get(number):
-            saved = _Checkpoint(
-                saved.steady, saved.evidence, sample.tallies.tobytes(), sample.covered().tobytes()
-            )
+            saved = replace(saved, tallies=sample.tallies.tobytes(), covered=sample.covered().tobytes())
         return msgspec.msgpack.encode(saved)
 
     def restore(self, number: int, checkpoint: bytes) -> None:
         saved = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
         self._enter(number, saved.steady)
         self._evidence[number] = Evidence.decode(saved.evidence)
+        self._verdicts[number] = saved.verdict
         if saved.tallies:
             self._restored[number] = saved
 

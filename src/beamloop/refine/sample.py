@@ -29,6 +29,7 @@ _INCLUDED, _HIT, _USABLE = Mark.INCLUDED.value, Mark.HIT.value, Mark.USABLE.valu
 _PROGRESS = np.dtype([("covered", "<i4"), ("pending", "<i4")])
 
 Tickets = npt.NDArray[np.int64]
+_NO_TICKETS = np.zeros(0, np.int64)
 
 
 class Book(Protocol):
@@ -42,7 +43,7 @@ class Book(Protocol):
         """A SLICE for every slice so far."""
 
     def entries(self, index: int, /) -> Table | None:
-        """An ENTRY for every frame of a slice. None while they are being read from disk: ask again later."""
+        """An ENTRY for every captured frame of a slice. None while they are being read from disk: ask again."""
 
     def first_frame_of(self, index: int, /) -> int: ...
 
@@ -119,32 +120,21 @@ class Sample:
         self._advance_front()
         for index in sorted(self._stale):
             if (entries := self.book.entries(index)) is not None:
-                self._count(index, entries[: self.book.slices["captured"][index]])
+                self._count(index, entries)
                 self._stale.remove(index)
 
     def take(self, index: int, count: int) -> list[int]:
         """The next frames of a slice's sample, at most `count`. None while its entries are awaited from disk."""
         if (entries := self.book.entries(index)) is None:
             return []
-        tickets = self._tickets[index] = _at_least(
-            self._tickets.get(index, np.zeros(0, np.int64)), len(entries)
-        )
-        first_frame = self.book.first_frame_of(index)
-        rows = np.flatnonzero(
-            (entries["marks"] & _HIT != 0)
-            & (entries["status"] == 0)
-            & (tickets[: len(entries)] < self._front)
-        )
-        rows = rows[np.argsort(sample_keys(self.book.epoch.run, first_frame + rows))[:count]]
-        start, self._n_sent = self._n_sent, self._n_sent + len(rows)
-        self._sent = _at_least(self._sent, self._n_sent)
-        fresh = self._sent[start : self._n_sent]
-        fresh[:] = (index, 0, False, 0)
-        fresh["usable"] = entries["marks"][rows] & _USABLE != 0
-        tickets[rows] = np.arange(self._front + start, self._front + self._n_sent)
-        self.pending[index] += len(rows)
-        frames: list[int] = (first_frame + rows).tolist()
-        return frames
+        tickets = self._tickets[index] = _at_least(self._tickets.get(index, _NO_TICKETS), len(entries))
+        self._sent = _at_least(self._sent, self._n_sent + min(count, len(entries)))
+        first_frame, run = self.book.first_frame_of(index), self.book.epoch.run
+        rows = _lowest_keys(entries, tickets, self._front, run, first_frame, count)
+        _give_tickets(self._sent, self._n_sent, self._front, index, entries, tickets, rows)
+        self._n_sent += len(rows)
+        self._progress["pending"][index] += len(rows)
+        return [first_frame + row for row in rows.tolist()]
 
     def _grow(self, size: int) -> None:
         self._size = max(self._size, size)
@@ -161,24 +151,22 @@ class Sample:
             self._n_sent -= step
 
     def _count(self, index: int, entries: Table) -> None:
-        held = np.zeros(len(entries), np.bool_)
-        if (tickets := self._tickets.get(index)) is not None:
-            held[: len(tickets)] = tickets[: len(entries)] >= self._front
-            if not held.any():
-                del self._tickets[index]
-        count_slice(self._tallies, index, entries, held)
-        keys = sample_keys(self.book.epoch.run, self.book.first_frame_of(index) + np.arange(len(entries)))
-        covered = self._progress["covered"]
-        covered[index] = max(covered[index], _below_threshold(entries, keys))
+        tickets = self._tickets.get(index, _NO_TICKETS)
+        if not count_slice(self._tallies, index, entries, tickets, self._front):
+            self._tickets.pop(index, None)
+        covered, first_frame = self._progress["covered"], self.book.first_frame_of(index)
+        covered[index] = max(covered[index], _below_threshold(entries, self.book.epoch.run, first_frame))
 
 
 def compile_kernels() -> Table:
     """Run this module's kernels on a made-up slice, and return its tally."""
     entries, tallies = np.zeros(1, ENTRY), np.zeros(1, TALLY)
     entries["marks"], entries["status"] = _INCLUDED | _HIT | _USABLE, Status.INDEXED
-    _note_answers(np.zeros(1, SENT), 1, entries, np.ones(1, np.int64))
-    _below_threshold(entries, sample_keys(0, np.arange(1)))
-    count_slice(tallies, 0, entries, np.zeros(1, np.bool_))
+    sent, tickets = np.zeros(1, SENT), np.zeros(1, np.int64)
+    _give_tickets(sent, 0, 1, 0, entries, tickets, _lowest_keys(entries, tickets, 1, 0, 0, 1))
+    _note_answers(sent, 1, entries, tickets)
+    _below_threshold(entries, 0, 0)
+    count_slice(tallies, 0, entries, tickets, 1)
     return tallies
 
 
@@ -191,15 +179,40 @@ def _at_least(array: Table, size: int) -> Table:
 
 
 @kernel()
-def sample_keys(run: int, frames: npt.NDArray[np.int64]) -> npt.NDArray[np.uint64]:
-    """The fixed hash (SplitMix64's mixer) that orders a slice's frames."""
-    keys = np.empty(len(frames), np.uint64)
-    for place in range(len(frames)):
-        key = (np.uint64(frames[place]) + (np.uint64(run) << np.uint64(44))) * np.uint64(0x9E3779B97F4A7C15)
-        key = (key ^ (key >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-        key = (key ^ (key >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-        keys[place] = key ^ (key >> np.uint64(31))
-    return keys
+def sample_key(run: int, frame: int) -> int:
+    """The fixed hash (SplitMix64's mixer, cut to 62 bits) that orders a slice's frames."""
+    key = (np.uint64(frame) + (np.uint64(run) << np.uint64(44))) * np.uint64(0x9E3779B97F4A7C15)
+    key = (key ^ (key >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    key = (key ^ (key >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return int(np.int64((key ^ (key >> np.uint64(31))) >> np.uint64(2)))
+
+
+@kernel()
+def _lowest_keys(
+    entries: Table, tickets: Tickets, front: int, run: int, first_frame: int, count: int
+) -> Tickets:
+    """The rows of the `count` waiting hits that come first in hash order, in that order."""
+    rows, keys, found = np.zeros(len(entries) + 1, np.int64), np.zeros(len(entries) + 1, np.int64), 0
+    for row in range(len(entries)):
+        if entries[row]["marks"] & _HIT and entries[row]["status"] == 0 and tickets[row] < front:
+            key, place = sample_key(run, first_frame + row), found
+            while place and keys[place - 1] > key:
+                rows[place], keys[place] = rows[place - 1], keys[place - 1]
+                place -= 1
+            rows[place], keys[place] = row, key
+            found = min(found + 1, count)
+    return rows[:found]
+
+
+@kernel()
+def _give_tickets(
+    sent: Table, start: int, front: int, index: int, entries: Table, tickets: Tickets, rows: Tickets
+) -> None:
+    for offset in range(len(rows)):
+        place = sent[start + offset]
+        place["slice"], place["status"], place["resolution"] = index, 0, 0
+        place["usable"] = entries[rows[offset]]["marks"] & _USABLE != 0
+        tickets[rows[offset]] = front + start + offset
 
 
 @kernel()
@@ -217,16 +230,16 @@ def _note_answers(sent: Table, front: int, entries: Table, tickets: Tickets) -> 
 
 
 @kernel()
-def _below_threshold(entries: Table, keys: npt.NDArray[np.uint64]) -> int:
+def _below_threshold(entries: Table, run: int, first_frame: int) -> int:
     """The included frames up to the last hit of the unbroken run of answered hits, in hash order."""
-    first_open, threshold = ~np.uint64(0), np.uint64(0)
+    keys, first_open, threshold, count = np.zeros(len(entries), np.int64), 1 << 62, -1, 0
     for row in range(len(entries)):
+        keys[row] = sample_key(run, first_frame + row)
         if entries[row]["marks"] & _HIT and entries[row]["status"] == 0:
             first_open = min(first_open, keys[row])
     for row in range(len(entries)):
         if entries[row]["marks"] & _HIT and keys[row] < first_open:
             threshold = max(threshold, keys[row])
-    count = 0
     for row in range(len(entries)):
-        count += threshold != 0 and keys[row] <= threshold and entries[row]["marks"] & _INCLUDED != 0
+        count += keys[row] <= threshold and entries[row]["marks"] & _INCLUDED != 0
     return count

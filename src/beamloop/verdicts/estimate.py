@@ -1,8 +1,8 @@
 """One metric of one epoch, and the test that turns estimates into intervals and calls.
 
 Everything is on the log scale, so that yield is a sum and a comparison is a difference. A value is ruled out when the
-data are `odds` times likelier if the truth lies elsewhere than if it is that value. That ratio is a martingale under
-the model, so the chance that it ever gets there is at most 1 / `odds`, however often anyone looks.
+data are `odds` times likelier if the truth lies elsewhere than if it is that value. Such a ratio is a martingale, so
+under the model the chance that it ever gets there is about 1 / `odds` at most, however often anyone looks.
 """
 
 import math
@@ -13,10 +13,12 @@ import numpy as np
 
 from beamloop.model.results import Call, Interval
 from beamloop.science.jit import kernel
-from beamloop.verdicts.wander import LADDER, Floats, add_errors
+from beamloop.verdicts.wander import LADDER, Errors, Floats
 
 # Counting errors are skewed when counts are small. Each side gets the variance that is exact this many deviations out.
 TYPICAL_DEVIATIONS = 3.3
+# A call that has been made stands until the odds for it fall below this. Otherwise it would flicker at the threshold.
+HOLDING_ODDS = 3.0
 
 
 class Side(NamedTuple):
@@ -40,7 +42,7 @@ class Estimate:
     log_value: float
     below: Side
     above: Side
-    wander: Floats  # A mixture over `wander.LADDER`.
+    errors: Errors
     none_seen: bool = False  # Then `log_value` stands for a fraction of one event, as zero has no logarithm.
 
     def times(self, other: "Estimate") -> "Estimate":
@@ -48,16 +50,16 @@ class Estimate:
             self.log_value + other.log_value,
             self.below.plus(other.below),
             self.above.plus(other.above),
-            add_errors(self.wander, other.wander),
+            self.errors.plus(other.errors),
             self.none_seen or other.none_seen,
         )
 
     def inverse(self) -> "Estimate":
-        return Estimate(-self.log_value, self.above, self.below, self.wander)
+        return Estimate(-self.log_value, self.above, self.below, self.errors)
 
     def with_scattered_share(self, share: float) -> "Estimate":
         below, above = self.below.with_scattered_share(share), self.above.with_scattered_share(share)
-        return Estimate(self.log_value, below, above, self.wander)
+        return Estimate(self.log_value, below, above, self.errors)
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,41 +72,68 @@ class Standard:
     higher_is_better: bool = True
 
     def interval(self, estimate: Estimate) -> Interval:
+        return self._limits(estimate, estimate.errors.of_level, self.odds)
+
+    def call(self, ratio: Estimate, standing: Call) -> tuple[Call, Interval]:
+        """The call on a ratio of two epochs, given the last one, and limits that agree with it."""
+        limits = self._limits(ratio, ratio.errors.at_move, self.odds)
+        call = self._read(limits)
+        if standing in ("undecided", call):
+            return call, limits
+        if call != "undecided" or not self._supports(
+            standing, self._limits(ratio, ratio.errors.at_move, HOLDING_ODDS)
+        ):
+            return call, limits
+        # Limits hold at all times at once, so what they have ruled out before may stay ruled out.
+        low, high = (1 - self.margin, 1 + self.margin) if standing == "same" else (0.0, 1.0)
+        if standing != "same" and limits.value > 1:
+            low, high = 1.0, math.inf
+        return standing, Interval(limits.value, max(limits.low, low), min(limits.high, high))
+
+    def _read(self, limits: Interval) -> Call:
+        calls: tuple[Call, ...] = ("same", "better", "worse")
+        return next((call for call in calls if self._supports(call, limits)), "undecided")
+
+    def _supports(self, call: Call, limits: Interval) -> bool:
+        if call == "same":
+            return 1 - self.margin <= limits.low and limits.high <= 1 + self.margin
+        return limits.low > 1 if (call == "better") == self.higher_is_better else limits.high < 1
+
+    def _limits(self, estimate: Estimate, mixture: Floats, odds: float) -> Interval:
         low, high = (
-            side.unknown
-            + side.scattered
-            + _radius(estimate.wander, LADDER, side.variance, self.effect, self.odds)
+            side.unknown + side.scattered + _radius(mixture, LADDER, side.variance, self.effect, odds)
             for side in (estimate.below, estimate.above)
         )
         centre = estimate.log_value
         return Interval(math.exp(centre), math.exp(centre - low), math.exp(centre + high))
 
-    def call(self, ratio: Interval) -> Call:
-        if 1 - self.margin <= ratio.low and ratio.high <= 1 + self.margin:
-            return "same"
-        if ratio.low <= 1 <= ratio.high:
-            return "undecided"
-        return "better" if (ratio.low > 1) == self.higher_is_better else "worse"
-
 
 @kernel()
 def _radius(weights: Floats, ladder: Floats, counting: float, effect: float, odds: float) -> float:
-    """The least error at which the likelihood ratio reaches `odds`, rounded up by at most 0.2%."""
+    """The least error at which the likelihood ratio reaches `odds`, rounded up by at most 0.4%."""
     inside, outside = 1e-4, 30.0
-    for _ in range(13):
+    for _ in range(12):
         error = np.sqrt(inside * outside)
         here = elsewhere = 0.0
         for rung in range(len(weights)):
-            if weights[rung] > 1e-7:
-                null = ladder[rung] + counting
-                # The second, broad alternative keeps the test sharp when counts are so small that errors dwarf
-                # `effect`.
-                near, far = null + effect**2, null + 16 * effect**2
-                here += weights[rung] * np.exp(-0.5 * error**2 / null) / np.sqrt(null)
-                elsewhere += weights[rung] * 0.9 * np.exp(-0.5 * error**2 / near) / np.sqrt(near)
-                elsewhere += weights[rung] * 0.1 * np.exp(-0.5 * error**2 / far) / np.sqrt(far)
+            if weights[rung] > 1e-6:
+                variance = ladder[rung] + counting
+                here += weights[rung] * _density(error, variance)
+                # "Elsewhere" is most likely one `effect` away. The broadest part is for counts so small that errors
+                # dwarf that.
+                narrow = variance + 0.04 * effect**2
+                elsewhere += weights[rung] * (
+                    0.3 * (_density(error - effect, narrow) + _density(error + effect, narrow))
+                    + 0.3 * _density(error, variance + effect**2)
+                    + 0.1 * _density(error, variance + 16 * effect**2)
+                )
         if elsewhere >= odds * here:
             outside = error
         else:
             inside = error
     return outside
+
+
+@kernel()
+def _density(error: float, variance: float) -> float:
+    return float(np.exp(-0.5 * error**2 / variance) / np.sqrt(variance))

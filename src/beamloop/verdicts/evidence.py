@@ -12,12 +12,11 @@ import numpy as np
 
 from beamloop.model.records import Table
 from beamloop.model.results import Call, Interval, Verdict
-from beamloop.verdicts import wander
 from beamloop.verdicts.estimate import Estimate, Standard
 from beamloop.verdicts.headline import headline
 from beamloop.verdicts.outcomes import Outcomes
 from beamloop.verdicts.rates import study_jet
-from beamloop.verdicts.wander import Floats
+from beamloop.verdicts.wander import CRYSTALS, JET, Floats
 
 # The four metrics share one allowance of 5% false verdicts. Most of it goes to the two that people wait for.
 STANDARDS = {
@@ -27,22 +26,15 @@ STANDARDS = {
     "resolution": Standard(odds=100, effect=0.15, margin=0.03, higher_is_better=False),
 }
 
-# What is believed of the wander before any data. Jets do wander. Crystal quality mostly does not.
-_QUIET = wander.belief_from(np.where(wander.SIZES[0] == wander.SIZES, 30.0, 1.0))
-FIRST_BELIEFS = {
-    "hit_rate": wander.belief_from(np.ones(len(wander.SIZES))),
-    "index_rate": _QUIET,
-    "resolution": _QUIET,
-}
-FRESH_START = (
-    0.05  # The chance that a move changes how a metric wanders, so that the past says nothing about it.
-)
+_MODELS = {"hit_rate": JET, "index_rate": CRYSTALS, "resolution": CRYSTALS}
+_FIRST_BELIEFS = {metric: model.first_belief for metric, model in _MODELS.items()}
 
 
 @dataclass(frozen=True, slots=True)
 class Evidence:
     estimates: dict[str, Estimate] = field(default_factory=dict)  # Only the metrics that have data.
-    beliefs: dict[str, Floats] = field(default_factory=lambda: FIRST_BELIEFS)
+    beliefs: dict[str, Floats] = field(default_factory=lambda: _FIRST_BELIEFS)
+    repeat: float = 0.5  # See `rates.Jet`.
     scattered: float = 0.0  # Share of frames that went missing one by one.
 
     def interval(self, metric: str) -> Interval | None:
@@ -68,13 +60,10 @@ class Evidence:
 
 def weigh(tallies: Table, sent: Table, earlier: Evidence, slice_s: float) -> Evidence:
     """`earlier` is the evidence of the steady epoch before, or an empty one."""
-    priors = {
-        metric: (1 - FRESH_START) * earlier.beliefs[metric] + FRESH_START * first
-        for metric, first in FIRST_BELIEFS.items()
-    }
-    jet = study_jet(tallies, priors["hit_rate"], slice_s)
+    priors = {metric: model.after_move(earlier.beliefs[metric]) for metric, model in _MODELS.items()}
+    jet = study_jet(tallies, priors["hit_rate"], earlier.repeat, slice_s)
     if jet is None:
-        return Evidence(beliefs=earlier.beliefs)
+        return Evidence(beliefs=earlier.beliefs, repeat=earlier.repeat)
     outcomes = Outcomes(tallies, sent, jet, slice_s)
     index_rate, resolution = (
         outcomes.index_rate(priors["index_rate"]),
@@ -88,11 +77,14 @@ def weigh(tallies: Table, sent: Table, earlier: Evidence, slice_s: float) -> Evi
     if resolution.estimate:
         estimates["resolution"] = resolution.estimate
     beliefs = {"hit_rate": jet.belief, "index_rate": index_rate.belief, "resolution": resolution.belief}
-    return Evidence(estimates, beliefs, jet.scattered)
+    return Evidence(estimates, beliefs, jet.repeat, jet.scattered)
 
 
-def judge(evidence: Evidence, reference: Evidence, against: int) -> Verdict:
-    """Is the epoch of `evidence` better than epoch `against`, whose evidence is `reference`?"""
+def judge(evidence: Evidence, reference: Evidence, standing: Verdict) -> Verdict:
+    """Is the epoch of `evidence` better than epoch `standing.against`, whose evidence is `reference`?
+
+    `standing` is the last verdict on the same pair. Its calls are kept while the evidence still leans their way.
+    """
     # Loss that both epochs suffer alike cannot fake a change. Only the excess of one over the other can.
     common = min(evidence.scattered, reference.scattered)
     excess, reference_excess = (
@@ -104,10 +96,9 @@ def judge(evidence: Evidence, reference: Evidence, against: int) -> Verdict:
         if metric in evidence.estimates and metric in reference.estimates:
             new = evidence.estimates[metric].with_scattered_share(excess)
             old = reference.estimates[metric].with_scattered_share(reference_excess)
-            change[metric] = standard.interval(new.times(old.inverse()))
-            calls[metric] = standard.call(change[metric])
+            calls[metric], change[metric] = standard.call(new.times(old.inverse()), standing[metric])
     return Verdict(
-        against,
+        standing.against,
         calls["hit_rate"],
         calls["index_rate"],
         calls["yield"],

@@ -13,24 +13,23 @@ import numpy as np
 
 from beamloop.model.records import Status, Table
 from beamloop.science.jit import kernel
-from beamloop.verdicts import wander
 from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
 from beamloop.verdicts.rates import (
     Jet,
     counting_limits,
     effective_count,
-    learn_from_shares,
     log_share,
+    share_series,
     variance_out_to,
 )
 from beamloop.verdicts.tally import CODE_ORIGIN, CODE_STEP, CODES
-from beamloop.verdicts.wander import Floats
+from beamloop.verdicts.wander import CRYSTALS, Floats
 
 # Hits in the order of sending, from the first that is unanswered. Their outcomes are not in the tallies.
 SENT = np.dtype([("slice", "<i4"), ("status", "u1"), ("usable", "?"), ("resolution", "<u2")], align=True)
 
 MIN_CRYSTALS = 8  # Fewer have no median worth showing.
-RESOLUTION_WANDER = 0.15  # Resolution wanders on the same grid as the rates, scaled by this.
+RESOLUTION_WANDER = 0.15  # Resolution wanders on the same grid as the indexing rate, scaled by this.
 
 _INDEXED, _NONE = Status.INDEXED.value, Status.NONE.value
 
@@ -68,7 +67,9 @@ class Outcomes:
             return Study(None, prior)
         lower, middle, upper = self._prefixes
         dispersion = self._dispersion(float(self._answered.sum()))
-        belief = learn_from_shares(prior, self._indexed, self._answered, dispersion, self._slice_s)
+        belief = CRYSTALS.learn(
+            prior, *share_series(self._indexed, self._answered, dispersion), self._slice_s
+        )
         least, most = lower.indexed, min(upper.indexed + upper.unanswered, 1.0)
         log_least, log_most = log_share(least, lower.trials), log_share(most, upper.trials)
         guess = (self._indexed.sum() + 0.5) / (self._answered.sum() + 1)
@@ -85,7 +86,7 @@ class Outcomes:
             variance_out_to(math.log(counting_limits(most, upper.trials)[1]) - log_most),
             math.log1p(hidden * math.expm1(-log_most)),
         )
-        error = wander.error_of_mean(belief, min(lower.n_slices, upper.n_slices), self._slice_s)
+        error = CRYSTALS.errors(belief, min(lower.n_slices, upper.n_slices), self._slice_s)
         return Study(Estimate(centre, below, above, error, most == 0), belief)
 
     def resolution(self, prior: Floats) -> Study:
@@ -112,7 +113,7 @@ class Outcomes:
             for out in (lows[0] - lows, highs - highs[0])
         )
         belief = self._learn_resolution(prior, float(highs[4] - lows[4]) / 2)
-        error = wander.error_of_mean(belief, prefix.n_slices, self._slice_s, RESOLUTION_WANDER)
+        error = CRYSTALS.errors(belief, prefix.n_slices, self._slice_s, RESOLUTION_WANDER)
         return Study(Estimate(float(lows[0]), below, above, error), belief)
 
     def _learn_resolution(self, prior: Floats, spread: float) -> Floats:
@@ -125,7 +126,7 @@ class Outcomes:
         steps = np.diff(means[seen]) ** 2 / (1 / counts[seen][1:] + 1 / counts[seen][:-1])
         variance = max(float(steps.mean()), spread**2, CODE_STEP**2) / RESOLUTION_WANDER**2
         with np.errstate(divide="ignore"):
-            return wander.learn(
+            return CRYSTALS.learn(
                 prior, (means - means[seen][0]) / RESOLUTION_WANDER, variance / counts, self._slice_s
             )
 

@@ -7,15 +7,15 @@ import numpy as np
 from scipy.special import betaincinv, ndtr
 
 from beamloop.model.records import Table
-from beamloop.verdicts import wander
 from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
-from beamloop.verdicts.wander import Floats
+from beamloop.verdicts.wander import JET, Floats
 
 # Hits and blanks of a batch are saved or refused together, so frames that go missing in blocks are taken to have a hit
 # rate within this factor of their neighbours'.
 BLOCK_LOSS_FACTOR = 1.25
 # A slice with this much more scattered loss than is usual for its epoch is still arriving, and waits.
 UNUSUAL_SCATTER = 0.05
+EARLIER_HITS = 4  # What the epoch before says about repeated crystals counts as much as this many hits.
 
 _TAIL = float(ndtr(-TYPICAL_DEVIATIONS))
 
@@ -25,6 +25,7 @@ class Jet(NamedTuple):
 
     hit_rate: Estimate
     belief: Floats
+    repeat: float  # The chance that a frame shows the same crystal, or the same gap, as the one before.
     dispersion: float  # Variance of a count of hits, over what independent frames would give.
     scattered: float  # Share of frames that went missing one by one.
     hidden_hits: float  # Share of hits that this loss could hide.
@@ -49,16 +50,15 @@ def effective_count(weights: Floats) -> float:
     return float(weights.sum() ** 2 / (weights @ weights))
 
 
-def learn_from_shares(
-    prior: Floats, successes: Floats, trials: Floats, dispersion: float, slice_s: float
-) -> Floats:
+def share_series(successes: Floats, trials: Floats, dispersion: float) -> tuple[Floats, Floats]:
+    """Each slice's share, relative to that of all slices, and its counting variance."""
     share = (successes.sum() + 0.5) / (trials.sum() + 1)
     with np.errstate(divide="ignore"):
         noise = dispersion * max(1 - share, 0.02) / (share * trials)
-    return wander.learn(prior, successes / (share * np.maximum(trials, 1)) - 1, noise, slice_s)
+    return successes / (share * np.maximum(trials, 1)) - 1, noise
 
 
-def study_jet(tallies: Table, prior: Floats, slice_s: float) -> Jet | None:
+def study_jet(tallies: Table, prior: Floats, earlier_repeat: float, slice_s: float) -> Jet | None:
     """None until there is a usable frame."""
     frames, hits = tallies["frames"].astype(np.float64), tallies["hits"].astype(np.float64)
     if not frames.any():
@@ -68,8 +68,9 @@ def study_jet(tallies: Table, prior: Floats, slice_s: float) -> Jet | None:
         frames[arriving] = hits[arriving] = 0
     total = float(frames.sum())
     rate = float(hits.sum()) / total
-    dispersion = _dispersion(tallies, rate)
-    belief = learn_from_shares(prior, hits, frames, dispersion, slice_s)
+    repeat = _repeat_chance(tallies, rate, earlier_repeat)
+    dispersion = (1 + repeat) / (1 - repeat)
+    belief = JET.learn(prior, *share_series(hits, frames, dispersion), slice_s)
     blocked, scattered = (float(frames @ tallies[name]) / total for name in ("blocked", "scattered"))
     trials = total / dispersion
     centre = log_share(rate, trials)
@@ -84,14 +85,15 @@ def study_jet(tallies: Table, prior: Floats, slice_s: float) -> Jet | None:
         variance_out_to(math.log(high) - centre),
         math.log1p(scattered * math.expm1(-centre)),
     )
-    error = wander.error_of_mean(belief, effective_count(frames), slice_s)
+    error = JET.errors(belief, effective_count(frames), slice_s)
     hidden_hits = scattered / (scattered + (1 - scattered) * math.exp(centre))
-    return Jet(Estimate(centre, below, above, error, rate == 0), belief, dispersion, scattered, hidden_hits)
+    return Jet(
+        Estimate(centre, below, above, error, rate == 0), belief, repeat, dispersion, scattered, hidden_hits
+    )
 
 
-def _dispersion(tallies: Table, rate: float) -> float:
+def _repeat_chance(tallies: Table, rate: float, earlier: float) -> float:
     """A crystal that stays in the beam gives a run of hits, which shows at once in pairs of neighbouring frames."""
     followed, repeats = int(tallies["followed"].sum()), int(tallies["repeats"].sum())
-    # Without the 2, a handful of hits in a row would claim that the run never ends.
-    correlation = max(repeats - rate * followed, 0) / ((1 - rate) * followed + 2)
-    return (1 + correlation) / (1 - correlation)
+    excess, possible = repeats - rate * followed, (1 - rate) * followed
+    return min(max(excess + EARLIER_HITS * earlier, 0) / (possible + EARLIER_HITS), 0.999)

@@ -47,11 +47,13 @@ def resolution_code(resolution_a: float) -> int:
 
 
 @kernel()
-def count_slice(tallies: Table, index: int, entries: Table, held: npt.NDArray[np.bool_]) -> None:
-    """Write `tallies[index]`. `entries` are the slice's captured frames; outcomes where `held` is true are ignored."""
+def count_slice(
+    tallies: Table, index: int, entries: Table, tickets: npt.NDArray[np.int64], front: int
+) -> int:
+    """Write `tallies[index]`. Frames with a ticket from `front` on are held back: returns how many those are."""
     tally = tallies[index]
     codes = np.zeros(len(entries), np.uint16)
-    frames = hits = followed = repeats = answered = indexed = measured = total = 0
+    frames = hits = followed = repeats = answered = indexed = measured = total = n_held = 0
     after_hit = False
     for row in range(len(entries)):
         entry = entries[row]
@@ -62,7 +64,9 @@ def count_slice(tallies: Table, index: int, entries: Table, held: npt.NDArray[np
         followed += after_hit and usable
         repeats += after_hit and hit
         after_hit = hit
-        if hit and entry["status"] != 0 and not held[row]:
+        held = row < len(tickets) and tickets[row] >= front
+        n_held += held
+        if hit and entry["status"] != 0 and not held:
             answered += 1
             indexed += entry["status"] == _INDEXED
             code = resolution_code(entry["resolution_a"])
@@ -77,6 +81,7 @@ def count_slice(tallies: Table, index: int, entries: Table, held: npt.NDArray[np
     for place in range(KEPT_RESOLUTIONS):
         tally["resolutions"][place] = codes[place * measured // kept] if place < kept else 0
     tally["blocked"], tally["scattered"] = _missing_shares(entries)
+    return n_held
 
 
 @kernel()

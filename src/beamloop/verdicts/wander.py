@@ -1,12 +1,13 @@
 """How much a metric wanders while nothing is changed, learned from the slices themselves.
 
-A metric is its epoch's level, plus wander of some size and correlation time, plus counting noise. Nobody knows the size
-or the time, so a *belief* gives a weight to every pair on a grid. The error that wander leaves in an epoch's mean is
-then a *mixture*: a weight for each rung of a ladder of variances. No step keeps only the best fit, because the
-unlikely rough jets are the ones that cause false verdicts.
+A metric is a level that drifts as a random walk, plus wander of some size and correlation time, plus counting noise.
+Nobody knows the size, the time or the drift, so a *belief* gives a weight to every point of a grid of the three. The
+error that they leave in an epoch's mean is then a *mixture*: a weight for each rung of a ladder of variances. No step
+keeps only the best fit, because the unlikely rough jets are the ones that cause false verdicts.
 """
 
-from typing import TypeAlias
+from functools import lru_cache
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 import numpy.typing as npt
@@ -14,87 +15,138 @@ import numpy.typing as npt
 from beamloop.science.jit import kernel
 
 Floats: TypeAlias = npt.NDArray[np.float64]
+Rungs: TypeAlias = npt.NDArray[np.intp]
 
-SIZES = np.array([0.004, 0.012, 0.025, 0.045, 0.07, 0.1, 0.14, 0.2, 0.3, 0.42, 0.6])  # Relative to the level.
-TIMES_S = np.array([0.02, 0.06, 0.15, 0.3, 0.6, 1.2, 2.5, 5.0])
 FIT_SLICES = 1200  # Only the newest slices of a long epoch are fitted, which bounds the cost of an update.
-
-_VARIANCE = np.repeat(SIZES**2, len(TIMES_S))
-_TIME_S = np.tile(TIMES_S, len(SIZES))
+MAX_DRIFT_S = 90.0  # Drift over more of an epoch than this counts as part of what that epoch was like.
+FRESH_START = 0.02  # The chance that a move changes the wander so much that the past says nothing about it.
 
 _RUNG = np.log(2) / 2
 LADDER = np.exp(np.arange(-42, 3) * _RUNG)
 
 
-def _rungs(variances: Floats) -> npt.NDArray[np.intp]:
+def _rungs(variances: Floats) -> Rungs:
     rungs = np.rint(np.log(variances / LADDER[0]) / _RUNG)
     return np.asarray(rungs.clip(0, len(LADDER) - 1), np.intp)
 
 
-_SUM_RUNGS = _rungs(np.add.outer(LADDER, LADDER).ravel())
+_SUM_RUNGS = _rungs(np.add.outer(LADDER, LADDER))
 
 
-def belief_from(size_weights: Floats) -> Floats:
-    """A belief with these weights on `SIZES`, and no view on the correlation time."""
-    belief = np.repeat(size_weights, len(TIMES_S))
-    return np.asarray(belief / belief.sum())
+class Errors(NamedTuple):
+    """Two mixtures for one mean."""
+
+    of_level: Floats  # From the epoch's own mean level.
+    at_move: Floats  # From the level at the epoch's start or end, where it meets its neighbour.
+
+    def plus(self, other: "Errors") -> "Errors":
+        """For the sum, or the difference, of two independent means."""
+        return Errors(
+            _add(self.of_level, other.of_level, _SUM_RUNGS), _add(self.at_move, other.at_move, _SUM_RUNGS)
+        )
 
 
-def learn(prior: Floats, values: Floats, noise: Floats, slice_s: float) -> Floats:
-    """The belief after seeing one value a slice, each with its counting variance (infinite: not seen)."""
-    decay = np.exp(-slice_s / _TIME_S)
-    fit = _log_likelihoods(values[-FIT_SLICES:], noise[-FIT_SLICES:], _VARIANCE, decay)
-    belief = prior * np.exp(fit - fit.max())
-    return np.asarray(belief / belief.sum())
+class WanderModel:
+    def __init__(
+        self,
+        sizes: dict[float, float],
+        times_s: dict[float, float],
+        drifts: dict[float, float],
+        roughening: float = 0.0,
+    ) -> None:
+        """Each axis maps its points to their weights before any data.
+
+        Sizes are relative to the level, and drifts are relative for each square root of a second. `roughening` is the
+        chance that a move makes the wander about three times as large, and fast.
+        """
+        axes = sizes, times_s, drifts
+        size, self._time_s, drift = (each.ravel() for each in np.meshgrid(*map(list, axes), indexing="ij"))
+        self._variance, self._drift = size**2, drift**2
+        weights = np.einsum("i,j,k", *(list(axis.values()) for axis in axes)).ravel()
+        self.first_belief: Floats = weights / weights.sum()
+        # From each point (a row) to each point (a column).
+        rougher = np.exp(-0.5 * (np.log(size / (3 * np.maximum(size, 0.05))[:, None]) / 0.4) ** 2)
+        rougher *= (
+            np.exp(-0.5 * np.log(self._time_s / 0.35) ** 2) * (self._time_s <= 1) * (drift == drift[:, None])
+        )
+        self._move = (
+            (1 - FRESH_START - roughening) * np.eye(len(size))
+            + FRESH_START * self.first_belief
+            + roughening * rougher / rougher.sum(axis=1, keepdims=True)
+        )
+        self._rungs_for = lru_cache(maxsize=256)(self._work_out_rungs)
+
+    def after_move(self, belief: Floats) -> Floats:
+        return np.asarray(belief @ self._move)
+
+    def learn(self, prior: Floats, values: Floats, noise: Floats, slice_s: float) -> Floats:
+        """The belief after seeing one value a slice, each with its counting variance (infinite: not seen)."""
+        decay, steps = np.exp(-slice_s / self._time_s), self._drift * slice_s
+        fit = _log_likelihoods(values[-FIT_SLICES:], noise[-FIT_SLICES:], self._variance, decay, steps)
+        belief = prior * np.exp(fit - fit.max())
+        return np.asarray(belief / belief.sum())
+
+    def errors(self, belief: Floats, n_slices: float, slice_s: float, scale: float = 1.0) -> Errors:
+        """For a mean over `n_slices`. Gaps between them only lower the variance that wander leaves."""
+        both = self._rungs_for(max(round(n_slices), 1), slice_s, scale)
+        return Errors(*(np.asarray(np.bincount(rungs, belief, len(LADDER)), np.float64) for rungs in both))
+
+    def _work_out_rungs(self, n: int, slice_s: float, scale: float) -> tuple[Rungs, Rungs]:
+        decay = np.exp(-slice_s / self._time_s)
+        share = (1 + decay) / (n * (1 - decay)) - 2 * decay * (1 - decay**n) / (n * (1 - decay)) ** 2
+        wandered, drifted = self._variance * share, self._drift * min(n * slice_s, MAX_DRIFT_S) / 3
+        return _rungs(wandered * scale**2), _rungs((wandered + drifted) * scale**2)
 
 
-def error_of_mean(belief: Floats, n_slices: float, slice_s: float, scale: float = 1.0) -> Floats:
-    """The mixture for a mean over `n_slices`. Gaps between them only lower the true variance."""
-    n, decay = max(n_slices, 1.0), np.exp(-slice_s / _TIME_S)
-    share = (1 + decay) / (n * (1 - decay)) - 2 * decay * (1 - decay**n) / (n * (1 - decay)) ** 2
-    return np.bincount(_rungs(_VARIANCE * share * scale**2), belief, len(LADDER)).astype(np.float64)
+JET = WanderModel(
+    sizes=dict.fromkeys([0.004, 0.02, 0.045, 0.07, 0.1, 0.14, 0.2, 0.3, 0.42, 0.6], 1),
+    times_s=dict.fromkeys([0.02, 0.06, 0.2, 0.5, 1.0, 2.0, 4.0], 1),
+    drifts={0.0: 6, 0.008: 2, 0.02: 1, 0.05: 1},
+    roughening=0.12,
+)
+# The quality of the crystals mostly holds still.
+CRYSTALS = WanderModel(
+    sizes={0.004: 40, 0.02: 4, 0.045: 3, 0.1: 2, 0.2: 0.7, 0.4: 0.3},
+    times_s=dict.fromkeys([0.06, 0.25, 0.8, 2.5], 1),
+    drifts={0.0: 50, 0.02: 1},
+)
 
 
-def add_errors(first: Floats, second: Floats) -> Floats:
-    """The mixture for the sum, or the difference, of two independent errors."""
-    return np.bincount(_SUM_RUNGS, np.outer(first, second).ravel(), len(LADDER)).astype(np.float64)
+@kernel()
+def _add(first: Floats, second: Floats, sum_rungs: Rungs) -> Floats:
+    total = np.zeros(len(first))
+    for one in range(len(first)):
+        if first[one] > 0:
+            for other in range(len(second)):
+                total[sum_rungs[one, other]] += first[one] * second[other]
+    return total
 
 
 @kernel(fastmath={"contract", "reassoc", "arcp"})
-def _log_likelihoods(values: Floats, noise: Floats, variance: Floats, decay: Floats) -> Floats:
-    """One Kalman filter for each grid point, with the unknown level integrated out.
-
-    Each filter runs on the values and on a constant at once. The level is the regression of the first's innovations on
-    the second's, so what that leaves unexplained is the evidence about the wander.
-    """
+def _log_likelihoods(values: Floats, noise: Floats, variance: Floats, decay: Floats, steps: Floats) -> Floats:
+    """One Kalman filter for each grid point. Its state is the level, unknown at first, and the wander."""
     size = len(variance)
-    spread, state, unit = variance.copy(), np.zeros(size), np.zeros(size)
-    squares, cross, information = np.zeros(size), np.zeros(size), np.zeros(size)
-    product, log_sum = np.ones(size), np.zeros(size)
+    level, wander, misfit, product = np.zeros(size), np.zeros(size), np.zeros(size), np.ones(size)
+    level_variance, covariance, wander_variance = np.full(size, 100.0), np.zeros(size), variance.copy()
     for step in range(len(values)):
-        value, counting = values[step], noise[step]
-        if counting < np.inf:
-            for g in range(size):
-                inverse = 1.0 / (spread[g] + counting)
-                surprise, unit_surprise = value - state[g], 1.0 - unit[g]
-                squares[g] += surprise * surprise * inverse
-                cross[g] += surprise * unit_surprise * inverse
-                information[g] += unit_surprise * unit_surprise * inverse
-                product[g] *= counting * inverse
-                state[g] += spread[g] * inverse * surprise
-                unit[g] += spread[g] * inverse * unit_surprise
-                spread[g] *= counting * inverse
+        value, counting = values[step], min(noise[step], 1e30)
         for g in range(size):
-            state[g] *= decay[g]
-            unit[g] *= decay[g]
-            spread[g] = variance[g] + decay[g] * decay[g] * (spread[g] - variance[g])
+            with_level, with_wander = level_variance[g] + covariance[g], covariance[g] + wander_variance[g]
+            inverse = 1.0 / (with_level + with_wander + counting)
+            surprise = value - level[g] - wander[g]
+            misfit[g] += surprise * surprise * inverse
+            product[g] *= counting * inverse
+            level[g] += with_level * inverse * surprise
+            wander[g] = decay[g] * (wander[g] + with_wander * inverse * surprise)
+            level_variance[g] += steps[g] - with_level * with_level * inverse
+            covariance[g] = decay[g] * (covariance[g] - with_level * with_wander * inverse)
+            excess = wander_variance[g] - with_wander * with_wander * inverse - variance[g]
+            wander_variance[g] = variance[g] + decay[g] * decay[g] * excess
         # Logarithms cost more than all the rest, so they are taken of products that are too short to underflow.
-        if step % 16 == 15 or step == len(values) - 1:
+        if step % 32 == 31 or step == len(values) - 1:
             for g in range(size):
-                log_sum[g] += np.log(product[g])
+                misfit[g] -= np.log(product[g])
                 product[g] = 1.0
     for g in range(size):
-        if information[g] > 0:
-            log_sum[g] -= np.log(information[g]) + squares[g] - cross[g] ** 2 / information[g]
-        log_sum[g] /= 2
-    return log_sum
+        misfit[g] *= -0.5
+    return misfit
