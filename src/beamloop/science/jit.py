@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from pathlib import Path
+from types import FunctionType
 from typing import Any, TypeVar, cast
 
 import numba
@@ -40,8 +41,15 @@ def _njit(function: Callable[..., Any], **options: Any) -> Any:
     # A constant argument would otherwise compile a copy of the function of its own.
     template = compiled.get_call_template
     compiled.get_call_template = lambda types, keywords: template(tuple(map(unliteral, types)), keywords)
-    source = Path(function.__code__.co_filename)
-    compiled.sources = {(source.name, source.stat().st_mtime_ns)}.union(
-        *(value.sources for value in function.__globals__.values() if isinstance(value, type(compiled)))
+    compiled.sources = {stamp_of(function.__code__.co_filename)}.union(
+        *(
+            getattr(value, "sources", ())
+            for value in function.__globals__.values()
+            if isinstance(value, FunctionType | type(compiled))
+        )
     )
     return compiled
+
+
+def stamp_of(source: str) -> tuple[str, int]:
+    return Path(source).name, Path(source).stat().st_mtime_ns

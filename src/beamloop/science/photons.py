@@ -1,4 +1,4 @@
-"""Raw pixels to photons, for any stretch of a flattened frame.
+"""Raw pixels to photons, sixteen pixels of a flattened frame at a time.
 
 A masked pixel, or a word that is a flag and not a count, never yields a number of photons. Frames of every type go
 through one compiled kernel, so a change of bit depth never waits for the compiler.
@@ -13,11 +13,11 @@ from beamloop.errors import InputError
 from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import Geometry
 from beamloop.science.jit import step
+from beamloop.science.simd import Lanes, bits, load_clipped, where
 
 Array = npt.NDArray[Any]
 
-_VALUE_BITS = 0x3FFF
-_SWITCH_CHUNK = 128
+_SATURATED_G0 = 0x3FFF
 
 
 class Raw(NamedTuple):
@@ -82,7 +82,7 @@ class Converter:
                 f"Frames of type {dtype} cannot be reduced. Send the detector's own integer words."
             )
         if len(self.scale) == 3:
-            lowest, highest = 0.0, float(_VALUE_BITS - 1)
+            lowest, highest = 0.0, float(_SATURATED_G0 - 1)
         elif dtype.kind == "f":
             lowest, highest = -(2.0**30), 2.0**30
         else:
@@ -109,78 +109,33 @@ def frame_of(frames: Raw, number: int) -> Raw:
     return Raw(frames.words[number], frames.wide[number], frames.real[number])
 
 
-@step()
-def to_photons(frame: Raw, conversion: Conversion, start: int, out: Array, invalid: np.float32) -> None:
-    """Fill `out` from the pixel `start` on, with `invalid` for pixels that say nothing."""
-    stop = start + len(out)
+@step(forceinline=True)
+def raw_lanes(frame: Raw, pixel: int) -> Lanes:
     if len(frame.words):
-        words = frame.words[start:stop]
-        for i in range(len(out)):
-            out[i] = words[i]
-    elif len(frame.wide):
-        wide = frame.wide[start:stop]
-        for i in range(len(out)):
-            out[i] = wide[i]
-    else:
-        real = frame.real[start:stop]
-        for i in range(len(out)):
-            out[i] = real[i]
-    if convert_first_stage(out, conversion, start, invalid):
-        convert_later_stages(frame, conversion, start, out, invalid)
+        return load_clipped(frame.words, pixel)
+    return load_clipped(frame.wide, pixel) if len(frame.wide) else load_clipped(frame.real, pixel)
 
 
-@step()
-def convert_first_stage(values: Array, conversion: Conversion, start: int, invalid: np.float32) -> bool:
-    """Convert raw values in place. True if some are left to a later gain stage."""
+@step(forceinline=True)
+def to_photons(raw: Lanes, conversion: Conversion, pixel: int) -> Lanes:
+    """For the raw values from `pixel` on. NaN where one says nothing. Lanes outside the frame hold rubbish."""
+    photons = _in_stage(raw, conversion, pixel)
+    switched = (raw > conversion.highest) & (photons == photons)
+    photons = where((raw >= conversion.lowest) & (raw <= conversion.highest), photons, np.nan)
     for bad_value in conversion.bad_values:
-        for i in range(len(values)):
-            values[i] = np.float32(np.nan) if values[i] == bad_value else values[i]
-    lowest, highest = conversion.lowest, conversion.highest
-    scale = conversion.scale[0][start : start + len(values)]
-    if len(conversion.pedestal) == 0:
-        for i in range(len(values)):
-            value = values[i]
-            photons = value * scale[i]
-            values[i] = photons if (value >= lowest) & (value <= highest) & (photons == photons) else invalid
-        return False
-    pedestal = conversion.pedestal[0][start : start + len(values)]
-    beyond = False
-    for i in range(len(values)):
-        value = values[i]
-        photons = (value - pedestal[i]) * scale[i]
-        beyond |= (value > highest) & (photons == photons)
-        values[i] = photons if (value >= lowest) & (value <= highest) & (photons == photons) else invalid
-    return beyond and len(conversion.scale) == 3
+        photons = where(raw == bad_value, np.nan, photons)
+    if len(conversion.scale) == 3 and bits(switched):
+        # The gain bits are 01 for G1 and 11 for G2. 10 is illegal; a value of zero and 0xFFFF are flags.
+        for stage, first, stop in ((1, 0x4000, 0x8000), (2, 0xC000, 0xFFFF)):
+            in_stage = (raw > first) & (raw < stop)
+            if bits(in_stage):
+                place = stage * conversion.scale.shape[1] + pixel
+                photons = where(in_stage, _in_stage(raw - first, conversion, place), photons)
+    return photons
 
 
-@step()
-def later_stage_photons(
-    word: np.int64, conversion: Conversion, pixel: int, invalid: np.float32
-) -> np.float32:
-    """The gain bits are 01 for G1 and 11 for G2. 10 is illegal; a value of zero and 0xFFFF are flags."""
-    gain_bits, value = word >> 14, word & _VALUE_BITS
-    if (gain_bits != 1 and gain_bits != 3) or value == 0 or word == 0xFFFF:
-        return invalid
-    stage = (gain_bits + 1) >> 1
-    photons: np.float32 = (np.float32(value) - conversion.pedestal[stage, pixel]) * conversion.scale[
-        stage, pixel
-    ]
-    return photons if photons == photons else invalid
-
-
-@step()
-def convert_later_stages(
-    frame: Raw, conversion: Conversion, start: int, out: Array, invalid: np.float32
-) -> None:
-    for first in range(0, len(out), _SWITCH_CHUNK):
-        last = min(first + _SWITCH_CHUNK, len(out))
-        if len(frame.words):
-            words, seen = frame.words[start + first : start + last], np.uint16(0)
-            for i in range(len(words)):
-                seen = np.uint16(seen | words[i])
-            if seen <= _VALUE_BITS:
-                continue
-        for i in range(first, last):
-            word = np.int64(frame.words[start + i]) if len(frame.words) else np.int64(frame.wide[start + i])
-            if word > _VALUE_BITS:
-                out[i] = later_stage_photons(word, conversion, start + i, invalid)
+@step(forceinline=True)
+def _in_stage(value: Lanes, conversion: Conversion, place: int) -> Lanes:
+    if len(conversion.pedestal):
+        value -= load_clipped(conversion.pedestal, place)
+    return value * load_clipped(conversion.scale, place)

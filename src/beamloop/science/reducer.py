@@ -141,7 +141,7 @@ def is_audited(run: int, frames: Array) -> Array:
     return np.asarray(turns < np.uint64(2**64 // KEEP_ONE_BLANK_IN))
 
 
-def reducer_for(cluster: Cluster) -> Reducer:
+def reducer_for(cluster: Cluster, version: int = 0) -> Reducer:
     """The reducer that the cluster file describes, ready to run."""
     detector, geometry = cluster.detector, geometry_for(cluster)
     reducer = Reducer(
@@ -149,6 +149,7 @@ def reducer_for(cluster: Cluster) -> Reducer:
         read_calibration(cluster.path(detector.calibration)) if detector.calibration else None,
         read_mask(cluster.path(detector.mask), geometry.shape) if detector.mask else None,
         detector.thresholds,
+        version,
     )
     reducer.warm_up()
     return reducer

@@ -9,21 +9,28 @@ from typing import NamedTuple
 import numpy as np
 
 from beamloop.science.jit import step
-from beamloop.science.peaks.plan import PROBE_PIXELS, SAMPLES_PER_BIN, Plan
-from beamloop.science.photons import (
-    Array,
-    Conversion,
-    Raw,
-    convert_first_stage,
-    later_stage_photons,
-    to_photons,
+from beamloop.science.peaks.plan import SAMPLES_PER_BIN, Plan
+from beamloop.science.photons import Array, Conversion, Raw, raw_lanes, to_photons
+from beamloop.science.simd import (
+    WIDTH,
+    bits,
+    filled,
+    load,
+    magnitude,
+    prefetch,
+    root,
+    rounded,
+    store,
+    total,
+    where,
 )
 
 LEAST_VARIANCE = 0.01  # The sample cannot tell a background that is lower than this from none.
 
 _CLIPPING_ROUNDS = 4
 _SOLVENT_SHELLS = 16
-_NAN = np.float32(np.nan)
+_SAMPLES_AHEAD = 256
+_SAMPLES_FOR_OFFSET = 4096
 
 
 class Background(NamedTuple):
@@ -32,9 +39,8 @@ class Background(NamedTuple):
     mean: Array
     variance: Array
     samples: Array  # Flattened (SAMPLES_PER_BIN, bins), in photons. NaN: no sample.
-    sums: Array  # (4, bins): count, sum, sum of squares, and the limit above which samples are left out.
+    sums: Array  # (3, bins): count, sum and sum of squares.
     running: Array  # (3, bins + 1): cumulative count, sum, and squared deviation from each bin's own mean.
-    probe: Array
 
 
 def new_background(n_bins: int) -> Background:
@@ -42,9 +48,8 @@ def new_background(n_bins: int) -> Background:
         mean=np.zeros(n_bins, np.float32),
         variance=np.zeros(n_bins, np.float32),
         samples=np.zeros(SAMPLES_PER_BIN * n_bins, np.float32),
-        sums=np.zeros((4, n_bins), np.float32),
+        sums=np.zeros((3, n_bins), np.float32),
         running=np.zeros((3, n_bins + 1)),
-        probe=np.zeros(PROBE_PIXELS, np.float32),
     )
 
 
@@ -65,42 +70,46 @@ def estimate_background(frame: Raw, conversion: Conversion, plan: Plan, backgrou
 
 @step()
 def _gather(frame: Raw, conversion: Conversion, plan: Plan, samples: Array) -> None:
-    pixel, slot = plan.sample_pixel, plan.sample_slot
     if len(frame.words):
-        for i in range(len(pixel)):
-            samples[slot[i]] = frame.words[pixel[i]]
+        _copy_sample(frame.words, plan.sample_pixel, plan.sample_slot, samples)
+    elif len(frame.wide):
+        _copy_sample(frame.wide, plan.sample_pixel, plan.sample_slot, samples)
     else:
-        for i in range(len(pixel)):
-            samples[slot[i]] = np.float32(frame.wide[pixel[i]]) if len(frame.wide) else frame.real[pixel[i]]
-    n_bins = len(plan.bin_share)
-    for start in range(0, len(samples), n_bins):
-        if convert_first_stage(samples[start : start + n_bins], conversion, start, _NAN):
-            for place in range(start, start + n_bins):
-                at = plan.slot_pixel[place]
-                if samples[place] != samples[place] and at >= 0:
-                    word = np.int64(frame.words[at]) if len(frame.words) else np.int64(frame.wide[at])
-                    samples[place] = later_stage_photons(word, conversion, place, _NAN)
+        _copy_sample(frame.real, plan.sample_pixel, plan.sample_slot, samples)
+    for slot in range(0, len(samples), WIDTH):
+        store(samples, slot, to_photons(load(samples, slot), conversion, slot))
+
+
+@step()
+def _copy_sample(raw: Array, pixel: Array, slot: Array, samples: Array) -> None:
+    for i in range(len(pixel)):
+        if i % 4 == 0 and i + _SAMPLES_AHEAD < len(pixel):
+            prefetch(raw, pixel[i + _SAMPLES_AHEAD])
+        samples[slot[i]] = raw[pixel[i]]
 
 
 @step()
 def _clip(samples: Array, sums: Array) -> None:
-    """Leave Bragg spots and hot pixels out of each bin's sums. The inner loops run across bins, in vectors."""
-    count, total, squares, limit = sums[0], sums[1], sums[2], sums[3]
-    n_bins, zero = len(count), np.float32(0)
-    for turn in range(_CLIPPING_ROUNDS):
-        for b in range(n_bins):
-            mean = total[b] / count[b]
-            spread = np.sqrt(max(squares[b] / count[b] - mean * mean, zero))
-            limit[b] = mean + np.float32(3) * spread + np.float32(2) if turn else np.float32(np.inf)
-            count[b] = total[b] = squares[b] = zero
-        for start in range(0, len(samples), n_bins):
-            layer = samples[start : start + n_bins]
-            for b in range(n_bins):
-                kept = layer[b] <= limit[b]
-                value = layer[b] if kept else zero
-                count[b] += np.float32(kept)
-                total[b] += value
-                squares[b] += value * value
+    """Leave Bragg spots and hot pixels out of each bin's sums, sixteen bins at a time."""
+    n_bins = sums.shape[1]
+    for first in range(0, n_bins, WIDTH):
+        limit = filled(np.inf)
+        count = photons = squares = filled(0)
+        for _ in range(_CLIPPING_ROUNDS):
+            before = count
+            count = photons = squares = filled(0)
+            for slot in range(first, len(samples), n_bins):
+                value = load(samples, slot)
+                count += where(value <= limit, 1, 0)
+                value = where(value <= limit, value, 0)
+                photons, squares = photons + value, squares + value * value
+            if not bits(count != before):
+                break
+            mean = photons / count
+            limit = mean + 3 * root(magnitude(squares / count - mean * mean)) + 2
+        store(sums, first, count)
+        store(sums, n_bins + first, photons)
+        store(sums, 2 * n_bins + first, squares)
 
 
 @step()
@@ -117,10 +126,10 @@ def _smooth(background: Background) -> None:
     """Pool neighbouring bins, except where a narrower view differs by more than noise, as on an ice ring."""
     sums, running, n_bins = background.sums, background.running, len(background.mean)
     for b in range(n_bins):
-        count, total = sums[0, b] + 0.0, sums[1, b] + 0.0
-        deviation = (sums[2, b] - total * total / count) * count / (count - 1) if count > 1 else 0.0
+        count, photons = sums[0, b] + 0.0, sums[1, b] + 0.0
+        deviation = (sums[2, b] - photons * photons / count) * count / (count - 1) if count > 1 else 0.0
         running[0, b + 1] = running[0, b] + count
-        running[1, b + 1] = running[1, b] + total
+        running[1, b + 1] = running[1, b] + photons
         running[2, b + 1] = running[2, b] + deviation
     widest = max(3, n_bins // 160)
     for b in range(n_bins):
@@ -140,10 +149,10 @@ def _smooth(background: Background) -> None:
 
 @step()
 def mean_photons(plan: Plan, background: Background) -> float:
-    total = 0.0
-    for b in range(len(background.mean)):
-        total += background.mean[b] * plan.bin_share[b]
-    return total
+    photons = filled(0)
+    for b in range(0, len(background.mean), WIDTH):
+        photons += load(background.mean, b) * load(plan.bin_share, b)
+    return total(photons)  # type: ignore[no-any-return]
 
 
 @step()
@@ -159,41 +168,35 @@ def solvent_height(background: Background) -> float:
     return rise
 
 
-@step(fastmath={"reassoc"})
+@step()
 def pedestal_offset(background: Background) -> float:
     """How far pixels lie from whole numbers of photons, from -0.5 to 0.5; zero if photons are not resolved."""
-    samples = background.samples[:4096]
-    zero, one, four = np.float32(0), np.float32(1), np.float32(4)
-    count = cosine = sine = zero
-    for i in range(len(samples)):
-        known = abs(samples[i]) < np.float32(8)
-        near, quarter_on = samples[i], samples[i] - np.float32(0.25)
-        near, quarter_on = abs(near - np.rint(near)), abs(quarter_on - np.rint(quarter_on))
+    count = cosine = sine = filled(0)
+    for slot in range(0, min(len(background.samples), _SAMPLES_FOR_OFFSET), WIDTH):
+        photons = load(background.samples, slot)
+        known = magnitude(photons) < 8
         # Triangle waves stand in for the cosine and the sine of the phase.
-        count += np.float32(known)
-        cosine += one - four * near if known else zero
-        sine += one - four * quarter_on if known else zero
-    resolved = count > 256 and math.hypot(cosine, sine) > 0.15 * count
-    return math.atan2(sine, cosine) / (2 * math.pi) if resolved else 0.0
+        count += where(known, 1, 0)
+        cosine += where(known, 1 - 4 * magnitude(photons - rounded(photons)), 0)
+        sine += where(known, 1 - 4 * magnitude(photons - 0.25 - rounded(photons - 0.25)), 0)
+    resolved = total(count) > 256 and math.hypot(total(cosine), total(sine)) > 0.15 * total(count)
+    return math.atan2(total(sine), total(cosine)) / (2 * math.pi) if resolved else 0.0
 
 
 @step()
 def count_dark_panels(frame: Raw, conversion: Conversion, plan: Plan, background: Background) -> int:
     """Panels with a block that gives only flags, or next to nothing where the background says it should."""
-    bins, probe = plan.bins, background.probe
     n_dark, last_dark = 0, -1
     for block in range(len(plan.probes)):
-        n_valid, seen, expected = 0, 0.0, 0.0
-        for start in plan.probes[block]:
-            to_photons(frame, conversion, start, probe, _NAN)
-            row, column = divmod(start, bins.shape[1])
-            for i in range(len(probe)):
-                if probe[i] == probe[i]:
-                    n_valid += 1
-                    seen += probe[i]
-                    expected += background.mean[bins[row, column + i]]
-        if (n_valid == 0 or (expected > 25 and seen < 0.1 * expected)) and plan.probe_panel[
-            block
-        ] != last_dark:
+        seen = expected = filled(0)
+        any_valid = 0
+        for probe in range(plan.probes.shape[1]):
+            pixel = plan.probes[block, probe]
+            photons = to_photons(raw_lanes(frame, pixel), conversion, pixel)
+            any_valid |= bits(photons == photons)
+            seen += where(photons == photons, photons, 0)
+            expected += where(photons == photons, background.mean[plan.probe_bins[block, probe]], 0)
+        dark = not any_valid or (total(expected) > 25 and total(seen) < 0.1 * total(expected))
+        if dark and plan.probe_panel[block] != last_dark:
             n_dark, last_dark = n_dark + 1, plan.probe_panel[block]
     return n_dark

@@ -21,7 +21,7 @@ from beamloop.science.peaks.background import (
 )
 from beamloop.science.peaks.measure import Patch, Shape, measure, new_patch
 from beamloop.science.peaks.plan import Plan, make_plan
-from beamloop.science.peaks.scan import Scan, find_candidates, new_scan
+from beamloop.science.peaks.scan import ROW_SHIFT, Scan, find_candidates, new_scan
 from beamloop.science.photons import Array, Conversion, Converter, Raw, frame_of
 
 MAX_PEAKS = 4096  # For each frame. Beyond it, the weakest are dropped.
@@ -104,8 +104,11 @@ def _find(
         n_candidates = find_candidates(
             frame, conversion, plan, background, sigmas - _SCAN_MARGIN_SIGMAS, scan
         )
-        for pixel in scan.pixel[:n_candidates]:
-            shape, fs, ss, intensity = measure(frame, conversion, plan, background, sigmas, pixel, patch)
+        for candidate in scan.place[:n_candidates]:
+            row, column = candidate >> ROW_SHIFT, candidate & (1 << ROW_SHIFT) - 1
+            shape, fs, ss, intensity = measure(
+                frame, conversion, plan, background, sigmas, row, column, patch
+            )
             if shape == Shape.STREAK:
                 signal["n_streak"] = min(signal["n_streak"] + 1, 0xFFFF)
             elif shape != Shape.NOTHING:

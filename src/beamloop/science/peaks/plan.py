@@ -10,16 +10,17 @@ import numpy as np
 from beamloop.science.geometry import Geometry
 from beamloop.science.jit import kernel
 from beamloop.science.photons import Array, Converter
+from beamloop.science.simd import WIDTH
 
 SAMPLES_PER_BIN = 48
-TILE_ROWS, TILE_COLUMNS = 16, 32
-PROBE_PIXELS = 24
+TILE_ROWS = 8  # A tile, which is one vector wide, has one threshold in the scan.
+BAND_ROWS = 32
 MASKED_PEDESTAL = 0xFFFF
 
 _MAX_BINS = 8192
 _LINE = 32  # Pixels that share a cache line.
 _SAMPLES_PER_LINE_AND_BIN = 3
-_PROBES_PER_BLOCK = 4
+_PROBES_PER_BLOCK = 5
 _BLOCK = 256
 
 
@@ -30,12 +31,15 @@ class Plan(NamedTuple):
     sample_pixel: Array
     sample_slot: Array
     slot_pixel: Array
-    tile_bins: Array  # (bands, tiles, 3): k, and the starts of two runs of 2**k bins that cover the tile's.
-    # Constants at a quarter of the size, good enough to pick candidates: whole ADU, and one scale for each
-    # column of a band.
+    tile_bins: Array  # (down, across, 3): k, and the starts of two runs of 2**k bins that cover the tile's.
+    # Constants at a quarter of the size, good enough to pick candidates: a pedestal of 16 bits, and one scale for
+    # each column of a band. Their rows are padded with masked pixels to whole vectors.
     rough_pedestal: Array
+    pedestal_origin: np.float32
+    pedestal_step: np.float32
     rough_scale: Array
     probes: Array  # (blocks, probes): the first pixels of short runs, by which a dark module shows.
+    probe_bins: Array
     probe_panel: Array
 
 
@@ -44,7 +48,7 @@ def make_plan(geometry: Geometry, converter: Converter) -> Plan:
     inner_mm, outer_mm = radius_mm.min(where=usable, initial=radius_mm.max()), radius_mm.max()
     width_mm = max(1000 / max(panel.pixels_per_m for panel in geometry.panels), outer_mm / (_MAX_BINS - 1))
     bins = (np.maximum(radius_mm - inner_mm, 0) / np.float32(width_mm)).astype(np.uint16)
-    n_bins = int(bins.max()) + 1
+    n_bins = (int(bins.max()) // WIDTH + 1) * WIDTH
     counts = np.bincount(bins[usable], minlength=n_bins)
 
     slot_pixel = np.full((SAMPLES_PER_BIN, n_bins), -1, np.int64)
@@ -53,10 +57,7 @@ def make_plan(geometry: Geometry, converter: Converter) -> Plan:
     slots = np.flatnonzero(slot_pixel >= 0)
     slots = slots[np.argsort(slot_pixel.flat[slots])]
 
-    pedestal = converter.pedestal[0].reshape(bins.shape) if len(converter.pedestal) else np.zeros(bins.shape)
-    scale = np.where(usable, converter.scale[0].reshape(bins.shape), 0)
-    bands = np.arange(0, len(bins), TILE_ROWS)
-    band_scale = np.add.reduceat(scale, bands) / np.maximum(np.add.reduceat(usable, bands, dtype=np.int32), 1)
+    rough_pedestal, origin, step = _rough_pedestal(converter)
     probes, probe_panel = _probes(geometry, usable)
     return Plan(
         bins=bins,
@@ -65,11 +66,37 @@ def make_plan(geometry: Geometry, converter: Converter) -> Plan:
         sample_slot=slots.astype(np.uint32),
         slot_pixel=slot_pixel.ravel(),
         tile_bins=_tile_bins(bins, usable),
-        rough_pedestal=np.where(usable, np.rint(pedestal).clip(0, 0xFFFE), MASKED_PEDESTAL).astype(np.uint16),
-        rough_scale=band_scale.astype(np.float32),
+        rough_pedestal=rough_pedestal,
+        pedestal_origin=np.float32(origin),
+        pedestal_step=np.float32(step),
+        rough_scale=_rough_scale(converter),
         probes=probes,
+        probe_bins=bins.ravel()[probes + WIDTH // 2],
         probe_panel=probe_panel,
     )
+
+
+def _rough_pedestal(converter: Converter) -> tuple[Array, float, float]:
+    usable = converter.usable
+    codes = np.full((len(usable), -(-usable.shape[1] // WIDTH) * WIDTH), MASKED_PEDESTAL, np.uint16)
+    known = converter.pedestal[0][usable.ravel()] if len(converter.pedestal) and usable.any() else np.zeros(1)
+    known = known.clip(-(2**17), 2**17)
+    origin, step = float(known.min()), max(float(np.ptp(known)) / (MASKED_PEDESTAL - 2), 1e-6)
+    codes[:, : usable.shape[1]][usable] = np.rint((known - origin) / step)
+    return codes, origin, step
+
+
+def _rough_scale(converter: Converter) -> Array:
+    """The median of each column of a band, so that a pixel with a wild gain does not mislead its neighbours."""
+    rows, columns = converter.usable.shape
+    scale = converter.scale[0].reshape(rows, columns)
+    medians = np.zeros((-(-rows // BAND_ROWS), -(-columns // WIDTH) * WIDTH), np.float32)
+    for band, median in enumerate(medians):
+        ordered = np.sort(
+            scale[band * BAND_ROWS : (band + 1) * BAND_ROWS], axis=0
+        )  # Masked pixels come last.
+        median[:columns] = np.nan_to_num(ordered[np.isfinite(ordered).sum(0) // 2, np.arange(columns)])
+    return medians
 
 
 @kernel()
@@ -88,7 +115,9 @@ def _draw_sample(bins: Array, usable: Array, lines: Array, filled: Array, slot_p
 
 
 def _tile_bins(bins: Array, usable: Array) -> Array:
-    bands, tiles = np.arange(0, bins.shape[0], TILE_ROWS), np.arange(0, bins.shape[1], TILE_COLUMNS)
+    """Each vector of the scan ends the sums that are centred one column to its left."""
+    bands = np.arange(0, bins.shape[0], TILE_ROWS)
+    tiles = np.maximum(np.arange(0, bins.shape[1], WIDTH) - 1, 0)
     low, high = (
         extreme.reduceat(extreme.reduceat(np.where(usable, bins, unused), tiles, 1), bands).astype(np.int64)
         for extreme, unused in ((np.minimum, _MAX_BINS), (np.maximum, 0))
@@ -106,12 +135,9 @@ def _probes(geometry: Geometry, usable: Array) -> tuple[Array, Array]:
         for rows in np.array_split(panel.rows, max(1, round(len(panel.rows) / _BLOCK))):
             for columns in np.array_split(panel.columns, max(1, round(len(panel.columns) / _BLOCK))):
                 row = rows[0] + (along * len(rows)).astype(int)
-                column = columns[0] + (along * (len(columns) - PROBE_PIXELS)).astype(int)
+                column = columns[0] + (along * (len(columns) - WIDTH)).astype(int)
                 first = row * usable.shape[1] + column
-                if (
-                    len(columns) >= PROBE_PIXELS
-                    and usable.flat[first[:, None] + np.arange(PROBE_PIXELS)].mean() > 0.6
-                ):
+                if len(columns) >= WIDTH and usable.flat[first[:, None] + np.arange(WIDTH)].mean() > 0.6:
                     probes.append(first)
                     panels.append(number)
     return np.array(probes, np.int64).reshape(-1, _PROBES_PER_BLOCK), np.array(panels, np.int64)

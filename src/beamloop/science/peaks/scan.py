@@ -10,48 +10,53 @@ import numpy as np
 
 from beamloop.science.jit import step
 from beamloop.science.peaks.background import Background
-from beamloop.science.peaks.plan import MASKED_PEDESTAL, TILE_COLUMNS, TILE_ROWS, Plan
-from beamloop.science.photons import Array, Conversion, Raw, convert_later_stages, to_photons
+from beamloop.science.peaks.plan import BAND_ROWS, MASKED_PEDESTAL, TILE_ROWS, Plan
+from beamloop.science.photons import Array, Conversion, Raw, raw_lanes, to_photons
+from beamloop.science.simd import (
+    WIDTH,
+    Lanes,
+    bits,
+    filled,
+    lane,
+    load,
+    lowest_bit,
+    prefetch,
+    shifted,
+    store,
+    where,
+)
+
+ROW_SHIFT = 32  # A candidate's place is its row, shifted by this, plus its column.
 
 _APART = 2  # A candidate is the highest within this many pixels.
-_ZERO = np.float32(0)
+_AHEAD = 2048  # Pixels.
 
 
 class Scan(NamedTuple):
     """The candidates, in the order of memory, and room to work."""
 
-    pixel: Array
+    place: Array
     height: Array
+    summit: Array
     thresholds: Array  # (levels, bins): row k holds the lowest threshold of the 2**k bins from each one on.
-    photons: Array  # One row, between two zeros.
-    across: Array  # (3, columns): sums of three neighbours, for the last three rows.
-    limit: Array  # By column: the lowest threshold in its tile.
-    above: Array  # By column: whether the sum is over that limit.
-    above_words: Array  # The same bytes, eight at a time.
+    photons: Array  # (2, columns): the two rows before the one being read.
+    limit: Array  # The lowest threshold in each tile of the row.
     cursors: Array
 
 
 def new_scan(plan: Plan) -> Scan:
-    columns, n_bins = plan.tile_bins.shape[1] * TILE_COLUMNS, len(plan.bin_share)
-    above = _aligned(columns, np.uint8)
-    capacity = plan.bins.size // 8 + columns
+    columns = plan.rough_pedestal.shape[1]
+    capacity = plan.bins.size // 16 + columns
+    room = np.zeros(2 * columns + WIDTH, np.float32)
     return Scan(
-        pixel=np.empty(capacity, np.int64),
+        place=np.empty(capacity, np.int64),
         height=np.empty(capacity, np.float32),
-        thresholds=np.zeros((int(plan.tile_bins[..., 0].max()) + 1, n_bins), np.float32),
-        photons=_aligned(columns + 17, np.float32)[15:],
-        across=_aligned(3 * columns, np.float32).reshape(3, columns),
-        limit=_aligned(columns, np.float32),
-        above=above,
-        above_words=above.view(np.uint64),
+        summit=np.empty(capacity, bool),
+        thresholds=np.zeros((int(plan.tile_bins[..., 0].max()) + 1, len(plan.bin_share)), np.float32),
+        photons=room[-room.ctypes.data % 64 // 4 :][: 2 * columns].reshape(2, columns),  # On a cache line.
+        limit=np.zeros(columns // WIDTH, np.float32),
         cursors=np.zeros(2 * _APART + 1, np.int64),
     )
-
-
-def _aligned(size: int, dtype: type) -> Array:
-    """Zeros that start on a cache line."""
-    room: Array = np.zeros(size + 64, dtype)
-    return room[-room.ctypes.data % 64 // room.itemsize :][:size]
 
 
 @step()
@@ -63,7 +68,7 @@ def find_candidates(
         _set_thresholds(background, sigmas, scan.thresholds)
         count = _scan_rows(frame, conversion, plan, scan)
         if count >= 0:
-            return _keep_summits(scan, count, plan.bins.shape[1])
+            return _keep_summits(scan, count)
         sigmas *= 2
 
 
@@ -81,87 +86,76 @@ def _set_thresholds(background: Background, sigmas: float, thresholds: Array) ->
             out[b] = min(near[b], far[b])
 
 
-@step()
-def _rough_photons(frame: Raw, conversion: Conversion, plan: Plan, row: int, out: Array) -> None:
-    start = row * len(out)
-    if len(frame.words) == 0:
-        to_photons(frame, conversion, start, out, _ZERO)
-        return
-    words, pedestal = frame.words[start : start + len(out)], plan.rough_pedestal[row]
-    scale, highest = plan.rough_scale[row // TILE_ROWS], np.uint16(conversion.highest)
-    seen = np.uint16(0)
-    for i in range(len(out)):
-        word = words[i] if pedestal[i] != MASKED_PEDESTAL else np.uint16(0)
-        seen = np.uint16(seen | word)
-        photons = np.float32(np.int32(word) - np.int32(pedestal[i])) * scale[i]
-        out[i] = photons if (word <= highest) & (pedestal[i] != MASKED_PEDESTAL) else _ZERO
-    if seen >> 14 and len(conversion.scale) == 3:
-        convert_later_stages(frame, conversion, start, out, _ZERO)
-
-
-@step()
-def _mark_row(photons: Array, older: Array, old: Array, new: Array, limit: Array, above: Array) -> bool:
-    any_above = False
-    for i in range(len(photons) - 2):
-        new[i] = across = photons[i] + photons[i + 1] + photons[i + 2]
-        over = older[i] + old[i] + across > limit[i]
-        above[i] = over
-        any_above |= over
-    return any_above
+@step(forceinline=True)
+def _rough_photons(frame: Raw, conversion: Conversion, plan: Plan, row: int, column: int) -> Lanes:
+    """Zero for pixels that say nothing."""
+    pixel, padded = row * plan.bins.shape[1] + column, plan.rough_pedestal.shape[1]
+    prefetch(frame.words, pixel + _AHEAD)
+    prefetch(plan.rough_pedestal, row * padded + column + _AHEAD)
+    raw, code = raw_lanes(frame, pixel), load(plan.rough_pedestal, row * padded + column)
+    usable = (code < MASKED_PEDESTAL) & (raw >= conversion.lowest)
+    if bits(usable & (raw > conversion.highest)):
+        photons = to_photons(raw, conversion, pixel)
+        return where(usable & (photons == photons), photons, 0)
+    adu = raw - (code * plan.pedestal_step + plan.pedestal_origin)
+    return where(usable, adu * load(plan.rough_scale, row // BAND_ROWS * padded + column), 0)
 
 
 @step()
 def _scan_rows(frame: Raw, conversion: Conversion, plan: Plan, scan: Scan) -> int:
-    """List the sums that are over their bin's threshold, or return -1 if they do not fit."""
+    """List the sums over their bin's threshold that are higher than those beside them. -1: they do not fit."""
     rows, columns = plan.bins.shape
-    photons, thresholds, count = scan.photons[: columns + 2], scan.thresholds, 0
-    scan.across[:] = 0
-    # Row -1 only fills the sums.
-    for row in range(-1, rows):
+    thresholds, count = scan.thresholds, 0
+    last_place, last_height, rising = -1, np.float32(0), False
+    # Reading a row ends the sums that are centred on the one before.
+    for row in range(-1, rows - 1):
         if row % TILE_ROWS == 0:
-            for tile, (level, first, second) in enumerate(plan.tile_bins[row // TILE_ROWS]):
-                lowest = min(thresholds[level, first], thresholds[level, second])
-                scan.limit[tile * TILE_COLUMNS : (tile + 1) * TILE_COLUMNS] = lowest
-        if row + 1 < rows:
-            _rough_photons(frame, conversion, plan, row + 1, photons[1:-1])
-        else:
-            photons[:] = 0
-        older, old, new = scan.across[(row + 2) % 3], scan.across[(row + 3) % 3], scan.across[(row + 4) % 3]
-        if not _mark_row(photons, older, old, new, scan.limit, scan.above) or row < 0:
-            continue
-        if count + columns > len(scan.pixel):
+            tiles = plan.tile_bins[row // TILE_ROWS]
+            for tile in range(len(tiles)):
+                level = thresholds[tiles[tile, 0]]
+                scan.limit[tile] = min(level[tiles[tile, 1]], level[tiles[tile, 2]])
+        if count + columns > len(scan.place):
             return -1
-        bins = plan.bins[row]
-        for word in range(len(scan.above_words)):
-            if scan.above_words[word]:
-                for column in range(8 * word, min(8 * word + 8, columns)):
-                    height = older[column] + old[column] + new[column]
-                    scan.pixel[count], scan.height[count] = row * columns + column, height
-                    count += height > thresholds[0, bins[column]]
+        older, old, before, pairs_before = scan.photons[row & 1], scan.photons[~row & 1], filled(0), filled(0)
+        for tile in range(len(scan.limit)):
+            first = tile * WIDTH
+            photons = _rough_photons(frame, conversion, plan, row + 1, first)
+            down = load(older, first) + load(old, first) + photons
+            store(older, first, photons)
+            pairs = down + shifted(before, down)
+            sums = down + shifted(pairs_before, pairs)
+            before, pairs_before, over = down, pairs, bits(sums > scan.limit[tile])
+            while over:
+                column, height = first + lowest_bit(over) - 1, lane(sums, lowest_bit(over))
+                over &= over - 1
+                if row > 0 and 0 < column < columns - 1 and height > thresholds[0, plan.bins[row, column]]:
+                    place = (row << ROW_SHIFT) + column
+                    beside = place == last_place + 1
+                    count -= beside & rising & (height > last_height)
+                    rising = not beside or height > last_height
+                    scan.place[count], scan.height[count] = place, height
+                    count, last_place, last_height = count + rising, place, height
     return count
 
 
 @step()
-def _keep_summits(scan: Scan, count: int, columns: int) -> int:
+def _keep_summits(scan: Scan, count: int) -> int:
     """Keep each candidate that no near one exceeds. Of equals, the first stays."""
-    pixel, height, cursors = scan.pixel, scan.height, scan.cursors
+    place, height, cursors = scan.place, scan.height, scan.cursors
     cursors[:] = 0
     for i in range(count):
-        column, summit = pixel[i] % columns, True
+        summit = True
         for down in range(len(cursors)):
-            level = pixel[i] + (down - _APART) * columns
-            first, last = level - min(column, _APART), level + min(columns - 1 - column, _APART)
-            while cursors[down] < count and max(pixel[cursors[down]], ~pixel[cursors[down]]) < first:
-                cursors[down] += 1
-            other = cursors[down]
-            while summit and other < count and max(pixel[other], ~pixel[other]) <= last:
-                summit = height[other] < height[i] or (height[other] == height[i] and other >= i)
+            level, other = place[i] + ((down - _APART) << ROW_SHIFT), cursors[down]
+            while other < count and place[other] < level - _APART:
                 other += 1
-            if not summit:
-                pixel[i] = ~pixel[i]  # Struck out, but it still overshadows lower ones.
-                break
+            cursors[down] = other
+            while other < count and place[other] <= level + _APART:
+                summit &= (height[other] < height[i]) | ((height[other] == height[i]) & (other >= i))
+                other += 1
+        scan.summit[i] = summit
     kept = 0
     for i in range(count):
-        pixel[kept] = pixel[i]
-        kept += pixel[i] >= 0
+        place[kept] = place[i]
+        kept += scan.summit[i]
     return kept
