@@ -58,8 +58,7 @@ class Judge:
     def assess(self, book: Book) -> Assessment:
         number, totals = book.epoch.number, book.totals
         if kept := self.retired.get(number):
-            against = self.review.steady_before(number) if book.epoch.kind == "steady" else None
-            return kept if against is None else kept._replace(verdict=self.review.verdict(number, against))
+            return kept._replace(verdict=self.review.own_verdict(number))
         report = self.review.report(number)
         self._pending[number] = report.pending
         unanswered = totals["hits"] - totals["refined"]
