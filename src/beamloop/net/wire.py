@@ -63,7 +63,10 @@ def encode(message: Message, payload: tuple[Buffer, ...], call: int) -> list[mem
     body += bytes(-len(body) % 8)
     checksum = xxhash.xxh3_64(fields + body)
     for part in parts:
-        checksum.update(part)
+        # xxhash gives up the GIL above 64 KiB. For a small frame, winning it back takes far longer than the hash.
+        step = len(part) if len(part) > 1 << 20 else 64 << 10
+        for start in range(0, len(part), step):
+            checksum.update(part[start : start + step])
     return [memoryview(fields + checksum.digest() + body), *parts]
 
 
