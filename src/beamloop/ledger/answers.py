@@ -10,7 +10,7 @@ from beamloop.model.entries import Mark
 from beamloop.model.records import Reason, Status, Table
 from beamloop.model.results import FrameStory
 
-Which = Literal["missing", "shed", "failed"]
+Which = Literal["missing", "shed", "failed", "lost"]
 
 _PLAIN = Mark.INCLUDED | Mark.STORED_HIT | Mark.HIT | Mark.USABLE
 

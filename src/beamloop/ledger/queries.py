@@ -2,6 +2,7 @@
 
 from typing import Literal
 
+from beamloop.model.insights import LatestHit, Plots, Summary
 from beamloop.model.results import FrameList, FrameStory, Verdict
 from beamloop.net.wire import Message
 
@@ -29,12 +30,37 @@ class CompareAnswer(Message, frozen=True):
 
 
 class FrameListQuery(Message, frozen=True):
-    """`failed` lists the hits that hung or killed their indexer."""
+    """`failed` lists the hits that hung or killed their indexer, and `lost` the counted frames that no edge node holds."""
 
     epoch: int
-    which: Literal["missing", "shed", "failed"]
+    which: Literal["missing", "shed", "failed", "lost"]
     from_frame: int = 0
 
 
 class FrameListAnswer(Message, frozen=True):
     frames: FrameList
+
+
+class PlotsQuery(Message, frozen=True):
+    epoch: int
+
+
+class PlotsAnswer(Message, frozen=True):
+    plots: Plots
+
+
+class SummaryQuery(Message, frozen=True):
+    epoch: int
+    target_indexed: int = 10_000
+
+
+class SummaryAnswer(Message, frozen=True):
+    summary: Summary
+
+
+class LatestHitQuery(Message, frozen=True):
+    epoch: int
+
+
+class LatestHitAnswer(Message, frozen=True):
+    hit: LatestHit | None

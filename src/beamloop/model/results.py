@@ -87,6 +87,7 @@ class Window(Snapshot, frozen=True):
     hits: int
     hits_refined: int
     indexed: int
+    lost_frames: int = 0  # Without beam or jet.
 
 
 class FrameStory(Snapshot, frozen=True):
@@ -95,7 +96,8 @@ class FrameStory(Snapshot, frozen=True):
     run: int
     frame: int
     # "unknown": no epoch holds it yet. "awaited": it may still be resent. "missing": its resend window has passed.
-    state: Literal["unknown", "awaited", "missing", "included"]
+    # "lost": it was counted, and no edge node holds its record any more.
+    state: Literal["unknown", "awaited", "missing", "included", "lost"]
     epoch: int | None = None
     batch: str | None = None  # The stored batch that holds the record that counts, as stream:sequence in hex.
     nodes: tuple[str, ...] = ()  # The edge nodes that have reported that batch.
