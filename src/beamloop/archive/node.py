@@ -26,6 +26,7 @@ from beamloop.storage.protocol import (
     AskHoldings,
     AskSizes,
     BatchSizes,
+    CopyBatches,
     FetchBatches,
     Fetched,
     Holdings,
@@ -37,6 +38,7 @@ ASK_TIMEOUT_S = 2.0
 FETCH_TIMEOUT_S = 10.0
 BUSY_PROBE_S = 0.01
 IDLE_PROBE_S = 0.25
+RESTORE_BYTES = 1 << 20
 MAX_UNSAVED_BYTES = 256 << 20  # Pulled and not yet synced twice. Beyond it, nothing more is asked for.
 
 
@@ -46,7 +48,7 @@ class _Source:
 
     questions: Caller
     pixels: Caller
-    whole: BatchSet | None = None  # What it holds. None while it does not answer.
+    holdings: Holdings | None = None  # None while it does not answer.
 
 
 class Archive:
@@ -75,10 +77,11 @@ class Archive:
                     stack.enter_context(closing(source.pixels))
                     tasks.create_task(self._poll(source))
                     tasks.create_task(keep_trying(partial(self._pull, source)))
+                tasks.create_task(keep_trying(self._restore))
                 await self._probe_forever(tasks)
 
     def health(self) -> Health:
-        at_edge = BatchSet.union(source.whole for source in self._sources if source.whole)
+        at_edge = BatchSet.union(source.holdings.whole for source in self._sources if source.holdings)
         gauges = {
             "backlog_batches": len(at_edge - self._held_twice()),
             "pulled_bytes_total": self._pulled_bytes,
@@ -97,32 +100,48 @@ class Archive:
 
     def _wanted_from(self, source: _Source) -> BatchSet:
         storage = self.storage
-        elsewhere = storage.peers.vouched_for()
+        elsewhere = storage.peers.vouched_for(storage.peers.by_name.values())
         if (
-            source.whole is None
+            source.holdings is None
             or elsewhere is None
             or storage.log.trouble
             or self._host.now() < self._pull_after
         ):
             return BatchSet()
-        others = (node.name for node, one in storage.peers.answering() if one.accepting and one.pulling)
-        missing = source.whole - storage.log.whole - elsewhere - self._claimed
-        return share_of(self._name, sorted([self._name, *others]), missing)
+        missing = source.holdings.whole - storage.log.whole - elsewhere - self._claimed
+        return self._my_share(missing)
+
+    def _my_share(self, batches: BatchSet) -> BatchSet:
+        others = (node.name for node, one in self.storage.peers.answering() if one.accepting and one.pulling)
+        return share_of(self._name, sorted([self._name, *others]), batches)
+
+    async def _restore(self) -> None:
+        """When both edge copies of a batch are gone, give its rows and peaks back. Repair there makes the second."""
+        # A batch that a partner has only just pulled may be newer than this node's last news from the edge.
+        known = self.storage.log.whole.copy()
+        await asyncio.sleep(ASK_TIMEOUT_S + 2 * poll_period_s(len(self._sources)))
+        answers = [source.holdings for source in self._sources if source.holdings]
+        takers = [source for source in self._sources if source.holdings and source.holdings.accepting]
+        if len(answers) < len(self._sources) or not takers:
+            return
+        gone = known - BatchSet.union(one.batches for one in answers)
+        while batches := await self.storage.log.read(gone, pixels=False, max_bytes=RESTORE_BYTES):
+            parts = [part for batch in batches for part in batch.parts()]
+            await takers[0].pixels.call(CopyBatches(), Done, *parts, timeout_s=FETCH_TIMEOUT_S)
+            gone -= BatchSet.of(batch.header.id for batch in batches)
 
     async def _poll(self, source: _Source) -> NoReturn:
         while True:
             try:
                 question = AskHoldings(archived=self._held_twice())
-                source.whole = (
-                    await source.questions.call(question, Holdings, timeout_s=ASK_TIMEOUT_S)
-                ).whole
+                source.holdings = await source.questions.call(question, Holdings, timeout_s=ASK_TIMEOUT_S)
             except BeamloopError:
-                source.whole = None
+                source.holdings = None
                 source.pixels.close()
             if not self.storage.pulling:
                 # The link comes back for all at once. Each waits to hear of the others before it takes its share.
                 self._pull_after = self._host.now() + 2 * poll_period_s(len(self.storage.peers.by_name))
-            self.storage.pulling = any(one.whole is not None for one in self._sources)
+            self.storage.pulling = any(one.holdings for one in self._sources)
             await asyncio.sleep(poll_period_s(len(self._sources)) * self._host.random.uniform(0.8, 1.2))
 
     async def _pull(self, source: _Source) -> None:
@@ -191,7 +210,7 @@ class Archive:
         probed_at = self._host.now()
         for turn in itertools.count():
             await asyncio.sleep(BUSY_PROBE_S)
-            sources = [source for source in self._sources if source.whole is not None]
+            sources = [source for source in self._sources if source.holdings]
             if sources and (self._window.crossing_bytes or self._host.now() > probed_at + IDLE_PROBE_S):
                 probed_at = self._host.now()
                 tasks.create_task(self._probe(sources[turn % len(sources)]))

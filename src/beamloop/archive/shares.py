@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from beamloop.model.records import BatchId
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.protocol import MAX_BATCHES_A_FETCH
-from beamloop.storage.writer import writer_place
+from beamloop.storage.streams import of_streams, writer_place
 
 MAX_FETCH_BYTES = 1 << 20
 FETCHES_A_WINDOW = 4
@@ -16,12 +16,7 @@ WINDOWS_CLAIMED = (
 
 def share_of(name: str, pullers: Sequence[str], batches: BatchSet) -> BatchSet:
     """Whole streams, dealt out by their writers. Nodes that disagree on `pullers` only pull twice, or late."""
-    mine = {
-        stream: bounds
-        for stream, bounds in batches.bounds.items()
-        if pullers[writer_place(stream) % len(pullers)] == name
-    }
-    return BatchSet(mine)
+    return of_streams(batches, lambda stream: pullers[writer_place(stream) % len(pullers)] == name)
 
 
 def held_twice(holdings: Iterable[BatchSet]) -> BatchSet:

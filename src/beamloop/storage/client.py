@@ -30,7 +30,7 @@ HEDGE_AFTER_S = 0.3
 
 class Delivery(NamedTuple):
     batches: list[tuple[BatchId, Records]]  # Synced on this node. Rows and details, without pixels.
-    caught_up: bool  # The node has now sent all that it held when it sent this.
+    caught_up: bool  # The node has now sent all that it can vouch for.
 
 
 async def follow(

@@ -9,6 +9,7 @@ from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.log import Log
 from beamloop.storage.protocol import HEARTBEAT_S, Followed, FollowLog
+from beamloop.storage.streams import of_streams, stream_kind
 
 MAX_LIVE_BYTES = 16 << 20  # A follower that is further behind gets the rest from the disk.
 BACKLOG_CHUNK_BYTES = 1 << 20
@@ -18,7 +19,7 @@ class Feed:
     def __init__(self, log: Log, request: FollowLog) -> None:
         self._log = log
         self._kinds, self._pause_s = request.kinds, request.pause_s
-        self._done = request.have  # Sent, or not wanted.
+        self._done = request.have
         self._live: list[Batch] = []
         self._live_bytes = 0
         self._arrived = asyncio.Event()
@@ -29,10 +30,11 @@ class Feed:
             while True:
                 await connection.drain()
                 batches = self._take_live()
-                if backlog := self._log.batches - self._done:
+                if backlog := of_streams(self._log.batches, self._follows) - self._done:
                     batches += await self._take_old(backlog)
-                caught_up = not backlog and not self._log.unreadable
-                connection.send(Followed(caught_up), *(part for batch in batches for part in batch.parts()))
+                connection.send(
+                    Followed(caught_up=not backlog), *(part for batch in batches for part in batch.parts())
+                )
                 if not backlog:
                     await asyncio.sleep(self._pause_s)
                     with suppress(TimeoutError):
@@ -41,11 +43,12 @@ class Feed:
         finally:
             self._log.listeners.remove(self._hear)
 
+    def _follows(self, stream: int) -> bool:
+        return stream_kind(stream) in self._kinds
+
     def _hear(self, batches: list[Batch]) -> None:
         for batch in batches:
-            if batch.header.kind not in self._kinds:
-                self._done.add(batch.header.id)
-            elif self._live_bytes < MAX_LIVE_BYTES:
+            if self._follows(batch.header.stream) and self._live_bytes < MAX_LIVE_BYTES:
                 self._live.append(batch)
                 self._live_bytes += batch.header.size_bytes
                 self._arrived.set()
@@ -59,7 +62,7 @@ class Feed:
         batches = await self._log.read(
             backlog, pixels=False, max_bytes=BACKLOG_CHUNK_BYTES, oldest_first=True
         )
-        return [batch for batch in self._unsent(batches) if batch.header.kind in self._kinds]
+        return self._unsent(batches)
 
     def _unsent(self, batches: list[Batch]) -> list[Batch]:
         unsent = []

@@ -41,7 +41,7 @@ class Log:
         self.batches = BatchSet()
         self.whole = BatchSet()
         self.listeners: list[Callable[[list[Batch]], None]] = []  # Told of new batches, without their pixels.
-        self.write_error = ""  # While it is set, appends are refused. `upkeep` clears it.
+        self.disk_error = ""  # While it is set, appends are refused. `upkeep` clears it.
         self.damaged_batches = 0
         self.sync_s = 0.0
         self._waiting: list[tuple[Sequence[Batch], asyncio.Future[str]]] = []
@@ -53,7 +53,7 @@ class Log:
     @property
     def trouble(self) -> str:
         """Why frames should go elsewhere for now. Empty if nothing is wrong."""
-        return self.write_error or self.space.trouble
+        return self.disk_error or self.space.trouble
 
     async def open(self) -> None:
         sizes = await self.host.offload(self.host.disk.sizes)
@@ -77,7 +77,7 @@ class Log:
             return
         size_bytes = sum(batch.header.size_bytes for batch in new)
         frames = any(batch.header.kind == Kind.FRAMES for batch in new)
-        if reason := self.write_error or self.space.refusal(self._waiting_bytes + size_bytes, frames=frames):
+        if reason := self.disk_error or self.space.refusal(self._waiting_bytes + size_bytes, frames=frames):
             raise Refused(reason)
         if self._waiting_bytes > MAX_WAITING_BYTES:
             raise Refused("The disk is too slow for what it is given.")
@@ -93,7 +93,7 @@ class Log:
             self._arrived.clear()
             group, self._waiting = self._waiting, []
             batches = [batch for part, _ in group for batch in part]
-            reason = self.write_error or await self._commit(batches)
+            reason = self.disk_error or await self._commit(batches)
             self._waiting_bytes -= sum(batch.header.size_bytes for batch in batches)
             for _, failure in group:
                 failure.set_result(reason)
@@ -193,10 +193,10 @@ class Log:
         try:
             await self.host.offload(self._write, segment.name, batches)
         except OSError as error:
-            self.write_error = f"The disk failed a write ({error.strerror or error}). Check or replace it."
-            log.warning("%s: %s", self.host.name, self.write_error)
+            self.disk_error = f"The disk failed a write ({error.strerror or error}). Check or replace it."
+            log.warning("%s: %s", self.host.name, self.disk_error)
             self.open_segment = None
-            return self.write_error
+            return self.disk_error
         if segment is not self.open_segment or segment.unindexed is None:
             return "The disk failed a read of the file that was being written."
         self.sync_s += 0.1 * (self.host.now() - began - self.sync_s)
@@ -243,3 +243,5 @@ class Log:
             self.exchange([segment], [])
             self.unreadable.append(segment.name)
             self._indexes.pop(segment.name, None)
+            if isinstance(error, OSError) and not isinstance(error, FileNotFoundError):
+                self.disk_error = f"The disk failed a read ({error.strerror}). Check or replace it."

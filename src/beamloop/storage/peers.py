@@ -1,8 +1,8 @@
 """What a node knows of the others that keep a log of the same tier, and whom it would give a second copy."""
 
 import asyncio
-from collections.abc import Sequence
-from contextlib import closing
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -11,7 +11,7 @@ from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.placement import in_order_of_preference
+from beamloop.storage.placement import fail_apart, in_order_of_preference
 from beamloop.storage.protocol import AskHoldings, Holdings
 
 POLL_S = 0.25
@@ -41,7 +41,7 @@ class Peer:
 
 class Peers:
     def __init__(self, host: Host, node: Node, nodes: Sequence[Node]) -> None:
-        self._host = host
+        self._host, self._node = host, node
         self.by_name = {
             other.name: Peer(other, Caller(host, other.address), asked_at=host.now())
             for other in in_order_of_preference(node, nodes)
@@ -58,15 +58,34 @@ class Peers:
             (peer.node, peer.holdings) for peer in self.by_name.values() if peer.reachable and peer.holdings
         ]
 
-    def vouched_for(self) -> BatchSet | None:
-        """All that the peers hold. None while one that has never answered may yet do so."""
+    def keepers(self) -> list[Peer]:
+        """Those whose copies count as second ones, best first."""
+        apart = [peer for peer in self.by_name.values() if fail_apart(self._node, peer.node)]
+        return apart if any(peer.accepting for peer in apart) else list(self.by_name.values())
+
+    async def asked_again(self) -> None:
+        """Wait until every peer has answered a question put from now on, or has stopped answering."""
+        began = self._host.now()
+        while any(peer.reachable and peer.asked_at < began for peer in self.by_name.values()):
+            await asyncio.sleep(POLL_S / 2)
+
+    def vouched_for(self, peers: Iterable[Peer]) -> BatchSet | None:
+        """All that these hold. None while one that has never answered may yet do so."""
         now = self._host.now()
-        recent = [peer for peer in self.by_name.values() if peer.reachable or now < peer.asked_at + GRACE_S]
+        recent = [peer for peer in peers if peer.reachable or now < peer.asked_at + GRACE_S]
         known = [peer.holdings.batches for peer in recent if peer.holdings]
         return BatchSet.union(known) if len(known) == len(recent) else None
 
     def shun(self, name: str) -> None:
         self.by_name[name].shunned_until = self._host.now() + SHUN_S
+
+    @contextmanager
+    def shunned_on_failure(self, name: str) -> Iterator[None]:
+        try:
+            yield
+        except BeamloopError:
+            self.shun(name)
+            raise
 
     async def run(self) -> None:
         await asyncio.gather(*map(self._poll, self.by_name.values()))

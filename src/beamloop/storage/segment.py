@@ -33,6 +33,7 @@ ENTRY = np.dtype(
         ("whole", "?"),
     ]
 )
+_SKIPPED_BYTES = 32 << 10  # Reading across a gap up to this size is quicker than starting another read.
 _INDEX_START = struct.pack("<4sH2x", b"BIDX", VERSION)
 
 
@@ -153,13 +154,53 @@ def load(disk: Disk, name: str, size_bytes: int) -> Segment:
 def read_entries(disk: Disk, name: str, entries: Table, pixels: bool) -> list[Batch | None]:
     """None stands for a damaged batch."""
     batches: list[Batch | None] = []
-    for stream, sequence, offset, table_end, pixel_bytes, _, _ in entries.tolist():
-        batch = _intact(memoryview(disk.read(name, offset, table_end + pixel_bytes * pixels)), pixels)
+    start, data = 0, memoryview(b"")
+    for (stream, sequence, offset, table_end, pixel_bytes, _, _), reach in zip(
+        entries.tolist(), _reaches(entries, pixels), strict=True
+    ):
+        size_bytes = table_end + pixel_bytes * pixels
+        if not start <= offset <= start + len(data) - size_bytes:
+            start, data = offset, memoryview(disk.read(name, offset, reach - offset))
+        batch = _intact(data[offset - start : offset - start + size_bytes], pixels)
         if batch is None or batch.header.id != (stream, sequence):
             batches.append(None)
         else:
             batches.append(batch if pixels else batch.without_pixels())
     return batches
+
+
+def rewrite(
+    disk: Disk, sources: Sequence[tuple[str, Table]], name: str, pixels: bool
+) -> tuple[list[Segment], int]:
+    """Copy these entries into a new, durable segment, if any is intact. Also returns how many were damaged."""
+    found = [batch for source, entries in sources for batch in read_entries(disk, source, entries, pixels)]
+    batches = [batch for batch in found if batch]
+    if not batches:
+        return [], len(found)
+    segment, entries = (
+        Segment(name, sum(batch.header.size_bytes for batch in batches)),
+        entries_for(batches, 0),
+    )
+    segment.include(entries)
+    disk.replace(name, *(part for batch in batches for part in batch.parts()))
+    try:
+        write_index(disk, name, entries)
+    except OSError:
+        segment.unindexed = entries
+    return [segment], len(found) - len(batches)
+
+
+def remove(disk: Disk, name: str) -> None:
+    disk.remove(index_name(name))
+    disk.remove(name)
+
+
+def _reaches(entries: Table, pixels: bool) -> list[int]:
+    """For each entry, where a read that starts there should end, so that one read takes in its close neighbours."""
+    ends = entries["offset"] + entries["table_end"] + entries["pixel_bytes"] * pixels
+    lasts = np.flatnonzero(np.append(entries["offset"][1:] - ends[:-1] > _SKIPPED_BYTES, True))
+    reaches: list[int] = ends[lasts[np.searchsorted(lasts, np.arange(len(entries)))]].tolist()
+    return reaches
 
 
 def _intact(data: memoryview, pixels: bool) -> Batch | None:

@@ -25,9 +25,12 @@ from beamloop.storage.protocol import (
     Probe,
     SaveBatch,
 )
+from beamloop.storage.repair import Repair
+from beamloop.storage.scrub import scrub_forever
 from beamloop.storage.upkeep import Upkeep
 from beamloop.storage.writer import Writer
 
+TIME_LEFT_ALARM_S = 900.0
 MAX_FETCH_BYTES = 32 << 20  # A reply ends with the batch that passes this.
 
 
@@ -39,7 +42,8 @@ class Storage:
         self.log = Log(host, None if node.disk_gib is None else int(node.disk_gib * 2**30))
         self.peers = Peers(host, node, nodes)
         self.writer = Writer(self.log, self.peers, nodes.index(node))
-        self.archived = BatchSet()
+        self._upkeep = Upkeep(self.log)
+        self._repair = Repair(self.log, self.peers, self._upkeep)
         self.pulling = False
         self.opened = asyncio.Event()
         self.router = Router()
@@ -58,13 +62,19 @@ class Storage:
         async with self._host.listen(self._node.address, self.router), asyncio.TaskGroup() as tasks:
             tasks.create_task(self.log.commit_forever())
             tasks.create_task(self.peers.run())
-            tasks.create_task(Upkeep(self.log).run())
+            tasks.create_task(self._upkeep.run())
+            tasks.create_task(self._repair.run())
+            tasks.create_task(scrub_forever(self.log))
 
     def gauges(self) -> dict[str, float]:
         return {
             "stored_batches": len(self.log.batches),
             "stored_bytes": self.log.space.used_bytes,
             "disk_room_bytes": self.log.space.room_bytes,
+            "disk_time_left_s": self.log.space.time_left_s,
+            "single_copy_batches": len(self._repair.alone),
+            "repaired_batches_total": self._repair.repaired_batches,
+            "trimmed_bytes_total": self._upkeep.trimmed_bytes,
             "sync_s": self.log.sync_s,
             "damaged_batches_total": self.log.damaged_batches,
         }
@@ -74,6 +84,14 @@ class Storage:
         if self.log.unreadable:
             alarms.append(
                 f"disk: {len(self.log.unreadable)} files cannot be read. Check or replace the disk."
+            )
+        if 0 < (left_s := self.log.space.time_left_s) < TIME_LEFT_ALARM_S:
+            alarms.append(
+                f"disk: It will be full in about {left_s / 60:.0f} minutes. Check the archive and the link."
+            )
+        if self._repair.alone:
+            alarms.append(
+                f"copies: {len(self._repair.alone)} batches have one copy, until repair has made another."
             )
         return alarms
 
@@ -105,8 +123,10 @@ class Storage:
 
     async def _holdings(self, request: AskHoldings, _: memoryview) -> Answer:
         if request.archived is not None:
-            self.archived = request.archived
-        return Holdings(self.log.batches, self.log.whole, self.archived, not self.log.trouble, self.pulling)
+            self._upkeep.archived = request.archived
+        return Holdings(
+            self.log.batches, self.log.whole, self._upkeep.archived, not self.log.trouble, self.pulling
+        )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:
         await Feed(self.log, request).serve(connection)

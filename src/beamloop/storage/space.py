@@ -4,8 +4,13 @@ Frames stop at a level that does not depend on the size of the batch at hand, so
 and blanks alike. The reserve above that level is for batches already under way, outcomes and trimming.
 """
 
+from collections import deque
+
 MAX_SEGMENT_BYTES = 64 << 20
 MAX_RESERVE_BYTES = 512 << 20
+MAX_KEPT_PIXEL_BYTES = 512 << 20
+TREND_S = 10.0
+MOST_TIME_LEFT_S = 30 * 86400.0
 
 
 class Space:
@@ -14,6 +19,7 @@ class Space:
         self.used_bytes = 0
         self.free_bytes = 0  # Of the file system, less what was written since it was asked.
         self.segment_bytes = min(MAX_SEGMENT_BYTES, (quota_bytes or 1 << 62) // 32)
+        self._pinned: deque[tuple[float, float]] = deque()  # (time, bytes that trimming cannot free)
 
     @property
     def room_bytes(self) -> int:
@@ -28,6 +34,30 @@ class Space:
     @property
     def trouble(self) -> str:
         return self._full() if self.room_bytes <= self.reserve_bytes else ""
+
+    @property
+    def kept_pixel_bytes(self) -> int:
+        """How much of what the archive holds may stay here too."""
+        return max(0, min(MAX_KEPT_PIXEL_BYTES, self.room_bytes // 8 - self.reserve_bytes))
+
+    @property
+    def time_left_s(self) -> float:
+        """Until frames are turned away, if what cannot be trimmed goes on growing as it has lately."""
+        if len(self._pinned) < 2:
+            return MOST_TIME_LEFT_S
+        (began, before), (now, pinned) = self._pinned[0], self._pinned[-1]
+        left_bytes = max(0.0, self.used_bytes + self.room_bytes - self.reserve_bytes - pinned)
+        if pinned <= before:
+            return 0.0 if self.trouble else MOST_TIME_LEFT_S
+        return min(left_bytes * (now - began) / (pinned - before), MOST_TIME_LEFT_S)
+
+    def observe(self, pinned_bytes: float, now: float) -> None:
+        self._pinned.append((now, pinned_bytes))
+        # The trend starts where the growth did, so that it is right soon after the link has gone down.
+        while len(self._pinned) > 2 and (
+            self._pinned[0][0] < now - TREND_S or self._pinned[1][1] <= self._pinned[0][1]
+        ):
+            self._pinned.popleft()
 
     def refusal(self, size_bytes: int, *, frames: bool) -> str:
         floor_bytes = max(size_bytes, self.reserve_bytes // 2 if frames else 0)

@@ -8,14 +8,15 @@ import asyncio
 import itertools
 from collections.abc import Sequence
 
-from beamloop.errors import BeamloopError, Refused
-from beamloop.model.records import BatchId, Records
+from beamloop.errors import Refused
+from beamloop.model.records import BatchId, Kind, Records
 from beamloop.net.calls import Done
 from beamloop.storage.batch import Batch
 from beamloop.storage.hedge import abandon, first_success
 from beamloop.storage.log import Log
 from beamloop.storage.peers import Peers
 from beamloop.storage.protocol import CopyBatches
+from beamloop.storage.streams import new_stream
 
 # Counted from this node's own sync, so that a stall of storage that all nodes share does not multiply the
 # writes.
@@ -23,12 +24,6 @@ PARTNER_PATIENCE_S = 0.1
 COPY_TIMEOUT_S = 5.0
 MAX_PARTNERS_TRIED = 12
 HASH_IN_PLACE_BYTES = 1 << 20
-_PLACE_BITS = 8
-
-
-def writer_place(stream: int) -> int:
-    """A stream is random but for its lowest bits, by which the archive spreads the streams evenly over its nodes."""
-    return stream % (1 << _PLACE_BITS)
 
 
 class Writer:
@@ -36,10 +31,8 @@ class Writer:
         """`place` is the node's, among those of its tier."""
         self._log = log
         self._peers = peers
-        self._stream = log.host.random.getrandbits(63 - _PLACE_BITS) << _PLACE_BITS | place % (
-            1 << _PLACE_BITS
-        )
-        self._sequences = itertools.count()
+        self._streams = {kind: new_stream(log.host.random, kind, place) for kind in Kind}
+        self._sequences = {kind: itertools.count() for kind in Kind}
 
     @property
     def trouble(self) -> str:
@@ -50,9 +43,9 @@ class Writer:
 
     async def save(self, pieces: Sequence[Records]) -> BatchId:
         """Join pieces of one kind and run into a new batch, and store it."""
-        if self._log.write_error:
-            raise Refused(self._log.write_error)
-        name = BatchId(self._stream, next(self._sequences))
+        if self._log.disk_error:
+            raise Refused(self._log.disk_error)
+        name = BatchId(self._streams[pieces[0].kind], next(self._sequences[pieces[0].kind]))
         if sum(len(piece.bulk) for piece in pieces) > HASH_IN_PLACE_BYTES:
             await self.store([await self._log.host.offload(Batch.of, name, pieces)])
         else:
@@ -67,13 +60,10 @@ class Writer:
             raise Refused(self.trouble)
 
         async def copy_to(name: str) -> None:
-            try:
+            with self._peers.shunned_on_failure(name):
                 await self._peers.by_name[name].copies.call(
                     CopyBatches(), Done, *parts, timeout_s=COPY_TIMEOUT_S
                 )
-            except BeamloopError:
-                self._peers.shun(name)
-                raise
 
         async def next_partner(name: str) -> None:
             if name == partners[0]:
