@@ -1,0 +1,196 @@
+"""A detector and its knobs, which remember the truth about every frame."""
+
+import asyncio
+import bisect
+import math
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from beamloop.config.cluster import Cluster
+from beamloop.control.instrument import KnobReading, Series, Setting, serve_counter, serve_knobs
+from beamloop.edge.lane import Lane
+from beamloop.model.records import FRAME_INFO, Table
+from beamloop.net.calls import Router
+from beamloop.sim import scenario
+from beamloop.sim.checks.record import Json
+from beamloop.sim.seeded.standins import pixels_for
+from beamloop.sim.virtual import World
+
+TICK_S = 0.025
+START: Setting = {"jet_um": 0.0, "dilution": 4.0}
+TRUTH = np.dtype(
+    [
+        ("run", "i8"),
+        ("frame", "i8"),
+        ("t", "f8"),
+        ("setting", "i4"),
+        ("crystals", "u1"),
+        ("sent", "?"),
+        ("acked_t", "f8"),
+    ]
+)
+
+
+@dataclass
+class _Motion:
+    knob: str
+    began_t: float
+    ended_t: float
+    source: float
+    target: float
+
+    def value(self, t: float) -> float:
+        if t >= self.ended_t:
+            return self.target
+        return self.source + (self.target - self.source) * (t - self.began_t) / (self.ended_t - self.began_t)
+
+
+class Knobs:
+    """Each reading is late by a random part of the declared lag."""
+
+    def __init__(self, world: World, cluster: Cluster) -> None:
+        self.actuations: list[Json] = []
+        self._world, self._config = world, cluster.instrument
+        self._motions: list[_Motion] = []
+
+    def read(self) -> KnobReading:
+        t = self._world.now() - self._world.random.uniform(0, self._config.readback_lag_s)
+        begun = [motion for motion in self._motions if motion.began_t <= t]
+        return KnobReading(self._values(t), any(t < motion.ended_t for motion in begun), str(len(begun)))
+
+    def move(self, command: str, targets: Setting) -> None:
+        self.actuations.append({"t": self._world.now(), "command": command, "set": targets})
+        for knob, target in targets.items():
+            self.turn(knob, float(target))
+
+    def stop(self, command: str) -> None:
+        self.actuations.append({"t": self._world.now(), "command": command, "set": {}})
+        self._halt(*START)
+
+    def turn(self, knob: str, target: float) -> None:
+        self._halt(knob)
+        t = self._world.now()
+        ended_t = t + self._world.random.uniform(0.02, 0.5)
+        self._motions.append(_Motion(knob, t, ended_t, float(self._values(t)[knob]), target))
+
+    def settings(self) -> tuple[scenario.Setting, ...]:
+        """What really happened, as a drill would have scripted it."""
+        script = [
+            {
+                "at_s": it.began_t,
+                "knob": it.knob,
+                "value": it.target,
+                "lag_s": self._config.knobs[it.knob].lag_s,
+            }
+            for it in self._motions
+        ]
+        return msgspec.convert(script, tuple[scenario.Setting, ...])
+
+    def setting_at(self, t: float) -> int:
+        knobs = self._config.knobs
+        if any(it.began_t <= t < it.ended_t + knobs[it.knob].lag_s for it in self._motions):
+            return -1
+        return bisect.bisect_right(self._motions, t, key=lambda motion: motion.began_t)
+
+    def _halt(self, *knobs: str) -> None:
+        t = self._world.now()
+        for motion in self._motions:
+            if motion.knob in knobs and motion.ended_t > t:
+                motion.target, motion.ended_t = motion.value(t), t
+
+    def _values(self, t: float) -> Setting:
+        return START | {motion.knob: motion.value(t) for motion in self._motions if motion.began_t <= t}
+
+
+@dataclass
+class _Arming:
+    run: int | None = None
+    began_t: float = math.inf
+    ended_t: float = math.inf
+    offered: int = 0
+
+
+class Detector:
+    """It never waits. Blocks may be dropped, doubled or held back on their way to a lane."""
+
+    def __init__(self, world: World, cluster: Cluster, traffic: scenario.Traffic) -> None:
+        self.knobs = Knobs(world, cluster)
+        self.began = asyncio.Event()
+        self._world, self._cluster, self._traffic = world, cluster, traffic
+        self._host = world.host("detector")
+        self._armings = [_Arming()]
+        self._rows: dict[tuple[int, int], list[float]] = {}
+        edges, window_s = cluster.nodes("edge"), cluster.detector.resend_window_s
+        self._lanes = [
+            Lane(self._host, edges, number, window_s, on_saved=self._saved, on_lost=lambda *_: None)
+            for number in range(len(edges))
+        ]
+
+    async def run(self) -> None:
+        router = Router()
+        serve_counter(router, self._series, self._assign)
+        serve_knobs(router, self.knobs)
+        async with self._host.listen(self._cluster.instrument.counter, router), asyncio.TaskGroup() as tasks:
+            for lane in self._lanes:
+                tasks.create_task(lane.run())
+            while True:
+                await asyncio.sleep(TICK_S)
+                for arming in self._armings:
+                    self._read_out(arming)
+
+    def stop(self) -> None:
+        self._armings[-1].ended_t = self._world.now()
+
+    def restart(self) -> None:
+        if self._armings[-1].run is not None:
+            self.stop()
+            self._armings.append(_Arming())
+
+    def truth(self) -> Table:
+        rows = [
+            (run, frame, t, self.knobs.setting_at(t), crystals, sent, acked_t)
+            for (run, frame), (t, crystals, sent, acked_t) in self._rows.items()
+        ]
+        return np.array(rows, TRUTH)
+
+    def _captured(self, arming: _Arming, t: float) -> int:
+        beam_s = min(t, arming.ended_t) - arming.began_t
+        return math.ceil(beam_s * self._cluster.detector.rate_hz) if beam_s > 0 else 0
+
+    def _series(self) -> list[Series]:
+        t = self._world.now() - self._world.random.uniform(0, self._cluster.instrument.counter_lag_s)
+        series = []
+        for place, arming in enumerate(self._armings):
+            ended = arming.ended_t <= t or arming is not self._armings[-1]
+            series.append(
+                Series(str(place), 0, self._captured(arming, math.inf if ended else t), arming.run, ended)
+            )
+        return series
+
+    def _assign(self, series: str, run: int) -> None:
+        arming = self._armings[int(series)]
+        arming.run, arming.began_t = run, self._world.now()
+        self.began.set()
+
+    def _read_out(self, arming: _Arming) -> None:
+        first, arming.offered = arming.offered, self._captured(arming, self._world.now())
+        if arming.run is None or first == arming.offered:
+            return
+        random, traffic = self._host.random, self._traffic
+        info = np.zeros(arming.offered - first, FRAME_INFO)
+        info["frame"], info["monitor"], info["photon_ev"] = np.arange(first, arming.offered), 1, np.nan
+        info["time_s"] = arming.began_t + info["frame"] / self._cluster.detector.rate_hz
+        hits = [random.random() < 0.3 for _ in info]
+        sent = random.random() >= traffic.drop_prob
+        for frame, t, hit in zip(info["frame"].tolist(), info["time_s"].tolist(), hits, strict=True):
+            self._rows[arming.run, frame] = [t, hit, sent, math.nan]
+        for _ in range(sent * (1 + (random.random() < traffic.duplicate_prob))):
+            wait_s = random.uniform(0, traffic.late_max_s) if random.random() < traffic.late_prob else 0.0
+            lane = random.choices(self._lanes, traffic.lane_weights)[0]
+            self._world.loop.call_later(wait_s, lane.offer, arming.run, info, pixels_for(hits))
+
+    def _saved(self, run: int, info: Table) -> None:
+        for frame in info["frame"].tolist():
+            self._rows[run, frame][-1] = self._world.now()

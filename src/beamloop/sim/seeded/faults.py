@@ -1,0 +1,122 @@
+"""Faults drawn from the seed. They overlap freely, but stay within the promise: in one run, only one node of each
+storage tier has its disk destroyed. Every one is undone in the end, and the cluster must then recover by itself.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from beamloop.config.cluster import Cluster, Node, Role
+from beamloop.sim.checks.record import Json
+from beamloop.sim.virtual import World
+
+_STOPPING = ("kill", "power_loss", "pause", "wipe", "rollback", "corrupt", "blackout")
+_DESTROYING = ("wipe", "rollback", "corrupt")
+_OTHERS = (
+    "partition",
+    "cut_in",
+    "cut_out",
+    "split",
+    "delay",
+    "disk_full",
+    "disk_error",
+    "disk_slow",
+    "link_down",
+)
+_WEIGHTS: dict[Role, float] = {"edge": 4, "ledger": 3, "agent": 3, "store": 2}
+
+
+class Faults:
+    def __init__(self, world: World, cluster: Cluster) -> None:
+        self.log: list[Json] = []
+        self._world, self._cluster, self._random = world, cluster, world.random
+        self._stopped: set[str] = set()
+        self._destroyed: set[Role] = set()
+        # Each run allows a part of the kinds, so that rare combinations are not drowned by the others.
+        self._kinds = self._random.sample(_STOPPING + _OTHERS, self._random.randint(2, 10))
+
+    async def run(self, for_s: float) -> None:
+        async with asyncio.TaskGroup() as faults:
+            for _ in range(self._random.choice((1, 2, 3, 5, 8))):
+                faults.create_task(self._one(self._random.uniform(0, for_s)))
+
+    async def _one(self, wait_s: float) -> None:
+        world, random, nodes = self._world, self._random, self._cluster.node
+        weights = [_WEIGHTS.get(node.role, 1) / len(self._cluster.nodes(node.role)) for node in nodes]
+        kind, node = random.choice(self._kinds), random.choices(nodes, weights)[0]
+        early_s = random.uniform(0, wait_s)
+        await asyncio.sleep(early_s)
+        snapshot = world.disks[node.name].snapshot()
+        await asyncio.sleep(wait_s - early_s)
+        if kind in _DESTROYING and node.role in self._destroyed:
+            kind = "power_loss"
+        names = [it.name for it in self._cluster.nodes(node.role)] if kind == "blackout" else [node.name]
+        if kind in _STOPPING and self._stopped.intersection(names):
+            return
+        line = {
+            "t": world.now(),
+            "until_t": None,
+            "kind": kind,
+            "target": node.role if kind == "blackout" else node.name,
+        }
+        self.log.append(line)
+        with self._stop(kind, node, names, snapshot) if kind in _STOPPING else self._hinder(kind, node):
+            await asyncio.sleep(random.choice((0.05, 0.3, 1.0, 3.0)) * random.uniform(0.5, 1.5))
+        line["until_t"] = world.now()
+
+    @contextmanager
+    def _stop(self, kind: str, node: Node, names: list[str], snapshot: dict[str, bytes]) -> Iterator[None]:
+        world = self._world
+        harm: dict[str, Callable[[str], None]] = {
+            "pause": world.pause,
+            "power_loss": world.power_loss,
+            "blackout": world.power_loss,
+            "wipe": world.wipe,
+            "rollback": lambda name: world.rollback(name, snapshot),
+        }
+        for name in names:
+            harm.get(kind, world.kill)(name)
+        # The store's file stands in for SQLite or etcd, which do their own checking.
+        if kind == "corrupt" and node.role != "store":
+            world.disks[node.name].flip_bits(self._random, self._random.choice((1, 5, 50)))
+        if kind in _DESTROYING and node.role in ("edge", "archive"):
+            self._destroyed.add(node.role)
+        self._stopped.update(names)
+        yield
+        self._stopped.difference_update(names)
+        for name in names:
+            world.resume(name) if kind == "pause" else world.start(name)
+
+    @contextmanager
+    def _hinder(self, kind: str, node: Node) -> Iterator[None]:
+        world, disk, name = self._world, self._world.disks[node.name], node.name
+        others = [it.name for it in self._cluster.node if it is not node]
+        cuts: set[tuple[str, str]] = set()
+        match kind:
+            case "partition" | "cut_out":
+                cuts = world.partition([name], others, one_way=kind == "cut_out")
+            case "cut_in":
+                cuts = world.partition(others, [name], one_way=True)
+            case "split":
+                side = [name, *self._random.sample(others, self._random.randrange(len(others)))]
+                cuts = world.partition(side, [it for it in (*others, "detector") if it not in side])
+            case "delay":
+                world.network.extra_delay_s[name] = self._random.choice((0.02, 0.2, 1.0))
+            case "disk_full":
+                disk.capacity_bytes = sum(disk.sizes().values())
+            case "disk_error":
+                disk.failing = True
+            case "disk_slow":
+                disk.sync_s = self._random.choice((0.05, 0.3, 1.0))
+            case _:
+                world.set_link_down(True)
+        yield
+        world.heal(cuts)
+        world.set_link_down(False)
+        world.network.extra_delay_s.pop(name, None)
+        healthy = type(disk)()
+        disk.capacity_bytes, disk.failing, disk.sync_s = (
+            healthy.capacity_bytes,
+            healthy.failing,
+            healthy.sync_s,
+        )

@@ -1,0 +1,218 @@
+"""One seed, from an empty cluster to its report."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from functools import partial
+from random import Random
+from typing import Any
+
+import numpy as np
+
+from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node, Role
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig, KnobConfig
+from beamloop.deploy.roles import program_of
+from beamloop.errors import Unreachable
+from beamloop.model.records import Kind, RowFlag, Table
+from beamloop.net.host import Host
+from beamloop.sim import scenario
+from beamloop.sim.checks import Record, Report, judge
+from beamloop.sim.checks.check import breaches
+from beamloop.sim.checks.record import Json
+from beamloop.sim.seeded.beamline import Detector
+from beamloop.sim.seeded.clients import Clients
+from beamloop.sim.seeded.faults import Faults
+from beamloop.sim.seeded.standins import CELL, GEOMETRY, ChancyIndexer, OnePixelReducer
+from beamloop.sim.store import run_store
+from beamloop.sim.virtual import World
+from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
+
+RATE_HZ = 200.0
+TROUBLE_S = 8.0  # Faults begin, and people steer, during this time.
+RECOVERY_S = 20.0  # After the last fault, results must be fresh again within this time.
+DRAIN_S = 120.0  # After the last frame, every epoch must be final and every record have two copies.
+_SAVED = np.dtype([("run", "i8"), ("frame", "i8"), ("hit", "?"), ("copies", "u1"), ("outcome", "u1")])
+
+
+def run_seed(seed: int) -> tuple[Report, Record]:
+    """A bug that ends a node raises here."""
+    return _Run(seed).report()
+
+
+def _draw_cluster(random: Random) -> Cluster:
+    counts: dict[Role, int] = {"store": 1, "edge": random.choice((2, 3, 3, 4)), "api": 2, "worker": 2}
+    counts |= {role: random.choice((1, 2, 2)) for role in ("agent", "ledger", "broker")}
+    counts["archive"] = random.choice((0, 2))
+    racks = random.random() < 0.3
+    nodes = tuple(
+        Node(f"{role}{n}", role, f"{role}{n}:1", rack=str(n % 2) if racks else None, slots=4, threads=1)
+        for role, count in counts.items()
+        for n in range(count)
+    )
+    instrument = InstrumentConfig(
+        "instrument:1",
+        "instrument:1",
+        {
+            "jet_um": KnobConfig((-200.0, 200.0)),
+            "dilution": KnobConfig((0.1, 64.0), lag_s=random.choice((0, 0.2))),
+        },
+        readback_lag_s=random.choice((0, 0, 0.1)),
+        counter_lag_s=random.choice((0, 0, 0.1)),
+    )
+    detector = DetectorConfig("", RATE_HZ, resend_window_s=random.choice((1.0, 3.0)))
+    return Cluster(detector, instrument, IndexingConfig(""), nodes)
+
+
+class _Run:
+    def __init__(self, seed: int) -> None:
+        self._world = world = World(seed)
+        self._cluster = cluster = _draw_cluster(world.random)
+        self._traffic = scenario.Traffic(
+            lane_weights=tuple(world.random.uniform(0.1, 1) for _ in cluster.nodes("edge")),
+            drop_prob=world.random.choice((0, 0, 0.02)),
+            duplicate_prob=world.random.choice((0, 0.1)),
+            late_prob=world.random.choice((0, 0.05)),
+        )
+        world.link.remote = {node.name for node in cluster.node if node.role in REMOTE_ROLES}
+        self._detector = Detector(world, cluster, self._traffic)
+        self._clients = Clients(world, cluster)
+        self._faults = Faults(world, cluster)
+        self._stuck: list[str] = []
+
+    def report(self) -> tuple[Report, Record]:
+        final = self._world.run(self._story())
+        detector, clients, instrument = self._detector, self._clients, self._cluster.instrument
+        record = Record(
+            detector.truth(),
+            self._saved(),
+            clients.results,
+            clients.commands,
+            detector.knobs.actuations,
+            self._faults.log,
+            final,
+        )
+        script = scenario.Scenario(
+            duration_s=record.end_t or 1.0,
+            name=f"seed {self._world.seed}",
+            detector=scenario.Detector(rate_hz=RATE_HZ),
+            instrument=scenario.Instrument(
+                readback_lag_s=instrument.readback_lag_s, counter_lag_s=instrument.counter_lag_s
+            ),
+            setting=detector.knobs.settings(),
+            checks=scenario.Checks(min_fresh_share=0.0, min_saved_share=0.0),
+        )
+        return judge(script, record, [breaches("The cluster recovers by itself", self._stuck)]), record
+
+    async def _program(self, node: Node, host: Host) -> None:
+        run, substitutes = program_of(node.role), dict[str, Any]()
+        match node.role:
+            case "store":
+                run = run_store
+            case "api":
+                run = self._clients.run_api
+            case "edge":
+                substitutes = {"reducer": OnePixelReducer(host.random)}
+            case "ledger":
+                substitutes = {"geometry": GEOMETRY, "cell": CELL.text()}
+            case "worker":
+                substitutes = {"engine": ChancyIndexer(host.random)}
+        await run(host, self._cluster, node, **substitutes)
+
+    async def _story(self) -> list[Json]:
+        world, clients, detector = self._world, self._clients, self._detector
+        for node in self._cluster.node:
+            world.start(node.name, partial(self._program, node))
+        world.host("detector").spawn(detector.run())
+        for viewer, mean_connection_s in (("steady", 30.0), ("restless", 0.3)):
+            world.host("viewers").spawn(clients.view(viewer, mean_connection_s))
+        await self._within(RECOVERY_S, "no first result", self._fresh)
+        try:
+            async with asyncio.timeout(TROUBLE_S + DRAIN_S), asyncio.TaskGroup() as trouble:
+                trouble.create_task(self._faults.run(TROUBLE_S))
+                trouble.create_task(self._meddle())
+                for client in ("operator", "script"):
+                    trouble.create_task(clients.steer(client, world.now() + TROUBLE_S))
+        except TimeoutError:
+            self._stuck.append("a command was never decided")
+        await self._within(RECOVERY_S, "results stayed stale", self._fresh)
+        detector.stop()
+        await asyncio.sleep(self._traffic.late_max_s + self._cluster.detector.resend_window_s)
+        await self._within(DRAIN_S, "it never came to rest", self._at_rest)
+        with suppress(Unreachable):
+            return await clients.final()
+        return []
+
+    async def _meddle(self) -> None:
+        """Changes by hand, and restarts of the detector."""
+        random = self._world.random
+        for _ in range(random.choice((0, 1, 2))):
+            await asyncio.sleep(random.uniform(0, TROUBLE_S / 2))
+            if random.random() < 0.5:
+                self._detector.restart()
+            else:
+                self._detector.knobs.turn("jet_um", round(random.uniform(-99, 99), 1))
+
+    async def _within(
+        self, limit_s: float, problem: str, holds: Callable[[], Coroutine[Any, Any, bool]]
+    ) -> None:
+        """Wait until it has held at two looks in a row."""
+        deadline_t, looks = self._world.now() + limit_s, 0
+        while looks < 2:
+            if self._world.now() > deadline_t:
+                self._stuck.append(problem)
+                return
+            await asyncio.sleep(0.5)
+            try:
+                looks = looks + 1 if await holds() else 0
+            except Unreachable:
+                looks = 0
+
+    async def _fresh(self) -> bool:
+        current = max(await self._clients.final(), key=lambda result: result["epoch"])
+        return bool(
+            current["kind"] == "steady"
+            and current["edge"]["coverage"]["included"]
+            and not current["edge"]["stale"]
+        )
+
+    async def _at_rest(self) -> bool:
+        results = await self._clients.final()
+        if any(result["state"] != "final" for result in results):
+            return False
+        saved = self._saved()
+        return bool(
+            (saved["copies"] >= 2).all()
+            and len(saved) == sum(it["edge"]["coverage"]["included"] for it in results)
+        )
+
+    def _saved(self) -> Table:
+        """Read from the disks. A frame's copies are those of the tier that has most, so two tiers do not add up."""
+        holders: defaultdict[tuple[int, int], dict[Role, set[str]]] = defaultdict(lambda: defaultdict(set))
+        hits: set[tuple[int, int]] = set()
+        outcomes: dict[tuple[int, int], int] = {}
+        for node in (*self._cluster.nodes("edge"), *self._cluster.nodes("archive")):
+            segments = [
+                data
+                for name, data in self._world.disks[node.name].snapshot().items()
+                if name.endswith(SEGMENT_SUFFIX)
+            ]
+            for _, batch in (found for data in segments for found in intact_batches(data)):
+                records = batch.records()
+                if records.kind == Kind.OUTCOMES:
+                    for frame, status in records.rows[["frame", "status"]].tolist():
+                        outcomes[records.run, frame] = min(status, outcomes.get((records.run, frame), status))
+                elif records.kind == Kind.FRAMES and batch.header.whole:
+                    for frame, flags in records.rows[["frame", "flags"]].tolist():
+                        holders[records.run, frame][node.role].add(node.name)
+                        if flags & RowFlag.HIT.value:
+                            hits.add((records.run, frame))
+        return np.array(
+            [
+                (*key, key in hits, max(map(len, tiers.values())), outcomes.get(key, 0))
+                for key, tiers in holders.items()
+            ],
+            _SAVED,
+        )

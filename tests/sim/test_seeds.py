@@ -1,0 +1,26 @@
+"""A fixed share of the seeded simulation. `beamloop simulate --seeds 10000` runs the rest."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from beamloop.sim.seeded.sweep import failures_of
+
+SEEDS = range(3)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_every_promise_holds(seed):
+    assert failures_of(seed)[1] == [], f"Replay it with: beamloop simulate --first {seed}"
+
+
+def test_a_seed_replays_exactly_in_another_process():
+    command = [sys.executable, "-m", "beamloop", "simulate", "--first", "2"]
+    first, second = (
+        subprocess.run(command, capture_output=True, text=True, env=os.environ | {"PYTHONHASHSEED": salt})
+        for salt in "12"
+    )
+    assert "frames_saved" in first.stdout
+    assert (first.stdout, first.stderr) == (second.stdout, second.stderr)
