@@ -1,0 +1,55 @@
+"""`beamloop init`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+def init(
+    folder: Annotated[Path, typer.Argument(help="Where cluster.toml and the credentials go.")] = Path(),
+    geom: Annotated[Path | None, typer.Option(help="A CrystFEL geometry, to be copied there.")] = None,
+    cell: Annotated[Path | None, typer.Option(help="The sample's unit cell, likewise.")] = None,
+    rate_hz: Annotated[float, typer.Option(min=0.001, help="The detector's mean frame rate.")] = 1000.0,
+    edge: Annotated[list[str] | None, typer.Option(help="An edge machine. Repeat it for each.")] = None,
+    control: Annotated[
+        list[str] | None, typer.Option(help="A control machine: one, or three for etcd.")
+    ] = None,
+    centre: Annotated[list[str] | None, typer.Option(help="A machine for brokers and the archive.")] = None,
+    worker: Annotated[list[str] | None, typer.Option(help="A machine that indexes.")] = None,
+    slots: Annotated[int, typer.Option(min=1, help="Hits that each worker indexes at once.")] = 4,
+    port: Annotated[int, typer.Option(min=1, max=65000, help="The first port on each machine.")] = 7400,
+) -> None:
+    """Write a cluster file and its credentials. Without machine names, everything runs on loopback."""
+    import shutil
+
+    from beamloop.config.file import read_cluster
+    from beamloop.deploy.machine import machine_of
+    from beamloop.deploy.starter import Machines, starter_file
+    from beamloop.errors import InputError
+    from beamloop.net.credentials import make_credentials
+
+    cluster_file, inputs = folder / "cluster.toml", {"detector.geom": geom, "sample.cell": cell}
+    for path in (cluster_file, folder / "credentials"):
+        if path.exists():
+            raise InputError(f"{path} exists, and a running cluster may depend on it. Choose another folder.")
+    if (control or centre or worker) and not edge:
+        raise InputError(
+            "Other machines cannot reach edge nodes on loopback. Name the edge machines with --edge."
+        )
+    names = [source.name if source else default for default, source in inputs.items()]
+    machines = Machines(*(list(dict.fromkeys(hosts or ())) for hosts in (edge, control, centre, worker)))
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        for source in filter(None, inputs.values()):
+            if source.resolve().parent != folder.resolve():
+                shutil.copyfile(source, folder / source.name)
+        cluster_file.write_text(starter_file(machines, names[0], names[1], rate_hz, slots, port))
+        make_credentials(folder / "credentials", map(machine_of, read_cluster(cluster_file).node))
+    except OSError as error:
+        raise InputError(f"Cannot use {error.filename}: {error.strerror}.") from None
+    print(f"Wrote {cluster_file} and {folder / 'credentials'}. Keep the credentials private.")
+    for name in names:
+        if not (folder / name).exists():
+            print(f"Still needed: {folder / name}")
+    print(f"Read the file through, then on each machine run: beamloop up {cluster_file}")

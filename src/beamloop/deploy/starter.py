@@ -1,0 +1,89 @@
+"""A first cluster file, from the names of the machines."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from beamloop.config.api import DEFAULT_PORT
+from beamloop.config.cluster import Node, Role
+from beamloop.deploy.layout import WORKERS_PER_BROKER
+
+LOOPBACK = "127.0.0.1"
+
+_HEAD = """\
+# One file for both sites. Copy this folder to every machine, and run `beamloop up` there.
+# Paths are relative to this file. docs/operating.md lists every key.
+credentials = "credentials"
+data = "data"
+
+[detector]
+geometry = {geometry}
+rate_hz = {rate_hz}
+# calibration = "calibration.npz"    # Without it, pixels are photon counts.
+# mask = "mask.npy"
+
+[indexing]
+cell = {cell}
+
+[instrument]
+counter = {counter}    # Where the detector's gateway or sender answers for the frame counter.
+
+# A knob that a scientist may steer. docs/steering.md has the choices.
+# [instrument.knobs.distance_mm]
+# limits = [80.0, 300.0]
+
+[store]
+kind = {store}
+"""
+
+
+@dataclass(frozen=True)
+class Machines:
+    """Host names or addresses. A site that names none has its nodes on loopback."""
+
+    edge: Sequence[str] = ()
+    control: Sequence[str] = ()
+    centre: Sequence[str] = ()
+    worker: Sequence[str] = ()
+
+
+def starter_file(
+    machines: Machines, geometry: str, cell: str, rate_hz: float, slots: int, first_port: int
+) -> str:
+    edges = machines.edge or [LOOPBACK]
+    controls = machines.control or edges[: 3 if len(edges) >= 3 else 1]
+    centres = machines.centre or controls
+    brokers = max(min(2, len(centres)), -(-len(machines.worker) // WORKERS_PER_BROKER))
+    stores = 3 if len(controls) >= 3 else 1
+    places: dict[Role, tuple[Sequence[str], int]] = {
+        "store": (controls, stores),
+        "agent": (controls, len(controls)),
+        "ledger": (controls, len(controls)),
+        "api": (controls, len(controls)),
+        "edge": (edges, max(2, len(edges))),
+        "broker": (centres, brokers),
+        "archive": (centres, max(2, len(centres))),
+    }
+    ports: defaultdict[str, itertools.count[int]] = defaultdict(lambda: itertools.count(first_port + 2, 2))
+    nodes = [
+        Node(f"{role}{number}", role, f"{host}:{DEFAULT_PORT if role == 'api' else next(ports[host])}")
+        for role, (hosts, count) in places.items()
+        for number, host in zip(range(count), itertools.cycle(hosts))
+    ]
+    nodes += [
+        Node(f"worker{number}", "worker", machine=host, slots=slots)
+        for number, host in enumerate(machines.worker or centres)
+    ]
+    values = {
+        "geometry": geometry,
+        "rate_hz": rate_hz,
+        "cell": cell,
+        "counter": f"{edges[0]}:{first_port}",
+        "store": "etcd" if stores == 3 else "sqlite",
+    }
+    # JSON writes strings and numbers as TOML does.
+    head = _HEAD.format_map({key: msgspec.json.encode(value).decode() for key, value in values.items()})
+    return "\n".join([head, *(f"[[node]]\n{msgspec.toml.encode(node).decode()}" for node in nodes)])

@@ -1,0 +1,41 @@
+import pytest
+
+from beamloop.cli.main import main
+from beamloop.config.file import read_cluster
+from beamloop.deploy.machine import machine_of, nodes_on
+from beamloop.net.access import credentials_of
+
+
+def init(*arguments):
+    with pytest.raises(SystemExit) as ended:
+        main(["init", *map(str, arguments)])
+    return ended.value.code
+
+
+def test_without_machines_everything_is_on_loopback_and_the_secrets_are_private(tmp_path):
+    assert init(tmp_path) == 0
+    cluster = read_cluster(tmp_path / "cluster.toml")
+    assert nodes_on(cluster, None) == list(cluster.node)
+    assert set(map(machine_of, cluster.node)) == {"127.0.0.1"}
+    credentials = credentials_of(cluster)
+    assert len({credentials.view_token, credentials.steer_token, credentials.node_secret.decode()}) == 3
+    assert {path.stat().st_mode & 0o077 for path in credentials.folder.iterdir()} == {0}
+
+
+def test_on_several_machines_no_role_depends_on_one_of_them(tmp_path):
+    machines = [f"--{site}={site}{n}.example" for site in ("edge", "control", "centre") for n in range(3)]
+    assert init(tmp_path, *machines) == 0
+    cluster = read_cluster(tmp_path / "cluster.toml")
+    assert cluster.store.kind == "etcd"
+    for role in {node.role for node in cluster.node}:
+        assert len(set(map(machine_of, cluster.nodes(role)))) >= 2
+    assert [node.name for node in nodes_on(cluster, "edge1.example")] == ["edge1"]
+
+
+def test_credentials_in_use_are_never_replaced(tmp_path, capsys):
+    init(tmp_path)
+    secret = (tmp_path / "credentials/node.secret").read_bytes()
+    (tmp_path / "cluster.toml").unlink()
+    assert init(tmp_path) == 1
+    assert "exists" in capsys.readouterr().err
+    assert (tmp_path / "credentials/node.secret").read_bytes() == secret
