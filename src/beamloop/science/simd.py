@@ -145,12 +145,13 @@ def load_clipped(context: Any, builder: Any, signature: Any, values: Any) -> Any
 
 
 @_operation(_FLOATS)
-def look_up(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-    """`look_up(table, lanes)`: for a float32 table, and lanes that are all valid indices."""
-    table = context.make_array(signature.args[0])(context, builder, values[0]).data
-    indices, found = builder.fptosi(values[1], _vector_of(_I32)), values[1]
+def look_up(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    """`look_up(table, places)`, both lanes. A place outside 0 to 15 gives an arbitrary lane of the table."""
+    table, found = values[0], values[0]
+    indices = builder.fptosi(values[1], _vector_of(_I32))
+    indices = builder.and_(indices, ir.Constant(_vector_of(_I32), WIDTH - 1))
     for place in map(_I32, range(WIDTH)):
-        entry = builder.load(builder.gep(table, [builder.extract_element(indices, place)]))
+        entry = builder.extract_element(table, builder.extract_element(indices, place))
         found = builder.insert_element(found, entry, place)
     return found
 

@@ -114,16 +114,20 @@ def _load(
     patch: Patch,
 ) -> None:
     rows, columns = plan.bins.shape
-    across, radial = places() - _FAR, plan.bins[row, column]
+    across = places() - _FAR
     in_row = (across >= max(-column, -reach)) & (across <= min(columns - 1 - column, reach))
+    first_bin = min(max(plan.bins[row, column] - _FAR, 0), len(background.mean) - WIDTH)
+    means, variances = load(background.mean, first_bin), load(background.variance, first_bin)
     for down in range(-reach, reach + 1):
         pixel = min(max(row + down, 0), rows - 1) * columns + column - _FAR
-        photons, bins = to_photons(raw_lanes(frame, pixel), conversion, pixel), load_clipped(plan.bins, pixel)
+        photons = to_photons(raw_lanes(frame, pixel), conversion, pixel)
+        bins = load_clipped(plan.bins, pixel) - first_bin
         # A neighbour in the array that lies at quite another radius is on another panel.
-        limit = 2 * reach if 0 <= row + down < rows else -1
-        known = in_row & (photons == photons) & (magnitude(bins - radial) <= limit)
-        store(patch.excess, (_FAR + down) * WIDTH, where(known, photons - look_up(background.mean, bins), 0))
-        store(patch.variance, (_FAR + down) * WIDTH, where(known, look_up(background.variance, bins), 0))
+        known = (
+            in_row & (photons == photons) & (bins >= 0) & (bins < (WIDTH if 0 <= row + down < rows else 0))
+        )
+        store(patch.excess, (_FAR + down) * WIDTH, where(known, photons - look_up(means, bins), 0))
+        store(patch.variance, (_FAR + down) * WIDTH, where(known, look_up(variances, bins), 0))
 
 
 @step(forceinline=True)

@@ -17,8 +17,8 @@ from beamloop.science.simd import (
     Lanes,
     bits,
     filled,
-    lane,
     load,
+    load_clipped,
     lowest_bit,
     prefetch,
     shifted,
@@ -39,22 +39,27 @@ class Scan(NamedTuple):
     height: Array
     summit: Array
     thresholds: Array  # (levels, bins): row k holds the lowest threshold of the 2**k bins from each one on.
-    photons: Array  # (2, columns): the two rows before the one being read.
+    photons: Array  # (3, columns): the last three rows.
     limit: Array  # The lowest threshold in each tile of the row.
+    tiles: Array  # Those with sums over that limit: the tile's number, then a bit for each lane.
+    sums: Array  # Of those tiles, each one column to the right of its centre.
     cursors: Array
 
 
 def new_scan(plan: Plan) -> Scan:
     columns = plan.rough_pedestal.shape[1]
     capacity = plan.bins.size // 16 + columns
-    room = np.zeros(2 * columns + WIDTH, np.float32)
+    room = np.zeros(4 * columns + WIDTH, np.float32)
+    rows = room[-room.ctypes.data % 64 // 4 :][: 4 * columns].reshape(4, columns)  # On a cache line.
     return Scan(
         place=np.empty(capacity, np.int64),
         height=np.empty(capacity, np.float32),
         summit=np.empty(capacity, bool),
         thresholds=np.zeros((int(plan.tile_bins[..., 0].max()) + 1, len(plan.bin_share)), np.float32),
-        photons=room[-room.ctypes.data % 64 // 4 :][: 2 * columns].reshape(2, columns),  # On a cache line.
+        photons=rows[:3],
         limit=np.zeros(columns // WIDTH, np.float32),
+        tiles=np.zeros(columns // WIDTH, np.int64),
+        sums=rows[3],
         cursors=np.zeros(2 * _APART + 1, np.int64),
     )
 
@@ -87,54 +92,106 @@ def _set_thresholds(background: Background, sigmas: float, thresholds: Array) ->
 
 
 @step(forceinline=True)
-def _rough_photons(frame: Raw, conversion: Conversion, plan: Plan, row: int, column: int) -> Lanes:
-    """Zero for pixels that say nothing."""
-    pixel, padded = row * plan.bins.shape[1] + column, plan.rough_pedestal.shape[1]
-    prefetch(frame.words, pixel + _AHEAD)
-    prefetch(plan.rough_pedestal, row * padded + column + _AHEAD)
-    raw, code = raw_lanes(frame, pixel), load(plan.rough_pedestal, row * padded + column)
-    usable = (code < MASKED_PEDESTAL) & (raw >= conversion.lowest)
-    if bits(usable & (raw > conversion.highest)):
-        photons = to_photons(raw, conversion, pixel)
-        return where(usable & (photons == photons), photons, 0)
-    adu = raw - (code * plan.pedestal_step + plan.pedestal_origin)
-    return where(usable, adu * load(plan.rough_scale, row // BAND_ROWS * padded + column), 0)
+def _mark(
+    down: Lanes, before: Lanes, pairs_before: Lanes, tile: int, count: int, scan: Scan
+) -> tuple[Lanes, int]:
+    """Add up a tile's sums of three rows, and note it if any is over its limit."""
+    pairs = down + shifted(before, down)
+    sums = down + shifted(pairs_before, pairs)
+    over = bits(sums > scan.limit[tile])
+    if over:
+        scan.tiles[np.uint64(count)] = tile << WIDTH | over
+        store(scan.sums, tile * WIDTH, sums)
+        count += 1
+    return pairs, count
+
+
+@step()
+def _read_row(
+    raw: Array, lowest: float, highest: float, plan: Plan, row: int, scan: Scan
+) -> tuple[int, bool]:
+    """How many tiles are noted, and whether some usable pixel is over `highest`. Such pixels count as zero."""
+    start, codes, scale = (
+        row * plan.bins.shape[1],
+        plan.rough_pedestal[row],
+        plan.rough_scale[row // BAND_ROWS],
+    )
+    above, middle, below = scan.photons[(row + 1) % 3], scan.photons[(row + 2) % 3], scan.photons[row % 3]
+    count, beyond, before, pairs = 0, filled(0), filled(0), filled(0)
+    for tile in range(len(scan.limit)):
+        column = tile * WIDTH
+        prefetch(raw, start + column + _AHEAD)
+        prefetch(codes, column + _AHEAD)
+        value, code = load_clipped(raw, start + column), load(codes, column)
+        usable = (code < MASKED_PEDESTAL) & (value >= lowest)
+        beyond = where(usable & (value > highest), 1, beyond)
+        adu = value - (code * plan.pedestal_step + plan.pedestal_origin)
+        photons = where(usable & (value <= highest), adu * load(scale, column), 0)
+        down = load(above, column) + load(middle, column) + photons
+        store(below, column, photons)
+        pairs, count = _mark(down, before, pairs, tile, count, scan)
+        before = down
+    return count, bool(bits(beyond > 0))
+
+
+@step()
+def _mend_row(frame: Raw, conversion: Conversion, start: int, row: int, scan: Scan) -> int:
+    """Put in the pixels that have switched gain, and note the tiles again."""
+    above, middle, below = scan.photons[(row + 1) % 3], scan.photons[(row + 2) % 3], scan.photons[row % 3]
+    count, before, pairs = 0, filled(0), filled(0)
+    for tile in range(len(scan.limit)):
+        column = tile * WIDTH
+        raw = raw_lanes(frame, start + column)
+        if bits(raw > conversion.highest):
+            photons = to_photons(raw, conversion, start + column)
+            store(below, column, where(photons == photons, photons, 0))
+        down = load(above, column) + load(middle, column) + load(below, column)
+        pairs, count = _mark(down, before, pairs, tile, count, scan)
+        before = down
+    return count
+
+
+@step()
+def _list_row(bins: Array, row: int, n_tiles: int, scan: Scan, count: int) -> int:
+    """Add the sums that are over their own bin's threshold, and higher than those beside them."""
+    thresholds, last_column, last_height, rising = scan.thresholds[0], -1, np.float32(0), False
+    for noted in scan.tiles[:n_tiles]:
+        first, over = (noted >> WIDTH) * WIDTH - 1, noted & (1 << WIDTH) - 1
+        while over:
+            column, over = first + lowest_bit(over), over & (over - 1)
+            height = scan.sums[np.uint64(column + 1)]
+            if 0 < column < len(bins) - 1 and height > thresholds[bins[column]]:
+                beside = column == last_column + 1
+                count -= beside & rising & (height > last_height)
+                rising = not beside or height > last_height
+                scan.place[count], scan.height[count] = (row << ROW_SHIFT) + column, height
+                count, last_column, last_height = count + rising, column, height
+    return count
 
 
 @step()
 def _scan_rows(frame: Raw, conversion: Conversion, plan: Plan, scan: Scan) -> int:
-    """List the sums over their bin's threshold that are higher than those beside them. -1: they do not fit."""
+    """List the candidates, or return -1 if they do not fit. Reading a row ends the sums centred on the one before."""
     rows, columns = plan.bins.shape
-    thresholds, count = scan.thresholds, 0
-    last_place, last_height, rising = -1, np.float32(0), False
-    # Reading a row ends the sums that are centred on the one before.
-    for row in range(-1, rows - 1):
-        if row % TILE_ROWS == 0:
+    lowest, highest, count = conversion.lowest, conversion.highest, 0
+    for row in range(rows):
+        if (row - 1) % TILE_ROWS == 0:
             tiles = plan.tile_bins[row // TILE_ROWS]
             for tile in range(len(tiles)):
-                level = thresholds[tiles[tile, 0]]
+                level = scan.thresholds[tiles[tile, 0]]
                 scan.limit[tile] = min(level[tiles[tile, 1]], level[tiles[tile, 2]])
+        if len(frame.words):
+            n_tiles, beyond = _read_row(frame.words, lowest, highest, plan, row, scan)
+        elif len(frame.wide):
+            n_tiles, beyond = _read_row(frame.wide, lowest, highest, plan, row, scan)
+        else:
+            n_tiles, beyond = _read_row(frame.real, lowest, highest, plan, row, scan)
+        if beyond and len(conversion.scale) == 3:
+            n_tiles = _mend_row(frame, conversion, row * columns, row, scan)
         if count + columns > len(scan.place):
             return -1
-        older, old, before, pairs_before = scan.photons[row & 1], scan.photons[~row & 1], filled(0), filled(0)
-        for tile in range(len(scan.limit)):
-            first = tile * WIDTH
-            photons = _rough_photons(frame, conversion, plan, row + 1, first)
-            down = load(older, first) + load(old, first) + photons
-            store(older, first, photons)
-            pairs = down + shifted(before, down)
-            sums = down + shifted(pairs_before, pairs)
-            before, pairs_before, over = down, pairs, bits(sums > scan.limit[tile])
-            while over:
-                column, height = first + lowest_bit(over) - 1, lane(sums, lowest_bit(over))
-                over &= over - 1
-                if row > 0 and 0 < column < columns - 1 and height > thresholds[0, plan.bins[row, column]]:
-                    place = (row << ROW_SHIFT) + column
-                    beside = place == last_place + 1
-                    count -= beside & rising & (height > last_height)
-                    rising = not beside or height > last_height
-                    scan.place[count], scan.height[count] = place, height
-                    count, last_place, last_height = count + rising, place, height
+        if row >= 2 and n_tiles:
+            count = _list_row(plan.bins[row - 1], row - 1, n_tiles, scan, count)
     return count
 
 
