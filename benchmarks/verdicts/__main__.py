@@ -25,7 +25,7 @@ def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
             if case.targets_s and metric != "index_rate":
                 met &= judged <= case.targets_s[metric == "yield_"]
     wrong = np.mean([bool(change.wrong) for change in changes])
-    return f"{', '.join(cells)}; wrong {wrong:.1%}", met and wrong <= ALLOWED_SHARE
+    return f"{', '.join(cells)}; wrong {wrong:.1%} of {len(changes)}", met and wrong <= ALLOWED_SHARE
 
 
 def trust_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
@@ -45,21 +45,28 @@ def trust_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.verdicts")
     parser.add_argument("suites", nargs="*", default=list(SUITES), help=" ".join(SUITES))
-    parser.add_argument("--changes", type=int, help="for each case; by default 300 for speed and 1,000 otherwise")
+    parser.add_argument(
+        "--changes", type=int, help="for each case; by default 300 for speed and 1,000 otherwise"
+    )
     parser.add_argument("--only", default="", help="the cases whose name contains this")
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
+    parser.add_argument("--shard", default="0/1", help="I/N: every Nth case, from number I")
     options = parser.parse_args()
     print(f"seed {options.seed}. Times are median / p99 / worst. Metrics: {' / '.join(METRICS)}.", flush=True)
     warm_up()
     all_met = True
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         jobs = []
-        for suite in options.suites:
-            cases, changes = SUITES[suite]
-            for place, case in enumerate(cases):
-                if options.only in case.name:
-                    runs = range(math.ceil((options.changes or changes) / case.changes_a_run))
-                    jobs.append((suite, case, [pool.submit(play, case, run, options.seed + place) for run in runs]))
+        cases = [
+            (suite, case)
+            for suite in options.suites
+            for case in SUITES[suite][0]
+            if options.only in case.name
+        ]
+        shard, shards = map(int, options.shard.split("/"))
+        for suite, case in cases[shard::shards]:
+            runs = range(math.ceil((options.changes or SUITES[suite][1]) * case.share / case.changes_a_run))
+            jobs.append((suite, case, [pool.submit(play, case, run, options.seed) for run in runs]))
         for suite, case, runs in jobs:
             changes = [change for run in runs for change in run.result()]
             row, met = (speed_row if suite == "speed" else trust_row)(case, changes)

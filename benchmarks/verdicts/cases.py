@@ -50,6 +50,7 @@ class Case:
     indexer: Indexer = BUILT_IN
     hit_probs: tuple[float, ...] = (0.02, 0.0375, 0.08, 0.15, 0.32, 0.6)
     changes_a_run: int = 14
+    share: float = 1.0  # Of the number of changes that its suite asks for.
     targets_s: tuple[float, float] | None = None  # For hit rate and yield.
     quantile: float = 0.99
 
@@ -58,7 +59,7 @@ def _jet(**fields) -> Setting:
     return Setting(0.0, **fields)
 
 
-_USUAL, _SLOW, _ROUGH = _jet(seconds=15), _jet(seconds=15, tau_s=3), _jet(seconds=30, sigma=0.3)
+_USUAL, _SLOW, _ROUGH = _jet(), _jet(tau_s=3), _jet(seconds=30, sigma=0.3)
 _BROWN_OUT = replace(EXPENSIVE, round_trip_s=0.15)
 _BELOW_HALF = (0.02, 0.04, 0.08, 0.15, 0.3)
 
@@ -74,6 +75,7 @@ SPEED = [
     Case("hits up, yield down, expensive", _USUAL, clumps, EXPENSIVE, _BELOW_HALF),
     Case("brown-out, expensive", _USUAL, twofold_hits, _BROWN_OUT, targets_s=(2.5, 5)),
     Case("edge crash", replace(_USUAL, late_share=0.4), twofold_hits, targets_s=(2.5, 3)),
+    Case("ledger failover, expensive", replace(_USUAL, failover=True), twofold_hits, EXPENSIVE),
 ]
 
 TRUST = [
@@ -92,13 +94,15 @@ TRUST = [
     Case("pulse trains", _jet(train_hz=10, slot_factors=(1.5, 1.2, 1.0, 0.8, 0.5))),
     Case("slow failures", _jet(), indexer=SLOW_FAILURES),
     Case("slow successes", _jet(), indexer=SLOW_SUCCESSES),
+    Case("slow failures, ledger failover", _jet(failover=True), indexer=SLOW_FAILURES),
     Case("only hits go missing", _jet(), lose_hits),
     Case("a lane goes dark", _jet(), darken_lane),
-    Case("60 s epochs", _jet(seconds=60), changes_a_run=7),
+    Case("60 s epochs", _jet(seconds=60), changes_a_run=7, share=0.4),
 ]
 
 OPEN = [
-    Case("the move roughens the jet", _jet(), roughen),
+    Case("the move roughens the jet", _jet(), roughen, share=2),
+    Case("the move roughens a slow jet", _jet(tau_s=3), roughen, share=2),
     Case("drift of 15% a minute, at random", _jet(seconds=30, drift=0.02)),
     Case("drift of 40% a minute, at random", _jet(seconds=30, drift=0.05)),
 ]

@@ -28,17 +28,20 @@ class Centre:
         self.indexer, self.random = indexer, random
         mean_cost_s = (indexer.ok_s + indexer.fail_s) / 2
         self.credit = round(indexer.slots * (1 + (indexer.round_trip_s + 2 * tick_s) / mean_cost_s))
-        self.outstanding = dict.fromkeys(Priority, 0)
-        self.busy_s = 0.0
         self._free_at_s = np.zeros(indexer.slots)
-        self._queues = {priority: deque() for priority in Priority}
-        self._running = np.zeros((0, 3))  # Frame, priority, and when the answer is back at the ledger.
+        self.forget()
 
     def send(self, now_s: float, frames: np.ndarray, indexable: np.ndarray, priority: Priority) -> None:
         costs_s = np.where(indexable, self.indexer.ok_s, self.indexer.fail_s)
         costs_s = costs_s * np.exp(0.5 * self.random.normal(size=len(frames)))
         self._queues[priority].append((now_s + self.indexer.round_trip_s / 2, frames, costs_s))
         self.outstanding[priority] += len(frames)
+
+    def forget(self) -> None:
+        """The ledger is gone, and with it whatever was outstanding. Slots stay busy until their hits end."""
+        self.outstanding = dict.fromkeys(Priority, 0)
+        self._queues = {priority: deque() for priority in Priority}
+        self._running = np.zeros((0, 3))  # Frame, priority, and when the answer is back at the ledger.
 
     def demote(self) -> None:
         """What was urgent now waits its turn with the steady sample."""
@@ -56,8 +59,9 @@ class Centre:
                 arrival_s, frames, costs_s = queue.popleft()
                 ends_s = _start(self._free_at_s, costs_s, arrival_s, now_s + half_trip_s)
                 count = len(ends_s)
-                self.busy_s += costs_s[:count].sum()
-                started.append(np.column_stack([frames[:count], np.full(count, priority), ends_s + half_trip_s]))
+                started.append(
+                    np.column_stack([frames[:count], np.full(count, priority), ends_s + half_trip_s])
+                )
                 if count < len(frames):
                     queue.appendleft((arrival_s, frames[count:], costs_s[count:]))
                     break

@@ -12,14 +12,13 @@ MAX_HIT_PROB = 0.98
 @dataclass(frozen=True)
 class Setting:
     hit_prob: float
-    seconds: float = 10.0
+    seconds: float = 15.0
     index_prob: float = 0.65
     resolution_a: float = 2.0  # Median; crystals scatter by 10% around it.
     sigma: float = 0.1
     tau_s: float = 0.5
     afresh: bool = False  # The wander forgets its past at the move.
     drift: float = 0.0  # Random walk of the log hit rate, for each square root of a second.
-    slope: float = 0.0  # Steady change of the log hit rate, each second of this setting.
     dropout_gap_s: float = 0.0
     dropout_s: float = 0.3
     repeat_frames: float = 1.0
@@ -30,6 +29,7 @@ class Setting:
     dark_share: float = 0.0  # Of blocks of 16 frames that never arrive.
     late_share: float = 0.0  # Of the blocks in the first `late_s`, which arrive only when that has passed.
     late_s: float = 0.6
+    failover: bool = False  # The ledger dies in the first two seconds.
 
 
 @dataclass(frozen=True)
@@ -82,9 +82,10 @@ class Jet:
         runs = np.ones(steps, bool)
         if setting.dropout_gap_s:
             for first in np.flatnonzero(random.random(steps) < STEP_S / setting.dropout_gap_s):
-                runs[first : first + round(setting.dropout_s * np.exp(0.5 * random.normal()) / STEP_S)] = False
-        trend = setting.slope * STEP_S * np.arange(steps)
-        return np.exp(setting.sigma * wander - setting.sigma**2 / 2 + drifted + trend), runs
+                runs[first : first + round(setting.dropout_s * np.exp(0.5 * random.normal()) / STEP_S)] = (
+                    False
+                )
+        return np.exp(setting.sigma * wander - setting.sigma**2 / 2 + drifted), runs
 
 
 def true_hit_rate(setting: Setting) -> float:

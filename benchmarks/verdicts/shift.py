@@ -3,6 +3,7 @@
 Only the wires are modelled, by the delays below. Every result is looked at: 20 a second.
 """
 
+import math
 from collections.abc import Iterator
 
 import numpy as np
@@ -21,6 +22,7 @@ MOVE_S = 0.3
 SETTLE_S = 0.1  # Settled frames that the transition takes in.
 EDGE_S = 0.1  # From the detector to the ledger, with two synced copies and the watermark.
 PUBLISH_S = 0.03
+FAILOVER_S = 0.8
 
 _NO_PEAKS, _NO_CRYSTALS = np.zeros(0, PEAK), np.zeros(0, CRYSTAL)
 _RING_FRAMES = 1 << 23  # The truth is kept for this many of the newest frames.
@@ -33,7 +35,7 @@ class Shift:
         self.jet, self.centre = Jet(random, rate_hz), Centre(indexer, random, TICK_S)
         self.tally, self.review = Tally(self.grid), Review(self.grid)
         self.scheduler = Scheduler(self.review)
-        self.now_s = 0.0
+        self.now_s = self._leaderless_until_s = 0.0
         self.indexable, self.resolution_a = np.zeros(_RING_FRAMES, bool), np.zeros(_RING_FRAMES, np.float32)
         self._epoch: Epoch | None = None
         self._captured = self._batches = 0
@@ -45,15 +47,13 @@ class Shift:
         if self._epoch:
             for _ in self._capture("transition", self.jet.frames(setting, MOVE_S + SETTLE_S)):
                 pass
+        dies_s = self.jet.random.uniform(0, 2) if setting.failover else math.inf
         for elapsed_s in self._capture("steady", self.jet.frames(setting, setting.seconds)):
-            yield SETTLE_S + EDGE_S + elapsed_s + PUBLISH_S, self.review.report(self._epoch.number)
-
-    def drain(self, limit_s: float) -> None:
-        """Stop the beam, and work until nothing is shed."""
-        self._open("transition")
-        end_s = self.now_s + limit_s
-        while self.now_s < end_s and len(self.review.samples) > 1:
-            self.tick()
+            if elapsed_s > dies_s:
+                dies_s = math.inf
+                self._fail_over()
+            if self.now_s >= self._leaderless_until_s:
+                yield SETTLE_S + EDGE_S + elapsed_s + PUBLISH_S, self.review.report(self._epoch.number)
 
     def tick(self) -> None:
         self.now_s += TICK_S
@@ -66,11 +66,9 @@ class Shift:
             self.review.update(book, changed)
             if book.epoch.end_frame is not None and book.totals["hits"] == book.totals["refined"]:
                 self.review.retire(number)
-                self.retired(book)
-        self.dispatch()
-
-    def retired(self, book) -> None:
-        book.pages.clear()
+                book.pages.clear()
+        if self.now_s >= self._leaderless_until_s:
+            self.dispatch()
 
     def dispatch(self) -> None:
         urgent, before = self.scheduler.urgent_epochs(), self._urgent
@@ -81,10 +79,23 @@ class Shift:
             frames = np.array(order.frames)
             self.centre.send(self.now_s, frames, self.indexable[frames % _RING_FRAMES], order.priority)
 
+    def _fail_over(self) -> None:
+        old, self.review = self.review, Review(self.grid)
+        for number in range(old.newest + 1):
+            self.review.restore(number, old.checkpoint(number))
+        for sample in old.samples.values():
+            self.review.update(sample.book, [])
+        self.scheduler, self._answers = Scheduler(self.review), self._answers[:0]
+        self.centre.forget()
+        self._leaderless_until_s = self.now_s + FAILOVER_S
+
     def _open(self, kind: str) -> None:
         number, closed = 0, []
         if old := self._epoch:
-            number, closed = old.number + 1, [Epoch(old.number, old.kind, 1, old.first_frame, self._captured, {})]
+            number, closed = (
+                old.number + 1,
+                [Epoch(old.number, old.kind, 1, old.first_frame, self._captured, {})],
+            )
         self._epoch = Epoch(number, kind, 1, self._captured, None, {})
         self.tally.chart([*closed, self._epoch], None)
 

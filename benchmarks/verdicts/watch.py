@@ -16,7 +16,9 @@ METRICS = ("hit_rate", "index_rate", "yield_", "resolution")
 class Change:
     before: Setting
     after: Setting
-    called_s: dict[str, float] = field(default_factory=dict)  # When each real change was first called rightly.
+    called_s: dict[str, float] = field(
+        default_factory=dict
+    )  # When each real change was first called rightly.
     wrong: set[str] = field(default_factory=set)  # Metrics that ever had a wrong verdict.
     uncovered: set[str] = field(default_factory=set)  # Metrics whose interval ever missed the truth.
 
@@ -32,7 +34,7 @@ class Change:
 
 
 def play(case: Case, run: int, seed: int, shift_type: type[Shift] = Shift) -> list[Change]:
-    random = np.random.default_rng([seed, run])
+    random = np.random.default_rng([seed, run, *case.name.encode()])
     shift = shift_type(case.indexer, int(random.integers(1 << 62)))
     setting = replace(case.start, hit_prob=case.hit_probs[run % len(case.hit_probs)])
     for _ in shift.run(setting):

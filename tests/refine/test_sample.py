@@ -4,17 +4,13 @@ import numpy as np
 from scipy.stats import kstest
 
 from beamloop.refine import sample as sample_module
+from beamloop.refine.hash_order import sample_keys
 from beamloop.refine.review import Review
-from beamloop.refine.sample import sample_key
 from tests.refine.books import GRID, HIT, Hand, flags
 
 
-def sample_keys(run, frames):
-    return np.array([sample_key(run, frame) for frame in frames])
-
-
 def test_hash_order_has_no_favourite_place_in_a_slice_or_a_train():
-    firsts = sample_keys(3, np.arange(500 * 2000)).reshape(2000, 500).argmin(axis=1)
+    firsts = sample_keys(3, 0, 500 * 2000).reshape(2000, 500).argmin(axis=1)
     assert kstest(firsts / 500, "uniform").pvalue > 0.01
     assert kstest((firsts % 10 + np.linspace(0, 1, 2000)) / 10, "uniform").pvalue > 0.01
 
@@ -48,7 +44,7 @@ def test_coverage_follows_the_finished_prefix_and_ends_at_every_frame():
 
 def test_a_late_hit_below_the_threshold_goes_first_and_coverage_does_not_fall():
     hand = Hand(Review(GRID))
-    late = int(sample_keys(1, np.arange(500)).argmin())
+    late = int(sample_keys(1, 0, 500).argmin())
     hand.capture(flags(0.5, 0.05), arrived=np.arange(500) != late)
     hand.answer(hand.sample.take(0, 100))
     before = hand.report().covered[0]
@@ -61,10 +57,10 @@ def test_a_hit_is_pending_from_being_taken_until_its_outcome_is_counted():
     hand = Hand(Review(GRID))
     hits = hand.capture(flags(0.1, 0.05))
     first, second = hand.sample.take(0, 2)
-    assert (hand.report().pending, hand.sample.waiting().sum()) == (2, len(hits) - 2)
+    assert (hand.report().pending, hand.sample.waiting.sum()) == (2, len(hits) - 2)
     hand.answer([second])
     assert [frame for frame in hits if hand.review.is_pending(0, frame)] == [first]
-    assert (hand.report().pending, hand.sample.waiting().sum()) == (1, len(hits) - 2)
+    assert (hand.report().pending, hand.sample.waiting.sum()) == (1, len(hits) - 2)
 
 
 def test_a_hit_that_is_never_answered_cannot_make_memory_grow(monkeypatch):

@@ -22,7 +22,8 @@ def sizes(orders):
 def behind_a_backlog():
     review = Review(GRID)
     old = Hand(review)
-    old.answer(old.capture(flags(0.6, 8))[::20])
+    old.capture(flags(0.6, 8))
+    old.answer([frame for index in range(160) for frame in old.sample.take(index, 15)])
     return review, Scheduler(review), old
 
 
@@ -61,6 +62,20 @@ def test_the_sample_takes_the_same_share_of_rich_and_poor_slices():
     Scheduler(review).choose(1000, IDLE)
     shares = hand.sample.pending / hand.book.slices["hits"]
     assert np.ptp(shares) < 0.02
+
+
+def test_a_successor_first_fills_the_holes_that_its_predecessor_left():
+    _, _, hand = behind_a_backlog()
+    hand.capture(flags(0.6, 1, 5))
+    sent = [hand.sample.take(index, 30) for index in range(160, 180)]
+    hand.answer([frame for frames in sent for frame in frames[1::2]])
+    successor = Review(GRID)
+    successor.update(hand.book, [])
+    first = Scheduler(successor).choose(1000, IDLE)[0]
+    assert (first.priority, first.frames) == (
+        Priority.URGENT,
+        [frame for frames in sent for frame in frames[::2]],
+    )
 
 
 def test_every_hit_of_every_epoch_is_chosen_exactly_once():

@@ -5,6 +5,8 @@ from itertools import groupby
 import numpy as np
 import pytest
 
+from beamloop.config.verdicts import VerdictConfig
+from beamloop.errors import InputError
 from beamloop.model.entries import Mark
 from beamloop.refine.review import Review
 from tests.refine.books import GRID, Hand, finished, flags
@@ -181,3 +183,35 @@ def test_an_epoch_without_beam_is_not_the_reference():
     Hand(review, 1, 900_000)
     verdict = finished(review, 2, 0.2).report().verdict
     assert (verdict.against, verdict.yield_) == (0, "better")
+
+
+@pytest.mark.parametrize("first_to_finish", [True, False])
+def test_a_successor_does_not_take_what_had_finished_for_a_fair_sample(first_to_finish):
+    review, successor = Review(GRID), Review(GRID)
+    before = finished(review, 0, 0.6, 0.5, seconds=10)
+    hand = Hand(review, 1, 900_000)
+    hand.capture(flags(0.6, 2, 1))
+    sent = np.array([frame for index in range(40) for frame in hand.sample.take(index, 40)])
+    indexable = np.random.default_rng(0).random(len(sent)) < 0.5
+    hand.answer(sent[indexable == first_to_finish], first_to_finish)
+    for each in (before, hand):
+        successor.update(each.book, [])
+    early = successor.report(1)
+    assert early.index_rate.low < 0.5 < early.index_rate.high
+    assert early.verdict.index_rate == early.verdict.yield_ == "undecided"
+    hand.review = successor
+    again = hand.sample.take_inherited(9999)
+    hand.answer(again, indexable[np.argsort(sent)][np.searchsorted(np.sort(sent), again)])
+    assert hand.report().index_rate.value == pytest.approx(0.5, abs=0.04)
+    assert hand.report().index_rate.high < 0.7
+
+
+def test_the_margin_for_same_can_be_set():
+    def call(margin):
+        review = Review(GRID, VerdictConfig(rate_margin=margin))
+        finished(review, 0, 0.2, seconds=20)
+        return finished(review, 1, 0.25, seconds=20).report().verdict.hit_rate
+
+    assert (call(0.1), call(0.4)) == ("better", "same")
+    with pytest.raises(InputError, match="rate_margin is 10"):
+        call(10)

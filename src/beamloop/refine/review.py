@@ -5,6 +5,7 @@ be compared at once.
 """
 
 from bisect import bisect_left, insort
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -13,12 +14,16 @@ import numpy as np
 import numpy.typing as npt
 from msgspec.structs import replace
 
+from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.entries import Grid
 from beamloop.model.results import Interval, Verdict
 from beamloop.refine.sample import Book, Sample, compile_kernels
 from beamloop.verdicts.evidence import STANDARDS, Evidence, judge, weigh
 from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.tally import TALLY
+
+# A long epoch is weighed only once for every this many of its slices' worth of updates, as one more changes little.
+SLICES_AN_UPDATE = 2000
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,13 +46,16 @@ class _Checkpoint(msgspec.Struct, frozen=True):
 
 
 class Review:
-    def __init__(self, grid: Grid) -> None:
+    def __init__(self, grid: Grid, config: VerdictConfig | None = None) -> None:
         self.grid = grid
+        self._config = config or VerdictConfig()
         self.samples: dict[int, Sample] = {}
         self.newest = -1
         self._steady: list[int] = []  # In rising order.
         self._evidence: dict[int, Evidence] = {}
         self._outdated: set[int] = set()  # Evidence is weighed when it is next asked for.
+        self._unweighed: Counter[int] = Counter()  # Updates of long epochs that were put off.
+        self._sure_yields: dict[int, float] = {}
         self._restored: dict[int, _Checkpoint] = {}
         self._verdicts: dict[int, Verdict] = {}
 
@@ -60,10 +68,11 @@ class Review:
             known = self._restored.pop(number, _Checkpoint(False, b"", Verdict()))
             tallies = np.frombuffer(known.tallies, TALLY)[: len(book.slices)]
             sample.adopt(tallies, np.frombuffer(known.covered, np.int32)[: len(tallies)])
-            changed = [*changed, *_disagreeing(book, tallies)]
         self.samples[number].book = book
         self.samples[number].refresh(changed)
-        self._outdated.add(number)
+        self._unweighed[number] += 1
+        if self._unweighed[number] * SLICES_AN_UPDATE > len(book.slices) or number not in self._evidence:
+            self._outdated.add(number)
 
     def is_current(self, number: int) -> bool:
         """False while the epoch's report waits for entries from disk."""
@@ -90,19 +99,26 @@ class Review:
         if not (self._is_steady(number) and self._is_steady(against)):
             return Verdict(against)
         last = self.last_verdict(number)
-        return judge(
-            self._weighed(number),
-            self._weighed(against),
-            last if last.against == against else Verdict(against),
-        )
+        standing = last if last.against == against else Verdict(against)
+        return judge(self._weighed(number), self._weighed(against), standing, self._config)
+
+    def uphold(self, number: int, published: Verdict) -> None:
+        """Take over a verdict that another ledger published. It stands for as long as it would have there."""
+        self._verdicts[number] = published
 
     def last_verdict(self, number: int) -> Verdict:
         return self._verdicts.get(number, Verdict())
 
     def best(self, since: int = 0) -> int | None:
         """The steady epoch with the highest yield that can be vouched for: a lucky second does not win."""
-        yields = {n: self._weighed(n).interval("yield") for n in self._steady if n >= since}
-        return max(((each.low, n) for n, each in yields.items() if each), default=(0, None))[1]
+        numbers = self._steady[bisect_left(self._steady, since) :]
+        self._weighed(self.newest)
+        for number in set(numbers) - self._sure_yields.keys():
+            interval = self._weighed(number).interval("yield")
+            self._sure_yields[number] = interval.low if interval else 0.0
+        return max(
+            (n for n in numbers if self._sure_yields[n]), key=self._sure_yields.__getitem__, default=None
+        )
 
     def steady_before(self, number: int) -> int | None:
         place = bisect_left(self._steady, number)
@@ -113,8 +129,10 @@ class Review:
 
     def retire(self, number: int) -> None:
         """Keep only the evidence. A later `update` reads the whole epoch again."""
-        self._weighed(number)
-        self.samples.pop(number, None)
+        if number in self.samples:
+            self._outdated.add(number)
+            self._weighed(number)
+            del self.samples[number]
 
     def checkpoint(self, number: int) -> bytes:
         saved = self._restored.get(number) or _Checkpoint(
@@ -144,6 +162,8 @@ class Review:
         # Oldest first, since each epoch starts from what the one before taught.
         for outdated in sorted(n for n in self._outdated if n <= number):
             self._outdated.remove(outdated)
+            self._unweighed.pop(outdated, None)
+            self._sure_yields.pop(outdated, None)
             sample = self.samples[outdated]
             if sample.is_current or outdated not in self._evidence:
                 before = self.steady_before(outdated)
@@ -156,18 +176,3 @@ def warm_up() -> None:
     """Compile or load every kernel, so that the first result does not wait for them."""
     evidence = weigh(compile_kernels(), np.zeros(0, SENT), Evidence(), 1.0)
     evidence.interval("yield")
-
-
-def _disagreeing(book: Book, tallies: npt.NDArray[np.void]) -> list[int]:
-    """The slices that hold something that these tallies lack."""
-    slices = book.slices
-    differs = slices["included"] > 0
-    known = slices[: len(tallies)]
-    differs[: len(tallies)] = (
-        (known["usable"] != tallies["frames"])
-        | (known["usable_hits"] != tallies["hits"])
-        | (known["usable_refined"] != tallies["answered"])
-        | (known["usable_indexed"] != tallies["indexed"])
-    )
-    indices: list[int] = np.flatnonzero(differs).tolist()
-    return indices

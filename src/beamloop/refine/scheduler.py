@@ -18,12 +18,12 @@ from beamloop.refine.protocol import Priority
 from beamloop.refine.review import Review
 from beamloop.refine.sample import Sample
 
-URGENT_S = (
-    6.0  # Of beam time. A change that has not shown by then is small, and more hits would not hurry it.
-)
+# Of beam time. A change that has not shown by then is small, and more hits would not hurry it.
+URGENT_S = 6.0
 ENOUGH_HITS = 600  # A sample of this size knows an indexing rate to a few percent.
 STEADY_SHARE = 0.3  # Of the credit.
 URGENT_FOR_ONE_BACKFILL = 19
+RECENT_SLICES = 2400  # Older slices of a long epoch are left to backfill.
 SLICES_AT_ONCE = 16  # The most slices that one choice reads.
 
 
@@ -41,7 +41,8 @@ class Scheduler:
     def choose(self, credit: int, outstanding: Mapping[Priority, int]) -> list[Order]:
         """Fill one broker's credit. The hits count as pending from now on, so the caller must see them answered."""
         urgent, sampled, backfilled = (outstanding[priority] for priority in Priority)
-        orders = []
+        orders = self._inherited(credit - urgent)
+        urgent += _size(orders)
         focus = self.urgent_epochs()
         for place, number in enumerate(focus):
             room = (credit - urgent) // (len(focus) - place)
@@ -65,7 +66,7 @@ class Scheduler:
         if current is None:
             return []
         sample = review.samples[current]
-        beam_s = np.count_nonzero(sample.tallies["frames"]) * review.grid.slice_s
+        beam_s = np.count_nonzero(sample.tallies["frames"][-RECENT_SLICES:]) * review.grid.slice_s
         settled = review.last_verdict(current).yield_ != "undecided" and not _is_thin(sample)
         if settled or (beam_s > URGENT_S and not _is_thin(sample)):
             return []
@@ -73,7 +74,7 @@ class Scheduler:
         if (
             against in review.samples
             and _is_thin(reference := review.samples[against])
-            and reference.waiting().any()
+            and reference.waiting.any()
         ):
             return [against, current]
         return [current]
@@ -83,6 +84,17 @@ class Scheduler:
         number = self._review.steady_before(self._review.newest + 1)
         return number if number in self._review.samples else None
 
+    def _inherited(self, room: int) -> list[Order]:
+        """After a failover, the holes in the two samples of the current verdict."""
+        if (current := self._current()) is None:
+            return []
+        orders: list[Order] = []
+        for number in (current, self._review.steady_before(current)):
+            if number in self._review.samples:
+                frames = self._review.samples[number].take_inherited(room - _size(orders))
+                orders.append(Order(number, frames, Priority.URGENT))
+        return orders
+
     def _backfill(self, room: int, priority: Priority) -> list[Order]:
         orders: list[Order] = []
         slices_left = SLICES_AT_ONCE + room // 4
@@ -90,7 +102,7 @@ class Scheduler:
             if room <= 0 or slices_left <= 0:
                 break
             sample, frames = self._review.samples[number], list[int]()
-            for index in np.flatnonzero(sample.waiting() > 0)[:slices_left].tolist():
+            for index in np.flatnonzero(sample.waiting > 0)[:slices_left].tolist():
                 if len(frames) == room:
                     break
                 frames += sample.take(index, room - len(frames))
@@ -105,21 +117,21 @@ def _size(orders: list[Order]) -> int:
 
 
 def _is_thin(sample: Sample) -> bool:
-    return int(sample.tallies["answered"].sum()) + len(sample.sent) < ENOUGH_HITS
+    return int(sample.tallies["answered"][-RECENT_SLICES:].sum()) + len(sample.sent) < ENOUGH_HITS
 
 
 def _spread(sample: Sample, room: int) -> list[int]:
     """Take hits from whichever slices have had the smallest share taken."""
     if room <= 0:
         return []
-    waiting = sample.waiting()
-    indices = np.flatnonzero(waiting > 0)
+    waiting = sample.waiting
+    oldest = max(len(waiting) - RECENT_SLICES, 0)
+    indices = oldest + np.flatnonzero(waiting[oldest:] > 0)
     hits, waiting = sample.book.slices["hits"][indices], waiting[indices]
     # Among equals the newest goes first: its peaks are still in memory.
     thinnest = np.lexsort((-indices, -waiting / hits))[: SLICES_AT_ONCE + room // 4]
-    heap = [
-        (-left / size, -index, left, size) for index, left, size in _columns(thinnest, indices, waiting, hits)
-    ]
+    columns = (column[thinnest].tolist() for column in (indices, waiting, hits))
+    heap = [(-left / size, -index, left, size) for index, left, size in zip(*columns, strict=True)]
     counts: dict[int, int] = {}
     while heap and room:
         _, key, left, size = heapq.heappop(heap)
@@ -128,7 +140,3 @@ def _spread(sample: Sample, room: int) -> list[int]:
         if left > 1:
             heapq.heappush(heap, (-(left - 1) / size, key, left - 1, size))
     return [frame for index, count in counts.items() for frame in sample.take(index, count)]
-
-
-def _columns(chosen: np.ndarray, *columns: np.ndarray) -> list[tuple[int, ...]]:
-    return list(zip(*(column[chosen].tolist() for column in columns), strict=True))

@@ -19,6 +19,8 @@ from beamloop.verdicts.wander import LADDER, Errors, Floats
 TYPICAL_DEVIATIONS = 3.3
 # A call that has been made stands until the odds for it fall below this. Otherwise it would flicker at the threshold.
 HOLDING_ODDS = 3.0
+# For an epoch's own intervals. Nobody waits for those, so they are wide enough for all four to hold together.
+INTERVAL_ODDS = 100.0
 
 
 class Side(NamedTuple):
@@ -68,36 +70,29 @@ class Standard:
 
     odds: float
     effect: float  # The size of log change that the test is quickest to find.
-    margin: float  # A ratio that is surely within this of 1 is "same".
     higher_is_better: bool = True
 
     def interval(self, estimate: Estimate) -> Interval:
-        return self._limits(estimate, estimate.errors.of_level, self.odds)
+        return self._limits(estimate, estimate.errors.of_level, INTERVAL_ODDS)
 
-    def call(self, ratio: Estimate, standing: Call) -> tuple[Call, Interval]:
+    def call(self, ratio: Estimate, margin: float, standing: Call) -> tuple[Call, Interval]:
         """The call on a ratio of two epochs, given the last one, and limits that agree with it."""
+        up, down = (1.0, math.inf), (0.0, 1.0)
+        claims: dict[Call, tuple[float, float]] = {
+            "same": (1 - margin, 1 + margin),
+            "better": up if self.higher_is_better else down,
+            "worse": down if self.higher_is_better else up,
+        }
         limits = self._limits(ratio, ratio.errors.at_move, self.odds)
-        call = self._read(limits)
-        if standing in ("undecided", call):
-            return call, limits
-        if call != "undecided" or not self._supports(
-            standing, self._limits(ratio, ratio.errors.at_move, HOLDING_ODDS)
-        ):
-            return call, limits
-        # Limits hold at all times at once, so what they have ruled out before may stay ruled out.
-        low, high = (1 - self.margin, 1 + self.margin) if standing == "same" else (0.0, 1.0)
-        if standing != "same" and limits.value > 1:
-            low, high = 1.0, math.inf
-        return standing, Interval(limits.value, max(limits.low, low), min(limits.high, high))
-
-    def _read(self, limits: Interval) -> Call:
-        calls: tuple[Call, ...] = ("same", "better", "worse")
-        return next((call for call in calls if self._supports(call, limits)), "undecided")
-
-    def _supports(self, call: Call, limits: Interval) -> bool:
-        if call == "same":
-            return 1 - self.margin <= limits.low and limits.high <= 1 + self.margin
-        return limits.low > 1 if (call == "better") == self.higher_is_better else limits.high < 1
+        for call, (low, high) in claims.items():
+            if low <= limits.low and limits.high <= high:
+                return call, limits
+        if standing in claims:
+            (low, high), loose = claims[standing], self._limits(ratio, ratio.errors.at_move, HOLDING_ODDS)
+            if low <= loose.low and loose.high <= high:
+                # Limits hold at all times at once, so what they have ruled out before may stay ruled out.
+                return standing, Interval(limits.value, max(limits.low, low), min(limits.high, high))
+        return "undecided", limits
 
     def _limits(self, estimate: Estimate, mixture: Floats, odds: float) -> Interval:
         low, high = (

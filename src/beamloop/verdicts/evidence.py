@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.records import Table
 from beamloop.model.results import Call, Interval, Verdict
 from beamloop.verdicts.estimate import Estimate, Standard
@@ -20,10 +21,10 @@ from beamloop.verdicts.wander import CRYSTALS, JET, Floats
 
 # The four metrics share one allowance of 5% false verdicts. Most of it goes to the two that people wait for.
 STANDARDS = {
-    "hit_rate": Standard(odds=40, effect=0.7, margin=0.1),
-    "index_rate": Standard(odds=100, effect=0.7, margin=0.1),
-    "yield": Standard(odds=40, effect=0.7, margin=0.1),
-    "resolution": Standard(odds=100, effect=0.15, margin=0.03, higher_is_better=False),
+    "hit_rate": Standard(odds=25, effect=0.7),
+    "index_rate": Standard(odds=100, effect=0.7),
+    "yield": Standard(odds=25, effect=0.7),
+    "resolution": Standard(odds=100, effect=0.15, higher_is_better=False),
 }
 
 _MODELS = {"hit_rate": JET, "index_rate": CRYSTALS, "resolution": CRYSTALS}
@@ -80,7 +81,7 @@ def weigh(tallies: Table, sent: Table, earlier: Evidence, slice_s: float) -> Evi
     return Evidence(estimates, beliefs, jet.repeat, jet.scattered)
 
 
-def judge(evidence: Evidence, reference: Evidence, standing: Verdict) -> Verdict:
+def judge(evidence: Evidence, reference: Evidence, standing: Verdict, config: VerdictConfig) -> Verdict:
     """Is the epoch of `evidence` better than epoch `standing.against`, whose evidence is `reference`?
 
     `standing` is the last verdict on the same pair. Its calls are kept while the evidence still leans their way.
@@ -94,9 +95,10 @@ def judge(evidence: Evidence, reference: Evidence, standing: Verdict) -> Verdict
     change = {}
     for metric, standard in STANDARDS.items():
         if metric in evidence.estimates and metric in reference.estimates:
+            margin = config.resolution_margin if metric == "resolution" else config.rate_margin
             new = evidence.estimates[metric].with_scattered_share(excess)
             old = reference.estimates[metric].with_scattered_share(reference_excess)
-            calls[metric], change[metric] = standard.call(new.times(old.inverse()), standing[metric])
+            calls[metric], change[metric] = standard.call(new.times(old.inverse()), margin, standing[metric])
     return Verdict(
         standing.against,
         calls["hit_rate"],

@@ -53,8 +53,8 @@ class Study(NamedTuple):
 class Outcomes:
     def __init__(self, tallies: Table, sent: Table, jet: Jet, slice_s: float) -> None:
         self._tallies, self._sent, self._jet, self._slice_s = tallies, sent[sent["usable"]], jet, slice_s
-        self._hits, self._answered, self._indexed = (
-            tallies[name].astype(np.float64) for name in ("hits", "answered", "indexed")
+        self._hits, self._unanswered, self._answered, self._indexed = (
+            tallies[name].astype(np.float64) for name in ("hits", "unanswered", "answered", "indexed")
         )
         self._prefixes: list[Prefix] = []
         if self._answered.any() or self._sent["status"].any():
@@ -67,8 +67,10 @@ class Outcomes:
             return Study(None, prior)
         lower, middle, upper = self._prefixes
         dispersion = self._dispersion(float(self._answered.sum()))
+        # What has finished in a slice that is still open says little about its rate.
+        settled = self._unanswered == 0
         belief = CRYSTALS.learn(
-            prior, *share_series(self._indexed, self._answered, dispersion), self._slice_s
+            prior, *share_series(self._indexed * settled, self._answered * settled, dispersion), self._slice_s
         )
         least, most = lower.indexed, min(upper.indexed + upper.unanswered, 1.0)
         log_least, log_most = log_share(least, lower.trials), log_share(most, upper.trials)
@@ -136,7 +138,7 @@ class Outcomes:
 
     def _prefix(self, length: int) -> Prefix:
         sent, size = self._sent[:length], len(self._hits)
-        sampled = self._answered + np.bincount(sent["slice"], minlength=size)
+        sampled = self._answered + self._unanswered + np.bincount(sent["slice"], minlength=size)
         weights = np.where(sampled > 0, np.maximum(self._hits / np.maximum(sampled, 1), 1), 0.0)
         # A slice whose sample has only begun would otherwise let one hit outvote hundreds.
         ranked = np.sort(weights[sampled > 0])
@@ -144,7 +146,7 @@ class Outcomes:
         stands_for = weights * sampled
         total, each = stands_for.sum(), weights[sent["slice"]]
         indexed = weights @ self._indexed + each[sent["status"] == _INDEXED].sum()
-        unanswered = each[sent["status"] == _NONE].sum()
+        unanswered = weights @ self._unanswered + each[sent["status"] == _NONE].sum()
         density = float(sampled.sum() / total)
         trials = total**2 / (weights @ stands_for) / (1 + (self._jet.dispersion - 1) * density)
         shares = min(float(indexed / total), 1.0), min(float(unanswered / total), 1.0)

@@ -1,6 +1,6 @@
 """What the estimates need to know of each slice. Only usable frames enter a tally.
 
-A tally is a pure function of the slice's entries and of which outcomes are held back (see `refine.sample`).
+A tally is a pure function of the slice's entries and of which hits are in the sample (see `refine.sample`).
 """
 
 import numpy as np
@@ -21,6 +21,7 @@ TALLY = np.dtype(
         ("repeats", "<i4"),  # Hits whose next frame is a hit too.
         ("blocked", "<f4"),  # Share of the slice that is missing in blocks or in a regular pattern.
         ("scattered", "<f4"),  # Share that is missing in short, irregular gaps.
+        ("unanswered", "<i4"),  # Of the hits in the sample.
         ("answered", "<i4"),
         ("indexed", "<i4"),
         ("measured", "<i4"),  # Indexed, with a resolution.
@@ -47,13 +48,11 @@ def resolution_code(resolution_a: float) -> int:
 
 
 @kernel()
-def count_slice(
-    tallies: Table, index: int, entries: Table, tickets: npt.NDArray[np.int64], front: int
-) -> int:
-    """Write `tallies[index]`. Frames with a ticket from `front` on are held back: returns how many those are."""
+def count_slice(tallies: Table, index: int, entries: Table, sampled: npt.NDArray[np.bool_]) -> None:
+    """Write `tallies[index]`. Only the outcomes of the `sampled` frames count."""
     tally = tallies[index]
     codes = np.zeros(len(entries), np.uint16)
-    frames = hits = followed = repeats = answered = indexed = measured = total = n_held = 0
+    frames = hits = followed = repeats = answered = indexed = measured = total = unanswered = 0
     after_hit = False
     for row in range(len(entries)):
         entry = entries[row]
@@ -64,9 +63,8 @@ def count_slice(
         followed += after_hit and usable
         repeats += after_hit and hit
         after_hit = hit
-        held = row < len(tickets) and tickets[row] >= front
-        n_held += held
-        if hit and entry["status"] != 0 and not held:
+        unanswered += hit and sampled[row] and entry["status"] == 0
+        if hit and sampled[row] and entry["status"] != 0:
             answered += 1
             indexed += entry["status"] == _INDEXED
             code = resolution_code(entry["resolution_a"])
@@ -76,12 +74,12 @@ def count_slice(
                 total += code
     tally["frames"], tally["hits"], tally["followed"], tally["repeats"] = frames, hits, followed, repeats
     tally["answered"], tally["indexed"], tally["measured"] = answered, indexed, measured
+    tally["unanswered"] = unanswered
     tally["log_resolution"] = CODE_ORIGIN + CODE_STEP * total / max(measured, 1)
     kept = min(measured, KEPT_RESOLUTIONS)
     for place in range(KEPT_RESOLUTIONS):
         tally["resolutions"][place] = codes[place * measured // kept] if place < kept else 0
     tally["blocked"], tally["scattered"] = _missing_shares(entries)
-    return n_held
 
 
 @kernel()

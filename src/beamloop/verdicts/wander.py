@@ -19,7 +19,6 @@ Rungs: TypeAlias = npt.NDArray[np.intp]
 
 FIT_SLICES = 1200  # Only the newest slices of a long epoch are fitted, which bounds the cost of an update.
 MAX_DRIFT_S = 90.0  # Drift over more of an epoch than this counts as part of what that epoch was like.
-FRESH_START = 0.02  # The chance that a move changes the wander so much that the past says nothing about it.
 
 _RUNG = np.log(2) / 2
 LADDER = np.exp(np.arange(-42, 3) * _RUNG)
@@ -52,12 +51,14 @@ class WanderModel:
         sizes: dict[float, float],
         times_s: dict[float, float],
         drifts: dict[float, float],
+        fresh_start: float,
         roughening: float = 0.0,
     ) -> None:
         """Each axis maps its points to their weights before any data.
 
-        Sizes are relative to the level, and drifts are relative for each square root of a second. `roughening` is the
-        chance that a move makes the wander about three times as large, and fast.
+        Sizes are relative to the level, and drifts are relative for each square root of a second. `fresh_start` is the
+        chance that a move changes the wander so that the past says nothing about it, and `roughening` the chance that
+        it makes the wander about three times as large, and fast.
         """
         axes = sizes, times_s, drifts
         size, self._time_s, drift = (each.ravel() for each in np.meshgrid(*map(list, axes), indexing="ij"))
@@ -70,8 +71,8 @@ class WanderModel:
             np.exp(-0.5 * np.log(self._time_s / 0.35) ** 2) * (self._time_s <= 1) * (drift == drift[:, None])
         )
         self._move = (
-            (1 - FRESH_START - roughening) * np.eye(len(size))
-            + FRESH_START * self.first_belief
+            (1 - fresh_start - roughening) * np.eye(len(size))
+            + fresh_start * self.first_belief
             + roughening * rougher / rougher.sum(axis=1, keepdims=True)
         )
         self._rungs_for = lru_cache(maxsize=256)(self._work_out_rungs)
@@ -102,13 +103,15 @@ JET = WanderModel(
     sizes=dict.fromkeys([0.004, 0.02, 0.045, 0.07, 0.1, 0.14, 0.2, 0.3, 0.42, 0.6], 1),
     times_s=dict.fromkeys([0.02, 0.06, 0.2, 0.5, 1.0, 2.0, 4.0], 1),
     drifts={0.0: 6, 0.008: 2, 0.02: 1, 0.05: 1},
-    roughening=0.12,
+    fresh_start=0.005,
+    roughening=0.2,
 )
 # The quality of the crystals mostly holds still.
 CRYSTALS = WanderModel(
     sizes={0.004: 40, 0.02: 4, 0.045: 3, 0.1: 2, 0.2: 0.7, 0.4: 0.3},
     times_s=dict.fromkeys([0.06, 0.25, 0.8, 2.5], 1),
     drifts={0.0: 50, 0.02: 1},
+    fresh_start=0.02,
 )
 
 
