@@ -1,8 +1,9 @@
 import pytest
 
 from beamloop.cli.main import main
+from beamloop.config.cluster import machine_of
 from beamloop.config.file import read_cluster
-from beamloop.deploy.machine import machine_of, nodes_on
+from beamloop.deploy.machine import nodes_on
 from beamloop.net.access import credentials_of
 
 

@@ -23,8 +23,8 @@ def init(
     """Write a cluster file and its credentials. Without machine names, everything runs on loopback."""
     import shutil
 
+    from beamloop.config.cluster import machine_of
     from beamloop.config.file import read_cluster
-    from beamloop.deploy.machine import machine_of
     from beamloop.deploy.starter import Machines, starter_file
     from beamloop.errors import InputError
     from beamloop.net.credentials import make_credentials

@@ -10,6 +10,7 @@ from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig, StoreConfig
 from beamloop.config.section import Section
+from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import InputError
 from beamloop.model.addresses import split_address
 
@@ -45,12 +46,17 @@ class Node(Section, frozen=True):
         return self.second_address if self.role == "api" else self.address
 
 
+def machine_of(node: Node) -> str:
+    return node.machine or (split_address(node.address)[0] if node.address else "127.0.0.1")
+
+
 class Cluster(Section, frozen=True):
     detector: DetectorConfig
     instrument: InstrumentConfig
     indexing: IndexingConfig
     node: tuple[Node, ...]
     store: StoreConfig = StoreConfig()
+    verdicts: VerdictConfig = VerdictConfig()
     credentials: str | None = None  # A folder from `beamloop init`. Needed for any address but loopback.
     data: str = "data"  # Each node keeps its files in a folder of its name below this one.
     folder: str = "."  # What relative paths start from: where the cluster file lies.

@@ -2,13 +2,8 @@
 
 import socket
 
-from beamloop.config.cluster import Cluster, Node
+from beamloop.config.cluster import Cluster, Node, machine_of
 from beamloop.errors import InputError
-from beamloop.model.addresses import split_address
-
-
-def machine_of(node: Node) -> str:
-    return node.machine or (split_address(node.address)[0] if node.address else "127.0.0.1")
 
 
 def nodes_on(cluster: Cluster, machine: str | None) -> list[Node]:

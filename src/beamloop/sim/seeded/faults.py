@@ -5,6 +5,7 @@ storage tier has its disk destroyed. Every one is undone in the end, and the clu
 import asyncio
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from typing import NamedTuple
 
 from beamloop.config.cluster import Cluster, Node, Role
 from beamloop.sim.checks.record import Json
@@ -26,14 +27,22 @@ _OTHERS = (
 _WEIGHTS: dict[Role, float] = {"edge": 4, "ledger": 3, "agent": 3, "store": 2}
 
 
+class Focus(NamedTuple):
+    """Narrows the draw, to reach one corner sooner. Empty: all."""
+
+    kinds: tuple[str, ...] = ()
+    roles: tuple[Role, ...] = ()
+
+
 class Faults:
-    def __init__(self, world: World, cluster: Cluster) -> None:
+    def __init__(self, world: World, cluster: Cluster, focus: Focus) -> None:
         self.log: list[Json] = []
         self._world, self._cluster, self._random = world, cluster, world.random
         self._stopped: set[str] = set()
         self._destroyed: set[Role] = set()
         # Each run allows a part of the kinds, so that rare combinations are not drowned by the others.
-        self._kinds = self._random.sample(_STOPPING + _OTHERS, self._random.randint(2, 10))
+        self._kinds = focus.kinds or self._random.sample(_STOPPING + _OTHERS, self._random.randint(2, 10))
+        self._targets = [node for node in cluster.node if node.role in focus.roles or not focus.roles]
 
     async def run(self, for_s: float) -> None:
         async with asyncio.TaskGroup() as faults:
@@ -41,7 +50,7 @@ class Faults:
                 faults.create_task(self._one(self._random.uniform(0, for_s)))
 
     async def _one(self, wait_s: float) -> None:
-        world, random, nodes = self._world, self._random, self._cluster.node
+        world, random, nodes = self._world, self._random, self._targets
         weights = [_WEIGHTS.get(node.role, 1) / len(self._cluster.nodes(node.role)) for node in nodes]
         kind, node = random.choice(self._kinds), random.choices(nodes, weights)[0]
         early_s = random.uniform(0, wait_s)

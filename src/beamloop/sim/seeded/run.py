@@ -1,6 +1,7 @@
 """One seed, from an empty cluster to its report."""
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
@@ -14,19 +15,21 @@ from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node, Role
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig, KnobConfig
+from beamloop.control.store import Writes
 from beamloop.deploy.roles import program_of
 from beamloop.errors import Unreachable
+from beamloop.ledger.published import RESULTS_PREFIX, decode_result
 from beamloop.model.records import Kind, RowFlag, Table
-from beamloop.net.host import Host
+from beamloop.net.host import Disk, Host
 from beamloop.sim import scenario
 from beamloop.sim.checks import Record, Report, judge
 from beamloop.sim.checks.check import breaches
 from beamloop.sim.checks.record import Json
 from beamloop.sim.seeded.beamline import Detector
 from beamloop.sim.seeded.clients import Clients
-from beamloop.sim.seeded.faults import Faults
+from beamloop.sim.seeded.faults import Faults, Focus
 from beamloop.sim.seeded.standins import CELL, GEOMETRY, ChancyIndexer, OnePixelReducer
-from beamloop.sim.store import run_store
+from beamloop.sim.store import VirtualFile
 from beamloop.sim.virtual import World
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
 
@@ -37,9 +40,9 @@ DRAIN_S = 120.0  # After the last frame, every epoch must be final and every rec
 _SAVED = np.dtype([("run", "i8"), ("frame", "i8"), ("hit", "?"), ("copies", "u1"), ("outcome", "u1")])
 
 
-def run_seed(seed: int) -> tuple[Report, Record]:
+def run_seed(seed: int, focus: Focus | None = None) -> tuple[Report, Record]:
     """A bug that ends a node raises here."""
-    return _Run(seed).report()
+    return _Run(seed, focus or Focus()).report()
 
 
 def _draw_cluster(random: Random) -> Cluster:
@@ -66,8 +69,22 @@ def _draw_cluster(random: Random) -> Cluster:
     return Cluster(detector, instrument, IndexingConfig(""), nodes)
 
 
+class _WatchedFile(VirtualFile):
+    """Notes when each version of the results was first written to the store's disk."""
+
+    def __init__(self, disk: Disk, world: World, committed_t: dict[int, float]) -> None:
+        super().__init__(disk)
+        self._world, self._committed_t = world, committed_t
+
+    def write(self, writes: Writes) -> None:
+        super().write(writes)
+        for key, value in writes.items():
+            if value and key.startswith(RESULTS_PREFIX):
+                self._committed_t.setdefault(decode_result(value).version, self._world.now())
+
+
 class _Run:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, focus: Focus) -> None:
         self._world = world = World(seed)
         self._cluster = cluster = _draw_cluster(world.random)
         self._traffic = scenario.Traffic(
@@ -79,8 +96,9 @@ class _Run:
         world.link.remote = {node.name for node in cluster.node if node.role in REMOTE_ROLES}
         self._detector = Detector(world, cluster, self._traffic)
         self._clients = Clients(world, cluster)
-        self._faults = Faults(world, cluster)
+        self._faults = Faults(world, cluster, focus)
         self._stuck: list[str] = []
+        self._committed_t: dict[int, float] = {}
 
     def report(self) -> tuple[Report, Record]:
         final = self._world.run(self._story())
@@ -104,13 +122,22 @@ class _Run:
             setting=detector.knobs.settings(),
             checks=scenario.Checks(min_fresh_share=0.0, min_saved_share=0.0),
         )
-        return judge(script, record, [breaches("The cluster recovers by itself", self._stuck)]), record
+        early = (
+            f"version {line['result']['version']} was shown at {line['t']:.3f} s"
+            for line in record.results
+            if self._committed_t.get(line["result"]["version"], math.inf) > line["t"]
+        )
+        more = [
+            breaches("A result is committed before anyone sees it", early),
+            breaches("The cluster recovers by itself", self._stuck),
+        ]
+        return judge(script, record, more), record
 
     async def _program(self, node: Node, host: Host) -> None:
         run, substitutes = program_of(node.role), dict[str, Any]()
         match node.role:
             case "store":
-                run = run_store
+                substitutes = {"file": _WatchedFile(host.disk, self._world, self._committed_t)}
             case "api":
                 run = self._clients.run_api
             case "edge":
