@@ -6,7 +6,7 @@ and is never ahead of it, so no frame arrives before the counter shows it.
 
 import asyncio
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 from typing import TypeAlias
 
@@ -23,7 +23,7 @@ from beamloop.sim.beamline.protocol import DELIVERY, AskHorizon, Horizon
 from beamloop.sim.physics.sensor import Image
 from beamloop.sim.physics.truth import Truth, frame_info
 
-Render: TypeAlias = Callable[[Table], Sequence[Image]]
+Render: TypeAlias = Callable[[Table], Image]
 
 TICK_S = 0.004
 BLOCK_BYTES = 2 << 20
@@ -122,11 +122,12 @@ class SimulatedLane:
 class _TornOnce:
     """Pixels whose first copy lacks its last rows."""
 
-    def __init__(self, pixels: Callable[[], Sequence[Image]]) -> None:
+    def __init__(self, pixels: Callable[[], Image]) -> None:
         self._pixels, self._torn = pixels, False
 
-    def __call__(self) -> Sequence[Image]:
+    def __call__(self) -> Image:
         if self._torn:
             return self._pixels()
         self._torn = True
-        return [frame[: len(frame) * 2 // 3] for frame in self._pixels()]
+        whole = self._pixels()
+        return whole[:, : whole.shape[1] * 2 // 3]

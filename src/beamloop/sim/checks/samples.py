@@ -81,5 +81,7 @@ def _check_lattices(samples: Sequence[SampledHit]) -> Check:
         return not_run(_LATTICES, "no sampled hit with a lattice has an outcome")
     wrong = len(right) - sum(right)
     passed = wrong <= MAX_WRONG_LATTICES * len(samples) and sum(expected) >= MIN_INDEXED * len(expected) - 1
-    detail = f"{sum(right)} of {len(right)} are right; {sum(expected)} of {len(expected)} indexable hits have one"
+    detail = (
+        f"{sum(right)} of {len(right)} are right; {sum(expected)} of {len(expected)} indexable hits have one"
+    )
     return Check(_LATTICES, "passed" if passed else "failed", detail)

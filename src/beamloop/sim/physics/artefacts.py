@@ -3,8 +3,9 @@
 import numpy as np
 
 from beamloop.sim.physics.chance import Chance
-from beamloop.sim.physics.diffraction import least_photons, scatter_photons
+from beamloop.sim.physics.diffraction import least_photons
 from beamloop.sim.physics.sensor import Image, Sensor
+from beamloop.sim.physics.spots import scatter_photons
 from beamloop.sim.physics.truth import Phase
 from beamloop.sim.scenario import Event
 
@@ -45,7 +46,9 @@ class Artefact:
             spots = self._ring_spots(tick, phase, random)
         elif lit and self.event.kind == "streak":
             spots = self._streak_spots(phase, random)
-        return scatter_photons(self._chance.key(self._name, tick), spots, *self._sensor.shape)
+        return scatter_photons(
+            self._chance.seeds(f"{self._name} photons", tick)[0], spots, *self._sensor.shape
+        )
 
     def _ring_spots(self, tick: int, phase: Phase, random: np.random.Generator) -> Image:
         detector = self._sensor.detector

@@ -28,7 +28,8 @@ class Look(NamedTuple):
 class Pool:
     def __init__(self, sensor: Sensor, chance: Chance, look: Look, size: int) -> None:
         self._sensor, self._chance, self._look = sensor, chance, look
-        self._words: list[Image | None] = [None] * size
+        self._words = np.empty((size, *sensor.shape), sensor.dtype)
+        self._drawn = np.zeros(size, bool)
         angle = np.arctan2(sensor.geometry.radius_mm(), look.distance_mm)
         q = 2 / sensor.detector.wavelength_a * np.sin(angle / 2)
         ring = np.exp(-0.5 * ((q - RING_Q) / RING_WIDTH_Q) ** 2)
@@ -40,13 +41,15 @@ class Pool:
         starts = np.arange(1 << _GUIDE_BITS) << (32 - _GUIDE_BITS)
         self._guide = np.array([np.searchsorted(row, starts, "right") for row in self._below], np.uint16)
 
-    def words(self, entry: int) -> Image:
-        """The raw frame. It is shared, so it cannot be written to."""
-        if (words := self._words[entry]) is None:
-            words = self._sensor.digitise(self.photons(entry), self._generator("read noise", entry))
-            words.flags.writeable = False
-            self._words[entry] = words
-        return words
+    def words(self, entries: Image) -> Image:
+        """All the pool's raw frames, of which at least these are drawn. They are shared: do not write to them."""
+        for entry in entries[~self._drawn[entries]].tolist():
+            if not self._drawn[entry]:
+                self._words[entry] = self._sensor.digitise(
+                    self.photons(entry), self._generator("noise", entry)
+                )
+                self._drawn[entry] = True
+        return self._words
 
     def photons(self, entry: int) -> Image:
         photons = np.empty(self._sensor.shape, np.int32)

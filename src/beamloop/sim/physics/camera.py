@@ -1,21 +1,23 @@
 """Pixels for the frames that a `Truth` describes.
 
 Rendering a frame again gives the same words, in any process that uses the same `pool_bytes`. `render` may run on
-several threads. A blank frame costs nothing: it is an entry of a pool. A hit is a copy of one, with fresh spots.
+several threads. A blank frame is an entry of a pool, and a hit is one with fresh spots. Work is done a stack of frames
+at a time, because handing the GIL over for each small frame costs more than drawing it.
 """
 
 import math
 from collections.abc import Iterator
 from functools import lru_cache
-from typing import Any
+from itertools import pairwise
 
 import numpy as np
 
 from beamloop.model.records import Table
 from beamloop.sim.physics.artefacts import Artefact
 from beamloop.sim.physics.background import Look, Pool
-from beamloop.sim.physics.diffraction import Crystals, Pattern, scatter_photons
+from beamloop.sim.physics.diffraction import Crystals, Pattern
 from beamloop.sim.physics.sensor import Image, Sensor
+from beamloop.sim.physics.spots import scatter_photons
 from beamloop.sim.physics.truth import Phase, Truth
 
 POOL_BYTES = 256 << 20
@@ -23,6 +25,7 @@ MIN_POOL_FRAMES = 24
 # After the background changes, its new pool fills at this rate, so that drawing it never holds a lane up.
 POOL_GROWTH_PIXELS_S = 20e6
 _POOLS_KEPT = 4
+_Form = tuple[int, bool, tuple[int, ...]]  # Phase, whether it is the second cell, and the missing modules.
 _NO_PATTERN = Pattern(np.empty((0, 3)), np.empty((0, 3, 3)))
 
 
@@ -41,63 +44,92 @@ class Camera:
 
     def warm_up(self) -> None:
         """Compile the kernels and draw the first pool, before anything has to keep time."""
-        pool = self._pool(_look(self.truth.phases[0], beam=True, jet=True))
-        for entry in range(self._pool_frames):
-            pool.words(entry)
+        self._pool(_look(self.truth.phases[0], beam=True, jet=True)).words(np.arange(self._pool_frames))
         hit = self.truth.frames(0, 1)
         hit["crystals"] = 1
-        self.render(hit)
+        self.sensor.deposit(self.render(hit)[0], *self._bragg_photons(hit))
 
-    def render(self, frames: Table) -> list[Image]:
-        """The raw words of each of these `FRAME_TRUTH` rows. Blank frames are shared, and read-only."""
-        images = []
-        marks = self._marks(frames)
-        for place, (pool, entry) in enumerate(self._backgrounds(frames)):
-            words = pool.words(entry)
-            if marks[place] or frames["crystals"][place]:
-                words = words.copy()
-                self._expose(words, frames[place], marks[place])
-            images.append(words)
-        return images
+    def render(self, frames: Table) -> Image:
+        """The raw words of these `FRAME_TRUTH` rows, as (n, rows, columns). A lone blank frame is read-only."""
+        marks, backgrounds = self._marks(frames), list(self._backgrounds(frames))
+        if len(frames) == 1 and not marks and not frames["crystals"][0]:
+            _, pool, entries = backgrounds[0]
+            words = pool.words(entries)[entries[0] : entries[0] + 1]
+            words.flags.writeable = False
+            return words
+        words = np.empty((len(frames), *self.sensor.shape), self.sensor.dtype)
+        for span, pool, entries in backgrounds:
+            pool.words(entries).take(entries, axis=0, out=words[span], mode="clip")
+        for (phase, second_cell, missing), hits in self._hits(frames, marks).items():
+            self._crystals(phase, second_cell).expose(
+                words, np.array(hits), self.sensor, self._unfit(missing)
+            )
+        for place, artefacts in marks.items():
+            self._spoil(words[place], frames[place : place + 1], artefacts)
+        return words
 
-    def photons(self, frames: Table) -> list[Image]:
+    def photons(self, frames: Table) -> Image:
         """What really landed on each pixel of these frames; -1 where a pixel is masked or its module missing."""
-        images = []
-        for row, marks, (pool, entry) in zip(
-            frames, self._marks(frames), self._backgrounds(frames), strict=True
-        ):
-            photons = pool.photons(entry)
-            for pixels, added in self._light(row, marks):
-                np.add.at(photons.ravel(), pixels, added)
-            photons[self.sensor.mask] = -1
-            for module in _missing_modules(marks):
-                photons[self.sensor.module(module)] = -1
-            images.append(photons)
+        images = np.empty((len(frames), *self.sensor.shape), np.int32)
+        for span, pool, entries in self._backgrounds(frames):
+            images[span] = [pool.photons(entry) for entry in entries.tolist()]
+        marks = self._marks(frames)
+        for place, image in enumerate(images):
+            frame, artefacts = frames[place : place + 1], marks.get(place, [])
+            for pixels, added in (self._bragg_photons(frame), *self._other_photons(frame, artefacts)):
+                np.add.at(image.ravel(), pixels, added)
+            image[self.sensor.mask] = -1
+            for module in _missing_modules(artefacts):
+                image[self.sensor.module(module)] = -1
         return images
 
     def patterns(self, frames: Table) -> list[Pattern]:
         """The Bragg spots and the lattices of each of these frames."""
-        return [self._pattern(row, marks) for row, marks in zip(frames, self._marks(frames), strict=True)]
+        patterns = [_NO_PATTERN] * len(frames)
+        for (phase, second_cell, missing), hits in self._hits(frames, self._marks(frames)).items():
+            crystals, unfit = self._crystals(phase, second_cell), self._unfit(missing)
+            for place, seed, _, lattices, on_lattice in hits:
+                patterns[place] = crystals.pattern(seed, lattices, bool(on_lattice), unfit)
+        return patterns
 
-    def _marks(self, frames: Table) -> list[list[Artefact]]:
-        marks: list[list[Artefact]] = [[] for _ in range(len(frames))]
+    def _marks(self, frames: Table) -> dict[int, list[Artefact]]:
+        marks: dict[int, list[Artefact]] = {}
         for artefact in self._artefacts:
-            for place in np.flatnonzero(artefact.marks(frames["tick"], frames["t"])):
-                marks[place].append(artefact)
+            for place in np.flatnonzero(artefact.marks(frames["tick"], frames["t"])).tolist():
+                marks.setdefault(place, []).append(artefact)
         return marks
 
-    def _backgrounds(self, frames: Table) -> Iterator[tuple[Pool, int]]:
-        draws = self.truth.chance.uniform("background", frames["tick"]).tolist()
-        columns = (frames[name].tolist() for name in ("phase", "beam", "jet", "t"))
-        last = None
-        for draw, phase, beam, jet, t in zip(draws, *columns, strict=True):
-            if (phase, beam, jet) != last:
-                last = (phase, beam, jet)
-                pool = self._pool(_look(self.truth.phases[phase], beam, jet))
-                since_s = self._look_since_s(phase)
-            size = MIN_POOL_FRAMES / 4 + (t - since_s) * POOL_GROWTH_PIXELS_S / self.sensor.mask.size
+    def _hits(self, frames: Table, marks: dict[int, list[Artefact]]) -> dict[_Form, list[list[int]]]:
+        """Rows as `Crystals.expose` takes them, grouped by what it needs to be the same."""
+        groups: dict[_Form, list[list[int]]] = {}
+        if len(places := np.flatnonzero(frames["crystals"])):
+            hits, chance = frames.take(places), self.truth.chance
+            seeds = chance.seeds("crystal", hits["crystal"]), chance.seeds("photons", hits["tick"])
+            columns = hits["phase"], hits["second_cell"], places, *seeds, hits["crystals"], hits["indexable"]
+            for phase, second_cell, *row in np.array(columns).T.tolist():
+                missing = _missing_modules(marks.get(row[0], []))
+                groups.setdefault((phase, bool(second_cell), missing), []).append(row)
+        return groups
+
+    def _backgrounds(self, frames: Table) -> Iterator[tuple[slice, Pool, Image]]:
+        """Each stretch of frames with one look, its pool, and their entries in it."""
+        draws = self.truth.chance.uniform("background", frames["tick"])
+        states = list(zip(*(frames[name].tolist() for name in ("phase", "beam", "jet")), strict=True))
+        starts = [place for place, state in enumerate(states) if not place or state != states[place - 1]]
+        for start, end in pairwise([*starts, len(states)]):
+            (phase, beam, jet), span = states[start], slice(start, end)
+            grown = (
+                (frames["t"][span] - self._look_since_s(phase)) * POOL_GROWTH_PIXELS_S / self.sensor.mask.size
+            )
             # Frames without beam or jet are few, and come without warning.
-            yield pool, int(draw * min(size, self._pool_frames if beam and jet else MIN_POOL_FRAMES))
+            sizes = np.minimum(
+                MIN_POOL_FRAMES / 4 + grown, self._pool_frames if beam and jet else MIN_POOL_FRAMES
+            )
+            yield (
+                span,
+                self._pool(_look(self.truth.phases[phase], beam, jet)),
+                (draws[span] * sizes).astype(int),
+            )
 
     def _look_since_s(self, place: int) -> float:
         phases = self.truth.phases
@@ -105,31 +137,23 @@ class Camera:
             place -= 1
         return phases[place].start_s if place else -math.inf
 
-    def _expose(self, words: Image, row: Any, marks: list[Artefact]) -> None:
-        for pixels, photons in self._light(row, marks):
+    def _spoil(self, words: Image, frame: Table, artefacts: list[Artefact]) -> None:
+        for pixels, photons in self._other_photons(frame, artefacts):
             self.sensor.deposit(words, pixels, photons)
-        for event in (artefact.event for artefact in marks if artefact.event.kind == "pedestal_drift"):
+        for event in (artefact.event for artefact in artefacts if artefact.event.kind == "pedestal_drift"):
             rise_s = min(event.for_s, self.truth.scenario.duration_s - event.at_s)
-            self.sensor.shift_pedestal(words, event.adu * (row["t"] - event.at_s) / rise_s)
-        for module in _missing_modules(marks):
+            self.sensor.shift_pedestal(words, event.adu * (frame["t"][0] - event.at_s) / rise_s)
+        for module in _missing_modules(artefacts):
             words[self.sensor.module(module)] = self.sensor.invalid_word
 
-    def _light(self, row: Any, marks: list[Artefact]) -> Iterator[tuple[Image, Image]]:
-        tick = int(row["tick"])
-        if row["crystals"]:
-            spots = self._pattern(row, marks).spots
-            yield scatter_photons(self.truth.chance.key("photons", tick), spots, *self.sensor.shape)
-        for artefact in marks:
-            yield artefact.photons(tick, self.truth.phases[row["phase"]], bool(row["beam"] and row["jet"]))
+    def _bragg_photons(self, frame: Table) -> tuple[Image, Image]:
+        seed = self.truth.chance.seeds("photons", frame["tick"])[0]
+        return scatter_photons(seed, self.patterns(frame)[0].spots, *self.sensor.shape)
 
-    def _pattern(self, row: Any, marks: list[Artefact]) -> Pattern:
-        if not row["crystals"]:
-            return _NO_PATTERN
-        crystals = self._crystals(int(row["phase"]), bool(row["second_cell"]))
-        seed = self.truth.chance.key("crystal", int(row["crystal"]))
-        return crystals.pattern(
-            seed, int(row["crystals"]), bool(row["indexable"]), self._unfit(_missing_modules(marks))
-        )
+    def _other_photons(self, frame: Table, artefacts: list[Artefact]) -> list[tuple[Image, Image]]:
+        (row,) = frame
+        phase, lit = self.truth.phases[row["phase"]], bool(row["beam"] and row["jet"])
+        return [artefact.photons(int(row["tick"]), phase, lit) for artefact in artefacts]
 
     def _make_crystals(self, phase: int, second_cell: bool) -> Crystals:
         return Crystals(self.sensor.detector, self.truth.phases[phase], second_cell, self._brightness)

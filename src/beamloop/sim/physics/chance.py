@@ -16,17 +16,18 @@ class Chance:
     def __init__(self, seed: int) -> None:
         self._seed = seed
 
-    def key(self, purpose: str, number: int = 0) -> int:
-        """A 32-bit seed for a sequence of draws."""
-        return xxhash.xxh32_intdigest(f"{self._seed} {purpose} {number}".encode())
+    def seeds(self, purpose: str, numbers: npt.ArrayLike) -> npt.NDArray[np.int64]:
+        """Each starts a sequence of draws inside a kernel."""
+        return (self.uniform(purpose, numbers) * 2**32).astype(np.int64)
 
     def generator(self, purpose: str, number: int = 0) -> np.random.Generator:
-        return np.random.default_rng([self._seed, self.key(purpose), number])
+        return np.random.default_rng([self._key(purpose), number])
 
     def uniform(self, purpose: str, numbers: npt.ArrayLike) -> Floats:
         """Strictly between 0 and 1: SplitMix64, entered at each number."""
-        start = np.uint64(xxhash.xxh3_64_intdigest(f"{self._seed} {purpose}".encode()))
-        bits = np.atleast_1d(numbers).astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15) + start
+        bits = np.atleast_1d(numbers).astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15) + np.uint64(
+            self._key(purpose)
+        )
         bits = (bits ^ (bits >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
         bits = (bits ^ (bits >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
         return np.asarray(((bits ^ (bits >> np.uint64(31))) >> np.uint64(12)) * 2.0**-52 + 2.0**-53)
@@ -42,3 +43,6 @@ class Chance:
     def quantity(self, purpose: str, numbers: npt.ArrayLike, quantity: Quantity) -> Floats:
         median, sigma = median_and_sigma(quantity)
         return median * np.exp(sigma * self.normal(purpose, numbers))
+
+    def _key(self, purpose: str) -> int:
+        return xxhash.xxh3_64_intdigest(f"{self._seed} {purpose}".encode())

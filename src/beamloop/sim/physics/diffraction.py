@@ -13,11 +13,11 @@ import numpy as np
 
 from beamloop.science.cell import Cell
 from beamloop.science.jit import kernel
-from beamloop.sim.physics.sensor import Image
+from beamloop.sim.physics.sensor import Image, Sensor, deposit
+from beamloop.sim.physics.spots import scatter_photons
 from beamloop.sim.physics.truth import Phase
 from beamloop.sim.scenario import Detector, median_and_sigma
 
-SPOT_SIGMA_PIXELS = 0.7
 SEPARATION_PIXELS = 4.5
 MAX_SPOTS_A_LATTICE = 1000
 _MAX_CANDIDATES = 8192
@@ -70,6 +70,15 @@ class Crystals:
             float(detector.min_peaks),
             brightness * least_photons(phase),
         )
+
+    def expose(self, words: Image, hits: Image, sensor: Sensor, unfit: Image) -> None:
+        """Add spots to a stack of frames, in one call that leaves the GIL alone.
+
+        A row of `hits` is a place in the stack, the seeds of its pattern and of its photons, its number of lattices,
+        and whether its spots lie on them.
+        """
+        flat = words.reshape(len(words), -1)
+        _expose(flat, hits, self._basis, self._absent, self._exposure, unfit, *sensor.response())
 
     def pattern(self, seed: int, lattices: int, on_lattice: bool, unfit: Image) -> Pattern:
         spots, bases = np.empty((lattices * MAX_SPOTS_A_LATTICE, 3)), np.empty((lattices, 3, 3))
@@ -213,24 +222,19 @@ def _pattern(
 
 
 @kernel()
-def scatter_photons(seed: int, spots: Image, rows: int, columns: int) -> tuple[Image, Image]:
-    """Draw the photons of these spots: flat pixel numbers, and how many land on each."""
-    np.random.seed(seed)
-    pixels, photons = np.empty(25 * len(spots), np.int64), np.empty(25 * len(spots), np.int32)
-    across = np.empty(5)
-    count = 0
-    for spot in range(len(spots)):
-        fs, ss = spots[spot, 0], spots[spot, 1]
-        left, top = int(fs + 2.5) - 4, int(ss + 2.5) - 4
-        for step in range(5):
-            across[step] = math.exp(-0.5 * ((left + step - fs) / SPOT_SIGMA_PIXELS) ** 2)
-        for row in range(max(top, 0), min(top + 5, rows)):
-            down = math.exp(-0.5 * ((row - ss) / SPOT_SIGMA_PIXELS) ** 2) / (
-                2 * math.pi * SPOT_SIGMA_PIXELS**2
-            )
-            for column in range(max(left, 0), min(left + 5, columns)):
-                mean = spots[spot, 2] * down * across[column - left]
-                if mean > 0.05:
-                    pixels[count], photons[count] = row * columns + column, np.random.poisson(mean)
-                    count += 1
-    return pixels[:count], photons[:count]
+def _expose(
+    words: Image,
+    hits: Image,
+    basis: Image,
+    absent: Image,
+    exposure: Exposure,
+    unfit: Image,
+    pedestal: Image,
+    gain: Image,
+    top: float,
+) -> None:
+    spots = np.empty((3 * MAX_SPOTS_A_LATTICE, 3))
+    for hit in hits:
+        count = _pattern(hit[1], basis, absent, exposure, hit[4] > 0, unfit, spots, np.empty((hit[3], 3, 3)))
+        pixels, photons = scatter_photons(hit[2], spots[:count], unfit.shape[0], unfit.shape[1])
+        deposit(words[hit[0]], pixels, photons, pedestal, gain, top)

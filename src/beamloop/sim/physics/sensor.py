@@ -83,20 +83,21 @@ class Sensor:
         words = np.empty(self.shape, self.dtype)
         draws = random.integers(0, 1 << 16, words.size, np.uint16)
         noise = _NORMAL * np.float32(self.detector.read_noise_adu)
-        _digitise(words.ravel(), photons.ravel(), draws, noise, *self._response())
+        _digitise(words.ravel(), photons.ravel(), draws, noise, *self.response())
         words.ravel()[self._masked] = self._junk
         return words
 
     def deposit(self, words: Image, pixels: Image, photons: Image) -> None:
         """Add photons to these flat pixel numbers of a finished frame."""
-        _deposit(words.ravel(), pixels, photons, *self._response())
+        deposit(words.ravel(), pixels, photons, *self.response())
 
     def shift_pedestal(self, words: Image, adu: float) -> None:
         """Only the most sensitive stage drifts."""
         first_stage = words < self._top
         np.copyto(words, np.clip(words + np.float32(round(adu)), 0, self._top), "unsafe", where=first_stage)
 
-    def _response(self) -> tuple[Image, Image, float]:
+    def response(self) -> tuple[Image, Image, float]:
+        """What the kernels need: pedestals and ADU a photon by stage and flat pixel, and the highest count."""
         stages = len(self.pedestal)
         return self.pedestal.reshape(stages, -1), self._adu_per_photon.reshape(stages, -1), self._top
 
@@ -121,7 +122,7 @@ def _digitise(
 
 
 @kernel()
-def _deposit(words: Image, pixels: Image, photons: Image, pedestal: Image, gain: Image, top: float) -> None:
+def deposit(words: Image, pixels: Image, photons: Image, pedestal: Image, gain: Image, top: float) -> None:
     for entry, pixel in enumerate(pixels):
         adc, stage = np.int64(words[pixel]), 0
         if len(pedestal) == 3:
