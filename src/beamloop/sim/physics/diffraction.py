@@ -20,6 +20,7 @@ from beamloop.sim.scenario import Detector, median_and_sigma
 
 SEPARATION_PIXELS = 4.5
 MAX_SPOTS_A_LATTICE = 1000
+MAX_MISS_Q = 0.002  # A small cell shows fewer spots, sooner than reflections further from the sphere than this.
 _MAX_CANDIDATES = 8192
 
 
@@ -194,7 +195,7 @@ def _pattern(
         drawn = exposure.median_peaks * math.exp(exposure.sigma_peaks * np.random.randn())
         wanted, first = int(min(max(drawn + 0.5, exposure.min_peaks), MAX_SPOTS_A_LATTICE)), count
         # A shell of this half-width holds several times the reflections wanted. If too few fit, it is doubled.
-        width = 7 * wanted / (2 * math.pi * exposure.q_max**2 * volume)
+        width = min(7 * wanted / (2 * math.pi * exposure.q_max**2 * volume), MAX_MISS_Q)
         for _ in range(6):
             count = first
             left = _near_sphere(bases[lattice], star, absent, exposure, width, found)
@@ -215,9 +216,9 @@ def _pattern(
                     spots[count, 0], spots[count, 1] = fs, ss
                     spots[count, 2] = exposure.least_photons * (1 + 0.5 * math.exp(0.8 * np.random.randn()))
                     count += 1
-            if count == first + wanted:
+            if count == first + wanted or (width >= MAX_MISS_Q and count >= first + exposure.min_peaks):
                 break
-            width *= 2
+            width = 2 * width if width >= MAX_MISS_Q else min(2 * width, MAX_MISS_Q)
     return count
 
 
