@@ -1,4 +1,8 @@
+import shutil
+from urllib.parse import urlsplit
+
 import pytest
+from playwright.sync_api import expect, sync_playwright
 
 import beamloop
 from tests.api.support import Beamline
@@ -26,3 +30,29 @@ def two_apis(tmp_path):
 def client(beamline):
     with beamloop.connect(beamline.urls) as connected:
         yield connected
+
+
+@pytest.fixture
+def secure(tmp_path, monkeypatch):
+    """An API that takes its address for one that other machines can reach."""
+    monkeypatch.setattr("beamloop.api.node.is_loopback", lambda _: False)
+    with Beamline(tmp_path, secure=True) as running:
+        yield running.ready()
+
+
+@pytest.fixture
+def page():
+    """A page of the system's Chromium. A script error, or a request to any other machine, fails the test."""
+    if not (chromium := shutil.which("chromium") or shutil.which("chromium-browser")):
+        pytest.skip("chromium is not installed")
+    expect.set_options(timeout=60_000)
+    faults = []
+    with sync_playwright() as playwright, playwright.chromium.launch(executable_path=chromium) as browser:
+        opened = browser.new_page(viewport={"width": 1600, "height": 900}, ignore_https_errors=True)
+        opened.set_default_timeout(60_000)
+        opened.on("pageerror", lambda error: faults.append(error))
+        opened.on(
+            "request", lambda it: urlsplit(it.url).hostname in (None, "127.0.0.1") or faults.append(it.url)
+        )
+        yield opened
+    assert not faults

@@ -1,9 +1,12 @@
 """A real store and real API nodes on one background loop, with a scripted ledger and agent beside them."""
 
 import asyncio
+import os
+import subprocess
+import sys
 import threading
 import time
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 
 import msgspec
 
@@ -21,6 +24,7 @@ from beamloop.ledger import published, queries
 from beamloop.model.commands import Reply
 from beamloop.model.results import Coverage, EdgeResult, Interval, RemoteResult, Result, Verdict
 from beamloop.net.calls import Caller, Router
+from beamloop.net.credentials import make_credentials
 from beamloop.net.health import Health, HealthRequest, answer_health
 from beamloop.net.real import RealHost
 from beamloop.verdicts.headline import headline
@@ -70,10 +74,35 @@ def wait_until(condition, timeout_s=60):
     return value
 
 
+@contextmanager
+def demo_process(folder, port, *options):
+    """`beamloop demo` on two cores."""
+    with subprocess.Popen(
+        [sys.executable, "-m", "beamloop", "demo", "--port", str(port), *options],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        env=os.environ | {"TMPDIR": str(folder)},
+        preexec_fn=lambda: os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:]),
+    ) as demo:
+        try:
+            yield demo
+        finally:
+            demo.terminate()
+
+
+def read_until(process, words):
+    printed = ""
+    while words not in printed:
+        line = process.stdout.readline()
+        assert line, printed
+        printed += line
+
+
 class Beamline:
     """Set `shown` to change what the ledger publishes. Each accepted command opens a transition, then an epoch."""
 
-    def __init__(self, folder, apis=1, credentials=None):
+    def __init__(self, folder, apis=1, secure=False):
         roles = {"store0": "store", "agent0": "agent", "ledger0": "ledger"} | {
             f"api{n}": "api" for n in range(apis)
         }
@@ -81,14 +110,15 @@ class Beamline:
             [Node(*named, address) for named, address in zip(roles.items(), free_addresses(), strict=False)],
             folder,
         )
-        self.urls = [f"http://{node.address}" for node in self.cluster.nodes("api")]
+        self.credentials = make_credentials(folder / "credentials") if secure else None
+        self.cluster = msgspec.structs.replace(self.cluster, credentials="credentials" if secure else None)
+        self.urls = [f"http{'s' * secure}://{node.address}" for node in self.cluster.nodes("api")]
         self.shown = {"epoch": 0}
         self.publishing = True
         self.received = []
         self.replies = {}
         self.replies_to_lose = 0
         self.version = 0
-        self._credentials = credentials
         self._tasks = {}
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
@@ -109,7 +139,7 @@ class Beamline:
     def ready(self):
         async def answering(node):
             with closing(
-                Caller(RealHost("test", credentials=self._credentials), node.second_address)
+                Caller(RealHost("test", credentials=self.credentials), node.second_address)
             ) as caller:
                 while True:
                     with suppress(Unreachable):
@@ -128,7 +158,7 @@ class Beamline:
         ]
 
         async def begin():
-            host = RealHost(name, credentials=self._credentials)
+            host = RealHost(name, credentials=self.credentials)
             self._tasks[name] = asyncio.create_task(run(host, self.cluster, node))
 
         self._call(begin())

@@ -1,28 +1,20 @@
 """`beamloop demo`, as a person runs it."""
 
-import os
 import signal
 import socket
-import subprocess
-import sys
-from contextlib import suppress
+from collections import defaultdict
 from pathlib import Path
 
+import numpy as np
 import pytest
+from bluesky import RunEngine
+from bluesky.plan_stubs import mv
+from bluesky.utils import FailedStatus
 
 import beamloop
-from tests.api.support import free_address
-
-
-def start_demo(folder, port):
-    return subprocess.Popen(
-        [sys.executable, "-m", "beamloop", "demo", "--port", str(port)],
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        text=True,
-        env=os.environ | {"TMPDIR": str(folder)},
-        preexec_fn=lambda: os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:]),
-    )
+from beamloop.adapters.scans import Verdicts, find_best
+from beamloop.sim.demo import BEAM_UM
+from tests.api.support import demo_process, free_address, read_until
 
 
 def children_of(process):
@@ -33,22 +25,13 @@ def children_of(process):
 @pytest.mark.system
 def test_on_two_cores_it_shows_a_verdict_and_ctrl_c_leaves_nothing_behind(tmp_path):
     address = free_address()
-    with start_demo(tmp_path, address.split(":")[1]) as demo:
-        try:
-            printed = ""
-            while "Better" not in printed:
-                line = demo.stdout.readline()
-                assert line, printed
-                printed += line
-            with beamloop.connect(address) as client:
-                assert client.epoch(2).setting["jet_um"] == 12
-                assert client.get("frames/1/10")["state"] == "included"
-            children = children_of(demo)
-            demo.send_signal(signal.SIGINT)
-            last_words = demo.communicate(timeout=120)[0]
-        finally:
-            with suppress(ProcessLookupError):
-                demo.kill()
+    with demo_process(tmp_path, address.split(":")[1]) as demo:
+        read_until(demo, "Better")
+        with beamloop.connect(address) as client:
+            assert client.epoch(2).setting["jet_um"] == 12
+        children = children_of(demo)
+        demo.send_signal(signal.SIGINT)
+        last_words = demo.communicate(timeout=120)[0]
     assert demo.returncode == 0
     assert "Traceback" not in last_words
     assert len(children) > 8
@@ -60,9 +43,35 @@ def test_on_two_cores_it_shows_a_verdict_and_ctrl_c_leaves_nothing_behind(tmp_pa
 def test_a_port_in_use_is_named(tmp_path):
     with (
         socket.create_server(("127.0.0.1", 0)) as taken,
-        start_demo(tmp_path, taken.getsockname()[1]) as demo,
+        demo_process(tmp_path, taken.getsockname()[1]) as demo,
     ):
         printed = demo.communicate(timeout=120)[0]
     assert demo.returncode == 1
     assert "is in use" in printed
     assert "Traceback" not in printed
+
+
+@pytest.fixture(scope="module")
+def demo_url(tmp_path_factory):
+    address = free_address()
+    with demo_process(tmp_path_factory.mktemp("demo"), address.split(":")[1], "--no-tour") as demo:
+        read_until(demo, "yield")
+        yield f"http://{address}"
+
+
+@pytest.mark.system
+def test_a_real_run_engine_finds_the_jet_by_verdicts(demo_url):
+    documents = defaultdict(list)
+    engine = RunEngine(call_returns_result=True)
+    engine.subscribe(lambda name, document: documents[name].append(document))
+    with beamloop.connect(demo_url) as client:
+        verdicts = Verdicts(client, most_s=120)
+        jet = verdicts.knobs["jet_um"]
+        assert engine(find_best(verdicts, jet, np.array([-5, BEAM_UM, 30]))).plan_result == BEAM_UM
+        assert jet.position == BEAM_UM
+        with pytest.raises(FailedStatus, match="limits"):
+            engine(mv(jet, 500))
+    _, middle, last = (event["data"] for event in documents["event"])
+    assert (middle["jet_um"], middle["beamloop_yield_verdict"]) == (BEAM_UM, "better")
+    assert (last["beamloop_against"], last["beamloop_yield_verdict"]) == (middle["beamloop_epoch"], "worse")
+    assert documents["stop"][0]["exit_status"] == "success"

@@ -6,6 +6,9 @@ from fastapi import FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
 from starlette.requests import ClientDisconnect
 
+from beamloop.api.dashboard import add_dashboard
+from beamloop.api.display import add_display_routes, add_insight_routes
+from beamloop.api.metrics import add_metrics
 from beamloop.api.routes import add_command_routes, add_result_routes
 from beamloop.api.schema import Routes, problem
 from beamloop.api.services import Services
@@ -18,7 +21,10 @@ def make_app(services: Services) -> FastAPI:
     routes = Routes(app)
     add_result_routes(routes, services)
     add_command_routes(routes, services)
-    routes.finish()
+    add_display_routes(routes, services)
+    add_insight_routes(routes, services)
+    add_metrics(app, services)
+    add_dashboard(app)
 
     @app.exception_handler(BeamloopError)
     async def failed(_: Request, error: BeamloopError) -> Response:

@@ -14,19 +14,20 @@ from collections.abc import Generator, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, Self, TypeVar
+from urllib.parse import quote
 
 import msgspec
 
 from beamloop.api.held import Held, StreamClock
 from beamloop.api.transport import Answer, Transport, refusal
+from beamloop.api.wording import METRIC_NAMES
 from beamloop.config.api import DEFAULT_URL
-from beamloop.errors import BeamloopError, Corrupt, InputError, Unreachable
-from beamloop.model.commands import Command, Reply
+from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable
+from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.results import Result
 
 T = TypeVar("T")
 
-METRICS = ("yield", "hit_rate", "index_rate", "resolution")
 RETRY_PAUSE_S = 0.05
 STALE_REPEAT_S = 1.0
 
@@ -166,18 +167,36 @@ class Client:
             return self._send(self._previous, time.monotonic() + timeout_s)
 
     def wait_for_verdict(
-        self, epoch: int | None = None, *, metric: str = "yield", timeout_s: float = 60.0
+        self,
+        epoch: int | None = None,
+        *,
+        metric: str = "yield",
+        against: int | None = None,
+        timeout_s: float = 60.0,
     ) -> Result:
         """The first fresh result of `epoch` that has a verdict on `metric`; at `timeout_s`, its latest one.
 
-        By default it is the steady epoch that follows this client's last move, or else the current one.
-        Raises `Unreachable` if that epoch has not begun by then.
+        By default it is the steady epoch that follows this client's last move, or else the current one, and it is
+        judged against the one before it. Raises `Unreachable` if that epoch has not begun in time.
         """
-        if metric not in METRICS:
-            raise InputError(f"There is no verdict on {metric!r}. Choose one of: {', '.join(METRICS)}.")
-        number, latest = epoch, None
-        if number is None and self._moved_from >= 0:
-            number = self._moved_from + 1
+        if metric not in METRIC_NAMES:
+            raise InputError(f"There is no verdict on {metric!r}. Choose one of: {', '.join(METRIC_NAMES)}.")
+        latest = None
+        with closing(self.follow(epoch, timeout_s)) as results:
+            for result in results:
+                with suppress(Unreachable):
+                    latest = result if against is None else self.compare(against, result.epoch)
+                    if _is_answer(latest, metric):
+                        break
+        if latest is None:
+            raise Unreachable(
+                f"No steady epoch could be judged within {timeout_s:g} s. See `beamloop status`."
+            )
+        return latest
+
+    def follow(self, epoch: int | None = None, timeout_s: float = math.inf) -> Generator[Result, None, None]:
+        """Like `watch`, for one steady epoch, chosen as in `wait_for_verdict`. It goes on after the epoch closes."""
+        number = epoch if epoch is not None or self._moved_from < 0 else self._moved_from + 1
         with closing(self.watch(timeout_s)) as results:
             for current in results:
                 number = current.epoch if number is None else number
@@ -185,16 +204,28 @@ class Client:
                     while number <= current.epoch:
                         result = current if number == current.epoch else self.epoch(number)
                         if result.kind == "steady":
-                            latest = result
+                            yield result
                             break
                         if epoch is not None:
                             raise InputError(f"Epoch {epoch} is a transition, so it gets no verdict.")
                         number += 1
-                if latest is not None and _is_answer(latest, metric):
-                    return latest
-        if latest is None:
-            raise Unreachable(f"No steady epoch began within {timeout_s:g} s. See `beamloop status`.")
-        return latest
+
+    def wait_for_move(self, reply: Reply, timeout_s: float = 300.0) -> None:
+        """Wait until the move has settled. Raises `Refused` if it was rejected or failed."""
+        deadline_s = time.monotonic() + timeout_s
+        while time.monotonic() < deadline_s:
+            with suppress(Unreachable):
+                answer = self._transport.request(f"/api/v1/commands/{quote(reply.id, safe='')}")
+                if answer.status != 404:
+                    decision = _decoded(answer, Decision)
+                    if decision.state == "settled":
+                        return
+                    if decision.state in ("rejected", "failed"):
+                        raise Refused(decision.failure or decision.reply.reason)
+            time.sleep(RETRY_PAUSE_S)
+        raise Unreachable(
+            f"Command {reply.id} has not settled within {timeout_s:g} s. See `beamloop status`."
+        )
 
     def _accept(self, result: Result, as_of_s: float) -> None:
         with self._news:
@@ -250,8 +281,8 @@ class Client:
 def _is_answer(result: Result, metric: str) -> bool:
     if result.state == "final":
         return True
-    decided = getattr(result.verdict, "yield_" if metric == "yield" else metric) != "undecided"
-    return decided and not (result.state == "open" and result.edge.stale)
+    decided = result.verdict[metric] != "undecided"
+    return bool(decided) and not (result.state == "open" and result.edge.stale)
 
 
 def _command(fields: dict[str, Any]) -> Command:

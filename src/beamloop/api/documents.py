@@ -4,6 +4,9 @@ from typing import Literal
 
 import msgspec
 
+from beamloop.api.wording import Headline
+from beamloop.model.results import Interval, Result
+
 
 class Problem(msgspec.Struct, frozen=True):
     """The body of every HTTP error, except for the reply to a command."""
@@ -17,3 +20,50 @@ class NodeReport(msgspec.Struct, frozen=True):
     state: Literal["ready", "standby", "starting", "silent"]
     gauges: dict[str, float] = {}
     alarms: tuple[str, ...] = ()
+
+
+class Instrument(msgspec.Struct, frozen=True):
+    rate_hz: float
+    knobs: dict[str, tuple[float, float] | None]  # Each one's limits. None for a knob that takes a name.
+
+
+class Card(msgspec.Struct, frozen=True):
+    """A result with its verdict in words."""
+
+    result: Result
+    headline: Headline
+
+
+class Second(msgspec.Struct, frozen=True):
+    """Plain ratios of one window's counts. They have no interval, and are no basis for a verdict."""
+
+    at_s: float
+    counted: float
+    refined: float
+    hit_rate: float | None
+    yield_: float | None = msgspec.field(name="yield")
+
+
+class Stretch(msgspec.Struct, frozen=True):
+    """One epoch on the timeline. Times are seconds of beam, and 0 is the newest frame."""
+
+    epoch: int
+    kind: str
+    start_s: float
+    end_s: float
+    seconds: list[Second]
+    hit_rate: Interval | None
+    yield_: Interval | None = msgspec.field(name="yield")
+
+
+class HitPicture(msgspec.Struct, frozen=True):
+    """One hit as the detector saw it. Positions are millimetres across the beam, with y upwards."""
+
+    epoch: int
+    run: int
+    frame: int
+    png: bytes  # Each of its pixels is the brightest of those that it covers. Dark is bright.
+    extent_mm: tuple[float, float, float, float]  # Left, bottom, right, top.
+    peaks_mm: list[tuple[float, float]]
+    predicted_mm: list[tuple[float, float]]
+    resolutions_a: list[float]  # One for each crystal.

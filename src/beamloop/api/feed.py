@@ -105,8 +105,8 @@ class Feed:
         current = await self.current()
         return current if number == current.epoch else self._results.get(number)
 
-    async def windows(self, number: int) -> list[Window]:
-        await self.current()
+    def windows(self, number: int) -> list[Window]:
+        """Await that epoch's result first."""
         return self._copy.windows(number)
 
     @property

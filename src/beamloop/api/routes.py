@@ -7,6 +7,7 @@ import msgspec
 from fastapi import HTTPException, Path, Query, Request, Response
 
 from beamloop.api.documents import NodeReport
+from beamloop.api.guard import bounded_body
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
 from beamloop.control.steering import read_decision
@@ -27,6 +28,12 @@ async def known_epoch(services: Services, number: int) -> Result:
         newest = await services.feed.current()
         raise HTTPException(404, f"There is no epoch {number}. The newest is {newest.epoch}.")
     return result
+
+
+async def compared(services: Services, number: int, against: int) -> Result:
+    result, _ = await known_epoch(services, number), await known_epoch(services, against)
+    answer = await services.ask_ledger(queries.CompareQuery(number, against), queries.CompareAnswer)
+    return msgspec.structs.replace(result, verdict=answer.verdict)
 
 
 def add_result_routes(routes: Routes, services: Services) -> None:
@@ -59,20 +66,18 @@ def add_result_routes(routes: Routes, services: Services) -> None:
     async def windows(n: Number) -> Response:
         """Each tier's coverage for every finished second of the epoch."""
         await known_epoch(services, n)
-        return as_json(await feed.windows(n))
+        return as_json(feed.windows(n))
 
     @routes.get("/epochs/{n}/against/{other}", Result)
     async def compare(n: Number, other: Number) -> Response:
         """The epoch's result, with its verdict taken against another epoch."""
-        result, _ = await known_epoch(services, n), await known_epoch(services, other)
-        answer = await services.ask_ledger(queries.CompareQuery(n, other), queries.CompareAnswer)
-        return as_json(msgspec.structs.replace(result, verdict=answer.verdict))
+        return as_json(await compared(services, n, other))
 
     @routes.get("/epochs/{n}/frames/{which}", FrameList)
     async def frames(
-        n: Number, which: Literal["missing", "shed", "failed"], from_frame: Count = 0
+        n: Number, which: Literal["missing", "shed", "failed", "lost"], from_frame: Count = 0
     ) -> Response:
-        """The epoch's missing frames, its shed hits, or the hits that hung or killed their indexer."""
+        """The epoch's missing frames, shed hits, hits that hung or killed their indexer, or lost frames."""
         await known_epoch(services, n)
         query = queries.FrameListQuery(n, which, from_frame)
         return as_json((await services.ask_ledger(query, queries.FrameListAnswer)).frames)
@@ -93,7 +98,7 @@ def add_command_routes(routes: Routes, services: Services) -> None:
     async def steer(request: Request) -> Response:
         """Submit a command. If the reply is `unknown`, or none comes, send the same command again."""
         try:
-            command = msgspec.json.decode(await request.body(), type=Command)
+            command = msgspec.json.decode(await bounded_body(request), type=Command)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             example = '{"id": "c1", "epoch": 6, "set": {"distance_mm": 120}}'
             raise HTTPException(400, f"This is not a command: {error}. One looks like {example}.") from None

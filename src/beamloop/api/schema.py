@@ -25,6 +25,7 @@ class Routes:
     def __init__(self, app: FastAPI) -> None:
         self.app = app
         self._components: dict[str, Any] = {}
+        app.openapi = self._document  # type: ignore[method-assign]
 
     def get(self, path: str, gives: object, media_type: str = "application/json") -> Callable[[Any], Any]:
         responses = {200: self._content(gives, media_type), "default": self._content(Problem)}
@@ -38,8 +39,10 @@ class Routes:
             openapi_extra={"requestBody": {"required": True, **self._content(takes)}},
         )
 
-    def finish(self) -> None:
-        self.app.openapi().setdefault("components", {}).setdefault("schemas", {}).update(self._components)
+    def _document(self) -> dict[str, Any]:
+        document = FastAPI.openapi(self.app)
+        document.setdefault("components", {}).setdefault("schemas", {}).update(self._components)
+        return document
 
     def _content(self, kind: object, media_type: str = "application/json") -> dict[str, Any]:
         (schema,), components = msgspec.json.schema_components([kind], ref_template=_REFERENCE)

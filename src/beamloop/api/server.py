@@ -7,10 +7,65 @@ from contextlib import contextmanager
 
 import uvicorn
 from starlette.types import ASGIApp
+from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
+
+from beamloop.net.credentials import Credentials
 
 MAX_UNSENT_BYTES = 16 << 10  # In the kernel, for one connection. uvicorn adds at most 64 KiB.
 STALLED_FOR_S = 60  # A peer that takes nothing for this long is disconnected.
 IDLE_FOR_S = 60
+MAX_HEAD_BYTES = 32 << 10
+HEAD_WITHIN_S = 10.0
+MAX_CONNECTIONS = 8192
+
+# The styles that plotly writes are inline. Its scripts, and ours, are not.
+_POLICY = (
+    "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data: blob:; frame-ancestors 'none'"
+)
+_HEADERS = [
+    ("content-security-policy", _POLICY),
+    ("x-content-type-options", "nosniff"),
+    ("cache-control", "no-cache"),
+]
+
+
+class _Protocol(HttpToolsProtocol):
+    """uvicorn's parser would wait for ever for a request's head, and keep all of it."""
+
+    _head_bytes = 0
+    _head_timer: asyncio.TimerHandle | None = None
+
+    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
+        super().connection_made(transport)
+        self._await_head()
+
+    def data_received(self, data: bytes | memoryview) -> None:
+        if self.cycle is None or self.cycle.response_complete or not self.cycle.more_body:
+            self._await_head()
+            room = MAX_HEAD_BYTES - self._head_bytes
+            self._head_bytes += len(data)
+            super().data_received(data[:room])
+            data = data[room:]
+        if data and self._head_timer:
+            self.send_400_response(f"A request's head may have {MAX_HEAD_BYTES:,} bytes at most.")
+        elif data:
+            super().data_received(data)
+
+    def on_headers_complete(self) -> None:
+        self._end_head()
+        super().on_headers_complete()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._end_head()
+        super().connection_lost(exc)
+
+    def _await_head(self) -> None:
+        self._head_timer = self._head_timer or self.loop.call_later(HEAD_WITHIN_S, self.transport.abort)
+
+    def _end_head(self) -> None:
+        if self._head_timer:
+            self._head_timer.cancel()
+        self._head_bytes, self._head_timer = 0, None
 
 
 class _Server(uvicorn.Server):
@@ -20,7 +75,7 @@ class _Server(uvicorn.Server):
         yield
 
 
-async def serve(app: ASGIApp, listener: socket.socket) -> None:
+async def serve(app: ASGIApp, listener: socket.socket, tls: Credentials | None) -> None:
     """Until cancelled. Then connections are cut, since a stream never ends and clients move on by themselves."""
     # Accepted sockets inherit these.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -28,7 +83,7 @@ async def serve(app: ASGIApp, listener: socket.socket) -> None:
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STALLED_FOR_S * 1000)
     config = uvicorn.Config(
         app,
-        http="httptools",
+        http=_Protocol,
         ws="none",
         lifespan="off",
         log_config=None,
@@ -37,6 +92,10 @@ async def serve(app: ASGIApp, listener: socket.socket) -> None:
         proxy_headers=False,
         server_header=False,
         timeout_keep_alive=IDLE_FOR_S,
+        limit_concurrency=MAX_CONNECTIONS,
+        headers=_HEADERS,
+        ssl_certfile=tls.certificate if tls else None,
+        ssl_keyfile=tls.key if tls else None,
     )
     server = _Server(config)
     try:

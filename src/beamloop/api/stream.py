@@ -23,7 +23,6 @@ MAX_VIEWERS = 4096  # On one API process. Further ones get 503, and try another.
 _KEEP_ALIVE: Message = {"type": "http.response.body", "body": b": alive\n\n", "more_body": True}
 _HEADERS = [
     (b"content-type", b"text/event-stream"),
-    (b"cache-control", b"no-store"),
     (b"x-accel-buffering", b"no"),
 ]
 

@@ -3,10 +3,18 @@
 from collections.abc import Mapping
 from typing import Literal, NamedTuple
 
+import msgspec
+
 from beamloop.model.results import Interval, Result
 
 Tone = Literal["better", "worse", "same", "mixed", "undecided", "moving"]
 
+METRIC_NAMES = {
+    "yield": "yield",
+    "resolution": "resolution",
+    "hit_rate": "hit rate",
+    "index_rate": "indexing rate",
+}
 SYMBOLS: dict[str, str] = {
     "better": "▲",
     "worse": "▼",
@@ -17,7 +25,7 @@ SYMBOLS: dict[str, str] = {
 }
 
 
-class Headline(NamedTuple):
+class Headline(msgspec.Struct, frozen=True):
     tone: Tone
     title: str
     detail: str
@@ -92,11 +100,15 @@ class Metric(NamedTuple):
         )
 
 
+def intervals(result: Result) -> dict[str, Interval | None]:
+    """By each metric's name in a verdict."""
+    remote = result.remote
+    found = (remote.yield_, remote.resolution_a, result.edge.hit_rate, remote.index_rate)
+    return dict(zip(METRIC_NAMES, found, strict=True))
+
+
 def metrics(result: Result) -> list[Metric]:
-    remote, verdict = result.remote, result.verdict
     return [
-        Metric("yield", remote.yield_, verdict.yield_, verdict.change.get("yield")),
-        Metric("resolution", remote.resolution_a, verdict.resolution, verdict.change.get("resolution")),
-        Metric("hit rate", result.edge.hit_rate, verdict.hit_rate, verdict.change.get("hit_rate")),
-        Metric("indexing rate", remote.index_rate, verdict.index_rate, verdict.change.get("index_rate")),
+        Metric(METRIC_NAMES[key], interval, result.verdict[key], result.verdict.change.get(key))
+        for key, interval in intervals(result).items()
     ]

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Sequence
 
+from msgspec.structs import astuple
 from rich import box
 from rich.console import Console, Group, RenderableType
 from rich.panel import Panel
@@ -35,7 +36,7 @@ def plain(text: str, style: str = "") -> Text:
 
 
 def result_view(result: Result, against: Result | None) -> RenderableType:
-    tone, title, detail = headline(result)
+    tone, title, detail = astuple(headline(result))
     stale = is_stale(result)
     parts: list[RenderableType] = []
     if stale:
@@ -68,7 +69,7 @@ def epoch_table(results: Sequence[Result]) -> Table:
     table.add_column("verdict", no_wrap=True)
     table.add_column("state", no_wrap=True)
     for result in results:
-        tone, title, _ = headline(result)
+        tone, title, _ = astuple(headline(result))
         steady = result.kind == "steady"
         table.add_row(
             str(result.epoch),
@@ -84,7 +85,7 @@ def epoch_table(results: Sequence[Result]) -> Table:
 
 def result_line(result: Result) -> Text:
     """For logs and pipes, where nothing can be redrawn."""
-    tone, title, detail = headline(result)
+    tone, title, detail = astuple(headline(result))
     values = ", ".join(f"{m.name} {m.value} ({m.call})" for m in metrics(result) if m.interval)
     coverage = result.edge.coverage
     parts = [

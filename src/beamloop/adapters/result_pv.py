@@ -1,0 +1,99 @@
+"""The current result as one pvAccess structure, so that a client never pairs one epoch's number with another's rates.
+
+It is an ordinary client of the API, and so turns stale on its own timer, with an alarm, when the cluster is silent.
+"""
+
+import math
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from beamloop.api.client import Client
+from beamloop.api.wording import METRIC_NAMES, headline, intervals
+from beamloop.errors import InputError, require
+from beamloop.model.results import Interval, Result
+
+_MINOR, _INVALID = 1, 3  # Alarm severities.
+
+_METRIC = ("S", None, [("value", "d"), ("low", "d"), ("high", "d"), ("verdict", "s")])
+_COUNTS = [
+    "captured",
+    "included",
+    "missing",
+    "hits",
+    "refined_frames",
+    "hits_refined",
+    "hits_pending",
+    "hits_shed",
+]
+_FIELDS = [
+    *((name, "l") for name in ("version", "epoch", "run", "against", *_COUNTS, "indexed")),
+    *((name, "s") for name in ("kind", "state", "headline")),
+    *((name, _METRIC) for name in METRIC_NAMES),
+    ("age_s", "d"),
+    ("stale", "?"),
+    ("knob_names", "as"),
+    ("knob_values", "ad"),
+    ("warnings", "as"),
+]
+
+
+def fields_of(result: Result) -> dict[str, Any]:
+    """Every field, each time. A number that is not known is NaN, and `against` is then -1."""
+    edge, remote, verdict, words = result.edge, result.remote, result.verdict, headline(result)
+    knobs = {knob: value for knob, value in result.setting.items() if not isinstance(value, str)}
+    severity = _INVALID if edge.stale else _MINOR if result.warnings else 0
+    seconds, nanoseconds = divmod(time.time_ns(), 10**9)
+    return {
+        "value": remote.yield_.value if remote.yield_ else math.nan,
+        "alarm": {"severity": severity, "message": "stale" if edge.stale else "; ".join(result.warnings)},
+        "timeStamp": {"secondsPastEpoch": seconds, "nanoseconds": nanoseconds},
+        **{name: result[name] for name in ("version", "epoch", "run", "kind", "state")},
+        **{name: edge[name] for name in ("missing", "hits", "age_s", "stale")},
+        **{name: remote[name] for name in ("hits_refined", "hits_pending", "hits_shed", "indexed")},
+        "captured": edge.coverage.captured,
+        "included": edge.coverage.included,
+        "refined_frames": remote.coverage.included,
+        "against": -1 if verdict.against is None else verdict.against,
+        "headline": verdict.headline or words.title,
+        **{name: _metric(interval, verdict[name]) for name, interval in intervals(result).items()},
+        "knob_names": list(knobs),
+        "knob_values": list(knobs.values()),
+        "warnings": list(result.warnings),
+    }
+
+
+def _metric(interval: Interval | None, call: str) -> dict[str, Any]:
+    return {end: interval[end] if interval else math.nan for end in ("value", "low", "high")} | {
+        "verdict": call
+    }
+
+
+class ResultPv:
+    """Read-only. It appears on the network with its first result."""
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._type = require("p4p.nt", "epics").NTScalar.buildType("d", extra=_FIELDS)
+        first = self._type(fields_of(client.current()))
+        self._pv = require("p4p.server.thread", "epics").SharedPV(initial=first)
+
+    @contextmanager
+    def served(self, name: str, interface: str) -> Iterator[dict[str, str]]:
+        """Gives the server's EPICS settings. On loopback it sends no beacon to any other machine."""
+        settings = {"EPICS_PVAS_INTF_ADDR_LIST": interface}
+        if interface.startswith("127."):
+            settings |= {"EPICS_PVAS_AUTO_BEACON_ADDR_LIST": "NO", "EPICS_PVAS_BEACON_ADDR_LIST": interface}
+        try:
+            server = require("p4p.server", "epics").Server(providers=[{name: self._pv}], conf=settings)
+        except RuntimeError as error:
+            raise InputError(
+                f"Cannot serve on {interface}: {error}. Is that this machine's address?"
+            ) from None
+        with server:
+            yield server.conf()
+
+    def follow(self, seconds: float = math.inf) -> None:
+        for result in self._client.watch(seconds):
+            self._pv.post(self._type(fields_of(result)))

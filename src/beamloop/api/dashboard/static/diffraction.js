@@ -1,0 +1,91 @@
+// One epoch's diffraction: its latest hit, and what all its peaks and crystals add up to.
+
+import { BLUE, axis, draw, rem } from "./charts.js";
+import { byId, count, onChoice, setText } from "./page.js";
+import { get } from "./server.js";
+
+const CHARTS = ["powder", "peakogram", "radial", "cell"];
+const CELL_NAMES = { a: "a (Å)", b: "b (Å)", c: "c (Å)", alpha: "α (°)", beta: "β (°)", gamma: "γ (°)" };
+const RINGS_A = [20, 10, 6, 4, 3, 2.5, 2, 1.7, 1.5, 1.2, 1];
+
+export function setUpDiffraction(newestEpoch) {
+  const chosen = () => byId("detector-epoch").value || newestEpoch();
+  async function refresh() {
+    const epoch = chosen();
+    if (epoch === undefined) return;
+    const [hit, plots] = await Promise.allSettled([get(`epochs/${epoch}/hit`), get(`epochs/${epoch}/plots`)]);
+    if (epoch !== chosen()) return;
+    // What cannot be had is cleared, so that one epoch's pictures never stand under another's name.
+    if (hit.value) showHit(hit.value);
+    else {
+      setText("hit-caption", hit.reason.message);
+      byId("hit").replaceChildren();
+    }
+    if (plots.value) showPlots(plots.value);
+    else for (const id of CHARTS) Plotly.purge(byId(id));
+  }
+  onChoice(byId("detector-epoch"), refresh);
+  return refresh;
+}
+
+function shape(tag, attributes) {
+  const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);
+  return made;
+}
+
+function showHit({ epoch, frame, png, extent_mm: [left, bottom, right, top], peaks_mm, predicted_mm, resolutions_a }) {
+  const [width, height] = [right - left, top - bottom];
+  const size = Math.max(width, height) / 110;
+  byId("hit").setAttribute("viewBox", `${left} ${-top} ${width} ${height}`);
+  byId("hit").replaceChildren(
+    shape("image", { href: `data:image/png;base64,${png}`, x: left, y: -top, width, height }),
+    ...predicted_mm.map(([x, y]) => shape("rect", { x: x - 0.7 * size, y: -y - 0.7 * size, width: 1.4 * size, height: 1.4 * size })),
+    ...peaks_mm.map(([x, y]) => shape("circle", { cx: x, cy: -y, r: 1.2 * size })),
+  );
+  const lattices = resolutions_a.length ? `□ predicted to ${resolutions_a.map((it) => it.toFixed(2)).join(" and ")} Å` : "not indexed";
+  setText("hit-caption", `Epoch ${epoch}, frame ${count(frame)}: ○ ${peaks_mm.length} peaks, ${lattices}`);
+}
+
+function bins(low, high, length, name) {
+  const step = (high - low) / length;
+  return { [`${name}0`]: low + step / 2, [`d${name}`]: step };
+}
+
+function heatmap({ x_range, y_range, counts }) {
+  return {
+    type: "heatmap",
+    z: counts.map((row) => row.map((peaks) => (peaks ? Math.log10(peaks) : null))),
+    ...bins(...x_range, counts[0]?.length, "x"),
+    ...bins(...y_range, counts.length, "y"),
+    colorscale: "Viridis",
+    showscale: false,
+    hoverinfo: "skip",
+  };
+}
+
+// Empty bins at either end are left out, so that the plot closes in on what there is.
+function bars({ low, high, counts }) {
+  const { x0, dx } = bins(low, high, counts.length, "x");
+  const first = Math.max(0, counts.findIndex(Boolean) - 2);
+  const y = counts.slice(first, counts.findLastIndex(Boolean) + 3);
+  return { type: "bar", x: y.map((_, bin) => x0 + dx * (first + bin)), y, name: "", marker: { color: BLUE, line: { width: 0 } } };
+}
+
+function showPlots({ powder, peakogram, radial, cell }) {
+  const rings = { tickvals: RINGS_A.map((d) => 1 / d), ticktext: RINGS_A.map(String), tickangle: 0 };
+  draw(byId("powder"), [heatmap(powder)], {
+    xaxis: axis("x (mm)", { constrain: "domain" }),
+    yaxis: axis("y (mm)", { scaleanchor: "x", constrain: "domain" }),
+  });
+  draw(byId("peakogram"), [heatmap(peakogram)], { xaxis: axis("resolution (Å)", rings), yaxis: axis("log₁₀ photons") });
+  draw(byId("radial"), [bars(radial)], { xaxis: axis("resolution (Å)", rings), yaxis: axis("peaks"), bargap: 0 });
+  const layout = { grid: { rows: 2, columns: 3, pattern: "independent", ygap: 0.42 }, bargap: 0 };
+  const traces = Object.entries(cell).map(([name, histogram], place) => {
+    const suffix = place ? place + 1 : "";
+    layout[`xaxis${suffix}`] = axis(CELL_NAMES[name], { nticks: 3, tickangle: 0, tickfont: { size: 0.7 * rem() } });
+    layout[`yaxis${suffix}`] = { visible: false, fixedrange: true };
+    return { ...bars(histogram), xaxis: `x${suffix}`, yaxis: `y${suffix}` };
+  });
+  draw(byId("cell"), traces, layout);
+}

@@ -1,0 +1,93 @@
+// The steering form. A command is issued against the epoch that was on show when the person began to edit it,
+// and keeps its id until it has been decided, so that no retry can move anything twice.
+
+import { byId, element, knobValue, setText } from "./page.js";
+import { askForToken, get, pause, post } from "./server.js";
+
+const rows = new Map();
+let shownEpoch = null;
+let editedAgainst = null;
+let latestId = null;
+
+export function setUpSteering(knobs) {
+  for (const [knob, limits] of Object.entries(knobs).filter(([, limits]) => limits)) {
+    const readback = element("b", {});
+    const input = element("input", { type: "number", step: "any", name: knob, placeholder: limits.join(" to ") });
+    input.addEventListener("input", () => (editedAgainst = Object.keys(targets()).length ? (editedAgainst ?? shownEpoch) : null));
+    byId("knobs").append(element("label", {}, element("span", {}, knob), readback, input));
+    rows.set(knob, { readback, input });
+  }
+  byId("steer").hidden = !rows.size;
+  byId("steer").addEventListener("submit", (event) => {
+    event.preventDefault();
+    move();
+  });
+  byId("stop").addEventListener("click", () => submit({ epoch: shownEpoch, stop: true }));
+}
+
+export function showSetting(result) {
+  shownEpoch = result.epoch;
+  for (const [knob, { readback }] of rows) readback.textContent = knobValue(result.setting[knob]);
+}
+
+// Fills the form. Nothing moves until the person presses Move.
+export function propose({ epoch, setting }) {
+  for (const [knob, { readback, input }] of rows) {
+    input.value = knob in setting && knobValue(setting[knob]) !== readback.textContent ? knobValue(setting[knob]) : "";
+  }
+  const differs = Object.keys(targets()).length > 0;
+  editedAgainst = differs ? shownEpoch : null;
+  say("same", differs ? `This is the setting of epoch ${epoch}. Press Move to go there.` : `The knobs are already as in epoch ${epoch}.`);
+  byId("move").focus();
+}
+
+function targets() {
+  return Object.fromEntries([...rows].filter(([, { input }]) => input.value !== "").map(([knob, { input }]) => [knob, +input.value]));
+}
+
+async function move() {
+  if (!Object.keys(targets()).length) return say("same", "Enter a new value for at least one knob.");
+  byId("move").disabled = true;
+  const accepted = await submit({ epoch: editedAgainst ?? shownEpoch, set: targets() });
+  byId("move").disabled = false;
+  editedAgainst = accepted ? null : shownEpoch;
+  if (accepted) byId("steer").reset();
+}
+
+async function submit(fields) {
+  const command = { id: (latestId = crypto.randomUUID()), by: "dashboard", ...fields };
+  say("undecided", "Sending…");
+  for (;;) {
+    const [status, reply] = await post("commands", command)
+      .then(async (response) => [response.status, await response.json()])
+      .catch(() => [503, {}]);
+    if (status === 200) {
+      followMove(command);
+      return true;
+    }
+    if (status < 500) {
+      say("worse", `✕ Rejected, and nothing was moved. ${reply.reason ?? reply.detail}`);
+      if (status === 403) askForToken(reply.detail);
+      return false;
+    }
+    say("mixed", "? No answer yet, so it may or may not have moved. Asking again; it cannot move twice.");
+    await pause(0.5);
+    // After a Stop, a move that never arrived must not be sent again.
+    if (latestId !== command.id) return false;
+  }
+}
+
+async function followMove({ id, stop }) {
+  say("better", stop ? "✓ Stop accepted." : "✓ Accepted. Moving…");
+  while (!stop) {
+    await pause(0.3);
+    const { state, failure } = await get(`commands/${id}`).catch(() => ({}));
+    if (latestId !== id) return;
+    if (state === "settled") return say("better", "✓ The move has settled.");
+    if (state === "failed") return say("worse", `✕ The move failed. ${failure}`);
+  }
+}
+
+function say(tone, words) {
+  setText("reply", words, tone);
+}

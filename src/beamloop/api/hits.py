@@ -1,0 +1,40 @@
+"""The latest hit of an epoch: the ledger knows which it is, and an edge node has its pixels."""
+
+from contextlib import closing
+from functools import cached_property
+from typing import TYPE_CHECKING
+
+from beamloop.api.documents import HitPicture
+from beamloop.api.services import Services
+from beamloop.errors import Refused, Unreachable
+from beamloop.ledger.queries import LatestHitAnswer, LatestHitQuery
+from beamloop.model.records import BatchId
+from beamloop.storage.client import LogClient
+
+if TYPE_CHECKING:
+    from beamloop.api.picture import Assembler
+
+
+class Hits:
+    def __init__(self, services: Services) -> None:
+        self._services = services
+
+    async def latest(self, epoch: int) -> HitPicture:
+        host, cluster = self._services.host, self._services.cluster
+        hit = (await self._services.ask_ledger(LatestHitQuery(epoch), LatestHitAnswer)).hit
+        if hit is None:
+            raise Refused(f"Epoch {epoch} has no hit to show.")
+        with closing(LogClient(host, cluster.nodes("edge") + cluster.nodes("archive"))) as log:
+            try:
+                records = await log.fetch(BatchId(*hit.batch), [hit.row], pixels=True)
+            except Unreachable:
+                raise Unreachable(f"No node gave the pixels of frame {hit.frame}.") from None
+        return await host.offload(lambda: self._assembler.picture(hit, records))
+
+    @cached_property
+    def _assembler(self) -> "Assembler":
+        """Loaded on first use and off the event loop: it brings in numba, which would slow every restart."""
+        from beamloop.api.picture import Assembler
+        from beamloop.science.geometry import geometry_for
+
+        return Assembler(geometry_for(self._services.cluster))

@@ -1,0 +1,52 @@
+"""The last minutes of beam, second by second, from the committed results and windows."""
+
+from collections.abc import Callable, Mapping
+
+from beamloop.api.documents import Second, Stretch
+from beamloop.model.results import Result, Window
+
+LEAST_BEAM_S = 0.25  # A window with less, such as an epoch's last, would be drawn as a wild point.
+
+
+def timeline(
+    results: Mapping[int, Result], windows_of: Callable[[int], list[Window]], rate_hz: float, span_s: float
+) -> list[Stretch]:
+    stretches = []
+    end_s = 0.0
+    for number in sorted(results, reverse=True):
+        if end_s <= -span_s:
+            break
+        result = results[number]
+        start_s = end_s - result.edge.coverage.captured / rate_hz
+        seconds = [
+            _second(window, at_s, rate_hz)
+            for window in windows_of(number)
+            if (at_s := start_s + (_middle(window) - result.first_frame) / rate_hz) > -span_s
+        ]
+        stretches.append(
+            Stretch(
+                number,
+                result.kind,
+                max(start_s, -span_s),
+                end_s,
+                seconds,
+                result.edge.hit_rate,
+                result.remote.yield_,
+            )
+        )
+        end_s = start_s
+    return stretches[::-1]
+
+
+def _middle(window: Window) -> float:
+    return (window.first_frame + window.end_frame) / 2
+
+
+def _second(window: Window, at_s: float, rate_hz: float) -> Second:
+    usable = window.edge.included - window.lost_frames
+    hit_rate = window.hits / usable if usable >= LEAST_BEAM_S * rate_hz else None
+    index_rate = window.indexed / window.hits_refined if window.hits_refined else None
+    yield_ = (
+        hit_rate * index_rate if hit_rate and index_rate is not None else None if window.hits else hit_rate
+    )
+    return Second(at_s, window.edge.fraction or 0.0, window.remote.fraction or 0.0, hit_rate, yield_)
