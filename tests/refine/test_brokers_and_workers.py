@@ -13,12 +13,14 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.model.records import CRYSTAL, Reason, Status
 from beamloop.net.calls import Router, receive_within
 from beamloop.refine import broker_node, worker_node
+from beamloop.refine.broker import MAX_TRIES
 from beamloop.refine.engine import IndexerCrashed
 from beamloop.refine.protocol import (
     SILENCE_S,
     Hit,
     OfferSlots,
     Priority,
+    Rerank,
     WorkCredit,
     WorkCreditSeen,
     pack_work,
@@ -175,6 +177,114 @@ def test_a_lost_node_is_never_a_failed_hit(fault, target):
 
     site.run(story)
     site.assert_true_answers(range(1000))
+
+
+@pytest.mark.parametrize("workers", [1, 2, 5])
+def test_hits_that_hang_or_crash_the_indexer_end_as_listed_failures_and_block_nothing(workers):
+    site = Site(workers=workers)
+    site.cost_s = lambda worker, frame: np.inf if frame in (100, 101) else 0.002
+    site.crashes = lambda worker, frame: frame == 102
+    others = [frame for frame in range(1000) if frame not in (100, 101, 102)]
+
+    async def story():
+        site.submit(range(1000), Priority.URGENT)
+        assert await site.answered(others) < 2 / workers + 1
+        await site.answered([100, 101, 102])
+
+    site.run(story)
+    site.assert_true_answers(others)
+    assert [site.outcomes[frame]["reason"] for frame in (100, 101, 102)] == [
+        Reason.HUNG,
+        Reason.HUNG,
+        Reason.CRASHED,
+    ]
+    assert [site.tries[frame] for frame in (100, 101, 102)] == [MAX_TRIES] * 3
+
+
+def test_workers_that_crash_on_everything_fail_no_hit():
+    site = Site(workers=5)
+    site.crashes = lambda worker, frame: worker != "worker0"
+
+    async def story():
+        site.submit(range(500))
+        await site.answered(range(500))
+
+    site.run(story)
+    site.assert_true_answers(range(500))
+
+
+def test_a_hit_on_a_machine_that_has_turned_slow_is_hedged_and_later_ones_avoid_it():
+    site = Site(workers=4, cost_s=0.05)
+
+    async def story():
+        site.submit(range(100), Priority.URGENT)
+        await site.answered(range(100))
+        site.cost_s = lambda worker, frame: 10 if worker == "worker0" else 0.05
+        for first in range(100, 160, 6):
+            site.submit(range(first, first + 6), Priority.URGENT)
+            assert await site.answered(range(first, first + 6)) < 1.0
+        site.submit(range(200, 206), Priority.URGENT)
+        assert await site.answered(range(200, 206)) < 0.3
+
+    site.run(story)
+
+
+def test_a_new_epoch_takes_back_the_slots_of_slow_backfill_which_is_then_done_again():
+    site = Site(workers=2, slots=16)
+    site.cost_s = lambda worker, frame: 1.0 if frame < 32 or frame >= 100 else 5.0
+
+    async def story():
+        site.submit(range(64))
+        await site.answered(range(32))
+        await asyncio.sleep(0.3)
+        site.submit(range(100, 124), Priority.URGENT)
+        assert await site.answered(range(100, 124)) < 2.3
+        assert sum(site.tries.values()) <= 64 + 24 + 24  # No more are stopped than there are urgent hits.
+        await site.answered(range(64))
+
+    site.run(story)
+    site.assert_true_answers(range(64))
+
+
+def test_demoted_hits_make_way_wherever_they_wait():
+    site = Site(workers=1, cost_s=0.01)
+
+    async def story():
+        site.submit(range(10), Priority.URGENT)
+        await site.answered(range(10))
+        await asyncio.sleep(0.3)
+        (broker,) = site.outstanding
+        hits = [Hit(1, frame, "cell", np.zeros((0, 3), "f4")) for frame in range(100, 401)]
+        broker.send(*pack_work(hits[:-1], Priority.URGENT))
+        await asyncio.sleep(0.1)
+        broker.send(Rerank(1, 0, 400, Priority.BACKFILL))
+        broker.send(*pack_work(hits[-1:], Priority.URGENT))
+        assert await site.answered([400]) < 0.04
+        await site.answered(range(100, 400))
+
+    site.run(story)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_workers_that_come_and_go_leave_every_hit_its_true_answer(seed):
+    site, random = Site(workers=6, slots=3, brokers=2, seed=seed), np.random.default_rng(seed)
+    site.cost_s = lambda worker, frame: random.lognormal(-2, 1)
+    site.crashes = lambda worker, frame: frame % 50 == 7
+
+    async def story():
+        for first in range(0, 1200, 40):
+            site.submit(range(first, first + 40), Priority(random.integers(3)))
+            await asyncio.sleep(0.3)
+            name = f"worker{random.integers(6)}"
+            getattr(
+                site.world, random.choice(["kill", "power_loss"]) if name in site.world.hosts else "start"
+            )(name)
+        site.start_worker(Node("last", "worker", slots=8))
+        await site.answered(range(1200))
+
+    site.run(story)
+    site.assert_true_answers([frame for frame in range(1200) if frame % 50 != 7])
+    assert {site.outcomes[frame]["reason"] for frame in range(7, 1200, 50)} == {Reason.CRASHED}
 
 
 def test_a_broker_whose_last_worker_has_left_gives_its_hits_back():

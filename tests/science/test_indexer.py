@@ -98,6 +98,14 @@ def test_a_crystal_of_another_cell_is_not_indexed():
     assert sum(bool(indexer.index(patterns.crystal(random, other, n)[0])) for n in range(15, 215, 2)) < 2
 
 
+def test_a_crystal_of_another_cell_is_told_from_peaks_without_a_lattice():
+    indexer, random = Indexer(LYSOZYME), np.random.default_rng(10)
+    other = Cell(67, 72, 94)
+    assert sum(indexer.has_any_lattice(patterns.crystal(random, other, 40)[0]) for _ in range(30)) >= 27
+    for kind in patterns.LATTICE_FREE:
+        assert not any(indexer.has_any_lattice(kind(random, int(n))) for n in np.geomspace(5, 300, 50))
+
+
 @pytest.mark.parametrize(
     "q",
     [
@@ -113,6 +121,7 @@ def test_a_crystal_of_another_cell_is_not_indexed():
 )
 def test_degenerate_lists_are_not_indexed(q):
     assert Indexer(LYSOZYME).index(q) == []
+    assert not Indexer(LYSOZYME).has_any_lattice(q)
 
 
 def test_the_answer_ignores_order_padding_and_repeated_peaks():

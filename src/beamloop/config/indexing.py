@@ -9,5 +9,8 @@ from beamloop.config.section import Section
 
 class IndexingConfig(Section, frozen=True):
     cell: str  # A CrystFEL .cell file.
-    indexer: str = "builtin"
+    indexer: str = (
+        "builtin"  # Or a plug-in: the name of a `beamloop.indexers` entry point, or "module:function".
+    )
+    options: tuple[str, ...] = ()  # For the plug-in.
     timeout_s: Annotated[float, Meta(gt=0)] = 20.0  # A try at a hit that takes longer has hung.

@@ -80,6 +80,7 @@ class Reason(IntEnum):
     NO_LATTICE = 1
     HUNG = 2
     CRASHED = 3
+    OTHER_LATTICE = 4  # Only a share of the failures is examined for this; see `refine.engine`.
 
 
 class Kind(IntEnum):
@@ -113,7 +114,11 @@ class Records:
 
 
 ROW_TYPE: dict[Kind, np.dtype[Any]] = {Kind.FRAMES: ROW, Kind.OUTCOMES: OUTCOME, Kind.WITNESS: np.dtype("u1")}
-DETAIL_TYPE: dict[Kind, np.dtype[Any]] = {Kind.FRAMES: PEAK, Kind.OUTCOMES: CRYSTAL, Kind.WITNESS: np.dtype("u1")}
+DETAIL_TYPE: dict[Kind, np.dtype[Any]] = {
+    Kind.FRAMES: PEAK,
+    Kind.OUTCOMES: CRYSTAL,
+    Kind.WITNESS: np.dtype("u1"),
+}
 
 
 def row_rank(rows: Table) -> npt.NDArray[np.uint64]:
@@ -125,5 +130,7 @@ def row_rank(rows: Table) -> npt.NDArray[np.uint64]:
 
 def outcome_rank(outcomes: Table) -> npt.NDArray[np.uint64]:
     """Of two outcomes of one hit, the one with the lower rank counts: indexed over failed, then lowest checksum."""
-    rank: npt.NDArray[np.uint64] = (outcomes["status"].astype(np.uint64) << np.uint64(32)) | outcomes["checksum"]
+    rank: npt.NDArray[np.uint64] = (outcomes["status"].astype(np.uint64) << np.uint64(32)) | outcomes[
+        "checksum"
+    ]
     return rank

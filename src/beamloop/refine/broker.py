@@ -1,7 +1,8 @@
 """Which worker gets which hit. Pure: events and the time come in, and messages for workers go out.
 
-Every hit of the backlog is either waiting or leased to a worker. Losing a worker puts its hits back, and says nothing
-about them. Handing out a hit takes the same time however many workers there are.
+Every hit of the backlog is waiting, leased to one or more workers, or about to be tried again. The first real answer
+ends all its leases. Losing a worker puts its hits back, and says nothing about them: only `MAX_TRIES` reported hangs or
+crashes fail a hit. Handing out a hit takes the same time however many workers there are.
 """
 
 from collections import OrderedDict, defaultdict
@@ -13,6 +14,7 @@ from beamloop.net.host import Connection
 from beamloop.refine.backlog import MAX_JOBS, Backlog, Job, Key
 from beamloop.refine.protocol import (
     MAX_VECTOR_BYTES,
+    MISHAPS,
     Abandon,
     Answer,
     Priority,
@@ -21,18 +23,32 @@ from beamloop.refine.protocol import (
     pack_work,
 )
 
+MAX_TRIES = 3
 # Work held beyond a round trip. It covers the scheduler's pace, and is all that a new hit can queue behind.
 HOLD_S = 0.15
+# A worker is slow, and a lease overdue, at this many times the usual cost of a hit, plus the slack.
+_SLOW_COSTS, _SLOW_SLACK_S, _OVERDUE_SLACK_S = 4, 0.05, 0.3
 
 
 @dataclass(eq=False)
 class _Worker:
     connection: Connection  # Only handed back in `outbox`.
     credit: WorkCredit
+    tried: bool = False  # Until it has had a hit, its cost is a guess.
     leases: list[dict[Key, Job]] = field(default_factory=lambda: [{} for _ in Priority])
 
-    def room(self, priority: int) -> int:
+    def room(self, priority: Priority) -> int:
         return self.credit.hits - sum(map(len, self.leases[: priority + 1]))
+
+
+@dataclass(slots=True)
+class _Flight:
+    """A hit that has left the queue."""
+
+    job: Job
+    leased_at: float
+    holders: list[_Worker] = field(default_factory=list)
+    mishaps: tuple[_Worker, ...] = ()  # Where it hung or crashed.
 
 
 class Broker:
@@ -41,10 +57,16 @@ class Broker:
         self.outbox: list[
             tuple[Connection, tuple[Any, ...]]
         ] = []  # The arguments of `send`, for each worker.
-        self.workers: dict[Connection, _Worker] = {}
-        self._holders: dict[Key, _Worker] = {}
-        # For each priority, the workers with room for it, in the order of their turns.
+        self.workers: OrderedDict[Connection, _Worker] = (
+            OrderedDict()
+        )  # The last to give a real answer is last.
+        self.hedges = self.mishaps = 0
+        self._flights: dict[Key, _Flight] = {}
+        self._to_retry: dict[Key, _Flight] = {}
+        self._usual_cost_s = 1.0
+        # The workers with room, in the order of their turns: for each priority, and the slow ones apart.
         self._with_room: list[OrderedDict[_Worker, None]] = [OrderedDict() for _ in Priority]
+        self._slow_with_room: OrderedDict[_Worker, None] = OrderedDict()
 
     def credit(self, round_trip_s: float, now: float) -> WorkCredit:
         credits = [worker.credit for worker in self.workers.values()]
@@ -57,81 +79,145 @@ class Broker:
     def worker_offered(self, connection: Connection, credit: WorkCredit) -> None:
         if (worker := self.workers.get(connection)) is None:
             worker = self.workers[connection] = _Worker(connection, credit)
+            self.workers.move_to_end(connection, last=False)
         worker.credit = credit
         self._review(worker)
 
     def worker_lost(self, connection: Connection) -> None:
         if (worker := self.workers.pop(connection, None)) is None:
             return
-        for turns in self._with_room:
+        for turns in *self._with_room, self._slow_with_room:
             turns.pop(worker, None)
         for leases in worker.leases:
-            for key, job in reversed(leases.items()):
-                del self._holders[key]
-                self.backlog.put_back(job)
+            for key in reversed(list(leases)):
+                self._end_lease(self._flights[key], worker)
 
     def worker_answered(
         self, connection: Connection, run: int, answers: list[Answer]
     ) -> list[tuple[Job, Answer]]:
         """Returns the answers that are final."""
-        final = []
+        worker, final = self.workers.get(connection), []
+        if worker is None:
+            return []
         for answer in answers:
             key = run, answer.frame
-            self._release([key], unless=connection)
+            if answer.reason not in MISHAPS:
+                self.workers.move_to_end(connection)
+            elif (flight := self._flights.get(key)) is None or worker not in flight.holders:
+                continue
+            else:
+                self.mishaps += 1
+                flight.mishaps += (worker,)
+                if len(flight.mishaps) < MAX_TRIES:
+                    self._end_lease(flight, worker)
+                    continue
+            self._land([key], unless=worker)
             if job := self.backlog.finish(key):
                 final.append((job, answer))
-        if worker := self.workers.get(connection):
-            self._review(worker)
+        self._review(worker)
         return final
 
     def rerank(self, order: Rerank) -> None:
         self.backlog.rerank(order)
         for worker in self.workers.values():
-            jobs = [job for leases in worker.leases for job in leases.values()]
-            if jobs:
+            if jobs := [job for leases in worker.leases for job in leases.values()]:
                 worker.leases = [{job.key: job for job in jobs if job.priority == p} for p in Priority]
                 self.outbox.append((worker.connection, (order,)))
                 self._review(worker)
 
     def forget(self, keys: list[Key]) -> None:
-        self._release(keys)
+        self._land(keys)
 
-    def deal(self) -> None:
-        """Lease waiting hits, in even shares. Workers with nothing ahead of the hit go first."""
+    def deal(self, now: float) -> None:
+        """Lease waiting hits, in even shares. Workers with nothing ahead of the hit go first. No verdict waits
+        for a slow worker."""
+        while self._to_retry and self.workers:
+            _, flight = self._to_retry.popitem()
+            # A worker that fails every hit must not use up this one's tries.
+            proven = reversed(self.workers.values())
+            worker = next((it for it in proven if it not in flight.mishaps), None)
+            self._lease(worker or next(reversed(self.workers.values())), [flight.job], now)
         for priority, queue in zip(Priority, self.backlog.waiting, strict=True):
-            for level in Priority.BACKFILL, priority:
-                turns = self._with_room[level]
+            pools = [(self._with_room[level], level) for level in (Priority.BACKFILL, priority)]
+            if priority != Priority.URGENT:
+                pools.append((self._slow_with_room, Priority.BACKFILL))
+            for turns, level in pools:
                 while queue and turns:
                     worker, _ = turns.popitem(last=False)
                     share = min(worker.room(level), -(-len(queue) // (len(turns) + 1)))
-                    self._lease(worker, [queue.popitem(last=False)[1] for _ in range(share)], priority)
+                    self._lease(worker, [queue.popitem(last=False)[1] for _ in range(share)], now)
 
-    def _lease(self, worker: _Worker, jobs: list[Job], priority: Priority) -> None:
+    def hedge(self, now: float) -> None:
+        """Lease overdue hits to a further worker. Backfill only gets room that nothing else wants."""
+        self._usual_cost_s = self.credit(0, now).cost_s
+        overdue_s = _SLOW_COSTS * self._usual_cost_s + _OVERDUE_SLACK_S
+        for flight in self._flights.values():
+            priority, held = flight.job.priority, len(flight.holders)
+            if (
+                not held
+                or now - flight.leased_at < held**2 * overdue_s
+                or held + len(flight.mishaps) >= MAX_TRIES
+            ):
+                continue
+            if priority != Priority.BACKFILL or not any(self.backlog.waiting):
+                tried = *flight.holders, *flight.mishaps
+                if worker := next((it for it in self._with_room[priority] if it not in tried), None):
+                    self._with_room[priority].move_to_end(worker)
+                    self._lease(worker, [flight.job], now)
+                    self.hedges += 1
+
+    def _lease(self, worker: _Worker, jobs: list[Job], now: float) -> None:
+        """The jobs share one priority."""
+        priority, worker.tried = jobs[0].priority, True
         for job in jobs:
             worker.leases[priority][job.key] = job
-            self._holders[job.key] = worker
+            if (flight := self._flights.get(job.key)) is None:
+                flight = self._flights[job.key] = _Flight(job, now)
+            flight.leased_at = now
+            flight.holders.append(worker)
         for _, hits in groupby((job.hit for job in jobs), lambda hit: (hit.run, hit.cell)):
             self.outbox.append((worker.connection, pack_work(list(hits), priority)))
         self._review(worker)
 
-    def _release(self, keys: list[Key], unless: Connection | None = None) -> None:
-        """End the leases of these hits, and tell every holder but `unless`."""
+    def _end_lease(self, flight: _Flight, worker: _Worker) -> None:
+        """The hit is still unanswered."""
+        key = flight.job.key
+        flight.holders.remove(worker)
+        for leases in worker.leases:
+            leases.pop(key, None)
+        if flight.holders:
+            return
+        if flight.mishaps:
+            self._to_retry[key] = flight
+        else:
+            del self._flights[key]
+            self.backlog.put_back(flight.job)
+
+    def _land(self, keys: list[Key], unless: _Worker | None = None) -> None:
+        """End every lease of these hits, and tell each holder but `unless`."""
         told: defaultdict[tuple[_Worker, int], list[int]] = defaultdict(list)
         for key in keys:
-            if worker := self._holders.pop(key, None):
+            self._to_retry.pop(key, None)
+            for worker in flight.holders if (flight := self._flights.pop(key, None)) else ():
                 for leases in worker.leases:
                     leases.pop(key, None)
-                if worker.connection is not unless:
+                if worker is not unless:
                     told[worker, key[0]].append(key[1])
         for (worker, run), frames in told.items():
             self.outbox.append((worker.connection, (Abandon(run, frames),)))
             self._review(worker)
 
     def _review(self, worker: _Worker) -> None:
+        slow = worker.tried and worker.credit.cost_s > _SLOW_COSTS * self._usual_cost_s + _SLOW_SLACK_S
         room = worker.credit.hits
         for leases, turns in zip(worker.leases, self._with_room, strict=True):
             room -= len(leases)
-            if room > 0:
-                turns[worker] = None
-            else:
-                turns.pop(worker, None)
+            _keep_in(turns, worker, room > 0 and not slow)
+        _keep_in(self._slow_with_room, worker, room > 0 and slow)
+
+
+def _keep_in(turns: OrderedDict[_Worker, None], worker: _Worker, wanted: bool) -> None:
+    if wanted:
+        turns[worker] = None
+    else:
+        turns.pop(worker, None)

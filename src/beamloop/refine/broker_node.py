@@ -14,6 +14,7 @@ from beamloop.net.host import Connection, Host
 from beamloop.refine.broker import Broker
 from beamloop.refine.intake import Intake
 from beamloop.refine.protocol import (
+    CREDIT_EVERY_S,
     SILENCE_S,
     OfferSlots,
     WorkCredit,
@@ -31,6 +32,7 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
     async with host.listen(node.address, router), asyncio.TaskGroup() as tasks:
         for ledger in cluster.nodes("ledger"):
             tasks.create_task(keep_trying(partial(broker.intake.take_from, ledger.address)))
+        tasks.create_task(broker.keep_hedging())
         await broker.keep_dealing()
 
 
@@ -66,12 +68,18 @@ class _BrokerNode:
         while True:
             await self._changed.wait()
             self._changed.clear()
-            broker.deal()
+            broker.deal(self._host.now())
             for worker, packet in broker.outbox:
                 worker.send(*packet)
             broker.outbox.clear()
             if broker.backlog.jobs and not broker.workers:
                 self.intake.hang_up()
+
+    async def keep_hedging(self) -> None:
+        while True:
+            await asyncio.sleep(CREDIT_EVERY_S)
+            self._broker.hedge(self._host.now())
+            self._changed.set()
 
     def health(self) -> Health:
         broker = self._broker
@@ -83,5 +91,7 @@ class _BrokerNode:
             "hits_held": len(broker.backlog.jobs),
             "hits_waiting": sum(map(len, broker.backlog.waiting)),
             "hits_answered_total": self._answered,
+            "hedges_total": broker.hedges,
+            "tries_hung_or_crashed_total": broker.mishaps,
         }
         return Health(gauges=gauges)

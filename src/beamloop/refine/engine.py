@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import zlib
 from functools import lru_cache
 from typing import Protocol
 
@@ -11,11 +12,18 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.errors import BeamloopError
 from beamloop.model.records import CRYSTAL, Table
 from beamloop.net.host import Host
+from beamloop.refine.plugin_engine import IndexerCrashed, PluginEngine
 from beamloop.refine.protocol import Hit
 
+__all__ = ["Engine", "IndexerCrashed", "OtherLattice", "engine_for"]
 
-class IndexerCrashed(BeamloopError):
-    """This try at a hit killed the indexer. The engine can still be used."""
+_SURVEY_ONE_IN = (
+    8  # Of the hits that fail, these are searched for any lattice at all. It takes a few milliseconds.
+)
+
+
+class OtherLattice(BeamloopError):
+    """The hit has no crystal of the given cell, but it has one of some other cell."""
 
 
 class Engine(Protocol):
@@ -27,7 +35,9 @@ class Engine(Protocol):
 
 
 def engine_for(host: Host, cluster: Cluster, node: Node) -> Engine:
-    return BuiltinEngine(host, cluster, node.slots)
+    if cluster.indexing.indexer == "builtin":
+        return BuiltinEngine(host, cluster, node.slots)
+    return PluginEngine(cluster)
 
 
 class BuiltinEngine:
@@ -51,5 +61,12 @@ class BuiltinEngine:
             return await self._host.offload(self._index, hit)
 
     def _index(self, hit: Hit) -> Table:
-        crystals = self._indexer_for(hit.cell).index(hit.q)
+        indexer = self._indexer_for(hit.cell)
+        crystals = indexer.index(hit.q)
+        if (
+            not crystals
+            and zlib.crc32(hit.q.tobytes()) % _SURVEY_ONE_IN == 0
+            and indexer.has_any_lattice(hit.q)
+        ):
+            raise OtherLattice
         return np.array([(it.basis, it.resolution_a, len(it.peaks)) for it in crystals], CRYSTAL)

@@ -30,6 +30,7 @@ CREDIT_EVERY_S = 0.1
 SILENCE_S = 1.5
 VECTOR_BYTES = 12
 MAX_VECTOR_BYTES = 32 << 20
+MISHAPS = (Reason.HUNG, Reason.CRASHED)  # These say something about a try, and nothing about the peaks.
 
 
 class Priority(IntEnum):
@@ -142,8 +143,8 @@ def pack_answers(run: int, answers: Sequence[Answer]) -> tuple[WorkDone, Buffer,
             xxhash.xxh32_intdigest(detail),
         )
         if len(crystals)
-        # Of two failures, the reason decides: a real "no lattice" counts before a hang or a crash.
-        else (frame, Status.FAILED, reason, 0, np.nan, reason)
+        # Of two failures, the reason decides, and a mishap counts last.
+        else (frame, Status.FAILED, reason, 0, np.nan, reason + 256 * (reason in MISHAPS))
         for (frame, reason, crystals, _), detail in zip(answers, details, strict=True)
     ]
     return WorkDone(run, [answer.held_s for answer in answers]), np.array(rows, OUTCOME), b"".join(details)
@@ -162,8 +163,8 @@ def unpack_outcomes(done: WorkDone, payload: Buffer) -> Records:
 def unpack_answers(done: WorkDone, payload: Buffer) -> list[Answer]:
     records = unpack_outcomes(done, payload)
     frames, reasons, counts = (records.rows[name].tolist() for name in ("frame", "reason", "n_crystals"))
-    if max(reasons, default=0) > max(Reason):
-        raise Corrupt(f"An outcome has the unknown reason {max(reasons)}.")
+    if unknown := set(reasons) - set(Reason):
+        raise Corrupt(f"An outcome has the unknown reason {max(unknown)}.")
     return [
         Answer(frame, Reason(reason), records.details[end - count : end], held_s)
         for frame, reason, count, end, held_s in zip(

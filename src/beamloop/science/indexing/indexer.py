@@ -16,7 +16,9 @@ from beamloop.science.indexing.fit import fit
 from beamloop.science.indexing.illusions import is_illusion
 from beamloop.science.indexing.lattice import Lattice
 from beamloop.science.indexing.search import MIN_PEAKS, propose
+from beamloop.science.indexing.survey import is_periodic
 from beamloop.science.jit import kernel
+from beamloop.science.resolution import resolution_a
 
 MAX_CRYSTALS = 6
 MAX_PEAKS = 4000  # Beyond these, the ones at the highest resolution are ignored.
@@ -53,13 +55,6 @@ class _Solution(NamedTuple):
     members: npt.NDArray[np.bool_]
 
 
-def resolution_a(lengths: Floats) -> float:
-    """From the sorted |q| of the indexed peaks. Unlike the last of them, it does not grow with their number."""
-    place = min(0.95 * (len(lengths) + 1), len(lengths)) - 1
-    below = min(int(place), len(lengths) - 2)
-    return float(1 / (lengths[below] + (place - below) * (lengths[below + 1] - lengths[below])))
-
-
 class Indexer:
     """Finds crystals of one cell. Threads may share it."""
 
@@ -70,13 +65,7 @@ class Indexer:
 
     def index(self, q: npt.ArrayLike) -> list[Crystal]:
         """`q` is (n, 3), in 1/angstrom, with the beam along +z. The crystal with the most peaks comes first."""
-        vectors = np.ascontiguousarray(q, np.float64)
-        if vectors.size == 0:
-            return []
-        if vectors.ndim != 2 or vectors.shape[1] != 3:
-            raise InputError(f"Scattering vectors must have the shape (n, 3), not {vectors.shape}.")
-        lengths = np.sqrt(np.einsum("ij,ij->i", vectors, vectors))
-        left = _distinct(vectors, lengths, lengths.argsort()[:MAX_PEAKS], self._lattice.spacing)
+        vectors, lengths, left = self._usable(q)
         crystals: list[Crystal] = []
         found: list[Floats] = []
         while len(left) >= MIN_PEAKS + 5 * bool(crystals) and len(found) < self._max_crystals:
@@ -92,10 +81,27 @@ class Indexer:
             found.append(solution.basis)
         return sorted(crystals, key=lambda crystal: -len(crystal.peaks))
 
+    def has_any_lattice(self, q: npt.ArrayLike) -> bool:
+        """Whether the peaks lie on a lattice of whatever cell. It tells a second crystal form from noise."""
+        vectors, _, usable = self._usable(q)
+        return is_periodic(vectors[usable])
+
     def warm_up(self) -> None:
         """Load the kernels, or on the first use after installing, compile them."""
         hkl = np.random.default_rng(0).integers(-5, 6, (40, 3))
         self.index(hkl @ np.linalg.inv(self._lattice.reduced).T)
+
+    def _usable(self, q: npt.ArrayLike) -> tuple[Floats, Floats, npt.NDArray[np.intp]]:
+        """The vectors, their lengths, and which to use, from the shortest on."""
+        vectors = np.ascontiguousarray(q, np.float64) if np.size(q) else np.empty((0, 3))
+        if vectors.ndim != 2 or vectors.shape[1] != 3:
+            raise InputError(f"Scattering vectors must have the shape (n, 3), not {vectors.shape}.")
+        lengths = np.sqrt(np.einsum("ij,ij->i", vectors, vectors))
+        return (
+            vectors,
+            lengths,
+            _distinct(vectors, lengths, lengths.argsort()[:MAX_PEAKS], self._lattice.spacing),
+        )
 
     def _search(self, q: Floats, efforts: tuple[_Effort, ...]) -> _Solution | None:
         best = None

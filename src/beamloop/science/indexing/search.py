@@ -32,7 +32,7 @@ def propose(
     height_step_a = min(step_turns / math.sqrt(along), shapes[0, 0] / 8)
     axes = np.zeros((3, 3))
     axes[0, 0] = axes[1, 1] = axes[2, 2] = 1
-    rings = _shell(shapes[0, 0], shapes[-1, 0], step_a, height_step_a)
+    rings = shell_rings(shapes[0, 0], shapes[-1, 0], step_a, height_step_a)
     firsts = scan_rings(q, axes, rings, step_a, 8 * n_firsts)
     scores = polish(q, firsts)
     bases, counts = np.zeros((n_firsts, 3, 3)), np.zeros(n_firsts)
@@ -52,7 +52,7 @@ def propose(
 
 
 @kernel()
-def _shell(shortest_a: float, longest_a: float, step_a: float, height_step_a: float) -> Floats:
+def shell_rings(shortest_a: float, longest_a: float, step_a: float, height_step_a: float) -> Floats:
     """Rings that cover the upper half of a thick shell. The lower half holds the same vectors, negated."""
     layers = int(longest_a / height_step_a) + 1
     rings = np.empty((layers * (int(longest_a / step_a) + 2), 2))

@@ -1,0 +1,79 @@
+"""Which of a worker's hits run now. Pure: the caller starts and stops the tries.
+
+The most urgent hit gets the next free slot. Slow work of another priority gives its slot back when urgent hits would
+otherwise wait. A try that has overrun badly steps aside: it goes on until its time limit, but no longer counts, so
+that hits which hang cannot block the worker. At most `max(slots, 8)` tries stand aside at once.
+"""
+
+from beamloop.refine.backlog import Backlog, Job, Key
+from beamloop.refine.protocol import MAX_VECTOR_BYTES, Priority, WorkCredit
+
+_SPARE_S = 0.02  # Work held beyond a round trip, for the moments when the broker is busy.
+_MAX_SPARE_HITS = 1000
+_COST_MEMORY_HITS = 100
+_URGENT_WAIT_S = 0.2  # A shorter wait is not worth the work that would be thrown away.
+_OVERTAKEN_COSTS = 4
+_OVERRUN_COSTS, _LEAST_OVERRUN_S = 8, 0.15
+
+
+class Slots:
+    def __init__(self, backlog: Backlog, count: int) -> None:
+        self._backlog = backlog
+        self._count = count
+        self._running: dict[Key, tuple[Job, float]] = {}  # With their starting times, oldest first.
+        self._aside: dict[Key, float] = {}
+        self._cost_s = 1.0  # Until it is known, nothing is held beyond the slots.
+        self._timed = 0
+
+    def credit(self, round_trip_s: float, now: float) -> WorkCredit:
+        spare = min(int(self._count * (round_trip_s + _SPARE_S) / self._cost_s), _MAX_SPARE_HITS)
+        return WorkCredit(
+            self._count, self._cost_s, self._count + len(self._aside) + spare, MAX_VECTOR_BYTES, now
+        )
+
+    def take_back(self) -> list[Key]:
+        """The tries to stop, newest first since they lose least. Their hits wait again."""
+        may_wait = int(_URGENT_WAIT_S * self._count / self._cost_s) + self._count - len(self._running)
+        stopped: list[Key] = []
+        for key, (job, _) in reversed(self._running.items()):
+            if len(self._backlog.waiting[Priority.URGENT]) - len(stopped) <= may_wait:
+                break
+            if job.priority != Priority.URGENT and self._cost_s > _URGENT_WAIT_S:
+                self._backlog.put_back(job)
+                stopped.append(key)
+        return stopped
+
+    def fill(self, now: float) -> list[Job]:
+        """The tries to start."""
+        overrun_before = now - max(_OVERRUN_COSTS * self._cost_s, _LEAST_OVERRUN_S)
+        while self._running and len(self._aside) < max(self._count, 8):
+            key, (_, began) = next(iter(self._running.items()))
+            if began > overrun_before:
+                break
+            del self._running[key]
+            self._aside[key] = began
+        started = []
+        while len(self._running) < self._count and (job := self._backlog.start_next()):
+            self._running[job.key] = job, now
+            started.append(job)
+        return started
+
+    def finished(self, key: Key, now: float, completed: bool) -> None:
+        """A try that hung or crashed is not `completed`, and says nothing about this machine's speed."""
+        began = self._vacate(key)
+        if completed:
+            self._learn(now - began)
+
+    def stopped(self, key: Key, now: float) -> None:
+        """On a machine that has turned slow, every try is overtaken by a hedge. So a long one counts as it is."""
+        held_s = now - self._vacate(key)
+        if held_s > _OVERTAKEN_COSTS * self._cost_s:
+            self._learn(held_s, memory=self._count)
+
+    def _vacate(self, key: Key) -> float:
+        return self._aside.pop(key) if key in self._aside else self._running.pop(key)[1]
+
+    def _learn(self, held_s: float, memory: int = _COST_MEMORY_HITS) -> None:
+        self._timed = min(self._timed + 1, memory)
+        self._cost_s += (max(held_s, 1e-5) - self._cost_s) / self._timed
+        self._timed -= memory < _COST_MEMORY_HITS  # The next whole try outweighs such a guess.
