@@ -20,6 +20,7 @@ from beamloop.model.commands import Command
 from beamloop.net.calls import Router
 from beamloop.sim.store import run_store
 from beamloop.sim.virtual import World
+from beamloop.storage.service import Storage
 
 RATE_HZ = 10_000
 START = {"jet_um": 0.0, "dilution": 4.0, "sample": "lysozyme"}
@@ -121,7 +122,7 @@ class Instrument:
 
 
 class Bench:
-    def __init__(self, seed=0, agents=2, sample_lag_s=0.5, **instrument):
+    def __init__(self, seed=0, agents=2, edges=3, sample_lag_s=0.5, **instrument):
         knobs = {
             "jet_um": KnobConfig((-200.0, 200.0)),
             "dilution": KnobConfig((0.1, 64.0), lag_s=0.2),
@@ -130,6 +131,7 @@ class Bench:
         config = InstrumentConfig("instrument:1", "instrument:1", knobs, **instrument)
         nodes = [Node("store0", "store", "store0:1")]
         nodes += [Node(f"agent{n}", "agent", f"agent{n}:1") for n in range(agents)]
+        nodes += [Node(f"edge{n}", "edge", f"edge{n}:1") for n in range(edges)]
         self.cluster = Cluster(DetectorConfig("g", RATE_HZ), config, IndexingConfig("c"), tuple(nodes))
         self.world = World(seed)
         self.instrument = Instrument(self.world, config)
@@ -149,13 +151,16 @@ class Bench:
         self.world.run(whole())
 
     def start(self):
-        programs = {"store": run_store, "agent": agent_node.run}
+        programs = {"store": run_store, "agent": agent_node.run, "edge": self.edge}
         for node in self.cluster.node:
             self.world.start(node.name, lambda host, node=node: programs[node.role](host, self.cluster, node))
         self.world.start("instrument", self.instrument.serve)
         client = self.world.host("client")
         self.store, self.steering = open_store(client, self.cluster), Steering(client, self.cluster)
         client.spawn(self.map.follow(client, self.store, self._watch_ends))
+
+    async def edge(self, host, cluster, node):
+        await Storage(host, node, cluster.nodes("edge")).run()
 
     async def until(self, condition, within_s=30):
         async with asyncio.timeout(within_s):

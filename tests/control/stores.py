@@ -2,17 +2,23 @@
 
 import asyncio
 import itertools
-from contextlib import suppress
+import shutil
+from contextlib import closing, suppress
+
+import pytest
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig, StoreConfig
 from beamloop.control import store_node
-from beamloop.control.store import open_store
+from beamloop.control.store import Store, open_store
 from beamloop.deploy.layout import free_addresses
 from beamloop.errors import Unreachable
-from beamloop.net.real import RealHost
+from beamloop.net.access import host_in
+from beamloop.net.credentials import make_credentials
+
+needs_etcd = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not installed")
 
 
 async def patiently(attempt):
@@ -24,24 +30,30 @@ async def patiently(attempt):
 
 
 class RealStores:
-    def __init__(self, kind, folder):
+    def __init__(self, kind, folder, *, witnessed=False, credentials=False, **store):
         addresses = itertools.islice(free_addresses(), 1 if kind == "sqlite" else 3)
         nodes = tuple(Node(f"store{n}", "store", address) for n, address in enumerate(addresses))
+        self.names = [node.name for node in nodes]
+        if witnessed:
+            nodes += (Node("agent", "agent", "127.0.0.1:2"), Node("edge", "edge", "127.0.0.1:4"))
+        if credentials:
+            make_credentials(folder / "credentials")
         self.cluster = Cluster(
             DetectorConfig("g", 1.0),
             InstrumentConfig("127.0.0.1:1"),
             IndexingConfig("c"),
             nodes,
-            store=StoreConfig(kind),
+            store=StoreConfig(kind, **store),
+            credentials="credentials" if credentials else None,
             folder=str(folder),
         )
         self.running, self.clients = {}, []
 
     def host(self, name):
-        return RealHost(name, self.cluster.path("data") / name)
+        return host_in(self.cluster, name)
 
-    def client(self):
-        self.clients.append(open_store(self.host("client"), self.cluster))
+    def client(self, restoring=False):
+        self.clients.append(open_store(self.host("client"), self.cluster, restoring=restoring))
         return self.clients[-1]
 
     def start(self, name):
@@ -57,16 +69,21 @@ class RealStores:
 
     async def restart_all(self):
         await self.stop(*self.running)
-        for node in self.cluster.node:
-            self.start(node.name)
+        for name in self.names:
+            self.start(name)
+
+    async def all_serving(self):
+        for name in self.running:
+            with closing(Store(self.host("client"), [self.cluster.named(name).address], True)) as store:
+                await patiently(lambda store=store: store.get("anything"))
 
     def run(self, story):
         async def whole():
             async with asyncio.TaskGroup() as self.tasks:
-                for node in self.cluster.node:
-                    self.start(node.name)
+                for name in self.names:
+                    self.start(name)
                 store = self.client()
-                await patiently(lambda: store.get("anything"))
+                await self.all_serving()
                 await story(store)
                 for client in self.clients:
                     client.close()

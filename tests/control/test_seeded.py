@@ -41,9 +41,15 @@ async def meddle(bench, random):
 
 
 async def break_one(bench, random):
-    world, names = bench.world, [node.name for node in bench.cluster.node]
+    world, names = bench.world, ["store0", "agent0", "agent1", "store0", "agent0", "agent1", "edge0"]
     name, for_s = random.choice(names), random.choice([0.05, 0.5, 1.0, 3.0])
-    match random.choice(["kill", "power_loss", "pause", "partition"]):
+    match random.choice(["kill", "power_loss", "pause", "partition", "wipe", "rollback"]):
+        case "rollback":
+            old = world.disks[name].snapshot()
+            await asyncio.sleep(random.choice([0.1, 2.0]))
+            world.rollback(name, old)
+            await asyncio.sleep(for_s)
+            world.start(name)
         case "pause":
             world.pause(name)
             await asyncio.sleep(for_s)

@@ -7,10 +7,10 @@ import pytest
 
 from beamloop.control.lease import Deposed, acquire
 from beamloop.control.store import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
-from tests.control.stores import RealStores, patiently
+from tests.control.stores import RealStores, needs_etcd, patiently
 
 
-@pytest.fixture(params=["sqlite"])
+@pytest.fixture(params=["sqlite", pytest.param("etcd", marks=[pytest.mark.system, needs_etcd])])
 def stores(request, tmp_path):
     return RealStores(request.param, tmp_path)
 

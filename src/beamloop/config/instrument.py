@@ -1,12 +1,14 @@
 """`[instrument]`: the frame counter and the knobs. `[store]`: where the control state lives."""
 
 from typing import Annotated, Literal
+from urllib.parse import urlsplit
 
 import msgspec
 
 from beamloop.config.section import Section
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
+_LOOPBACK = ("127.0.0.1", "localhost", "::1")
 
 
 class KnobConfig(Section, frozen=True):
@@ -30,3 +32,20 @@ class InstrumentConfig(Section, frozen=True):
 
 class StoreConfig(Section, frozen=True):
     kind: Literal["sqlite", "etcd"] = "sqlite"
+    endpoints: tuple[
+        str, ...
+    ] = ()  # The client URLs of an existing etcd cluster. None: store nodes run their own.
+    prefix: str = "beamloop"  # Keys lie below it. Two clusters that share an etcd need different ones.
+    authority: str | None = None  # PEM files, for `https` endpoints.
+    certificate: str | None = None
+    key: str | None = None
+
+    def __post_init__(self) -> None:
+        if self.endpoints and self.kind != "etcd":
+            raise ValueError('`endpoints` goes with kind = "etcd"')
+        for url in self.endpoints:
+            parts = urlsplit(url)
+            if parts.scheme != "https" and not (parts.scheme == "http" and parts.hostname in _LOOPBACK):
+                raise ValueError(
+                    f"whoever can write to etcd can move motors, so {url} must be an https:// URL"
+                )

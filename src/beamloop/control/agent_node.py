@@ -1,46 +1,97 @@
-"""The `agent` role. One agent is active, and any others stand by."""
+"""The `agent` role. One agent is active and any others stand by. Any of them can open a sealed store."""
 
-from contextlib import closing
+import asyncio
+import logging
+from contextlib import ExitStack, closing
+from typing import NoReturn
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.agent.devices import Devices
+from beamloop.control.agent.restoring import restore
 from beamloop.control.agent.tenure import Tenure, resume
+from beamloop.control.agent.witness import Witness
+from beamloop.control.epoch_map import EpochMap
 from beamloop.control.lease import Lease, lead
 from beamloop.control.steering import CommandDecided, SubmitCommand
 from beamloop.control.store import open_store
-from beamloop.errors import Refused
+from beamloop.control.store.protocol import SEAL_KEY
+from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Router
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
 
+log = logging.getLogger(__name__)
+
+LEASE = "agent"
+SEAL_POLL_S = 0.1
+STANDBY_DELAY_S = 0.4  # The active agent remembers the newest watermark, so it gets to restore first.
+
 
 async def run(host: Host, cluster: Cluster, node: Node) -> None:
-    tenure: Tenure | None = None
+    with ExitStack() as stack:
+        await Agent(host, cluster, stack).run(node.address)
 
-    async def serve(lease: Lease) -> None:
-        nonlocal tenure
+
+class Agent:
+    def __init__(self, host: Host, cluster: Cluster, stack: ExitStack) -> None:
+        self._host = host
+        self._cluster = cluster
+        self._store = stack.enter_context(closing(open_store(host, cluster)))
+        self._sealed_store = stack.enter_context(closing(open_store(host, cluster, restoring=True)))
+        self._witness = stack.enter_context(closing(Witness(host, cluster.nodes("edge"))))
+        self._devices = stack.enter_context(closing(Devices(host, cluster.instrument)))
+        self._map = EpochMap()
+        self._tenure: Tenure | None = None
+        self._seal_trouble: str | None = None
+
+    async def run(self, address: str) -> None:
+        router = Router()
+        router.call(SubmitCommand, self._submit)
+        answer_health(router, self._health)
+        async with self._host.listen(address, router), asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._map.follow(self._host, self._store))
+            tasks.create_task(self._keep_restoring())
+            await lead(self._host, self._store, LEASE, self._serve)
+
+    async def _serve(self, lease: Lease) -> None:
         try:
-            tenure = Tenure(
-                host, store, lease, devices, await resume(host, cluster.instrument, store, lease.term)
-            )
-            await tenure.run()
+            committer, sequencer = await resume(self._host, self._cluster, self._store, lease, self._witness)
+            self._tenure = Tenure(self._host, self._store, lease.term, self._devices, sequencer, committer)
+            await self._tenure.run()
         finally:
-            tenure = None
+            self._tenure = None
 
-    async def submit(request: SubmitCommand, _: memoryview) -> CommandDecided:
-        if tenure is None:
+    async def _keep_restoring(self) -> NoReturn:
+        while True:
+            seal = trouble = None
+            try:
+                if not self._hears_beats() and (seal := await self._sealed_store.get(SEAL_KEY)):
+                    await self._restore(seal)
+            except BeamloopError as error:
+                trouble = (
+                    f"The control store is closed until it is known to be current. {error}" if seal else None
+                )
+            if trouble and trouble != self._seal_trouble:
+                log.warning(trouble)
+            self._seal_trouble = trouble
+            await asyncio.sleep(SEAL_POLL_S)
+
+    def _hears_beats(self) -> bool:
+        return self._map.heard_at is not None and self._host.now() < self._map.heard_at + SEAL_POLL_S
+
+    async def _restore(self, seal: bytes) -> None:
+        if self._tenure is None and self._map.watermark:
+            await asyncio.sleep(STANDBY_DELAY_S)
+        sent = self._tenure.committer.sent if self._tenure else None
+        await restore(self._sealed_store, self._witness, seal, [self._map.watermark, sent])
+
+    async def _submit(self, request: SubmitCommand, _: memoryview) -> CommandDecided:
+        if self._tenure is None:
             raise Refused("No agent is active.")
-        return CommandDecided(await tenure.submit(request))
+        return CommandDecided(await self._tenure.submit(request))
 
-    def health() -> Health:
-        if tenure is None:
-            return Health(active=False)
-        gauges = {"commands_total": float(tenure.sequencer.head.decisions)}
-        return Health(gauges=gauges, alarms=tuple(tenure.troubles.values()))
-
-    router = Router()
-    router.call(SubmitCommand, submit)
-    answer_health(router, health)
-    with closing(open_store(host, cluster)) as store, closing(Devices(host, cluster.instrument)) as devices:
-        async with host.listen(node.address, router):
-            await lead(host, store, "agent", serve)
+    def _health(self) -> Health:
+        tenure = self._tenure
+        alarms = tuple(filter(None, [self._seal_trouble, *(tenure.alarms() if tenure else ())]))
+        gauges = {"commands_total": float(tenure.sequencer.head.decisions)} if tenure else {}
+        return Health(active=tenure is not None, gauges=gauges, alarms=alarms)

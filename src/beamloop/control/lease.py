@@ -7,7 +7,7 @@ request.
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from typing import NoReturn
 
@@ -24,6 +24,10 @@ RENEW_S = 0.1
 EXPIRY_S = 0.6
 POLL_S = 0.05
 
+# A restored store may have forgotten terms, so it starts them again this far above the highest that is known.
+_TERMS_SKIPPED = 10_000
+_FLOOR_KEY = PREFIX + "/floor"
+
 
 class Deposed(BeamloopError):
     """Another node holds the lease now. The commit took no effect."""
@@ -38,6 +42,16 @@ class Holder(msgspec.Struct, frozen=True):
 
 def holder_in(entry: bytes) -> Holder:
     return msgspec.json.decode(entry, type=Holder)
+
+
+def ending_all(entries: Mapping[str, bytes], known_term: int) -> Writes:
+    """The writes that end every lease among these entries, and keep all later terms above all earlier ones."""
+    holders = {
+        key: holder_in(it) for key, it in entries.items() if key.startswith(PREFIX) and key != _FLOOR_KEY
+    }
+    highest = max(known_term, int(entries.get(_FLOOR_KEY, 0)), *(holder.term for holder in holders.values()))
+    floor = (highest // _TERMS_SKIPPED + 1) * _TERMS_SKIPPED if highest else 0
+    return {**dict.fromkeys(holders), _FLOOR_KEY: b"%d" % floor}
 
 
 class Lease:
@@ -86,14 +100,15 @@ async def acquire(host: Host, store: Store, name: str) -> Lease:
     silent_s = 0.0
     while True:
         try:
-            entry = await store.get(key)
+            entries = await store.read(keys=[key, _FLOOR_KEY])
+            entry, floor = entries.get(key), entries.get(_FLOOR_KEY)
             # Only time in which the store answered counts as silence: the holder could not renew otherwise.
             silent_s = silent_s + POLL_S if entry == seen else 0.0
             seen = entry
             holder = holder_in(entry) if entry else None
             if holder is None or holder.node == host.name or silent_s >= EXPIRY_S:
-                mine = Holder(host.name, holder.term + 1 if holder else 1, token, 0)
-                if await store.commit({key: entry}, {key: msgspec.json.encode(mine)}):
+                mine = Holder(host.name, (holder.term if holder else int(floor or 0)) + 1, token, 0)
+                if await store.commit({key: entry, _FLOOR_KEY: floor}, {key: msgspec.json.encode(mine)}):
                     return Lease(host, store, name, mine)
         except Unreachable:
             silent_s = min(silent_s, EXPIRY_S / 2)

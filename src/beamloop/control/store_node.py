@@ -3,7 +3,7 @@
 from contextlib import closing
 
 from beamloop.config.cluster import Cluster, Node
-from beamloop.control.store.server import Database, StoreServer
+from beamloop.control.store.server import StoreServer
 from beamloop.control.store.single import File, SingleDatabase
 from beamloop.control.store.sqlite import SqliteFile
 from beamloop.errors import InputError
@@ -14,16 +14,17 @@ from beamloop.net.host import Host
 
 
 async def run(host: Host, cluster: Cluster, node: Node, *, file: File | None = None) -> None:
+    witnessed = bool(cluster.nodes("agent") and cluster.nodes("edge"))
+    if cluster.store.kind == "etcd":
+        from beamloop.control.store.etcd.node import serve  # Its HTTP client takes a while to import.
+
+        await serve(host, cluster, node, witnessed=witnessed)
+        return
     if len(cluster.nodes("store")) > 1:
         raise InputError('SQLite takes one store node. Remove the others, or set [store] kind = "etcd".')
-    folder = folder_of(cluster, node.name)
-    with closing(SqliteFile(folder / "control.sqlite")) as sqlite:
-        await _serve(host, node, SingleDatabase(host, file or sqlite))
-
-
-async def _serve(host: Host, node: Node, database: Database) -> None:
-    router = Router()
-    answer_health(router, database.health)
-    StoreServer(database, router)
-    async with host.listen(node.address, router):
-        await database.run()
+    with closing(SqliteFile(folder_of(cluster, node.name) / "control.sqlite")) as sqlite:
+        database, router = SingleDatabase(host, file or sqlite), Router()
+        answer_health(router, database.health)
+        StoreServer(database, router, host.random, witnessed=witnessed)
+        async with host.listen(node.address, router):
+            await database.run()

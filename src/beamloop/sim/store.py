@@ -1,6 +1,7 @@
 """The store node under virtual time: the real server, with a file on the virtual disk in place of SQLite."""
 
 import msgspec
+import xxhash
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control import store_node
@@ -19,7 +20,9 @@ class VirtualFile:
         self._entries: dict[str, bytes] = {}
 
     def load(self) -> dict[str, bytes]:
-        stored = ENTRIES.decode(self._disk.read(_NAME)) if _NAME in self._disk.sizes() else {}
+        """Like SQLite's, a damaged file counts as empty."""
+        data = self._disk.read(_NAME) if _NAME in self._disk.sizes() else b""
+        stored = ENTRIES.decode(data[8:]) if xxhash.xxh3_64_digest(data[8:]) == data[:8] else {}
         self._entries = {key: value for key, value in stored.items() if value is not None}
         return self._entries
 
@@ -27,7 +30,8 @@ class VirtualFile:
         self._entries = {
             key: value for key, value in {**self._entries, **writes}.items() if value is not None
         }
-        self._disk.replace(_NAME, msgspec.msgpack.encode(self._entries))
+        body = msgspec.msgpack.encode(self._entries)
+        self._disk.replace(_NAME, xxhash.xxh3_64_digest(body), body)
 
 
 async def run_store(host: Host, cluster: Cluster, node: Node) -> None:

@@ -55,6 +55,7 @@ class Sequencer:
         self._series_ended = False
         # Which knobs' lags the transition must wait for. A successor cannot know what was touched before it came.
         self._touched = set() if self.steady else set(config.knobs)
+        self._write(now)  # The witness must know of this term before any of its watermarks is seen.
 
     @property
     def steady(self) -> bool:

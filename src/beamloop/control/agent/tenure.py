@@ -5,20 +5,21 @@ motor does not hold up the watermark.
 """
 
 import asyncio
-import itertools
 import logging
 from contextlib import suppress
 from typing import NamedTuple, NoReturn
 
 import msgspec
 
-from beamloop.config.instrument import InstrumentConfig
+from beamloop.config.cluster import Cluster
 from beamloop.control import epoch_map
+from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import HEAD_KEY, Head
 from beamloop.control.agent.timeline import Timeline
+from beamloop.control.agent.witness import SEQUENCE_KEY, Witness
 from beamloop.control.lease import Lease
 from beamloop.control.steering import SubmitCommand, read_decision
 from beamloop.control.store import Store
@@ -31,7 +32,6 @@ log = logging.getLogger(__name__)
 BEAT_S = 0.025
 SETTLING_POLL_S = 0.005
 RETRY_S = 0.03
-CHANGES_PER_COMMIT = 8
 MAX_WAITING_COMMANDS = 64  # Beyond it, commands are refused.
 COMMAND_WAIT_S = 1.0  # A command that has waited this long for its turn is dropped undecided.
 
@@ -41,34 +41,53 @@ class _Waiting(NamedTuple):
     reply: asyncio.Future[Reply]
 
 
-async def resume(host: Host, config: InstrumentConfig, store: Store, term: int) -> Sequencer:
-    entries = await store.read(keys=[HEAD_KEY], prefixes=[epoch_map.PREFIX])
+async def resume(
+    host: Host, cluster: Cluster, store: Store, lease: Lease, witness: Witness
+) -> tuple[Committer, Sequencer]:
+    entries = await store.read(keys=[HEAD_KEY, SEQUENCE_KEY], prefixes=[epoch_map.PREFIX])
     head = msgspec.json.decode(entries.pop(HEAD_KEY, b"{}"), type=Head)
+    sequence = int(entries.pop(SEQUENCE_KEY, 0))
     known = epoch_map.EpochMap()
     known.apply(entries, None)
     if known.current is None:
         head.runs = {}  # A run is minted only together with its first epoch.
-    return Sequencer(config, head, Timeline(config, term, known.current, known.watermark), host.now())
+    timeline = Timeline(cluster.instrument, lease.term, known.current, known.watermark)
+    sequencer = Sequencer(cluster.instrument, head, timeline, host.now())
+    return Committer(host, lease, witness, sequencer, sequence), sequencer
 
 
 class Tenure:
     def __init__(
-        self, host: Host, store: Store, lease: Lease, devices: Devices, sequencer: Sequencer
+        self,
+        host: Host,
+        store: Store,
+        term: int,
+        devices: Devices,
+        sequencer: Sequencer,
+        committer: Committer,
     ) -> None:
         self.sequencer = sequencer
-        self.troubles: dict[str, str] = {}
+        self.committer = committer
+        self._troubles: dict[str, str] = {}
         self._host = host
         self._store = store
-        self._lease = lease
+        self._term = term
         self._devices = devices
         self._commands: asyncio.Queue[_Waiting] = asyncio.Queue(MAX_WAITING_COMMANDS)
-        self._commit_due = asyncio.Event()
-        self._committed = asyncio.Event()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for loop in (self._keep_reading, self._keep_committing, self._keep_ordering, self._keep_deciding):
+            for loop in (
+                self._keep_reading,
+                self.committer.keep_committing,
+                self.committer.keep_marking,
+                self._keep_ordering,
+                self._keep_deciding,
+            ):
                 tasks.create_task(loop())
+
+    def alarms(self) -> list[str | None]:
+        return [*self._troubles.values(), self.committer.trouble]
 
     async def submit(self, request: SubmitCommand) -> Reply:
         waiting = _Waiting(request, asyncio.get_running_loop().create_future())
@@ -91,8 +110,8 @@ class Tenure:
                 counted and (self.sequencer.steady or began >= beat_at)
             ):
                 beat_at = began + BEAT_S
-                self._commit_due.set()
-            await asyncio.sleep(BEAT_S if self.sequencer.steady or self.troubles else SETTLING_POLL_S)
+                self.committer.beat()
+            await asyncio.sleep(BEAT_S if self.sequencer.steady or self._troubles else SETTLING_POLL_S)
 
     async def _read_counter(self) -> bool:
         sequencer, sent = self.sequencer, self._host.now()
@@ -113,7 +132,7 @@ class Tenure:
     async def _read_knobs(self) -> None:
         sent = self._host.now()
         try:
-            reading = await self._devices.read_knobs(self._lease.term)
+            reading = await self._devices.read_knobs(self._term)
         except BeamloopError as error:
             self._note("knobs", f"The knobs cannot be read: {error}")
             self.sequencer.on_knobs_silent(self._host.now())
@@ -121,41 +140,16 @@ class Tenure:
         self._note("knobs", None)
         self.sequencer.on_knobs(reading, Span(sent, self._host.now()))
 
-    async def _keep_committing(self) -> NoReturn:
-        changes = self.sequencer.changes
-        while True:
-            if not changes.uncommitted:
-                await self._commit_due.wait()
-            self._commit_due.clear()
-            taken = list(itertools.islice(changes.uncommitted, CHANGES_PER_COMMIT))
-            writes = {key: value for change in taken for key, value in change.items()}
-            if len(taken) == len(changes.uncommitted):
-                writes |= epoch_map.map_writes([], self.sequencer.watermark(self._host.now()))
-            try:
-                await self._lease.commit(writes)
-            except Unreachable:
-                await asyncio.sleep(RETRY_S)
-                continue
-            changes.mark_committed(len(taken))
-            self._committed.set()
-            self._committed = asyncio.Event()
-
-    async def _flush(self) -> None:
-        changes, newest = self.sequencer.changes, self.sequencer.changes.newest
-        while changes.committed < newest:
-            self._commit_due.set()
-            await self._committed.wait()
-
     async def _keep_ordering(self) -> NoReturn:
         while True:
             if (order := self.sequencer.order_due(self._host.now())) is None:
-                await self._committed.wait()
+                await self.committer.next_commit()
                 continue
-            await self._flush()
+            await self.committer.flush()
             if order != self.sequencer.order_due(self._host.now()):
                 continue
             try:
-                await self._devices.order(self._lease.term, order)
+                await self._devices.order(self._term, order)
                 self.sequencer.on_ordered(order, "", self._host.now())
             except Refused as error:
                 self.sequencer.on_ordered(order, str(error), self._host.now())
@@ -174,7 +168,7 @@ class Tenure:
                 reply = self.sequencer.decide(
                     command, request.sender, earlier, bool(predecessor), self._host.now()
                 )
-                await self._flush()
+                await self.committer.flush()
                 log.info(
                     "command %.200r by %.200r from %.200r: %s", command.id, command.by, request.sender, reply
                 )
@@ -183,8 +177,8 @@ class Tenure:
 
     def _note(self, subject: str, trouble: str | None) -> None:
         if trouble is None:
-            self.troubles.pop(subject, None)
+            self._troubles.pop(subject, None)
             return
-        if subject not in self.troubles:
+        if subject not in self._troubles:
             log.warning(trouble)
-        self.troubles[subject] = trouble
+        self._troubles[subject] = trouble

@@ -19,6 +19,7 @@ from beamloop.control.store.protocol import (
     StoreWatch,
     Update,
     Writes,
+    size_bytes,
 )
 from beamloop.errors import Corrupt, InputError, Refused, Unreachable
 from beamloop.net.calls import Caller, expect, receive_within, session
@@ -33,7 +34,8 @@ RETRY_S = 0.03
 
 
 class Store:
-    def __init__(self, host: Host, addresses: Sequence[str]) -> None:
+    def __init__(self, host: Host, addresses: Sequence[str], restoring: bool) -> None:
+        self._restoring = restoring
         self._host = host
         self._callers = [Caller(host, address) for address in addresses]
         self._current = host.random.randrange(len(addresses))
@@ -47,15 +49,17 @@ class Store:
         return await self.read(prefixes=prefixes)
 
     async def read(self, *, keys: Sequence[str] = (), prefixes: Sequence[str] = ()) -> dict[str, bytes]:
-        packet = await self._exchange(StoreRead(tuple(keys), tuple(prefixes)), StoreEntries)
+        packet = await self._exchange(StoreRead(tuple(keys), tuple(prefixes), self._restoring), StoreEntries)
         return {key: value for key, value in ENTRIES.decode(packet.payload).items() if value is not None}
 
     async def commit(self, expected: Writes, writes: Writes) -> bool:
         """Make all the writes if every expected key has exactly that value; otherwise none."""
-        size = sum(len(key) + len(value or b"") for part in (expected, writes) for key, value in part.items())
+        size = size_bytes(expected) + size_bytes(writes)
         if max(len(expected), len(writes)) > MAX_COMMIT_KEYS or size > MAX_COMMIT_BYTES:
             raise ValueError(f"A commit of {len(writes)} keys and {size} bytes is over the store's limits.")
-        packet = await self._exchange(StoreCommit(dict(expected), dict(writes)), StoreCommitted)
+        packet = await self._exchange(
+            StoreCommit(dict(expected), dict(writes), self._restoring), StoreCommitted
+        )
         return expect(packet, StoreCommitted).applied
 
     async def watch(self, *prefixes: str) -> AsyncGenerator[Update, None]:
@@ -108,8 +112,8 @@ class Store:
             self._failures = min(self._failures + (not isinstance(error, Refused)), 100)
 
 
-def open_store(host: Host, cluster: Cluster) -> Store:
-    """Nothing is dialled yet. Use it within `contextlib.closing`."""
+def open_store(host: Host, cluster: Cluster, *, restoring: bool = False) -> Store:
+    """Nothing is dialled yet. Use it within `contextlib.closing`. `restoring` gets past a seal."""
     if not (nodes := cluster.nodes("store")):
         raise InputError('The cluster has no control store. Add a [[node]] with role = "store".')
-    return Store(host, [node.address for node in nodes])
+    return Store(host, [node.address for node in nodes], restoring)

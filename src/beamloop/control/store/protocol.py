@@ -13,10 +13,16 @@ MAX_COMMIT_BYTES = 1 << 20
 
 HEARTBEAT_S = 0.15  # A watch that has nothing to report says so this often.
 
+SEAL_KEY = "sealed"
+
 Writes: TypeAlias = Mapping[str, bytes | None]
 """None stands for an absent key."""
 
 ENTRIES = msgspec.msgpack.Decoder(dict[str, bytes | None])
+
+
+def size_bytes(writes: Writes) -> int:
+    return sum(len(key) + len(value or b"") for key, value in writes.items())
 
 
 class Update(NamedTuple):
@@ -29,6 +35,7 @@ class Update(NamedTuple):
 class StoreRead(Message, frozen=True):
     keys: tuple[str, ...] = ()
     prefixes: tuple[str, ...] = ()
+    restoring: bool = False  # Also while the store is sealed.
 
 
 class StoreWatch(Message, frozen=True):
@@ -42,6 +49,7 @@ class StoreEntries(Message, frozen=True):
 class StoreCommit(Message, frozen=True):
     expect: dict[str, bytes | None]
     writes: dict[str, bytes | None]
+    restoring: bool = False
 
 
 class StoreCommitted(Message, frozen=True):

@@ -43,6 +43,7 @@ class SingleDatabase:
         self._file = file
         self._waiting: list[_Commit] = []
         self._work = asyncio.Event()
+        self._doubted = True
         self._trouble: str | None = "The control store is starting."
 
     async def run(self) -> NoReturn:
@@ -50,7 +51,7 @@ class SingleDatabase:
             try:
                 entries = await self._host.offload(self._file.load)
                 self.table.apply(dict.fromkeys(self.table.entries) | entries)
-                self._trouble = None
+                self._trouble, self._doubted = None, True
                 while True:
                     await self._work.wait()
                     self._work.clear()
@@ -77,6 +78,15 @@ class SingleDatabase:
         if (applied := await commit.applied) is None:
             raise Unreachable(self._trouble)
         return applied
+
+    def doubted(self) -> bool:
+        return self._doubted
+
+    async def vouched_for(self) -> bool:
+        return False
+
+    def trust(self) -> None:
+        self._doubted = False
 
     def health(self) -> Health:
         alarms = (self._trouble,) if self._trouble else ()

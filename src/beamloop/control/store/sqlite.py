@@ -1,13 +1,27 @@
-"""The store's entries in an SQLite file, with a write-ahead log that is synced at every commit."""
+"""The store's entries in an SQLite file, with a write-ahead log that is synced at every commit.
 
+A damaged file is set aside. The store then starts empty, and is rebuilt from the witness.
+"""
+
+import logging
 import sqlite3
 import threading
+from contextlib import suppress
 from pathlib import Path
+
+import xxhash
 
 from beamloop.control.store.protocol import Writes
 from beamloop.errors import InputError
 
+log = logging.getLogger(__name__)
+
 FORMAT_VERSION = 1
+_DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+
+
+def _checksum(key: str, value: bytes) -> bytes:
+    return xxhash.xxh3_64_digest(key.encode() + b"\0" + value)
 
 
 class SqliteFile:
@@ -29,11 +43,19 @@ class SqliteFile:
                 PRAGMA journal_mode = WAL;
                 PRAGMA synchronous = FULL;
                 PRAGMA user_version = {FORMAT_VERSION};
-                CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL);
+                CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB, checksum BLOB);
                 """
             )
-            return dict(connection.execute("SELECT key, value FROM entries"))
+            rows = connection.execute("SELECT key, value, checksum FROM entries").fetchall()
+            if connection.execute("PRAGMA integrity_check").fetchone() != ("ok",) or any(
+                not isinstance(value, bytes) or _checksum(str(key), value) != checksum
+                for key, value, checksum in rows
+            ):
+                return self._begin_again("it fails its checksums")
+            return {key: value for key, value, _ in rows}
         except sqlite3.Error as error:
+            if getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF in _DAMAGE:
+                return self._begin_again(str(error))
             raise OSError(f"{self._path}: {error}") from error
 
     def close(self) -> None:
@@ -50,6 +72,16 @@ class SqliteFile:
                     if value is None:
                         connection.execute("DELETE FROM entries WHERE key = ?", (key,))
                     else:
-                        connection.execute("REPLACE INTO entries VALUES (?, ?)", (key, value))
+                        connection.execute(
+                            "REPLACE INTO entries VALUES (?, ?, ?)", (key, value, _checksum(key, value))
+                        )
         except sqlite3.Error as error:
             raise OSError(f"{self._path}: {error}") from error
+
+    def _begin_again(self, damage: str) -> dict[str, bytes]:
+        self.close()
+        log.error("%s is damaged (%s). It is kept as .damaged, and the store is rebuilt.", self._path, damage)
+        for suffix in ("-wal", ""):
+            with suppress(FileNotFoundError):
+                Path(f"{self._path}{suffix}").replace(f"{self._path}.damaged{suffix}")
+        return self.load()

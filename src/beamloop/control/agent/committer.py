@@ -1,0 +1,96 @@
+"""Carries the sequencer's changes to the witness and then to the store, in order, and the watermark with them."""
+
+import asyncio
+import itertools
+from contextlib import suppress
+from typing import NoReturn
+
+from beamloop.control.agent.sequencer import Sequencer
+from beamloop.control.agent.witness import SEQUENCE_KEY, Entry, Mark, Witness
+from beamloop.control.epoch_map import map_writes
+from beamloop.control.lease import Lease
+from beamloop.errors import Unreachable
+from beamloop.model.epochs import Watermark
+from beamloop.net.host import Host
+
+CHANGES_PER_COMMIT = 8
+MARK_EVERY_S = 2.0
+RETRY_S = 0.03
+
+
+class Committer:
+    def __init__(
+        self, host: Host, lease: Lease, witness: Witness, sequencer: Sequencer, sequence: int
+    ) -> None:
+        self.sent: Watermark | None = None  # The newest that the store may have.
+        self.trouble: str | None = None
+        self._host = host
+        self._lease = lease
+        self._witness = witness
+        self._sequencer = sequencer
+        self._first = self._next = sequence + 1
+        self._confirmed: Watermark | None = None
+        self._due = asyncio.Event()
+        self._committed = asyncio.Event()
+
+    def beat(self) -> None:
+        self._due.set()
+
+    async def next_commit(self) -> None:
+        await self._committed.wait()
+
+    async def flush(self) -> None:
+        """Wait until every change made so far is committed."""
+        changes, newest = self._sequencer.changes, self._sequencer.changes.newest
+        while changes.committed < newest:
+            self.beat()
+            await self.next_commit()
+
+    async def keep_committing(self) -> NoReturn:
+        changes = self._sequencer.changes
+        while True:
+            if not changes.uncommitted:
+                await self._due.wait()
+            self._due.clear()
+            taken = list(itertools.islice(changes.uncommitted, CHANGES_PER_COMMIT))
+            writes = {key: value for change in taken for key, value in change.items()}
+            if writes:
+                writes[SEQUENCE_KEY] = b"%d" % self._next
+                await self._witnessed(Entry(self._lease.term, self._first, self._next, writes))
+                self._next += 1
+            await self._commit(writes, len(taken))
+            changes.mark_committed(len(taken))
+            self._committed.set()
+            self._committed = asyncio.Event()
+
+    async def keep_marking(self) -> NoReturn:
+        marked = None
+        while True:
+            await asyncio.sleep(MARK_EVERY_S)
+            if (mark := self._confirmed) and (mark.run, mark.frame) != marked:
+                with suppress(Unreachable):
+                    await self._witness.save(Mark(mark))
+                    marked = mark.run, mark.frame
+
+    async def _witnessed(self, entry: Entry) -> None:
+        while True:
+            try:
+                await self._witness.save(entry)
+                self.trouble = None
+                return
+            except Unreachable as error:
+                self.trouble = f"Epochs and commands wait until two edge nodes can save them: {error}"
+            await asyncio.sleep(RETRY_S)
+
+    async def _commit(self, writes: dict[str, bytes], changes: int) -> None:
+        while True:
+            # The present watermark may lie beyond a boundary that is not part of this commit.
+            all_taken = changes == len(self._sequencer.changes.uncommitted)
+            mark = self._sequencer.watermark(self._host.now()) if all_taken else None
+            self.sent = mark or self.sent
+            writes = writes | map_writes([], mark)
+            with suppress(Unreachable):
+                await self._lease.commit(writes)
+                self._confirmed = mark or self._confirmed
+                return
+            await asyncio.sleep(RETRY_S)

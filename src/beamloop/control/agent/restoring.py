@@ -1,0 +1,58 @@
+"""Brings a sealed store up to date from the witness, and opens it.
+
+A store seals itself whenever it cannot vouch for its own past. Every step here is conditional on that very seal, so
+any number of agents may try at once, or die half-way. Opening the store ends all leases.
+"""
+
+import logging
+from collections.abc import Iterable
+
+import msgspec
+
+from beamloop.control import lease
+from beamloop.control.agent.witness import SEQUENCE_KEY, Entry, Witness
+from beamloop.control.epoch_map import WATERMARK_KEY, map_writes
+from beamloop.control.store import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Store
+from beamloop.control.store.protocol import SEAL_KEY, size_bytes
+from beamloop.model.epochs import Watermark
+
+log = logging.getLogger(__name__)
+
+
+async def restore(
+    store: Store, witness: Witness, seal: bytes, remembered: Iterable[Watermark | None]
+) -> None:
+    """`remembered` are watermarks that this agent has seen or sent. The witness has only an older one."""
+    testimony = await witness.gather()
+    held = await store.read(keys=[SEQUENCE_KEY, WATERMARK_KEY], prefixes=[lease.PREFIX])
+    sequence = held.get(SEQUENCE_KEY)
+    lacking = testimony.after(int(sequence or 0))
+    if lacking:
+        # Only the last can be one whose saving was never finished. Later entries will rest on it.
+        await witness.save(lacking[-1])
+    for writes in _commits(lacking):
+        if not await store.commit({SEAL_KEY: seal, SEQUENCE_KEY: sequence}, writes):
+            return
+        sequence = writes[SEQUENCE_KEY]
+    stored = [source.get(WATERMARK_KEY) for source in (held, *(entry.writes for entry in lacking))]
+    marks = [
+        testimony.watermark,
+        *remembered,
+        *(msgspec.json.decode(it, type=Watermark) for it in stored if it),
+    ]
+    newest = max(filter(None, marks), key=lambda mark: mark.beat, default=None)
+    opening = {**lease.ending_all(held, testimony.highest_term), **map_writes([], newest), SEAL_KEY: None}
+    if await store.commit({SEAL_KEY: seal, SEQUENCE_KEY: sequence}, opening):
+        log.info("opened the control store, which lacked %d witnessed changes", len(lacking))
+
+
+def _commits(entries: list[Entry]) -> list[dict[str, bytes]]:
+    """Whole entries, joined as far as the store's limits allow."""
+    commits: list[dict[str, bytes]] = []
+    for entry in entries:
+        joined = commits[-1] | entry.writes if commits else None
+        if joined and len(joined) <= MAX_COMMIT_KEYS and size_bytes(joined) <= MAX_COMMIT_BYTES // 2:
+            commits[-1] = joined
+        else:
+            commits.append(entry.writes)
+    return commits

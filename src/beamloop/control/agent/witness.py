@@ -1,0 +1,130 @@
+"""A second record of the epoch map and the commands, in the edge nodes' two-copy log.
+
+Each change is witnessed before it is committed, so the witness knows all that the store ever held. An agent has one
+entry under way at a time, and its first entry precedes its first watermark. So only a term's last entry can be one
+that was never committed, and the next term's first entry then has the same sequence number and replaces it.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import aclosing, suppress
+
+import msgspec
+import numpy as np
+
+from beamloop.config.cluster import Node
+from beamloop.errors import BeamloopError, Corrupt, Unreachable
+from beamloop.model.epochs import Watermark
+from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Kind, Records
+from beamloop.net.host import Host
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import LogClient, follow
+
+SEQUENCE_KEY = "agent/sequence"  # Of the newest entry that the store holds.
+WAIT_FOR_ALL_S = 0.3
+GIVE_UP_S = 10.0
+RETRY_S = 0.05
+
+
+class Entry(msgspec.Struct, frozen=True, tag="entry-1"):
+    term: int
+    first: int  # The sequence number of the term's first entry.
+    sequence: int  # Counts from 1, through all terms.
+    writes: dict[str, bytes]
+
+
+class Mark(msgspec.Struct, frozen=True, tag="mark-1"):
+    """A watermark that was committed. Only one in many is witnessed, and afterwards."""
+
+    watermark: Watermark
+
+
+_DECODER: msgspec.msgpack.Decoder[Entry | Mark] = msgspec.msgpack.Decoder(Entry | Mark)
+
+
+class Testimony:
+    """What has been read from the witness, in any order and any number of times."""
+
+    def __init__(self) -> None:
+        self.watermark: Watermark | None = None
+        self._entries: dict[tuple[int, int], Entry] = {}
+
+    @property
+    def highest_term(self) -> int:
+        return max((term for term, _ in self._entries), default=0)
+
+    def add(self, record: Entry | Mark) -> None:
+        if isinstance(record, Entry):
+            self._entries[record.term, record.sequence] = record
+        elif self.watermark is None or record.watermark.beat > self.watermark.beat:
+            self.watermark = record.watermark
+
+    def after(self, sequence: int) -> list[Entry]:
+        """The entries that a store which has reached `sequence` lacks, in order."""
+        chain: dict[int, Entry] = {}
+        newest = term = 0
+        belongs = True
+        for _, entry in sorted(self._entries.items()):
+            if entry.term != term:
+                # A term that would undo more than one entry was begun on a store that has since been lost.
+                term, belongs = entry.term, entry.first >= newest
+            if belongs:
+                chain[newest := entry.sequence] = entry
+        wanted = range(sequence + 1, newest + 1)
+        if lost := [number for number in wanted if number not in chain]:
+            raise Corrupt(
+                f"{len(lost)} changes to the epoch map are in neither the control store nor the edge nodes that "
+                "answer. Start every edge node. If their disks are gone too, begin again with a new `data` folder."
+            )
+        return [chain[number] for number in wanted]
+
+
+class Witness:
+    """With no edge nodes, as when the control plane is tried alone, it keeps nothing."""
+
+    def __init__(self, host: Host, edges: Sequence[Node]) -> None:
+        self._host = host
+        self._edges = edges
+        self._log = LogClient(host, edges)
+        self._testimony = Testimony()
+        self._read = BatchSet()
+
+    async def save(self, record: Entry | Mark) -> None:
+        """Returns once it is on two disks. Raises `Unreachable` otherwise."""
+        if self._edges:
+            rows = np.frombuffer(msgspec.msgpack.encode(record), ROW_TYPE[Kind.WITNESS])
+            await self._log.save(Records(Kind.WITNESS, 0, rows, np.empty(0, DETAIL_TYPE[Kind.WITNESS])))
+
+    async def gather(self) -> Testimony:
+        """All that was saved before this call. Enough nodes must answer that one of any two copies is read."""
+        silent = {node.name: node for node in self._edges}
+        began = self._host.now()
+
+        async def read(node: Node) -> None:
+            while node.name in silent:
+                with suppress(BeamloopError):
+                    await self._read_all(node)
+                    del silent[node.name]
+                await asyncio.sleep(RETRY_S)
+
+        async with asyncio.TaskGroup() as tasks:
+            reading = [tasks.create_task(read(node)) for node in self._edges]
+            while silent and self._host.now() < began + (GIVE_UP_S if len(silent) > 1 else WAIT_FOR_ALL_S):
+                await asyncio.sleep(RETRY_S / 5)
+            for task in reading:
+                task.cancel()
+        if len(silent) > 1:
+            raise Unreachable(f"It waits for all but one of the edge nodes {', '.join(silent)}.")
+        return self._testimony
+
+    def close(self) -> None:
+        self._log.close()
+
+    async def _read_all(self, node: Node) -> None:
+        async with aclosing(follow(self._host, node, self._read, [Kind.WITNESS])) as deliveries:
+            async for delivery in deliveries:
+                for batch, records in delivery.batches:
+                    self._testimony.add(_DECODER.decode(records.rows.tobytes()))
+                    self._read.add(batch)
+                if delivery.caught_up:
+                    return

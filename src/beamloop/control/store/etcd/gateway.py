@@ -1,0 +1,118 @@
+"""etcd's JSON gateway. Keys and values travel in base64, and 64-bit numbers as strings."""
+
+import ssl
+from collections.abc import AsyncGenerator, Sequence
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from beamloop.errors import Refused, Unreachable
+
+T = TypeVar("T")
+
+TIMEOUT_S = 4.0
+
+
+class Header(msgspec.Struct):
+    member_id: int = 0
+    revision: int = 0
+
+
+class Pair(msgspec.Struct):
+    key: bytes
+    value: bytes = b""
+    mod_revision: int = 0
+
+
+class Range(msgspec.Struct):
+    header: Header
+    kvs: list[Pair] = []
+
+
+class Transaction(msgspec.Struct):
+    succeeded: bool = False
+
+
+class Event(msgspec.Struct):
+    kv: Pair
+    type: str = "PUT"
+
+
+class Events(msgspec.Struct):
+    events: list[Event] = []
+    canceled: bool = False
+
+
+class Status(msgspec.Struct):
+    header: Header
+    leader: int = 0
+
+
+class Member(msgspec.Struct):
+    id: int = msgspec.field(name="ID")
+    peer_urls: list[str] = msgspec.field(name="peerURLs")
+    learner: bool = msgspec.field(name="isLearner", default=False)
+
+
+class Members(msgspec.Struct):
+    members: list[Member] = []
+
+
+class _Streamed(msgspec.Struct):
+    result: Events | None = None
+
+
+class Gateway:
+    """Calls go to one of `urls`, and to the next after a failure. `socket` is a Unix socket to use instead."""
+
+    def __init__(
+        self, urls: Sequence[str], socket: str | None = None, tls: ssl.SSLContext | None = None
+    ) -> None:
+        self._urls = [url.rstrip("/") for url in urls]
+        connector = aiohttp.UnixConnector(socket) if socket else aiohttp.TCPConnector(ssl=tls or True)
+        self._session = aiohttp.ClientSession(connector=connector)
+
+    async def call(
+        self, path: str, request: dict[str, Any], reply: type[T], timeout_s: float = TIMEOUT_S
+    ) -> T:
+        url, timeout = self._urls[0], aiohttp.ClientTimeout(timeout_s, ceil_threshold=3600)
+        try:
+            data = msgspec.json.encode(request)
+            async with self._session.post(f"{url}/v3/{path}", data=data, timeout=timeout) as response:
+                body = await response.read()
+        except aiohttp.ClientConnectorError as error:
+            self._leave(url)
+            raise Refused(f"etcd does not take connections: {error}") from None
+        except (aiohttp.ClientError, TimeoutError) as error:
+            self._leave(url)
+            raise Unreachable(f"etcd did not answer: {str(error) or 'it timed out'}.") from None
+        if not response.ok:
+            self._leave(url)
+            raise Unreachable(f"etcd answered {response.status}: {body[:200].decode(errors='replace')}")
+        return msgspec.json.decode(body, type=reply, strict=False)
+
+    async def watch(self, request: dict[str, Any]) -> AsyncGenerator[list[Event], None]:
+        """The events of whole revisions. Ends when etcd ends the watch."""
+        url, data = self._urls[0], msgspec.json.encode({"create_request": request})
+        try:
+            async with self._session.post(
+                f"{url}/v3/watch", data=data, timeout=aiohttp.ClientTimeout()
+            ) as response:
+                unread = b""
+                async for chunk in response.content.iter_any():
+                    *lines, unread = (unread + chunk).split(b"\n")
+                    for line in lines:
+                        result = msgspec.json.decode(line, type=_Streamed, strict=False).result
+                        if result is None or result.canceled:
+                            return
+                        yield result.events
+        except aiohttp.ClientError as error:
+            raise Unreachable(f"etcd broke off a watch: {error}") from None
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    def _leave(self, url: str) -> None:
+        if self._urls[0] == url:
+            self._urls.append(self._urls.pop(0))

@@ -1,0 +1,85 @@
+"""Decides how a store node's etcd member comes to run. Pure: standings and the time go in, a step comes out.
+
+- While any other node has a quorum, a member's disk is never trusted. The member is replaced by an empty one, which
+  has no vote until it is current.
+- Only after all have been without a quorum for longer than `DOUBT_S` do members start from their disks. Every node
+  then doubts the result, so the store is sealed and compared with the witness.
+- If those disks make no quorum, the node with the best one founds a new cluster from it, and the others join.
+
+A node runs one member, and clients are served only by a cluster with at least two voters. So of three nodes, two
+clusters never serve at once.
+"""
+
+from enum import Enum, auto
+
+from beamloop.control.store.etcd.database import DOUBT_S
+from beamloop.net.wire import Message
+
+MEMBERS = 3
+RESUME_AFTER_S = DOUBT_S + 0.5
+FOUND_AFTER_S = 12.0
+JOIN_PATIENCE_S = 10.0
+LEAST_PAUSE_S = 1.0  # Between two steps, in case etcd ends as soon as it starts.
+
+
+class AskStanding(Message, frozen=True):
+    pass
+
+
+class Standing(Message, frozen=True):
+    name: str
+    running: bool = False
+    voters: int = 0  # Of the cluster in which it has a quorum now. 0 without one.
+    doubted: bool = True
+    has_disk: bool = False
+    revision: int = 0  # The newest that this process has seen.
+
+
+class Step(Enum):
+    JOIN = auto()
+    RESUME = auto()
+    FOUND = auto()
+
+
+def sponsor_among(standings: list[Standing]) -> Standing | None:
+    """The node through which others join. Of two founders that did not see each other, one gives way."""
+    return min((it for it in standings if it.voters), key=lambda it: (it.voters < 2, it.name), default=None)
+
+
+class Membership:
+    def __init__(self, now: float) -> None:
+        self._no_quorum_since = self._own_quorum_at = now
+        self._stepped_at = float("-inf")
+        self._resumed = False
+
+    def took(self, step: Step, now: float) -> None:
+        self._stepped_at = now
+        self._resumed = step is Step.RESUME
+
+    def next_step(self, own: Standing, others: list[Standing], now: float) -> Step | None:
+        """`others` are those that answered."""
+        sponsor = sponsor_among([own, *others])
+        if sponsor or not others:
+            self._no_quorum_since, self._resumed = now, False
+        if own.voters:
+            self._own_quorum_at = now
+        if now - self._stepped_at < LEAST_PAUSE_S:
+            return None
+        if own.voters:
+            return Step.JOIN if own.voters < 2 and sponsor is not own else None
+        if sponsor:
+            stuck = now - max(self._stepped_at, self._own_quorum_at) > JOIN_PATIENCE_S
+            return Step.JOIN if stuck or not own.running else None
+        waited_s, everyone = now - self._no_quorum_since, [own, *others]
+        blank = not any(it.has_disk or it.running for it in everyone)
+        if blank and (len(everyone) == MEMBERS or waited_s > RESUME_AFTER_S):
+            return Step.FOUND if _founder(everyone) is own else None
+        if own.has_disk and not own.running and not self._resumed and waited_s > RESUME_AFTER_S:
+            return Step.RESUME
+        if min(waited_s, now - self._stepped_at) > FOUND_AFTER_S and _founder(everyone) is own:
+            return Step.FOUND
+        return None
+
+
+def _founder(standings: list[Standing]) -> Standing:
+    return min(standings, key=lambda it: (not it.has_disk, -it.revision, it.name))

@@ -1,0 +1,72 @@
+"""A store node on etcd: with a member of its own, or in front of an existing cluster."""
+
+import asyncio
+import ssl
+from contextlib import AsyncExitStack, closing
+
+from beamloop.config.cluster import Cluster, Node
+from beamloop.control.store.etcd.database import DOUBT_S, EtcdDatabase
+from beamloop.control.store.etcd.gateway import Gateway
+from beamloop.control.store.etcd.member import AdmitMember, OwnMember
+from beamloop.control.store.etcd.membership import MEMBERS, AskStanding, Standing
+from beamloop.control.store.etcd.peers import Peers
+from beamloop.control.store.etcd.process import EtcdProcess
+from beamloop.control.store.server import StoreServer
+from beamloop.errors import InputError
+from beamloop.net.access import folder_of
+from beamloop.net.calls import Router
+from beamloop.net.health import Health, answer_health
+from beamloop.net.host import Host
+from beamloop.net.sockets import listening_socket
+
+
+async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) -> None:
+    config, nodes, router = cluster.store, cluster.nodes("store"), Router()
+    if not config.endpoints and len(nodes) != MEMBERS:
+        raise InputError(f"etcd needs {MEMBERS} store nodes, and the cluster file has {len(nodes)}.")
+    async with AsyncExitStack() as stack:
+        peers = stack.enter_context(closing(Peers(host, [other for other in nodes if other != node])))
+        if config.endpoints:
+            process, gateway = None, Gateway(config.endpoints, tls=_tls(cluster))
+        else:
+            listening_socket(node.second_address).close()  # Names a port in use better than etcd does.
+            process = stack.enter_context(closing(EtcdProcess(cluster, node, folder_of(cluster, node.name))))
+            gateway = Gateway(["http://localhost"], socket=process.socket)
+        stack.push_async_callback(gateway.close)
+        database = EtcdDatabase(host, gateway, config.prefix, peers.vouch)
+        member = OwnMember(host, cluster, node, process, gateway, database, peers) if process else None
+
+        async def standing(_: AskStanding, __: memoryview) -> Standing:
+            return member.standing() if member else Standing(node.name, doubted=database.doubted())
+
+        StoreServer(database, router, host.random, witnessed=witnessed)
+        router.call(AskStanding, standing)
+        answer_health(router, lambda: _health(database))
+        if member:
+            router.call(AdmitMember, member.admit)
+        async with host.listen(node.address, router), asyncio.TaskGroup() as tasks:
+            if member:
+                tasks.create_task(member.keep_running())
+                tasks.create_task(member.keep_promoting())
+            await database.run()
+
+
+def _health(database: EtcdDatabase) -> Health:
+    ready = database.usable and database.without_quorum_s < DOUBT_S
+    alarms = () if ready else (f"This store node is not part of a quorum. {database.trouble}",)
+    return Health(ready, database.leads, {"keys": len(database.table.entries)}, alarms)
+
+
+def _tls(cluster: Cluster) -> ssl.SSLContext:
+    config = cluster.store
+    try:
+        context = ssl.create_default_context(
+            cafile=cluster.path(config.authority) if config.authority else None
+        )
+        if config.certificate:
+            context.load_cert_chain(
+                cluster.path(config.certificate), cluster.path(config.key or config.certificate)
+            )
+    except OSError as error:
+        raise InputError(f"Cannot load the certificates that [store] names: {error}.") from None
+    return context

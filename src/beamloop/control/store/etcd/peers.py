@@ -1,0 +1,43 @@
+"""The other store nodes."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import TypeVar
+
+from beamloop.config.cluster import Node
+from beamloop.control.store.etcd.membership import AskStanding, Standing
+from beamloop.errors import BeamloopError
+from beamloop.net.calls import Caller
+from beamloop.net.host import Host
+from beamloop.net.wire import Message
+
+M = TypeVar("M", bound=Message)
+
+STANDING_TIMEOUT_S = 0.3
+CALL_TIMEOUT_S = 8.0
+
+
+class Peers:
+    def __init__(self, host: Host, others: Sequence[Node]) -> None:
+        self._callers = {node.name: Caller(host, node.address) for node in others}
+
+    async def call(self, name: str, request: Message, reply: type[M]) -> M:
+        return await self._callers[name].call(request, reply, timeout_s=CALL_TIMEOUT_S)
+
+    async def standings(self) -> list[Standing]:
+        """Of those that answer."""
+
+        async def ask(caller: Caller) -> Standing | None:
+            try:
+                return await caller.call(AskStanding(), Standing, timeout_s=STANDING_TIMEOUT_S)
+            except BeamloopError:
+                return None
+
+        return [it for it in await asyncio.gather(*map(ask, self._callers.values())) if it]
+
+    async def vouch(self) -> bool:
+        return any(not standing.doubted for standing in await self.standings())
+
+    def close(self) -> None:
+        for caller in self._callers.values():
+            caller.close()

@@ -1,0 +1,122 @@
+"""The etcd process of one store node.
+
+It takes clients only on a Unix socket in a folder that only its owner can enter. With credentials, its peers must
+show the cluster's certificate; without, the store node has already refused any address but loopback.
+"""
+
+import ctypes
+import os
+import shutil
+import signal
+import socket
+import subprocess
+from collections.abc import Mapping
+from pathlib import Path
+
+from beamloop.config.cluster import Cluster, Node
+from beamloop.errors import InputError
+from beamloop.model.addresses import split_address
+from beamloop.net.access import credentials_of
+
+HEARTBEAT_MS = 30
+ELECTION_MS = 300
+_SOCKET = "client:0"  # etcd wants even a socket's name to look like host:port.
+_LIBC = ctypes.CDLL(None)
+_PR_SET_PDEATHSIG = 1
+
+
+class EtcdProcess:
+    def __init__(self, cluster: Cluster, node: Node, folder: Path) -> None:
+        if (program := shutil.which("etcd")) is None:
+            raise InputError(
+                "There is no `etcd` on the PATH. Install it (Debian: etcd-server), "
+                "or name an existing cluster with `endpoints` under [store]."
+            )
+        self._program = program
+        self._node = node
+        self._credentials = credentials_of(cluster)
+        self._folder = folder / "etcd"
+        self._folder.mkdir(parents=True, exist_ok=True)
+        self._folder.chmod(0o700)
+        self._data = self._folder / "data"
+        self._descriptor = os.open(self._folder, os.O_RDONLY)
+        self._child: subprocess.Popen[bytes] | None = None
+
+    @property
+    def socket(self) -> str:
+        """A socket's path may have only 107 bytes, and the folder's can be longer."""
+        return f"/proc/self/fd/{self._descriptor}/{_SOCKET}"
+
+    @property
+    def running(self) -> bool:
+        return self._child is not None and self._child.poll() is None
+
+    @property
+    def has_disk(self) -> bool:
+        return (self._data / "member" / "wal").is_dir()
+
+    def peer_url(self, node: Node) -> str:
+        return f"{'https' if self._credentials else 'http'}://{node.second_address}"
+
+    def start(self, members: Mapping[str, str], *flags: str) -> None:
+        """`members` gives the peer URL of each name. etcd reads them only if it has no disk."""
+        peer_url = self.peer_url(self._node)
+        options = {
+            "name": self._node.name,
+            "data-dir": self._data.name,
+            "listen-client-urls": f"unix://{_SOCKET}",
+            "advertise-client-urls": f"unix://{_SOCKET}",
+            "listen-peer-urls": _listening_url(peer_url),
+            "initial-advertise-peer-urls": peer_url,
+            "initial-cluster": ",".join(f"{name}={url}" for name, url in members.items()),
+            "initial-cluster-token": os.urandom(8).hex(),
+            "heartbeat-interval": HEARTBEAT_MS,
+            "election-timeout": ELECTION_MS,
+            "pre-vote": "true",
+            "strict-reconfig-check": "false",  # It would refuse every change for 5 s after any member connects.
+            "auto-compaction-retention": "1m",
+            "snapshot-count": 5000,
+            "logger": "zap",
+            "log-level": "error",
+        }
+        if credentials := self._credentials:
+            options |= {
+                "peer-cert-file": credentials.certificate.resolve(),
+                "peer-key-file": credentials.key.resolve(),
+                "peer-trusted-ca-file": credentials.authority.resolve(),
+                "peer-client-cert-auth": "true",
+            }
+        # Variables such as ETCD_NAME would collide with these options.
+        environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+        command = [self._program, *(f"--{name}={value}" for name, value in options.items()), *flags]
+        (self._folder / _SOCKET).unlink(missing_ok=True)
+        self._child = subprocess.Popen(
+            command, cwd=self._folder, env=environment, stdin=subprocess.DEVNULL, preexec_fn=_end_with_parent
+        )
+
+    def stop(self) -> None:
+        """Blocks for a moment. etcd has synced all that it confirmed, so it is simply killed."""
+        if self._child is not None:
+            self._child.kill()
+            self._child.wait()
+
+    def wipe(self) -> None:
+        """Blocks. The disk is only renamed, and kept until the next one is wiped."""
+        if self._data.exists():
+            shutil.rmtree(discarded := self._folder / "discarded", ignore_errors=True)
+            self._data.rename(discarded)
+
+    def close(self) -> None:
+        self.stop()
+        os.close(self._descriptor)
+
+
+def _listening_url(peer_url: str) -> str:
+    """etcd binds only to numeric addresses."""
+    scheme, _, address = peer_url.partition("://")
+    host, port = split_address(address)
+    return f"{scheme}://{socket.gethostbyname(host)}:{port}"
+
+
+def _end_with_parent() -> None:
+    _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)

@@ -1,0 +1,161 @@
+"""Real etcd members that come back with old, empty or damaged disks."""
+
+import asyncio
+import shutil
+import ssl
+import subprocess
+import urllib.request
+from functools import partial
+
+import pytest
+
+from beamloop.control.store.protocol import SEAL_KEY
+from beamloop.deploy.layout import free_addresses
+from beamloop.errors import Unreachable
+from tests.control.stores import RealStores, needs_etcd, patiently
+
+pytestmark = [pytest.mark.system, needs_etcd]
+
+
+def folder(stores, name):
+    return stores.cluster.path("data") / name
+
+
+def back_up(stores, name):
+    shutil.copytree(folder(stores, name) / "etcd/data", folder(stores, f"{name}.old"))
+
+
+def roll_back(stores, name):
+    shutil.rmtree(folder(stores, name) / "etcd/data")
+    folder(stores, f"{name}.old").rename(folder(stores, name) / "etcd/data")
+
+
+async def put(store, **writes):
+    assert await patiently(lambda: store.commit({}, writes))
+
+
+async def opened(stores):
+    await put(stores.client(restoring=True), **{SEAL_KEY: None})
+
+
+def test_each_member_in_turn_comes_back_old_or_empty_and_the_store_stays_open_and_whole(tmp_path):
+    stores = RealStores("etcd", tmp_path, witnessed=True, credentials=True)
+
+    async def story(store):
+        await opened(stores)
+        back_up(stores, "store0")
+        for name, harm in [("store0", roll_back), ("store1", lambda *it: shutil.rmtree(folder(*it)))]:
+            await put(store, **{f"key/before {name}": b"1"})
+            await stores.stop(name)
+            await put(store, **{f"key/without {name}": b"1"})
+            harm(stores, name)
+            stores.start(name)
+            await stores.all_serving()
+        await stores.stop("store2")
+        entries = await patiently(lambda: stores.client(restoring=True).scan("key/"))
+        assert len(entries) == 4
+
+    stores.run(story)
+
+
+def test_an_old_disk_that_makes_a_majority_is_served_to_nobody(tmp_path):
+    """Plain etcd loses the write here without an error."""
+    stores = RealStores("etcd", tmp_path, witnessed=True)
+
+    async def story(store):
+        await opened(stores)
+        await put(store, value=b"old")
+        await stores.stop("store2")
+        await put(store, other=b"")
+        back_up(stores, "store1")
+        await put(store, value=b"new")
+        await stores.stop("store0", "store1")
+        roll_back(stores, "store1")
+        stores.start("store1")
+        stores.start("store2")
+        await stores.all_serving()
+        for _ in stores.names:
+            with pytest.raises(Unreachable):
+                await store.get("value")
+        held = await patiently(partial(stores.client(restoring=True).scan, ""))
+        assert held["value"] == b"old" and SEAL_KEY in held
+
+    stores.run(story)
+
+
+def test_one_disk_of_three_is_enough_to_found_the_cluster_again(tmp_path, monkeypatch):
+    monkeypatch.setattr("beamloop.control.store.etcd.membership.FOUND_AFTER_S", 3.0)
+    stores = RealStores("etcd", tmp_path)
+
+    async def story(store):
+        await put(store, value=b"kept")
+        await put(store, later=b"")
+        await stores.all_serving()
+        await stores.stop(*stores.names)
+        for name in stores.names:
+            if name != "store1":
+                shutil.rmtree(folder(stores, name))
+            stores.start(name)
+        await stores.all_serving()
+        assert await patiently(lambda: store.get("value")) == b"kept"
+
+    stores.run(story)
+
+
+def test_with_credentials_the_peer_port_turns_away_a_client_without_the_certificate(tmp_path):
+    stores = RealStores("etcd", tmp_path, credentials=True)
+
+    async def story(_):
+        url = f"https://{stores.cluster.named('store0').second_address}/version"
+        context = ssl.create_default_context(cafile=tmp_path / "credentials/authority.pem")
+
+        def ask():
+            opener = urllib.request.build_opener(
+                urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+            )
+            return opener.open(url, timeout=30).read()
+
+        with pytest.raises(OSError):
+            await asyncio.to_thread(ask)
+        context.load_cert_chain(tmp_path / "credentials/node.pem", tmp_path / "credentials/node.key")
+        assert b"etcdserver" in await asyncio.to_thread(ask)
+        assert (folder(stores, "store0") / "etcd").stat().st_mode & 0o077 == 0
+
+    stores.run(story)
+
+
+def test_an_existing_cluster_is_used_over_tls_and_sealed_when_it_comes_back_empty(tmp_path):
+    addresses = free_addresses()
+    url, peer = f"https://{next(addresses)}", f"http://{next(addresses)}"
+    files = {"authority": "authority.pem", "certificate": "node.pem", "key": "node.key"}
+    files = {key: f"credentials/{name}" for key, name in files.items()}
+    stores = RealStores("etcd", tmp_path, witnessed=True, credentials=True, endpoints=(url,), **files)
+    options = (
+        f"--listen-client-urls {url} --advertise-client-urls {url} --listen-peer-urls {peer} "
+        f"--initial-advertise-peer-urls {peer} --initial-cluster default={peer} --client-cert-auth "
+        "--trusted-ca-file {authority} --cert-file {certificate} --key-file {key} --heartbeat-interval 20 "
+        "--election-timeout 100 --data-dir"
+    )
+    started = []
+
+    def start(data):
+        command = ["etcd", *options.format(**files).split(), data]
+        started.append(subprocess.Popen(command, cwd=tmp_path, stderr=subprocess.DEVNULL))
+
+    async def story(store):
+        await opened(stores)
+        await put(store, value=b"1")
+        assert await store.get("value") == b"1"
+        started[0].kill()
+        started[0].wait()
+        start("second")
+        held = await patiently(partial(stores.client(restoring=True).scan, ""))
+        assert list(held) == [SEAL_KEY]
+
+    start("first")
+    try:
+        stores.run(story)
+    finally:
+        for process in started:
+            process.kill()
+            process.wait()

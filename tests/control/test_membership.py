@@ -1,0 +1,46 @@
+import pytest
+
+from beamloop.control.store.etcd.database import DOUBT_S
+from beamloop.control.store.etcd.membership import Membership, Standing, Step
+
+
+def first_step(own, *others):
+    membership = Membership(0.0)
+    steps = ((tenth / 10, membership.next_step(own, list(others), tenth / 10)) for tenth in range(600))
+    return next(((step, time) for time, step in steps if step), (None, None))
+
+
+def test_a_disk_is_never_used_while_another_node_has_a_quorum():
+    assert first_step(Standing("a", has_disk=True), Standing("b", running=True, voters=3)) == (Step.JOIN, 0)
+
+
+@pytest.mark.parametrize("has_disk", [False, True])
+def test_a_node_that_hears_nobody_does_nothing(has_disk):
+    assert first_step(Standing("a", has_disk=has_disk)) == (None, None)
+
+
+def test_disks_are_used_only_once_every_node_must_doubt_them():
+    step, time = first_step(Standing("a", has_disk=True), Standing("b", running=True, has_disk=True))
+    assert step is Step.RESUME and time > DOUBT_S
+
+
+def test_exactly_one_of_three_blank_nodes_founds_the_cluster_at_once():
+    a, b, c = map(Standing, "abc")
+    assert [first_step(a, b, c), first_step(b, a, c), first_step(c, a, b)] == [
+        (Step.FOUND, 0),
+        (None, None),
+        (None, None),
+    ]
+
+
+def test_the_node_that_has_seen_most_founds_the_cluster_again():
+    blank, behind = Standing("a"), Standing("b", running=True, has_disk=True, revision=5)
+    ahead = Standing("c", running=True, has_disk=True, revision=9)
+    assert first_step(blank, behind, ahead)[0] is first_step(behind, blank, ahead)[0] is None
+    assert first_step(ahead, blank, behind)[0] is Step.FOUND
+
+
+def test_a_lone_founder_gives_way_to_a_cluster_that_serves():
+    lone = Standing("a", running=True, voters=1)
+    assert first_step(lone, Standing("b", running=True, voters=2))[0] is Step.JOIN
+    assert first_step(lone, Standing("b", running=True, voters=1))[0] is None

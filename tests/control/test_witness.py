@@ -1,0 +1,131 @@
+"""A store that is lost or rolled back cannot undo a command or move a boundary."""
+
+import asyncio
+
+import pytest
+
+from beamloop.control.agent import witness
+from beamloop.control.agent.witness import Entry
+from beamloop.control.epoch_map import EpochMap
+from beamloop.control.lease import Deposed, acquire
+from beamloop.control.store.sqlite import SqliteFile
+from beamloop.errors import Corrupt, Unreachable
+from tests.control.bench import Bench
+from tests.control.stores import patiently
+
+
+def chain(*entries, after=0):
+    testimony = witness.Testimony()
+    for term, first, sequence in reversed(entries):
+        testimony.add(Entry(term, first, sequence, {}))
+    return [(entry.term, entry.sequence) for entry in testimony.after(after)]
+
+
+def test_an_entry_that_was_never_committed_gives_way_to_the_next_term():
+    assert chain((1, 1, 1), (1, 1, 2), (2, 2, 2), (3, 2, 2), (3, 2, 3)) == [(1, 1), (3, 2), (3, 3)]
+
+
+def test_a_term_from_a_lost_store_undoes_nothing():
+    assert chain((1, 1, 1), (1, 1, 2), (1, 1, 3), (9, 2, 2)) == [(1, 1), (1, 2), (1, 3)]
+
+
+def test_a_lost_entry_matters_only_if_the_store_lacks_it_too():
+    assert chain((1, 1, 1), (1, 1, 3), after=2) == [(1, 3)]
+    with pytest.raises(Corrupt, match="1 changes to the epoch map are in neither"):
+        chain((1, 1, 1), (1, 1, 3), after=1)
+
+
+@pytest.mark.parametrize("agents_too", [False, True])
+@pytest.mark.parametrize("fault", ["wipe", "rollback"])
+def test_the_store_is_rebuilt_with_every_epoch_and_decision(fault, agents_too):
+    bench = Bench()
+    world = bench.world
+
+    async def story():
+        old = world.disks["store0"].snapshot() if fault == "rollback" else {}
+        commands = []
+        for position in range(50):
+            commands.append(bench.command(set={"jet_um": position + 1.0}))
+            await bench.steering.submit(commands[-1])
+            await bench.settled(commands[-1].epoch)
+        names = ["store0", "edge1"] + ["agent0", "agent1"] * agents_too
+        for name in names:
+            world.kill(name)
+        epochs, began = list(bench.map.epochs), world.now()
+        world.rollback("store0", old)
+        for name in ["store0", *names[2:]]:
+            world.start(name)
+        stored = EpochMap()
+        stored.apply(await patiently(lambda: bench.store.scan("map/")), None)
+        assert stored.epochs == epochs
+        await bench.until(lambda: bench.times(bench.map.current)[1] > began + 0.1)
+        assert world.now() - began < 1.5
+        for order, command in enumerate(commands, 1):
+            assert (await bench.steering.submit(command)).order == order
+        assert (await bench.change(set={"jet_um": 0.0})).number == len(epochs) + 1
+        assert len(bench.instrument.actuations) == 51
+
+    bench.run(story)
+
+
+def test_a_change_by_hand_while_store_and_agent_are_lost_takes_back_no_frame():
+    bench = Bench()
+
+    async def story():
+        await asyncio.sleep(3)
+        bench.world.kill(await bench.active_agent())
+        bench.world.wipe("store0")
+        bench.instrument.turn("jet_um", 5.0)
+        bench.world.start("store0")
+        await bench.settled(0)
+
+    bench.run(story)
+
+
+def test_the_store_stays_closed_while_both_copies_may_be_missing():
+    bench = Bench()
+
+    async def story():
+        for name in ("edge0", "edge1", "store0"):
+            bench.world.kill(name)
+        bench.world.start("store0")
+        for _ in range(30):
+            with pytest.raises(Unreachable, match="stays closed"):
+                await asyncio.sleep(1)
+                await bench.store.get("map/watermark")
+        bench.world.start("edge0")
+        await asyncio.sleep(2)
+        await bench.change(set={"jet_um": 1.0})
+
+    bench.run(story)
+
+
+def test_a_rollback_does_not_revive_an_old_lease_or_repeat_a_term():
+    bench = Bench()
+    world = bench.world
+
+    async def story():
+        first = await acquire(world.host("first"), bench.store, "job")
+        old = world.disks["store0"].snapshot()
+        second = await acquire(world.host("second"), bench.store, "job")
+        world.rollback("store0", old)
+        world.start("store0")
+        with pytest.raises(Deposed):
+            await patiently(lambda: first.commit({}))
+        assert (await acquire(world.host("third"), bench.store, "job")).term > second.term
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("damaged", [b"SQLite format 3", b"precious", b"CREATE TABLE"])
+def test_a_damaged_sqlite_file_is_set_aside_and_never_believed(tmp_path, damaged):
+    path = tmp_path / "control.sqlite"
+    file = SqliteFile(path)
+    file.load()
+    file.write({"key": b"precious"})
+    assert file.load() == {"key": b"precious"}
+    file.close()
+    path.write_bytes(path.read_bytes().replace(damaged, b"X" + damaged[1:]))
+    assert file.load() == {}
+    assert (tmp_path / "control.sqlite.damaged").exists()
+    file.close()
