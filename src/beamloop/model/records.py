@@ -33,14 +33,14 @@ ROW = np.dtype(
         ("reduction", "<u2"),  # Version of the mask, calibration and thresholds that made this row.
         ("n_peaks", "<u2"),  # Peaks stored for this frame: 0 for a blank.
         ("n_found", "<u2"),  # Peaks found, also for a blank.
-        ("n_hot", "<u2"),  # Bright pixels set aside as detector faults.
+        ("n_hot", "<u2"),  # Pixels or clusters set aside as stuck.
         ("n_dark_modules", "<u2"),
         ("signal", "<f4"),  # Photons in peaks.
         ("background", "<f4"),  # Mean photons a pixel.
         ("solvent", "<f4"),  # Height of the solvent ring over the background, in photons a pixel.
-        ("offset", "<f4"),  # Apparent pedestal shift, in photons.
+        ("offset", "<f4"),  # Pedestal drift in photons, taken off the stored pixels.
         ("pixel_bytes", "<u4"),  # Length of the compressed pixels: 0 when they were not kept.
-        ("checksum", "<u4"),  # Of the stored peaks and pixels. Breaks ties between two records of one frame.
+        ("checksum", "<u4"),  # Of the row, peaks and pixels. Breaks ties between two records of one frame.
     ]
 )
 
@@ -65,6 +65,7 @@ CRYSTAL = np.dtype([("basis", "<f4", (3, 3)), ("resolution_a", "<f4"), ("n_index
 class RowFlag(IntFlag):
     HIT = 1
     STREAK = 2
+    NO_SOLVENT = 4  # The solvent ring, which earlier frames had, is gone.
 
 
 class Status(IntEnum):

@@ -1,6 +1,7 @@
 """Frames in, reduced records out: calibration, masks, peaks, the hit veto and compressed pixels.
 
-Reduction never needs the detector's distance or the epoch. Any number of threads may share one reducer.
+Reduction never needs the detector's distance or the epoch. Any number of threads may share one reducer. `find_peaks`
+looks at each frame alone; `reduce` also learns from earlier frames (see `history`).
 """
 
 import threading
@@ -16,6 +17,7 @@ from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag, Table
 from beamloop.science.calibration import Calibration, read_calibration
 from beamloop.science.geometry import Geometry, geometry_for
+from beamloop.science.history import HotPixels, SolventRing
 from beamloop.science.masks import geometry_mask, read_mask
 from beamloop.science.peaks.finder import PeakFinder
 from beamloop.science.peaks.measure import Shape
@@ -26,7 +28,7 @@ KEEP_ONE_BLANK_IN = 1000
 
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)
 _ROW_WEIGHTS = _GOLDEN ** np.arange(1, ROW.itemsize // 4 + 1, dtype=np.uint64)
-_STREAK_SUMMITS = 4
+_HOT_PIXELS_NAMED = 24
 
 
 class Reducer:
@@ -49,12 +51,25 @@ class Reducer:
             geometry, Converter(geometry, calibration, bad), self.thresholds.false_peaks
         )
         self._thread = threading.local()
+        self._hot_pixels, self._solvent_ring = HotPixels(geometry.shape), SolventRing()
+        self._history_lock = threading.Lock()
 
     def warm_up(self) -> None:
         """Compile the kernels, or load them, so that the first frame does not wait."""
         frames = np.zeros((1, *self.geometry.shape), np.uint16)
-        self._finder.find(as_raw(frames), frames.dtype)
+        found, _ = self._finder.find(as_raw(frames), frames.dtype)
         self._compressor().compress(as_raw(frames), 0, self._finder.conversion(frames.dtype), 0.0, 0.0)
+        self._hot_pixels.recognise(found[:0], 0, 1)
+        self._solvent_ring.absent(np.zeros(0, ROW), np.zeros(0, bool))
+
+    def alarms(self) -> list[str]:
+        with self._history_lock:
+            places = self._hot_pixels.places()
+        listed = ", ".join(f"({column}, {row})" for column, row in places[:_HOT_PIXELS_NAMED])
+        more = " and more" if len(places) > _HOT_PIXELS_NAMED else ""
+        return [
+            f"hot pixels: {len(places)} are kept out of the hit count, at (column, row) {listed}{more}."
+        ] * bool(places)
 
     def find_peaks(self, frames: npt.ArrayLike) -> list[Table]:
         """For (n, rows, columns), n arrays with `fs`, `ss` (array indices) and `intensity` (photons)."""
@@ -75,8 +90,9 @@ class Reducer:
             return Records(Kind.FRAMES, run, rows, np.empty(0, PEAK))
         raw = as_raw(frames)
         found, signals = self._finder.find(raw, frames.dtype)
-        is_peak = self._is_peak(found)
-        peaks = found[is_peak]
+        with self._history_lock:
+            hot = self._hot_pixels.recognise(found, len(rows), self.thresholds.min_peaks)
+        peaks = found[self._is_peak(found) & ~hot]
         n_found = np.bincount(peaks["frame"], minlength=len(rows))
         hit = n_found >= self.thresholds.min_peaks
 
@@ -85,10 +101,14 @@ class Reducer:
         for name in ("background", "solvent", "offset", "n_dark_modules"):
             rows[name] = signals[name]
         rows["reduction"], rows["n_found"], rows["n_peaks"] = self.version, n_found, n_found * hit
-        rows["n_hot"] = np.bincount(found["frame"][~is_peak], minlength=len(rows))
+        rows["n_hot"] = np.bincount(found["frame"][hot], minlength=len(rows))
         rows["signal"] = np.bincount(peaks["frame"], peaks["intensity"], len(rows))
+        with self._history_lock:
+            no_solvent = self._solvent_ring.absent(rows, hit)
+        # A few of a rich pattern's spots always look like parts of a line.
+        streak = signals["n_streak"] >= 4 + n_found // 16
         rows["flags"] = (
-            hit * RowFlag.HIT.value + (signals["n_streak"] >= _STREAK_SUMMITS) * RowFlag.STREAK.value
+            hit * RowFlag.HIT.value + streak * RowFlag.STREAK.value + no_solvent * RowFlag.NO_SOLVENT.value
         )
         details = _as_peaks(peaks[hit[peaks["frame"]]])
         bulk = self._keep_pixels(raw, frames.dtype, rows, details, hit | is_audited(run, rows["frame"]))
@@ -100,7 +120,9 @@ class Reducer:
         blobs, first_peak, conversion = [], 0, self._finder.conversion(dtype)
         for number in np.flatnonzero(kept).tolist():
             row = rows[number]
-            blob = self._compressor().compress(raw, number, conversion, float(row["background"]), 0.0)
+            blob = self._compressor().compress(
+                raw, number, conversion, float(row["background"]), float(row["offset"])
+            )
             peaks = details[first_peak : first_peak + int(row["n_peaks"])]
             first_peak += len(peaks)
             row["pixel_bytes"] = len(blob)

@@ -49,7 +49,9 @@ def _spread(builder: Any, value: Any) -> Any:
 
 def _lanes(context: Any, builder: Any, signature: Any, values: Any) -> list[Any]:
     return [
-        value if isinstance(kind, _Vector) else _spread(builder, context.cast(builder, value, kind, types.float32))
+        value
+        if isinstance(kind, _Vector)
+        else _spread(builder, context.cast(builder, value, kind, types.float32))
         for kind, value in zip(signature.args, values, strict=True)
     ]
 
@@ -130,7 +132,8 @@ def load_clipped(context: Any, builder: Any, signature: Any, values: Any) -> Any
     address, index, size = _address(context, builder, signature, values)
     stored = cgutils.alloca_once(builder, _vector_of(element))
     inside = builder.and_(
-        builder.icmp_signed(">=", index, _I64(0)), builder.icmp_signed("<=", index, builder.sub(size, _I64(WIDTH)))
+        builder.icmp_signed(">=", index, _I64(0)),
+        builder.icmp_signed("<=", index, builder.sub(size, _I64(WIDTH))),
     )
     with builder.if_else(inside, likely=True) as (whole, part):
         with whole:
@@ -161,7 +164,9 @@ def store(context: Any, builder: Any, signature: Any, values: Any) -> Any:
     """`store(array, index, lanes)`. Into an array of integers, the values must be whole and in range."""
     dtype, lanes = signature.args[0].dtype, values[2]
     if dtype != types.float32:
-        lanes = builder.trunc(builder.fptosi(lanes, _vector_of(_I32)), _vector_of(context.get_data_type(dtype)))
+        lanes = builder.trunc(
+            builder.fptosi(lanes, _vector_of(_I32)), _vector_of(context.get_data_type(dtype))
+        )
     address, _, _ = _address(context, builder, signature, values)
     builder.store(lanes, builder.bitcast(address, lanes.type.as_pointer()), align=1)
     return context.get_dummy_value()
@@ -196,7 +201,9 @@ def where(*call: Any) -> Any:
 @_operation(_FLOATS)
 def shifted(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """`shifted(before, lanes)`: the last lane of `before`, then all but the last of `lanes`."""
-    return builder.shuffle_vector(*values, ir.Constant(_vector_of(_I32), list(range(WIDTH - 1, 2 * WIDTH - 1))))
+    return builder.shuffle_vector(
+        *values, ir.Constant(_vector_of(_I32), list(range(WIDTH - 1, 2 * WIDTH - 1)))
+    )
 
 
 @_operation(types.float32)
@@ -228,7 +235,9 @@ def lowest_bit(_: Any, builder: Any, __: Any, values: Any) -> Any:
 
 
 def _in_each_lane(name: str) -> Any:
-    return _operation(_FLOATS)(lambda _, builder, __, x: _call(builder, f"{name}.v{WIDTH}f32", x[0].type, x[0]))
+    return _operation(_FLOATS)(
+        lambda _, builder, __, x: _call(builder, f"{name}.v{WIDTH}f32", x[0].type, x[0])
+    )
 
 
 rounded, root, magnitude = _in_each_lane("rint"), _in_each_lane("sqrt"), _in_each_lane("fabs")

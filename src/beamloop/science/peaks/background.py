@@ -31,6 +31,7 @@ _CLIPPING_ROUNDS = 4
 _SOLVENT_SHELLS = 16
 _SAMPLES_AHEAD = 256
 _SAMPLES_FOR_OFFSET = 4096
+_LEAST_DRIFT, _MOST_DRIFT = 0.04, 12  # Photons.
 
 
 class Background(NamedTuple):
@@ -160,7 +161,8 @@ def solvent_height(background: Background) -> float:
     """The largest rise of the broad profile on the way out from the beam. Air scatter only falls."""
     reach = len(background.mean) // (2 * _SOLVENT_SHELLS)
     lowest, rise = np.inf, 0.0
-    for centre in range(reach, len(background.mean), 2 * reach + 1):
+    # The first two shells may lie in the beam stop's shadow.
+    for centre in range(5 * reach + 2, len(background.mean), 2 * reach + 1):
         count, mean, _ = _pooled(background.running, centre, reach)
         if 2 * count > SAMPLES_PER_BIN * (2 * reach + 1):
             lowest = min(lowest, mean)
@@ -170,17 +172,42 @@ def solvent_height(background: Background) -> float:
 
 @step()
 def pedestal_offset(background: Background) -> float:
-    """How far pixels lie from whole numbers of photons, from -0.5 to 0.5; zero if photons are not resolved."""
-    count = cosine = sine = filled(0)
-    for slot in range(0, min(len(background.samples), _SAMPLES_FOR_OFFSET), WIDTH):
-        photons = load(background.samples, slot)
-        known = magnitude(photons) < 8
+    """How far the pedestal has moved, in photons. Zero unless the frame shows that beyond doubt.
+
+    Photons come whole, so the phase of the pixels' values gives the fraction. The rest is where those values begin.
+    """
+    samples = background.samples[:_SAMPLES_FOR_OFFSET]
+    counts = cosine = sine = filled(0)
+    for slot in range(0, len(samples), WIDTH):
+        photons = load(samples, slot)
+        known = magnitude(photons) < _MOST_DRIFT
         # Triangle waves stand in for the cosine and the sine of the phase.
-        count += where(known, 1, 0)
+        counts += where(known, 1, 0)
         cosine += where(known, 1 - 4 * magnitude(photons - rounded(photons)), 0)
         sine += where(known, 1 - 4 * magnitude(photons - 0.25 - rounded(photons - 0.25)), 0)
-    resolved = total(count) > 256 and math.hypot(total(cosine), total(sine)) > 0.15 * total(count)
-    return math.atan2(total(sine), total(cosine)) / (2 * math.pi) if resolved else 0.0
+    if total(counts) < 256 or math.hypot(total(cosine), total(sine)) < 0.15 * total(counts):
+        return 0.0
+    fraction = math.atan2(total(sine), total(cosine)) / (2 * math.pi)
+    fraction = fraction if abs(fraction) > _LEAST_DRIFT else 0.0
+    # Only on a faint background are there sure to be pixels with no photon.
+    _, _, variance = _pooled(background.running, 0, len(background.mean))
+    if variance > 2:
+        return fraction
+    # Noise spills a few of them into the count below.
+    whole, spill = 0, 0.07 * total(counts)
+    while whole > -_MOST_DRIFT and _count_below(samples, whole + fraction - 0.5) > spill:
+        whole -= 1
+    while whole < _MOST_DRIFT and _count_below(samples, whole + fraction + 0.5) < spill:
+        whole += 1
+    return whole + fraction if abs(whole) < _MOST_DRIFT else fraction
+
+
+@step()
+def _count_below(samples: Array, photons: float) -> float:
+    counts = filled(0)
+    for slot in range(0, len(samples), WIDTH):
+        counts += where(load(samples, slot) < photons, 1, 0)
+    return float(total(counts))
 
 
 @step()

@@ -97,9 +97,9 @@ def _find(
             return number, count
         frame, signal, begin = frame_of(frames, number), signals[number], count
         estimate_background(frame, sample, plan, background)
-        signal["background"] = mean_photons(plan, background)
-        signal["solvent"] = solvent_height(background)
         signal["offset"] = pedestal_offset(background) if len(conversion.pedestal) else 0.0
+        signal["background"] = mean_photons(plan, background) - signal["offset"]
+        signal["solvent"] = solvent_height(background)
         signal["n_dark_modules"] = count_dark_panels(frame, conversion, plan, background)
         n_candidates = find_candidates(
             frame, conversion, plan, background, sigmas - _SCAN_MARGIN_SIGMAS, scan

@@ -108,7 +108,7 @@ def _mark(
 
 @step()
 def _read_row(
-    raw: Array, lowest: float, highest: float, plan: Plan, row: int, scan: Scan
+    raw: Array, lowest: np.float32, highest: np.float32, plan: Plan, row: int, scan: Scan
 ) -> tuple[int, bool]:
     """How many tiles are noted, and whether some usable pixel is over `highest`. Such pixels count as zero."""
     start, codes, scale = (

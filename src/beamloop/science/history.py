@@ -1,0 +1,137 @@
+"""The two things that no single frame can show: which pixels are stuck, and that the solvent ring has gone.
+
+Each reducer learns them from the frames it has seen, and writes its conclusions into the rows, so nothing later depends
+on this memory. A reducer that has just started errs towards keeping frames and counting them. Both classes are for one
+thread at a time.
+"""
+
+import math
+
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.model.records import Table
+from beamloop.science.jit import kernel
+from beamloop.science.peaks.measure import Shape
+from beamloop.science.photons import Array
+
+MEMORY_FRAMES = 2048  # A place's score falls by a factor of e over this many frames. At 1 it is hot.
+
+# What one sighting adds to the score. A crystal may stay in the beam for many frames, so a spot that could be one of
+# its own needs long to count as stuck.
+_IN_A_HIT, _UNEXPLAINED, _AMONG_BLOCKS = 1 / 250, 1 / 12, 1 / 3.9
+_HIGHEST_SCORE = 2.0
+_CELL = np.dtype([("score", "<f4"), ("frame", "<u4")])
+_MOST_LISTED = 256
+
+
+class HotPixels:
+    """Scores cells of 2 x 2 pixels by how often a peak is centred in them."""
+
+    def __init__(self, shape: tuple[int, int]) -> None:
+        self._cells = np.zeros((shape[0] // 2 + 2, shape[1] // 2 + 2), _CELL)
+        self._frames = 0
+        self._listed: dict[tuple[int, int], None] = {}
+
+    def recognise(self, found: Table, n_frames: int, min_peaks: int) -> npt.NDArray[np.bool_]:
+        """Learn from a batch's FOUND, and say which of them are hot."""
+        hot, new = np.zeros((2, len(found)), bool)
+        self._frames = (self._frames + n_frames) & 0xFFFFFFFF
+        if _score(found, self._frames, min_peaks, self._cells, hot, new):
+            for fs, ss in found[new][["fs", "ss"]].tolist():
+                self._listed[_cell(fs, ss)] = None
+            self._listed = dict.fromkeys(list(self._listed)[-_MOST_LISTED:])
+        return hot
+
+    def places(self) -> list[tuple[int, int]]:
+        """(column, row) within a pixel of each cluster that is hot now."""
+        return sorted(
+            (max(2 * column - 2, 0), max(2 * row - 2, 0))
+            for row, column in self._listed
+            if _score_now(self._cells, row, column, self._frames) >= 1
+        )
+
+
+@kernel()
+def _cell(fs: float, ss: float) -> tuple[int, int]:
+    """Clusters are centred on whole or half pixels, and the borders of cells keep clear of both."""
+    return int((ss + 2.75) / 2), int((fs + 2.75) / 2)
+
+
+@kernel()
+def _score_now(cells: Array, row: int, column: int, now: int) -> float:
+    cell = cells[min(row, cells.shape[0] - 1), min(column, cells.shape[1] - 1)]
+    return float(cell["score"] * math.exp(-((now - cell["frame"]) & 0xFFFFFFFF) / MEMORY_FRAMES))
+
+
+@kernel()
+def _score(found: Table, now: int, min_peaks: int, cells: Array, hot: Array, new: Array) -> bool:
+    """The whole batch is learnt before any of it is judged. True if a cell has turned hot."""
+    first, any_new = 0, False
+    while first < len(found):
+        last, spots, blocks = first, 0, 0
+        while last < len(found) and found[last]["frame"] == found[first]["frame"]:
+            peak, last = found[last], last + 1
+            if (
+                peak["shape"] != Shape.LONE.value
+                and _score_now(cells, *_cell(peak["fs"], peak["ss"]), now) < 1
+            ):
+                spots, blocks = spots + 1, blocks + (peak["shape"] == Shape.BLOCK.value)
+        for i in range(first, last):
+            shape = found[i]["shape"]
+            weight = _UNEXPLAINED if spots < min_peaks else _IN_A_HIT
+            if shape == Shape.BLOCK.value and blocks >= 0.7 * spots:
+                weight = _AMONG_BLOCKS
+            row, column = _cell(found[i]["fs"], found[i]["ss"])
+            before = _score_now(cells, row, column, now)
+            cell = cells[min(row, cells.shape[0] - 1), min(column, cells.shape[1] - 1)]
+            cell["score"], cell["frame"] = min(before + weight, _HIGHEST_SCORE), now
+            new[i] = before < 1 <= cell["score"]
+            any_new |= new[i]
+        first = last
+    for i in range(len(found)):
+        hot[i] = _score_now(cells, *_cell(found[i]["fs"], found[i]["ss"]), now) >= 1
+    return any_new
+
+
+_SOLVENT, _BACKGROUND, _FRAMES, _HITS_WITHOUT = range(4)
+_LEAST_FRAMES = 8
+_HITS_THAT_PROVE_SAMPLE = 10
+
+
+class SolventRing:
+    """Remembers how high the ring has been. A sample that has no ring is never reported as absent."""
+
+    def __init__(self) -> None:
+        self._usual = np.zeros(4)
+
+    def absent(self, rows: Table, hit: Array) -> npt.NDArray[np.bool_]:
+        absent = np.zeros(len(rows), bool)
+        _follow_ring(rows, hit, self._usual, absent)
+        return absent
+
+
+@kernel()
+def _follow_ring(rows: Table, hit: Array, usual: Array, absent: Array) -> None:
+    for i, row in enumerate(rows):
+        solvent, background = row["solvent"], row["background"]
+        if row["monitor"] <= 0:
+            continue
+        # The height of a ring that is not there comes out at up to a fifth of this noise.
+        clear = usual[_FRAMES] >= _LEAST_FRAMES and usual[_SOLVENT] > 0.5 * math.sqrt(abs(usual[_BACKGROUND]))
+        # A weak pulse lowers the ring and the background alike.
+        dimmer = background / usual[_BACKGROUND]
+        absent[i] = (
+            clear
+            and solvent < 0.3 * usual[_SOLVENT]
+            and (solvent < 0.6 * dimmer * usual[_SOLVENT] or dimmer < 0.05)
+        )
+        if absent[i]:
+            # Crystals show that the sample is still there, so now it comes without a ring.
+            usual[_HITS_WITHOUT] += hit[i]
+            if usual[_HITS_WITHOUT] >= _HITS_THAT_PROVE_SAMPLE:
+                usual[:] = 0
+        else:
+            usual[_FRAMES], usual[_HITS_WITHOUT] = min(usual[_FRAMES] + 1, 64), 0
+            usual[_SOLVENT] += (solvent - usual[_SOLVENT]) / usual[_FRAMES]
+            usual[_BACKGROUND] += (background - usual[_BACKGROUND]) / usual[_FRAMES]

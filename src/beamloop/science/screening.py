@@ -1,0 +1,226 @@
+"""What fools a hit rate, judged once a frame's distance is known.
+
+A frame's findings are a pure function of its row, its peaks and its epoch, so a recount agrees. Screening only changes
+what is counted: the frame's peaks and pixels stay stored. Peaks are set aside only in a frame that has far more of
+them on rings, or on one line through the beam, than a crystal would put there.
+"""
+
+import math
+from collections.abc import Mapping
+from enum import IntFlag
+
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.model.records import RowFlag, Table
+from beamloop.science.geometry import EV_ANGSTROM, Geometry
+from beamloop.science.jit import kernel, step
+from beamloop.science.photons import Array
+
+
+class Finding(IntFlag):
+    NOT_A_CRYSTAL = 1  # A stored hit with too few peaks left, once those of rings and streaks are set aside.
+    NO_JET = 2
+    ICE = 4
+    SALT = 8
+    STREAK = 16
+    HOT_PIXELS = 32
+    PEDESTAL_DRIFT = 64
+    DARK_MODULE = 128
+
+
+ICE_RINGS_A = (3.897, 3.669, 3.441, 2.671, 2.249, 2.072, 1.948, 1.918, 1.883)
+SOLVENT_RING_A = 3.2
+DRIFT_PHOTONS = 0.15
+
+_ICE_Q = 1 / np.array(ICE_RINGS_A)
+_NEIGHBOURHOOD_Q = (
+    0.04  # Either side of a peak, in 1/angstrom: how far to look for the density that is normal there.
+)
+
+
+class Screener:
+    def __init__(self, geometry: Geometry) -> None:
+        self._geometry = geometry
+        self._pixel_mm = 1000 / min(panel.pixels_per_m for panel in geometry.panels)
+        corners = [
+            (column, row, number)
+            for number, panel in enumerate(geometry.panels)
+            for row in (panel.rows[0], panel.rows[-1])
+            for column in (panel.columns[0], panel.columns[-1])
+        ]
+        self._fs, self._ss, self._panel = np.array(corners).T
+        self._views: dict[float | None, tuple[float, bool]] = {}
+
+    def screen(
+        self, rows: Table, q: Array, distance_mm: float | None, min_peaks: int
+    ) -> npt.NDArray[np.uint8]:
+        """`Finding` bits for each row. `q` holds the scattering vectors of the rows' stored peaks, in order."""
+        if len(q) != rows["n_peaks"].sum():
+            raise ValueError(f"The rows have {rows['n_peaks'].sum()} peaks, but there are {len(q)} vectors")
+        pixel_q, sees_solvent = self._view(distance_mm)
+        findings = np.zeros(len(rows), np.uint8)
+        _screen(
+            np.require(rows, requirements=["C", "W"]),
+            np.array(q, np.float32, order="C"),
+            pixel_q,
+            sees_solvent,
+            min_peaks,
+            findings,
+        )
+        return findings
+
+    def _view(self, distance_mm: float | None) -> tuple[float, bool]:
+        """A pixel's width in 1/angstrom, and whether the solvent ring falls on the detector."""
+        if distance_mm not in self._views:
+            geometry = self._geometry.supplied(distance_mm)
+            q = geometry.q(self._fs, self._ss, panel=self._panel)
+            to_sample_mm = (geometry.distance_mm or 0) + 1000 * geometry.panels[0].offset_m
+            pixel_q = self._pixel_mm / max(abs(to_sample_mm), 1) * (geometry.photon_ev or 0) / EV_ANGSTROM
+            self._views = {distance_mm: (pixel_q, bool(np.linalg.norm(q, axis=1).max() > 1 / SOLVENT_RING_A))}
+        return self._views[distance_mm]
+
+
+@kernel()
+def _screen(
+    rows: Table, q: Array, pixel_q: float, sees_solvent: bool, min_peaks: int, findings: Array
+) -> None:
+    first, radii, aside = 0, np.empty(len(q), np.float32), np.empty(len(q), np.bool_)
+    for number, row in enumerate(rows):
+        found = (
+            Finding.NO_JET.value * (sees_solvent and row["flags"] & RowFlag.NO_SOLVENT.value != 0)
+            + Finding.STREAK.value * (row["flags"] & RowFlag.STREAK.value != 0)
+            + Finding.HOT_PIXELS.value * (row["n_hot"] > 0)
+            + Finding.PEDESTAL_DRIFT.value * (abs(row["offset"]) > DRIFT_PHOTONS)
+            + Finding.DARK_MODULE.value * (row["n_dark_modules"] > 0)
+        )
+        last = first + row["n_peaks"]
+        if last > first:
+            on_line = _on_a_line(q[first:last], pixel_q, aside[first:last], found & Finding.STREAK.value != 0)
+            left = _sorted_radii(q[first:last], aside[first:last], radii[first:last])
+            on_rings, on_ice = _on_rings(radii[first : first + left], pixel_q)
+            found |= Finding.STREAK.value if on_line else 0
+            if on_rings:
+                found |= Finding.ICE.value if 3 * on_ice >= 2 * on_rings else Finding.SALT.value
+            # Some of a crystal's own peaks fall on the rings, so it may keep fewer than a hit needs.
+            if (on_line or on_rings) and 3 * (left - on_rings) < 2 * min_peaks:
+                found |= Finding.NOT_A_CRYSTAL.value
+        if found & Finding.STREAK.value:  # Its own knots recur, and pass for stuck pixels.
+            found &= ~Finding.HOT_PIXELS.value
+        findings[number], first = found, last
+
+
+@step()
+def _on_a_line(q: Array, pixel_q: float, aside: Array, streak_seen: bool) -> int:
+    """Set aside the peaks on the main line through the beam, if that holds most of them. Returns how many."""
+    count, along_x, along_y = 0, 0.0, 0.0
+    for width in (np.inf, 12.0, 4.0, 2.0):
+        # Doubling the angles makes the two halves of a line agree.
+        count, cosine, sine = 0, 0.0, 0.0
+        for i in range(len(q)):
+            x, y = q[i, 0], q[i, 1]
+            aside[i] = abs(x * along_y - y * along_x) < width * pixel_q
+            if aside[i]:
+                weight = 1 / max(x * x + y * y, (8 * pixel_q) ** 2)
+                count, cosine, sine = count + 1, cosine + weight * (x * x - y * y), sine + weight * 2 * x * y
+        if count < 5 or count < (0.25 if streak_seen else 0.6) * len(q):
+            aside[:] = False
+            return 0
+        angle = math.atan2(sine, cosine) / 2
+        along_x, along_y = math.cos(angle), math.sin(angle)
+    return count
+
+
+@step()
+def _sorted_radii(q: Array, aside: Array, radii: Array) -> int:
+    """Shell sort: the lists are short, and numba's own sort takes seconds to compile."""
+    count = 0
+    for i in range(len(q)):
+        radii[count] = math.sqrt(q[i, 0] ** 2 + q[i, 1] ** 2 + q[i, 2] ** 2)
+        count += not aside[i]
+    for gap in (301, 57, 10, 1):
+        for i in range(gap, count):
+            radius, place = radii[i], i
+            while place >= gap and radii[place - gap] > radius:
+                radii[place], place = radii[place - gap], place - gap
+            radii[place] = radius
+    return count
+
+
+@step()
+def _on_rings(radii: Array, pixel_q: float) -> tuple[int, int]:
+    """How many peaks lie on powder rings, and how many of those on the rings of ice. Zeros if that may be chance."""
+    crowded = crowded_ice = icy = 0
+    near_low = near_high = wide_low = wide_high = 0
+    icy_by_chance = 0.0
+    for radius in radii:
+        # A centroid's error, and a little for a geometry that is not perfect.
+        width = 0.4 * pixel_q + 0.003 * radius
+        near_low, near_high = _within(radii, radius, width, near_low, near_high)
+        wide_low, wide_high = _within(radii, radius, _NEIGHBOURHOOD_Q, wide_low, wide_high)
+        companions = near_high - near_low - 1
+        others = max(wide_high - wide_low - 1 - companions, 0.15 * len(radii))
+        expected = others * width / max(_NEIGHBOURHOOD_Q - width, width)
+        on_ice = False
+        for ring in _ICE_Q:
+            on_ice |= abs(radius - ring) < width
+            icy_by_chance += (abs(radius - ring) < _NEIGHBOURHOOD_Q) * width / _NEIGHBOURHOOD_Q
+        on_a_ring = companions >= 2 and companions > expected + 2.5 * math.sqrt(expected) + 0.5
+        icy, crowded, crowded_ice = icy + on_ice, crowded + on_a_ring, crowded_ice + (on_a_ring and on_ice)
+    if icy >= 6 and icy > icy_by_chance + 3.5 * math.sqrt(icy_by_chance) + 1:
+        others = crowded - crowded_ice
+        return icy + (others if others >= 6 else 0), icy
+    return (crowded, crowded_ice) if crowded >= 6 and 2 * crowded >= len(radii) else (0, 0)
+
+
+@step(forceinline=True)
+def _within(radii: Array, centre: float, reach: float, low: int, high: int) -> tuple[int, int]:
+    """The range of sorted `radii` within `reach` of `centre`. It lies no earlier than the one given."""
+    while radii[low] < centre - reach:
+        low += 1
+    while high < len(radii) and radii[high] <= centre + reach:
+        high += 1
+    return low, high
+
+
+_WARNINGS = {
+    Finding.ICE: (
+        "ice: {of_hits} of the frames with peaks have spots on the rings of ice. Frames with no others are "
+        "not counted as hits. Check the nozzle for icing."
+    ),
+    Finding.SALT: (
+        "salt: {of_hits} of the frames with peaks have spots on powder rings, as salt or ice makes. Frames "
+        "with no others are not counted as hits. Check the nozzle and the buffer."
+    ),
+    Finding.STREAK: (
+        "streak: {share} of the frames have a bright line, as the edge of a jet makes. It is not counted as"
+        " peaks. Check the jet's alignment, or mask the line."
+    ),
+    Finding.HOT_PIXELS: (
+        "detector: hot pixels light up in {share} of the frames. They are not counted as peaks. `beamloop "
+        "status` lists them; add them to the mask."
+    ),
+    Finding.PEDESTAL_DRIFT: (
+        "detector: the pedestal has drifted in {share} of the frames. Take new dark frames."
+    ),
+    Finding.DARK_MODULE: (
+        "detector: a module is missing or dark in {share} of the frames, which lowers the hit rate. Check "
+        "the detector."
+    ),
+    Finding.NO_JET: ("jet off: {share} of the frames show no solvent ring. They are left out of verdicts."),
+}
+_LEAST_SHARE_OF_HITS = 0.03
+_LEAST_SHARE = 0.01
+_LEAST_FRAMES = 5
+
+
+def warnings_for(counts: Mapping[Finding, int], frames: int, stored_hits: int) -> list[str]:
+    """For an epoch in which `counts` of the `frames` have each finding. Each is "condition: a sentence"."""
+    warnings = []
+    for finding, wording in _WARNINGS.items():
+        count = counts.get(finding, 0)
+        needed = _LEAST_SHARE_OF_HITS * stored_hits if "{of_hits}" in wording else _LEAST_SHARE * frames
+        if count and count >= max(needed, min(_LEAST_FRAMES, frames / 2)):
+            share, of_hits = (f"{count / max(whole, count):.0%}" for whole in (frames, stored_hits))
+            warnings.append(wording.format(share=share, of_hits=of_hits))
+    return warnings
