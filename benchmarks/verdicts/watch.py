@@ -33,9 +33,9 @@ class Change:
         return "better" if (ratio > 1) != (metric == "resolution") else "worse"
 
 
-def play(case: Case, run: int, seed: int, shift_type: type[Shift] = Shift) -> list[Change]:
+def play(case: Case, run: int, seed: int) -> list[Change]:
     random = np.random.default_rng([seed, run, *case.name.encode()])
-    shift = shift_type(case.indexer, int(random.integers(1 << 62)))
+    shift = Shift(case.indexer, int(random.integers(1 << 62)))
     setting = replace(case.start, hit_prob=case.hit_probs[run % len(case.hit_probs)])
     for _ in shift.run(setting):
         pass

@@ -6,6 +6,7 @@ error that they leave in an epoch's mean is then a *mixture*: a weight for each 
 keeps only the best fit, because the unlikely rough jets are the ones that cause false verdicts.
 """
 
+from dataclasses import dataclass
 from functools import lru_cache
 from typing import NamedTuple, TypeAlias
 
@@ -45,22 +46,18 @@ class Errors(NamedTuple):
         )
 
 
+@dataclass(eq=False)
 class WanderModel:
-    def __init__(
-        self,
-        sizes: dict[float, float],
-        times_s: dict[float, float],
-        drifts: dict[float, float],
-        fresh_start: float,
-        roughening: float = 0.0,
-    ) -> None:
-        """Each axis maps its points to their weights before any data.
+    """Each axis maps its points to their weights before any data."""
 
-        Sizes are relative to the level, and drifts are relative for each square root of a second. `fresh_start` is the
-        chance that a move changes the wander so that the past says nothing about it, and `roughening` the chance that
-        it makes the wander about three times as large, and fast.
-        """
-        axes = sizes, times_s, drifts
+    sizes: dict[float, float]  # Relative to the level.
+    times_s: dict[float, float]
+    drifts: dict[float, float]  # Relative to the level, for each square root of a second.
+    fresh_start: float  # The chance that a move changes the wander so that the past says nothing about it.
+    roughening: float = 0.0  # The chance that it makes the wander about three times as large, and fast.
+
+    def __post_init__(self) -> None:
+        axes = self.sizes, self.times_s, self.drifts
         size, self._time_s, drift = (each.ravel() for each in np.meshgrid(*map(list, axes), indexing="ij"))
         self._variance, self._drift = size**2, drift**2
         weights = np.einsum("i,j,k", *(list(axis.values()) for axis in axes)).ravel()
@@ -71,9 +68,9 @@ class WanderModel:
             np.exp(-0.5 * np.log(self._time_s / 0.35) ** 2) * (self._time_s <= 1) * (drift == drift[:, None])
         )
         self._move = (
-            (1 - fresh_start - roughening) * np.eye(len(size))
-            + fresh_start * self.first_belief
-            + roughening * rougher / rougher.sum(axis=1, keepdims=True)
+            (1 - self.fresh_start - self.roughening) * np.eye(len(size))
+            + self.fresh_start * self.first_belief
+            + self.roughening * rougher / rougher.sum(axis=1, keepdims=True)
         )
         self._rungs_for = lru_cache(maxsize=256)(self._work_out_rungs)
 

@@ -1,0 +1,90 @@
+"""The three parts that differ from beamloop's. `substitutes` puts them into a drill's processes."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+
+from beamloop.ledger import judging, peaks
+from beamloop.model.results import Call, Verdict
+from beamloop.net.wire import as_bytes
+from beamloop.refine import dispatch, intake, protocol
+from beamloop.refine.protocol import VECTOR_BYTES, Priority
+from beamloop.refine.review import Review
+from beamloop.refine.scheduler import Scheduler
+from beamloop.sim.beamline import slots
+
+DEVIATIONS = 1.96
+LEAST_COUNT = 30  # The rule of thumb for a normal approximation.
+
+
+class FirstInFirstOut(Scheduler):
+    def urgent_epochs(self):
+        return []
+
+    def choose(self, credit, outstanding):
+        orders = self._backfill(credit - sum(outstanding.values()), Priority.BACKFILL)
+        return [order for order in orders if order.frames]
+
+
+class FinishedCounts(Review):
+    """A binomial test at 95% on the frames and outcomes that are in, repeated at every update."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._totals = {}
+
+    def update(self, book, changed):
+        super().update(book, changed)
+        self._totals[book.epoch.number] = book.totals
+
+    def verdict(self, number, against):
+        hit, index = (
+            _log_ratio(self._totals[number], self._totals[against], successes, trials)
+            for successes, trials in (("usable_hits", "usable"), ("usable_indexed", "usable_refined"))
+        )
+        return Verdict(against, _call(*hit), _call(*index), _call(hit[0] + index[0], hit[1] + index[1]))
+
+    def report(self, number):
+        return replace(super().report(number), index_rate=None, yield_=None, resolution_a=None)
+
+
+def _log_ratio(new, old, successes, trials):
+    if min(new[trials], old[trials]) < LEAST_COUNT or not (new[successes] and old[successes]):
+        return 0.0, math.inf
+    ratio = new[successes] / new[trials] * old[trials] / old[successes]
+    return math.log(ratio), sum(1 / each[successes] - 1 / each[trials] for each in (new, old))
+
+
+def _call(difference: float, variance: float) -> Call:
+    if abs(difference) <= DEVIATIONS * math.sqrt(variance):
+        return "undecided"
+    return "better" if difference > 0 else "worse"
+
+
+def _send_whole_hits():
+    """Each hit takes as many bytes across the link as the compressed pixels of the latest hits did."""
+    remember, pixel_bytes = peaks.PeakSource.remember, [0]
+
+    def note_size(source, batch, records):
+        if (kept := records.rows["pixel_bytes"]).any():
+            pixel_bytes[0] = int(kept[kept > 0].mean())
+        remember(source, batch, records)
+
+    def pack_with_pixels(hits, priority):
+        return *protocol.pack_work(hits, priority), np.zeros(len(hits) * pixel_bytes[0], np.uint8)
+
+    peaks.PeakSource.remember, dispatch.pack_work = note_size, pack_with_pixels
+
+
+def _unpack_without_pixels(work, payload):
+    return protocol.unpack_work(work, as_bytes(payload)[: sum(work.n_peaks) * VECTOR_BYTES])
+
+
+def substitutes(host, cluster, node):
+    if node.role == "ledger":
+        dispatch.Scheduler, judging.Review = FirstInFirstOut, FinishedCounts
+        _send_whole_hits()
+    elif node.role == "broker":
+        intake.unpack_work = _unpack_without_pixels
+    return slots.substitutes(host, cluster, node)
