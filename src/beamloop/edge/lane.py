@@ -61,9 +61,7 @@ class Lane:
         if not edge_nodes:
             raise InputError("A lane needs edge nodes to send to. Add at least two to the cluster file.")
         home = edge_nodes[number % len(edge_nodes)]
-        # Against the direction in which nodes pick partners, so that the next choice does not write to the
-        # same disks.
-        self._nodes = [home, *in_order_of_preference(home, edge_nodes[::-1])]
+        self._nodes = [home, *in_order_of_preference(home, edge_nodes)]
         self._host = host
         self._on_saved, self._on_lost = on_saved, on_lost
         self._outbox = Outbox(window_s, max_bytes)

@@ -11,7 +11,7 @@ from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.placement import fail_apart, in_order_of_preference
+from beamloop.storage.placement import in_order_of_preference, separation
 from beamloop.storage.protocol import AskHoldings, Holdings
 
 POLL_S = 0.25
@@ -60,8 +60,11 @@ class Peers:
 
     def keepers(self) -> list[Peer]:
         """Those whose copies count as second ones, best first."""
-        apart = [peer for peer in self.by_name.values() if fail_apart(self._node, peer.node)]
-        return apart if any(peer.accepting for peer in apart) else list(self.by_name.values())
+        peers = self.by_name.values()
+        best = max(
+            (separation(self._node, peer.node) for peer in peers if peer.accepting), default=(False, False)
+        )
+        return [peer for peer in peers if separation(self._node, peer.node) >= best]
 
     async def asked_again(self) -> None:
         """Wait until every peer has answered a question put from now on, or has stopped answering."""

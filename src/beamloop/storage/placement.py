@@ -1,23 +1,27 @@
-"""Which nodes should stand in for, or keep second copies for, which."""
+"""Which nodes should stand in for, or keep second copies for, which. A machine with no rack is a rack of its own."""
 
 from collections import Counter
 from collections.abc import Sequence
 
-from beamloop.config.cluster import Node
+from beamloop.config.cluster import Node, machine_of
 
 
-def fail_apart(one: Node, other: Node) -> bool:
-    return one.rack is None or one.rack != other.rack
+def separation(one: Node, other: Node) -> tuple[bool, bool]:
+    """The greater it is, the less likely the two are to fail together."""
+    return _rack_of(one) != _rack_of(other), machine_of(one) != machine_of(other)
 
 
 def in_order_of_preference(node: Node, nodes: Sequence[Node]) -> list[Node]:
-    """The other nodes, with those of other racks first.
+    """The other nodes: those of other racks first, then those of other machines.
 
     The nodes stand in a ring, rack by rack, and each starts one largest rack further on. So every node is the first
     choice of exactly one other, unless a rack holds more than half of them.
     """
-    ring = sorted(nodes, key=lambda one: one.rack or "")
-    stride = max(Counter(one.rack for one in nodes if one.rack).values(), default=1)
-    first = (ring.index(node) + stride) % len(ring)
+    ring = sorted(nodes, key=_rack_of)
+    first = (ring.index(node) + max(Counter(map(_rack_of, nodes)).values())) % len(ring)
     others = [other for other in ring[first:] + ring[:first] if other != node]
-    return sorted(others, key=lambda other: not fail_apart(node, other))
+    return sorted(others, key=lambda other: separation(node, other), reverse=True)
+
+
+def _rack_of(node: Node) -> str:
+    return node.rack or machine_of(node)

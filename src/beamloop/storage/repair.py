@@ -1,7 +1,7 @@
 """Giving a second copy to every batch that only this node holds.
 
 The node that has the data pushes it, so it does not matter whether the other was wiped, rolled back, damaged or lost
-for good, or whether it knows. Where racks are given, a copy in the same rack counts only while no other rack has room.
+for good, or whether it knows. A copy in the same rack or machine counts only while no other has room.
 """
 
 import asyncio
