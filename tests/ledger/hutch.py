@@ -20,6 +20,7 @@ from beamloop.edge import node as edge
 from beamloop.errors import Unreachable
 from beamloop.ledger import node as ledger
 from beamloop.ledger.published import PREFIX, Published
+from beamloop.ledger.reading import Reader
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import CRYSTAL, PEAK, ROW, Kind, Reason, Records, RowFlag
 from beamloop.net.calls import Caller, keep_trying, receive_within, session
@@ -43,6 +44,7 @@ al = 90 deg
 be = 90 deg
 ga = 90 deg
 """
+READER = Reader(GEOMETRY, CELL, DetectorConfig("", RATE_HZ))
 
 
 def is_hit(frames):

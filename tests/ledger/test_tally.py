@@ -11,7 +11,7 @@ from beamloop.ledger.tally import Tally
 from beamloop.model.entries import Grid, Mark
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import OUTCOME, BatchId, Status, outcome_rank, row_rank
-from tests.ledger.hutch import frame_records, outcome_records
+from tests.ledger.hutch import READER, frame_records, outcome_records
 
 GRID = Grid.at(100)
 
@@ -25,7 +25,7 @@ def mark(frame, run=1):
 
 
 def tally_of(epochs, watermark, *batches):
-    tally = Tally(GRID)
+    tally = Tally(GRID, READER)
     tally.chart(epochs, watermark)
     take(tally, *batches)
     return tally
@@ -82,9 +82,9 @@ def test_two_different_frames_under_one_number_count_once_and_are_noticed():
     other = frame_records([3])
     other.rows["time_s"] += 61.234567
     book = tally_of([epoch(0, 0, 5)], None, frame_records([3]), frame_records([3])).books[0]
-    assert (book.totals["included"], book.conflicts) == (1, 0)
+    assert (book.totals["included"], book.findings.conflicts) == (1, 0)
     book = tally_of([epoch(0, 0, 5)], None, frame_records([3]), other).books[0]
-    assert (book.totals["included"], book.conflicts) == (1, 1)
+    assert (book.totals["included"], book.findings.conflicts) == (1, 1)
 
 
 FRAMES = st.integers(0, 12).map(lambda n: 19 * n)

@@ -6,13 +6,14 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.ledger.book import Book
-from beamloop.model.entries import Mark
+from beamloop.model.entries import REASON_LOST, Mark
 from beamloop.model.records import Reason, Status, Table
 from beamloop.model.results import FrameStory
 
 Which = Literal["missing", "shed", "failed", "lost"]
 
-_PLAIN = Mark.INCLUDED | Mark.STORED_HIT | Mark.HIT | Mark.USABLE
+_POISON = [Reason.HUNG, Reason.CRASHED]
+_PLAIN = Mark.INCLUDED | Mark.STORED_HIT | Mark.HIT | Mark.USABLE | Mark.LOST
 
 
 def story(book: Book, frame: int, entry: Any, *, pending: bool, nodes: tuple[str, ...]) -> FrameStory:
@@ -30,7 +31,7 @@ def story(book: Book, frame: int, entry: Any, *, pending: bool, nodes: tuple[str
     return FrameStory(
         epoch.run,
         frame,
-        "included",
+        "lost" if Mark.LOST in marks else "included",
         epoch.number,
         batch=f"{int(entry['stream']):x}:{int(entry['sequence']):x}",
         nodes=nodes,
@@ -38,23 +39,26 @@ def story(book: Book, frame: int, entry: Any, *, pending: bool, nodes: tuple[str
         n_peaks=int(entry["n_peaks"]),
         marks=tuple(str(mark.name).lower() for mark in marks & ~_PLAIN),
         outcome=outcomes[status] if hit else None,
-        reason=Reason(int(entry["reason"])).name.lower() if failed else None,
+        reason=_name_of(int(entry["reason"])) if failed else None,
         n_crystals=int(entry["n_crystals"]) if indexed else None,
         resolution_a=float(entry["resolution_a"]) if indexed else None,
     )
 
 
+def _name_of(reason: int) -> str:
+    return "lost" if reason == REASON_LOST else Reason(reason).name.lower()
+
+
 def pages_with(book: Book, which: Which, from_frame: int) -> list[int]:
     """The pages that may hold such frames, from this frame on."""
-    slices = book.slices
-    if which == "missing":
-        slices = slices[: book.expired_slices]
-        some = slices["included"] < slices["captured"]
+    if which == "lost":
+        pages = np.flatnonzero(book.marked(Mark.LOST))
+    elif which == "failed":
+        pages = np.flatnonzero(book.notes["reasons"][:, _POISON].sum(axis=1))
     else:
-        some = (
-            slices["refined"] < slices["hits"] if which == "shed" else slices["indexed"] < slices["refined"]
-        )
-    pages = np.unique(np.flatnonzero(some) // book.grid.window_slices)
+        slices = book.slices[: book.expired_slices if which == "missing" else None]
+        done, due = ("included", "captured") if which == "missing" else ("refined", "hits")
+        pages = np.unique(np.flatnonzero(slices[done] < slices[due]) // book.grid.window_slices)
     return list(map(int, pages[pages >= (from_frame - book.epoch.first_frame) // book.grid.window_frames]))
 
 
@@ -68,8 +72,10 @@ def frames_in(book: Book, number: int, page: Table, which: Which) -> npt.NDArray
         )
     elif which == "shed":
         chosen = hit & (page["status"] == Status.NONE)
+    elif which == "lost":
+        chosen = (page["marks"] & Mark.LOST.value) != 0
     else:
-        chosen = hit & (page["status"] == Status.FAILED) & (page["reason"] != Reason.NO_LATTICE)
+        chosen = hit & (page["status"] == Status.FAILED) & np.isin(page["reason"], _POISON)
     return np.flatnonzero(chosen) + (book.epoch.first_frame + first)
 
 

@@ -11,11 +11,10 @@ from beamloop.storage.client import LogClient
 
 
 class Backlog:
-    def __init__(self, tally: Tally, peaks: PeakSource, edge_log: LogClient, cell: str) -> None:
+    def __init__(self, tally: Tally, peaks: PeakSource, edge_log: LogClient) -> None:
         self._tally = tally
         self._peaks = peaks
         self._edge_log = edge_log
-        self._cell = cell
 
     async def vectors(self, epoch: int, frames: list[int], /) -> list[Hit | None]:
         book = self._tally.books[epoch]
@@ -29,7 +28,7 @@ class Backlog:
         if any(q is None for q in vectors):
             await self._peaks.fetch(entries)
             vectors = self._peaks.vectors(book.epoch, entries)
-        run, cell = book.epoch.run, book.epoch.cell or self._cell
+        run, cell = book.epoch.run, self._tally.reader.cell_of(book.epoch)
         return [
             None if q is None else Hit(run, frame, cell, q) for frame, q in zip(frames, vectors, strict=True)
         ]

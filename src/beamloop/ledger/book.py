@@ -1,41 +1,80 @@
 """One epoch's entries, and the summaries of its slices.
 
-Entries lie in pages of one window each. A page is *resident*, *spilled* to a checkpoint, or absent because nothing in
-it is known. Only resident pages are folded into. Slice summaries always stay in memory, and `settle` makes them agree
-with the entries again.
+Entries lie in pages of one window each, which may be on disk. Summaries always stay in memory, and `settle` makes
+them agree with the entries again.
 """
 
+import asyncio
+
+import msgspec
 import numpy as np
 
 from beamloop.ledger import kernels
-from beamloop.model.entries import ENTRY, SLICE, Grid
+from beamloop.ledger.pages import Pages
+from beamloop.model.entries import SLICE, Grid, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
 
 _FIELDS = SLICE.names or ()
+_PAGE_POLL_S = 0.001
+
+
+class Findings(msgspec.Struct):
+    """What was noticed while folding, and cannot be told from the entries."""
+
+    conflicts: int = 0  # Records of another frame than the one held under that number.
+    second_form_share: float = 0.0
+    newest_indexed: int = -1  # A frame, whose CRYSTALs follow.
+    newest_crystals: bytes = b""
+
+
+class SavedBook(msgspec.Struct, frozen=True):
+    epoch: Epoch
+    captured: int
+    slices: bytes
+    notes: bytes
+    findings: Findings
 
 
 class Book:
-    def __init__(self, epoch: Epoch, grid: Grid) -> None:
+    def __init__(self, epoch: Epoch, grid: Grid, pages: Pages) -> None:
         self.epoch = epoch
         self.grid = grid
         self.captured = 0  # Frames that belong to the epoch for good.
         self.expired = 0  # Its first frames, whose resend window has passed.
-        self.conflicts = 0
+        self.findings = Findings()
         self.newest_full_slice = -1  # The newest slice with most of its frames included.
-        self.pages: dict[int, Table] = {}
-        self.spilled: set[int] = set()
-        self.wanted: set[int] = set()  # Spilled pages that something is waiting for.
-        self.used: set[int] = set()  # Pages read or written since the last checkpoint.
-        self.unsaved: set[int] = set()  # Pages written since the last checkpoint.
+        self._pages = pages
         self._slices = np.zeros(0, SLICE)
+        self._notes = np.zeros(0, kernels.NOTES)
         self._totals = np.zeros(len(_FIELDS), np.int64)
         self._changed: set[int] = set()
+        self._written: set[int] = set()
+
+    @classmethod
+    def restored(cls, saved: SavedBook, grid: Grid, pages: Pages) -> "Book":
+        book = cls(saved.epoch, grid, pages)
+        book.captured, book.findings = saved.captured, saved.findings
+        book._slices = np.frombuffer(bytearray(saved.slices), SLICE)
+        book._notes = np.frombuffer(bytearray(saved.notes), kernels.NOTES)
+        book._totals = _sums(book._slices)
+        book._find_full(0, book._slices)
+        return book
+
+    def saved(self) -> SavedBook:
+        slices = self._slices[: len(self.notes) * self.grid.window_slices]
+        findings = msgspec.structs.replace(self.findings)
+        return SavedBook(self.epoch, self.captured, slices.tobytes(), self.notes.tobytes(), findings)
 
     @property
     def slices(self) -> Table:
         """One SLICE for each slice that has begun."""
         return self._slices[: -(-self.captured // self.grid.slice_frames)]
+
+    @property
+    def notes(self) -> Table:
+        """One NOTES for each window that has begun."""
+        return self._notes[: -(-self.captured // self.grid.window_frames)]
 
     @property
     def totals(self) -> dict[str, int]:
@@ -64,11 +103,15 @@ class Book:
         ended = self.epoch.end_frame is not None and self.expired >= self.captured
         return len(self.slices) if ended else self.expired // self.grid.slice_frames
 
+    def marked(self, mark: Mark) -> Table:
+        """For each window, the frames that have this mark, which is `Mark.LOST` or higher."""
+        return self.notes["marked"][:, mark.bit_length() - 1]
+
     def first_frame_of(self, index: int) -> int:
         return self.epoch.first_frame + index * self.grid.slice_frames
 
     def entries(self, index: int) -> Table | None:
-        """A slice's entries, not to be changed. None while they are on disk: they will be loaded, so ask again."""
+        """A slice's entries, not to be changed. None while they are on disk: ask again, and they will come."""
         number, place = divmod(index, self.grid.window_slices)
         if (page := self.page(number)) is None:
             return None
@@ -76,14 +119,14 @@ class Book:
         return page[first : first + self._slices["captured"][index]]
 
     def page(self, number: int) -> Table | None:
-        """None while it is spilled, and it is then wanted."""
-        if number in self.spilled:
-            self.wanted.add(number)
-            return None
-        if number not in self.pages:
-            self.pages[number] = np.zeros(self.grid.window_frames, ENTRY)
-        self.used.add(number)
-        return self.pages[number]
+        return self._pages.get((self.epoch.number, number))
+
+    async def loaded_page(self, number: int) -> Table:
+        """Use it before the next await. It always yields, so that a scan of many pages cannot hold up results."""
+        await asyncio.sleep(0)
+        while (page := self.page(number)) is None:
+            await asyncio.sleep(_PAGE_POLL_S)
+        return page
 
     def capture(self, captured: int) -> None:
         """The epoch now has this many frames."""
@@ -92,37 +135,48 @@ class Book:
         size = self.grid.slice_frames
         first, end = self.captured // size, -(-captured // size)
         if end > len(self._slices):
-            room = -(-(end + end // 4) // self.grid.window_slices) * self.grid.window_slices
-            grown = np.zeros(room, SLICE)
-            grown[: len(self._slices)] = self._slices
-            self._slices = grown
+            windows = -(-(end + end // 8) // self.grid.window_slices)
+            self._slices = _grown(self._slices, windows * self.grid.window_slices)
+            self._notes = _grown(self._notes, windows)
         self._slices["captured"][first:end] = size
         self._slices["captured"][end - 1] = captured - (end - 1) * size
         self._totals[0] = self.captured = captured
         self._changed.update(range(first, end))
 
     def wrote(self, number: int, places: kernels.Places) -> None:
-        """Note that these places of a page, which rise, were folded into."""
-        first = number * self.grid.window_slices
-        low, high = places[[0, -1]] // self.grid.slice_frames
-        self._changed.update(range(first + low, first + high + 1))
-        self.unsaved.add(number)
+        """Note that these places of a page, which rise, were written."""
+        indices = places[[0, -1]] // self.grid.slice_frames + number * self.grid.window_slices
+        self._written.update(range(indices[0], indices[1] + 1))
+        self._pages.wrote((self.epoch.number, number))
 
     def settle(self) -> list[int]:
-        """Recount the slices that may have changed, and return their indices in order."""
-        changed, self._changed = sorted(self._changed), set()
+        """Recount the slices that were written. Returns them and those that grew, in order."""
         width = self.grid.window_slices
         by_page: dict[int, list[int]] = {}
-        for index in changed:
+        for index in sorted(self._written):
             by_page.setdefault(index // width, []).append(index % width)
         for number, which in by_page.items():
-            if number not in self.pages:
-                continue
+            page = self._pages.resident[self.epoch.number, number]
             slices = self._slices[number * width : (number + 1) * width]
-            columns = slices.view(np.int32).reshape(-1, len(_FIELDS))
-            self._totals -= columns.sum(axis=0)
-            kernels.summarise(self.pages[number], self.grid.slice_frames, np.array(which), slices)
-            self._totals += columns.sum(axis=0)
-            if len(full := np.flatnonzero(2 * slices["included"] > slices["captured"])):
-                self.newest_full_slice = max(self.newest_full_slice, number * width + int(full[-1]))
+            self._totals -= _sums(slices)
+            kernels.summarise(page, self.grid.slice_frames, np.array(which), slices)
+            kernels.take_notes(page, self._notes[number : number + 1])
+            self._totals += _sums(slices)
+            self._find_full(number * width, slices)
+        changed = sorted(self._changed | self._written)
+        self._changed, self._written = set(), set()
         return changed
+
+    def _find_full(self, first: int, slices: Table) -> None:
+        if len(full := np.flatnonzero(2 * slices["included"] > slices["captured"])):
+            self.newest_full_slice = max(self.newest_full_slice, first + int(full[-1]))
+
+
+def _sums(slices: Table) -> Table:
+    return np.asarray(slices.view(np.int32).reshape(-1, len(_FIELDS)).sum(axis=0, dtype=np.int64))
+
+
+def _grown(table: Table, size: int) -> Table:
+    grown = np.zeros(size, table.dtype)
+    grown[: len(table)] = table
+    return grown

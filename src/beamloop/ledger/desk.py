@@ -3,9 +3,13 @@
 import asyncio
 from collections.abc import Callable
 
+import numpy as np
+
 from beamloop.errors import InputError, Refused
-from beamloop.ledger import answers
+from beamloop.ledger import answers, plots
 from beamloop.ledger.book import Book
+from beamloop.ledger.judging import Judge
+from beamloop.ledger.pages import PLOTS_PAGE
 from beamloop.ledger.queries import (
     MAX_RANGES,
     CompareAnswer,
@@ -14,23 +18,34 @@ from beamloop.ledger.queries import (
     FrameListAnswer,
     FrameListQuery,
     FrameQuery,
+    LatestHitAnswer,
+    LatestHitQuery,
+    PlotsAnswer,
+    PlotsQuery,
+    SummaryAnswer,
+    SummaryQuery,
 )
+from beamloop.ledger.reading import distance_of
+from beamloop.ledger.summary import summary_of
 from beamloop.ledger.tally import Tally
-from beamloop.model.records import BatchId, Table
+from beamloop.model.entries import Mark
+from beamloop.model.insights import LatestHit
+from beamloop.model.records import CRYSTAL, BatchId, Table
 from beamloop.model.results import FrameList, FrameStory
 from beamloop.net.calls import Router
-from beamloop.refine.review import Review
 from beamloop.storage.client import LogClient
 
 MAX_PAGES_A_LIST = 120
 HOLDINGS_TIMEOUT_S = 0.3
 PAGE_TIMEOUT_S = 3.0
+LATELY_S = 5.0
 
 
 class Desk:
-    def __init__(self, tally: Tally, review: Review, log: LogClient, active: Callable[[], bool]) -> None:
+    def __init__(self, tally: Tally, judge: Judge, log: LogClient, active: Callable[[], bool]) -> None:
         self._tally = tally
-        self._review = review
+        self._judge = judge
+        self._review = judge.review
         self._log = log
         self._active = active
 
@@ -38,6 +53,9 @@ class Desk:
         router.call(FrameQuery, self._frame)
         router.call(CompareQuery, self._compare)
         router.call(FrameListQuery, self._list)
+        router.call(PlotsQuery, self._plots)
+        router.call(SummaryQuery, self._summary)
+        router.call(LatestHitQuery, self._latest_hit)
 
     async def _frame(self, query: FrameQuery, _: memoryview) -> FrameAnswer:
         self._require_active()
@@ -45,7 +63,7 @@ class Desk:
             return FrameAnswer(FrameStory(query.run, query.frame, "unknown"))
         number, place = divmod(query.frame - book.epoch.first_frame, book.grid.window_frames)
         holdings = await self._log.holdings(HOLDINGS_TIMEOUT_S)
-        entry = (await self._page(book, number))[place]
+        entry = (await _page(book, number))[place]
         batch = BatchId(int(entry["stream"]), int(entry["sequence"]))
         nodes = tuple(name for name, held in holdings.items() if held and batch in held.batches)
         pending = self._review.is_pending(book.epoch.number, query.frame)
@@ -68,13 +86,53 @@ class Desk:
             if read == MAX_PAGES_A_LIST or len(ranges) >= MAX_RANGES:
                 next_frame = book.epoch.first_frame + number * book.grid.window_frames
                 break
-            frames = answers.frames_in(book, number, await self._page(book, number), query.which)
+            frames = answers.frames_in(book, number, await _page(book, number), query.which)
             if query.which == "shed":
                 frames = frames[
                     [not self._review.is_pending(query.epoch, frame) for frame in frames.tolist()]
                 ]
             answers.extend_ranges(ranges, frames[frames >= query.from_frame])
         return FrameListAnswer(FrameList(query.epoch, book.epoch.run, ranges, next_frame))
+
+    async def _plots(self, query: PlotsQuery, _: memoryview) -> PlotsAnswer:
+        book = self._book(query.epoch)
+        axes = plots.axes_of(self._tally.reader, book.epoch)
+        return PlotsAnswer(plots.plots_of(await _page(book, PLOTS_PAGE), book.epoch, axes))
+
+    async def _summary(self, query: SummaryQuery, _: memoryview) -> SummaryAnswer:
+        book = self._book(query.epoch)
+        if query.target_indexed < 1:
+            raise InputError(f"The target is {query.target_indexed} indexed frames. Give at least 1.")
+        drawn = await _page(book, PLOTS_PAGE)
+        return SummaryAnswer(summary_of(book, drawn, self._tally, self._judge, query.target_indexed))
+
+    async def _latest_hit(self, query: LatestHitQuery, _: memoryview) -> LatestHitAnswer:
+        book = self._book(query.epoch)
+        epoch, grid = book.epoch, book.grid
+        if not len(with_hits := np.flatnonzero(book.slices["hits"])):
+            return LatestHitAnswer(None)
+        index = int(with_hits[-1])
+        frame, crystals = book.findings.newest_indexed, np.frombuffer(book.findings.newest_crystals, CRYSTAL)
+        if frame < max(epoch.first_frame, book.first_frame_of(index) - LATELY_S * grid.rate_hz):
+            page = await _page(book, number := index // grid.window_slices)
+            place = int(np.flatnonzero(page["marks"] & Mark.HIT.value).max(initial=0))
+            frame, crystals = epoch.first_frame + number * grid.window_frames + place, crystals[:0]
+        number, place = divmod(frame - epoch.first_frame, grid.window_frames)
+        entry = (await _page(book, number))[place]
+        if not entry["marks"] & Mark.HIT.value:
+            return LatestHitAnswer(None)
+        hit = LatestHit(
+            epoch.number,
+            epoch.run,
+            frame,
+            (int(entry["stream"]), int(entry["sequence"])),
+            int(entry["row"]),
+            distance_of(epoch),
+            self._tally.reader.cell_of(epoch),
+            crystals["basis"].tolist(),
+            crystals["resolution_a"].tolist(),
+        )
+        return LatestHitAnswer(hit)
 
     def _require_active(self) -> None:
         if not self._active():
@@ -86,10 +144,10 @@ class Desk:
             raise InputError(f"There is no epoch {epoch}. The epochs so far are 0 to {len(books) - 1}.")
         return books[epoch]
 
-    async def _page(self, book: Book, number: int) -> Table:
-        await asyncio.sleep(0)
-        for _ in range(round(PAGE_TIMEOUT_S / 0.002)):
-            if (page := book.page(number)) is not None:
-                return page
-            await asyncio.sleep(0.002)
-        raise Refused("The ledger's disk is slow. Try again in a moment.")
+
+async def _page(book: Book, number: int) -> Table:
+    try:
+        async with asyncio.timeout(PAGE_TIMEOUT_S):
+            return await book.loaded_page(number)
+    except TimeoutError:
+        raise Refused("The ledger's disk is slow. Try again in a moment.") from None

@@ -18,6 +18,7 @@ from beamloop.ledger.published import (
     result_key,
     windows_key,
 )
+from beamloop.ledger.warnings import lost_warning
 from beamloop.model.results import Coverage, Result, Window
 from beamloop.storage.batchset import BatchSet
 
@@ -45,10 +46,12 @@ def result_above(new: Result, old: Result | None) -> Result:
     if old is None:
         return new
     edge = replace(new.edge, coverage=_higher(new.edge.coverage, old.edge.coverage))
-    if new.edge.coverage.included < old.edge.coverage.included:
+    vanished = edge.coverage.included - new.edge.coverage.included
+    if vanished or new.state != "final":
         missing = min(edge.missing, edge.coverage.captured - edge.coverage.included)
         edge = replace(edge, hits=max(edge.hits, old.edge.hits), missing=missing)
-    refined = min(edge.hits, max(new.remote.hits_refined, old.remote.hits_refined))
+    # Hits that have vanished end as failures, as they do on a ledger that saw them go.
+    refined = edge.hits if new.state == "final" else max(new.remote.hits_refined, old.remote.hits_refined)
     pending = min(new.remote.hits_pending, edge.hits - refined)
     remote = replace(
         new.remote,
@@ -58,8 +61,8 @@ def result_above(new: Result, old: Result | None) -> Result:
         hits_shed=edge.hits - refined - pending,
         indexed=min(refined, max(new.remote.indexed, old.remote.indexed)),
     )
-    state = "closed" if new.state == "final" and refined < edge.hits else new.state
-    return replace(new, state=state, edge=edge, remote=remote)
+    warnings = (*new.warnings, lost_warning(vanished)) if vanished and new.edge.missing else new.warnings
+    return replace(new, edge=edge, remote=remote, warnings=warnings)
 
 
 def windows_above(new: list[Window], old: list[Window]) -> list[Window]:

@@ -41,6 +41,10 @@ class Following:
         now = self._host.now()
         return [name for name, heard_at in self._heard_at.items() if now - heard_at > DOWN_AFTER_S]
 
+    def sight(self) -> int:
+        """How many nodes this ledger is up to date with."""
+        return 0 if self._full() else len(self._current.difference(self.down()))
+
     def caught_up(self) -> bool:
         """Whether most nodes answer, and all that do have sent all they held. Silence never means complete."""
         down = self.down()
@@ -50,7 +54,14 @@ class Following:
     def vouch(self, batches: BatchSet) -> None:
         self._repeat.update(self._reports.vouch(batches))
 
+    def await_again(self, batches: BatchSet) -> None:
+        """Take these counted batches anew, from the first node that reports them."""
+        self._reports.accepted -= batches
+        self._reports.vouch(batches)
+        self._repeat.update(self._heard_at)
+
     async def run(self) -> None:
+        self._heard_at = dict.fromkeys(self._heard_at, self._host.now())
         async with asyncio.TaskGroup() as tasks:
             for node in self._nodes:
                 tasks.create_task(keep_trying(partial(self._follow, node)))

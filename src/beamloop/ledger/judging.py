@@ -4,11 +4,14 @@ An epoch that can get no more work is retired from the review, and only its last
 brings it back.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import numpy.typing as npt
 
+from beamloop.errors import Corrupt
 from beamloop.ledger.book import Book
 from beamloop.ledger.floor import coverage
 from beamloop.ledger.tally import Changes, Tally
@@ -22,6 +25,11 @@ class Assessment(NamedTuple):
     verdict: Verdict
 
 
+class _Saved(msgspec.Struct, frozen=True):
+    review: bytes
+    retired: Assessment | None
+
+
 class Judge:
     def __init__(self, tally: Tally) -> None:
         self.review = Review(tally.grid)
@@ -29,6 +37,18 @@ class Judge:
         self._books = tally.books
         self._unread: set[int] = set()  # Epochs whose review is waiting for pages.
         self._pending: dict[int, int] = {}  # As last assessed.
+
+    def saved(self, number: int) -> bytes:
+        return msgspec.msgpack.encode(_Saved(self.review.checkpoint(number), self.retired.get(number)))
+
+    def restore(self, book: Book, judged: bytes) -> None:
+        try:
+            saved = msgspec.msgpack.decode(judged, type=_Saved)
+            self.review.restore(book.epoch.number, saved.review)
+        except (msgspec.DecodeError, ValueError) as error:
+            raise Corrupt(f"its verdicts were written by another release: {error}") from None
+        if saved.retired:
+            self.retired[book.epoch.number] = saved.retired
 
     def note(self, changes: Changes) -> Changes:
         """Returns the changes, with every other epoch whose assessment may differ because of them."""
@@ -74,6 +94,12 @@ class Judge:
             report.resolution_a,
         )
         return Assessment(report.hit_rate, remote, report.verdict)
+
+    def best(self, numbers: Sequence[int]) -> int | None:
+        """Of these epochs, the steady one with the highest yield that can be vouched for."""
+        steady = (n for n in numbers if self._books[n].epoch.kind == "steady")
+        yields = ((n, (self.retired.get(n) or self.assess(self._books[n])).remote.yield_) for n in steady)
+        return max(((each.low, n) for n, each in yields if each), default=(0, None))[1]
 
     def sampled(self, book: Book) -> npt.NDArray[np.int32]:
         """The remote coverage of each slice."""

@@ -3,7 +3,7 @@
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.model.entries import Mark
+from beamloop.model.entries import REASON_LOST, Mark
 from beamloop.model.records import Status, Table
 from beamloop.science.jit import kernel
 
@@ -11,7 +11,17 @@ Places = npt.NDArray[np.int64]
 
 _STORED_HIT, _HIT, _USABLE = Mark.STORED_HIT.value, Mark.HIT.value, Mark.USABLE.value
 _NO_BEAM, _NO_JET, _OTHER = Mark.NO_BEAM.value, Mark.NO_JET.value, Mark.OTHER_REDUCTION.value
-_INDEXED = Status.INDEXED.value
+_INDEXED, _LOST = Status.INDEXED.value, Mark.LOST.value
+_FIRST_RARE_BIT = Mark.LOST.bit_length() - 1
+
+# Rare things, counted for each page and not for each slice.
+NOTES = np.dtype(
+    [
+        ("marked", "<i4", (16,)),  # Frames by the bits of their marks, from `Mark.LOST` up.
+        ("reasons", "<i4", (8,)),  # Hits by `Reason`.
+        ("absent_alone", "<i4"),  # Frames not included, whose two neighbours are.
+    ]
+)
 
 
 @kernel()
@@ -31,6 +41,9 @@ def fold_rows(
         stamp = np.int64(row.time_s * 1e6) & 0xFFFF
         if entry.marks == 0:
             news[i] = 1
+        elif entry.marks & _LOST:
+            if entry.reason == REASON_LOST:
+                entry.status = entry.reason = 0
         else:
             both_hits = entry.marks & marks[i] & _STORED_HIT and not (entry.marks | marks[i]) & _OTHER
             if entry.stamp != stamp or (both_hits and entry.checksum != row.checksum):
@@ -82,3 +95,21 @@ def summarise(page: Table, slice_frames: int, which: Places, slices: Table) -> N
                 counts.usable_hits += usable
                 counts.usable_refined += usable and refined
                 counts.usable_indexed += usable and indexed
+
+
+@kernel()
+def take_notes(page: Table, notes: Table) -> None:
+    """Recount the page's one NOTES."""
+    note = notes[0]
+    note.marked[:] = 0
+    note.reasons[:] = 0
+    note.absent_alone = 0
+    for i in range(len(page)):
+        marks, reason = page[i].marks, page[i].reason
+        if marks >> _FIRST_RARE_BIT:
+            for bit in range(_FIRST_RARE_BIT, 16):
+                note.marked[bit] += marks >> bit & 1
+        if marks & _HIT and reason < len(note.reasons):
+            note.reasons[reason] += 1
+        if marks == 0 and 0 < i < len(page) - 1 and page[i - 1].marks and page[i + 1].marks:
+            note.absent_alone += 1

@@ -7,6 +7,7 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.errors import Unreachable
+from beamloop.ledger.reading import distance_of
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import PEAK, BatchId, Records, Table
 from beamloop.science.geometry import Geometry
@@ -17,11 +18,6 @@ MAX_FETCHES_AT_ONCE = 32
 _OVERHEAD_BYTES = 600  # Of the Python objects around one batch.
 
 Vectors = npt.NDArray[np.float32]
-
-
-def distance_of(epoch: Epoch) -> float | None:
-    distance_mm = epoch.setting.get("distance_mm")
-    return None if distance_mm is None else float(distance_mm)
 
 
 class PeakSource:

@@ -30,7 +30,7 @@ class CompareAnswer(Message, frozen=True):
 
 
 class FrameListQuery(Message, frozen=True):
-    """`failed` lists the hits that hung or killed their indexer, and `lost` the counted frames that no edge node holds."""
+    """`failed`: hits that hung or killed their indexer. `lost`: counted frames that no edge node holds."""
 
     epoch: int
     which: Literal["missing", "shed", "failed", "lost"]

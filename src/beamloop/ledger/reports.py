@@ -14,6 +14,7 @@ class Reports:
     def __init__(self, accepted: BatchSet) -> None:
         self.accepted = accepted
         self.vouched = BatchSet()
+        self.lost = BatchSet()  # Counted once, and now on no node.
         self._once = BatchSet()
         self._first_from: defaultdict[str, BatchSet] = defaultdict(BatchSet)
 
@@ -37,4 +38,4 @@ class Reports:
 
     def owed(self) -> BatchSet:
         """What was published, and has not arrived here."""
-        return self.vouched - self.accepted
+        return self.vouched - self.accepted - self.lost

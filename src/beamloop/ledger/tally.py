@@ -9,17 +9,20 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from beamloop.ledger import kernels
-from beamloop.ledger.book import Book
+from beamloop.errors import Corrupt
+from beamloop.ledger import kernels, plots
+from beamloop.ledger.book import Book, SavedBook
 from beamloop.ledger.capture_clock import Place
-from beamloop.ledger.marking import mark
+from beamloop.ledger.pages import MAX_UNSAVED_BYTES, PLOTS_PAGE, Pages
 from beamloop.ledger.parcel import Parcel
+from beamloop.ledger.reading import Reader
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import BatchId, Kind, Records, Table
 from beamloop.storage.batchset import BatchSet
 
 MAX_WAITING_BYTES = 256 << 20  # When full, the logs are not read. They keep everything, so only time is lost.
+MAX_HITS_DRAWN = 50  # In one fold into one page. Beyond it, an even choice of them is drawn.
 MAX_UNCOUNTED_S = 3600  # A frame number further beyond the end of its run is taken for a fault.
 
 Changes = dict[int, list[int]]
@@ -27,12 +30,15 @@ Changes = dict[int, list[int]]
 
 
 class Tally:
-    def __init__(self, grid: Grid) -> None:
+    def __init__(self, grid: Grid, reader: Reader) -> None:
         self.grid = grid
+        self.reader = reader
+        self.pages = Pages(grid)
         self.books: list[Book] = []  # `books[n].epoch.number == n`.
         self.expired = Place(-1, 0)  # Frames before this can no longer be resent.
         self.strays = 0  # Rows of frames that the detector's counter never reached or that no epoch holds.
         self.waiting_bytes = 0
+        self._unsaved_bytes = 0
         self._frontier = Place(-1, 0)
         self._arrived: dict[tuple[Kind, int], list[tuple[BatchId, Records]]] = {}
         self._parcels: list[Parcel] = []
@@ -41,7 +47,13 @@ class Tally:
 
     @property
     def full(self) -> bool:
-        return self.waiting_bytes > MAX_WAITING_BYTES
+        return self.waiting_bytes > MAX_WAITING_BYTES or self._unsaved_bytes > MAX_UNSAVED_BYTES
+
+    def restore(self, saved: SavedBook) -> Book:
+        """Books come in order, before the map."""
+        self.books.append(book := Book.restored(saved, self.grid, self.pages))
+        self._touched.add(saved.epoch.number)
+        return book
 
     def take(self, batch: BatchId, records: Records) -> None:
         if records.kind != Kind.WITNESS and len(records.rows):
@@ -52,10 +64,11 @@ class Tally:
         """Take in the epochs that are new or have closed, and the watermark of the same instant."""
         for epoch in epochs:
             if epoch.number == len(self.books):
-                self.books.append(Book(epoch, self.grid))
-            book = self.books[epoch.number]
-            if epoch.end_frame is not None:
+                self.books.append(Book(epoch, self.grid, self.pages))
+            _require_same(book := self.books[epoch.number], epoch)
+            if epoch.end_frame is not None or book.epoch.end_frame is None:
                 book.epoch = epoch
+            if epoch.end_frame is not None:
                 book.capture(epoch.end_frame - epoch.first_frame)
             self._touched.add(epoch.number)
         if self.books:
@@ -86,8 +99,13 @@ class Tally:
             self._fold_parcel(parcel)
         self._parcels = [parcel for parcel in self._parcels if len(parcel.waiting)]
         self.waiting_bytes = sum(parcel.size_bytes for parcel in self._parcels)
+        self._unsaved_bytes = self.pages.unsaved_bytes
         touched, self._touched = sorted(self._touched), set()
         return {number: self.books[number].settle() for number in touched}
+
+    def wrote(self, book: Book, number: int, places: kernels.Places) -> None:
+        book.wrote(number, places)
+        self._touched.add(book.epoch.number)
 
     def unfolded(self) -> BatchSet:
         """The batches taken of which some row may still be waiting."""
@@ -137,23 +155,56 @@ class Tally:
             first, size = book.epoch.first_frame, self.grid.window_frames
             number = (frame - first) // size
             end = int(np.searchsorted(frames, first + min((number + 1) * size, book.captured)))
-            if (page := book.page(number)) is None:
+            page, drawn = book.page(number), book.page(PLOTS_PAGE)
+            if page is None or drawn is None:
                 left.append(parcel.waiting[start:end])
             else:
                 places = frames[start:end] - (first + number * size)
-                self._fold_page(book, page, places, parcel, parcel.waiting[start:end])
-                book.wrote(number, places)
-                self._touched.add(book.epoch.number)
+                firsts = self._fold_page(book, page, places, parcel, parcel.waiting[start:end])
+                self.wrote(book, number, places)
+                self._draw(book, drawn, parcel, firsts)
             start = end
         parcel.waiting = np.concatenate([*left, parcel.waiting[start:]])
 
     def _fold_page(
         self, book: Book, page: Table, places: kernels.Places, parcel: Parcel, chosen: kernels.Places
-    ) -> None:
+    ) -> kernels.Places:
+        """Returns those of `chosen` that are their frame's first record, or its first lattice."""
         records, news = parcel.records(chosen), np.zeros(len(chosen), np.int64)
         if parcel.kind == Kind.FRAMES:
-            marks = mark(records, book.epoch)
+            marks = self.reader.marks(records, book.epoch)
             origins = parcel.origins.take(chosen)
-            book.conflicts += kernels.fold_rows(page, places, records.rows, origins, marks, news)
+            book.findings.conflicts += kernels.fold_rows(page, places, records.rows, origins, marks, news)
         else:
             kernels.fold_outcomes(page, places, records.rows, news)
+        return chosen[news != 0]
+
+    def _draw(self, book: Book, drawn: Table, parcel: Parcel, firsts: kernels.Places) -> None:
+        if parcel.kind == Kind.FRAMES:
+            firsts = firsts[parcel.rows["n_peaks"][firsts] > 0]
+        if not len(firsts):
+            return
+        self.pages.wrote((book.epoch.number, PLOTS_PAGE))
+        if parcel.kind == Kind.FRAMES:
+            some = firsts[:: -(-len(firsts) // MAX_HITS_DRAWN)]
+            plots.draw_peaks(drawn, parcel.records(some), self.reader, book.epoch)
+            return
+        findings, before = book.findings, int(drawn["cell"].sum())
+        plots.draw_crystals(drawn, parcel.records(firsts).details, plots.axes_of(self.reader, book.epoch))
+        # Looked for again each time that the histograms have grown by a few percent.
+        if int(16 * np.log1p(drawn["cell"].sum())) > int(16 * np.log1p(before)):
+            findings.second_form_share = plots.second_form_share(drawn)
+        if (frame := int(parcel.rows["frame"][firsts[-1]])) > findings.newest_indexed:
+            findings.newest_indexed = frame
+            findings.newest_crystals = parcel.records(firsts[-1:]).details.tobytes()
+
+
+def _require_same(book: Book, epoch: Epoch) -> None:
+    """A book from a checkpoint is older than the map, and may be from another history."""
+    known = book.epoch
+    same = (known.kind, known.run, known.first_frame) == (epoch.kind, epoch.run, epoch.first_frame)
+    if epoch.end_frame is not None:
+        open_end = max(known.first_frame + book.captured, epoch.end_frame)
+        same &= epoch.end_frame == (open_end if known.end_frame is None else known.end_frame)
+    if not same:
+        raise Corrupt(f"epoch {epoch.number} is not the one that was counted")

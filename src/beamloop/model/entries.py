@@ -10,6 +10,7 @@ from enum import IntFlag
 import numpy as np
 
 SLICE_S = 0.05
+REASON_LOST = 255  # In place of a `records.Reason`: the hit's peaks were lost before it was indexed.
 
 # One for every captured frame. All zero: nothing is known yet.
 ENTRY = np.dtype(
@@ -42,6 +43,7 @@ class Mark(IntFlag):
     NO_BEAM = 16
     NO_JET = 32
     OTHER_REDUCTION = 64
+    LOST = 128  # No edge node holds its record any more.
 
 
 SLICE = np.dtype(

@@ -1,0 +1,67 @@
+"""All that one ledger has counted, and the one step that brings it up to date.
+
+`fold` never awaits, so whoever reads the books, or copies them, finds entries, slices and review in agreement.
+"""
+
+from collections.abc import Callable
+
+from beamloop.config.cluster import Cluster
+from beamloop.control.epoch_map import EpochMap
+from beamloop.ledger.book import SavedBook
+from beamloop.ledger.capture_clock import CaptureClock
+from beamloop.ledger.floor import Progress
+from beamloop.ledger.following import Following
+from beamloop.ledger.judging import Judge
+from beamloop.ledger.peaks import PeakSource
+from beamloop.ledger.reading import Reader
+from beamloop.ledger.reports import Reports
+from beamloop.ledger.tally import Changes, Tally
+from beamloop.model.entries import Grid
+from beamloop.model.epochs import Epoch
+from beamloop.model.records import BatchId, Kind, Records
+from beamloop.net.host import Host
+from beamloop.storage.batchset import BatchSet
+
+SAVING_SLACK_S = 1.0  # A frame resent at the last moment still has to be saved and reported.
+
+
+class Accounts:
+    def __init__(self, host: Host, cluster: Cluster, reader: Reader, peaks: PeakSource) -> None:
+        self.map = EpochMap()
+        self.clock = CaptureClock(cluster.detector.rate_hz)
+        self.tally = tally = Tally(Grid.at(cluster.detector.rate_hz), reader)
+        self.judge = Judge(tally)
+        self.reports = Reports(BatchSet())
+        self.following = Following(host, cluster.nodes("edge"), self.reports, self._take, lambda: tally.full)
+        self.unsaved: set[int] = set()  # Epochs that have changed since the last checkpoint.
+        self.on_change: Callable[[Changes], None] | None = None
+        self.folded_at = host.now()
+        self._host = host
+        self._peaks = peaks
+        self._expiry_s = cluster.detector.resend_window_s + SAVING_SLACK_S
+
+    def restore(self, progress: Progress, books: dict[int, tuple[SavedBook, bytes]]) -> None:
+        self.reports.accepted = progress.counted
+        for saved, judged in books.values():
+            self.judge.restore(self.tally.restore(saved), judged)
+        self.tally.expire(progress.expired)
+
+    def chart(self, epochs: list[Epoch]) -> None:
+        """For `EpochMap.follow`."""
+        self.tally.chart(epochs, mark := self.map.watermark)
+        if mark:
+            self.clock.hear(mark, self._host.now(), live=self.map.heard_at is not None)
+
+    def fold(self) -> None:
+        self.folded_at = now = self._host.now()
+        if self.following.caught_up() and (place := self.clock.captured_before(now - self._expiry_s)):
+            self.tally.expire(place)
+        changes = self.judge.note(self.tally.fold())
+        self.unsaved.update(changes)
+        if self.on_change:
+            self.on_change(changes)
+
+    def _take(self, batch: BatchId, records: Records) -> None:
+        self.tally.take(batch, records)
+        if records.kind == Kind.FRAMES:
+            self._peaks.remember(batch, records)

@@ -1,0 +1,110 @@
+"""Takes checkpoints, and loads and evicts pages, so that memory and restart time do not grow with the shift.
+
+A checkpoint is a copy of one instant. It is only a cache of the edge logs: when it cannot be written, counting goes on
+in memory, and when it cannot be read, `Corrupt` ends this ledger's state and the logs are read again.
+"""
+
+import asyncio
+import logging
+from typing import NoReturn
+
+from beamloop.errors import Corrupt
+from beamloop.ledger.accounts import Accounts
+from beamloop.ledger.floor import Progress
+from beamloop.ledger.pages import MAX_CLEAN_BYTES, SAVE_AT_BYTES
+from beamloop.ledger.shelf import Checkpoint, Shelf
+from beamloop.net.host import Host
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import LogClient
+
+log = logging.getLogger(__name__)
+
+CHECKPOINT_EVERY_S = 5.0
+EVICT_EVERY_S = 3.0
+LOOK_EVERY_S = 0.1
+PAGES_A_LOAD = 16
+
+
+class Keeper:
+    def __init__(self, host: Host, shelf: Shelf, accounts: Accounts) -> None:
+        self.trouble = ""
+        self._host = host
+        self._shelf = shelf
+        self._accounts = accounts
+        self._pages = accounts.tally.pages
+
+    async def restore(self, edge_log: LogClient) -> None:
+        try:
+            checkpoint = await self._host.offload(self._shelf.restore)
+        except OSError as error:
+            log.warning("starting without a checkpoint: %s", error)
+            return
+        if checkpoint is not None:
+            await _require_some_of(checkpoint.progress.counted, edge_log)
+            self._pages.stored = self._shelf.stored()
+            self._accounts.restore(checkpoint.progress, checkpoint.books)
+        await self._host.offload(self._shelf.tidy)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for work in (self._keep_loading(), self._keep_saving(), self._keep_evicting()):
+                tasks.create_task(work)
+
+    async def _keep_loading(self) -> NoReturn:
+        while True:
+            await self._pages.asked.wait()
+            if keys := self._pages.to_load(PAGES_A_LOAD):
+                self._pages.loaded(await self._host.offload(self._shelf.load, keys))
+                self._accounts.fold()
+            else:
+                await asyncio.sleep(LOOK_EVERY_S / 4)
+
+    async def _keep_evicting(self) -> NoReturn:
+        evicted_at = self._host.now()
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            crowded = self._pages.resident_bytes - self._pages.unsaved_bytes > MAX_CLEAN_BYTES / 2
+            if crowded or self._host.now() >= evicted_at + EVICT_EVERY_S:
+                self._pages.evict()
+                evicted_at = self._host.now()
+
+    async def _keep_saving(self) -> NoReturn:
+        while True:
+            due_at = self._host.now() + CHECKPOINT_EVERY_S
+            while self._host.now() < due_at and (self.trouble or self._pages.unsaved_bytes < SAVE_AT_BYTES):
+                await asyncio.sleep(LOOK_EVERY_S)
+            await self._save()
+
+    async def _save(self) -> None:
+        accounts = self._accounts
+        accounts.fold()
+        changed, accounts.unsaved = accounts.unsaved, set()
+        progress = Progress(accounts.reports.accepted - accounts.tally.unfolded(), accounts.tally.expired)
+        books = {n: (accounts.tally.books[n].saved(), accounts.judge.saved(n)) for n in sorted(changed)}
+        stamp = f"{self._host.random.getrandbits(64):016x}"
+        try:
+            await self._host.offload(
+                self._shelf.save, stamp, Checkpoint(progress, books), self._pages.begin_saving()
+            )
+        except OSError as error:
+            self.trouble = f"disk: checkpoints cannot be written ({error}), so memory grows. Check the disk."
+            accounts.unsaved |= changed
+            self._pages.end_saving(saved=False)
+            await self._host.offload(self._shelf.tidy)
+        else:
+            self._pages.end_saving(saved=True)
+            if self.trouble:
+                self.trouble = ""
+                await self._host.offload(self._shelf.tidy)
+
+
+async def _require_some_of(counted: BatchSet, edge_log: LogClient) -> None:
+    """A checkpoint that has outlived every record behind it belongs to another beam time."""
+    while counted:
+        holdings = await edge_log.holdings(timeout_s=0.5)
+        answers = [held for held in holdings.values() if held]
+        if any(held.batches & counted for held in answers):
+            return
+        if 2 * len(answers) > len(holdings):
+            raise Corrupt("the edge nodes hold none of the records that it counted")
+        await asyncio.sleep(LOOK_EVERY_S)

@@ -1,0 +1,102 @@
+"""Which pages of entries are in memory. No I/O: `keeper` moves them to and from the disk.
+
+A page is *resident*, *spilled* to the last checkpoint, or absent because nothing in it is known. Asking for a spilled
+page gives None and puts it on the wanted list, so nothing ever waits for the disk. A page that differs from the last
+checkpoint is never evicted.
+"""
+
+import asyncio
+from collections.abc import Iterable
+from itertools import islice
+from typing import Any
+
+import numpy as np
+
+from beamloop.model.entries import ENTRY, Grid
+from beamloop.model.records import Table
+
+MAX_CLEAN_BYTES = 128 << 20  # When full, no page is loaded until others have gone unused.
+SAVE_AT_BYTES = 64 << 20  # This much unsaved brings the next checkpoint forward.
+MAX_UNSAVED_BYTES = 768 << 20  # When full, the logs are not read.
+
+PLOTS_PAGE = -1
+PLOTS = np.dtype(
+    [
+        ("frames", "<i8"),
+        ("powder", "<u4", (160, 160)),
+        ("radial", "<u4", (200,)),
+        ("peakogram", "<u4", (60, 100)),
+        ("cell", "<u4", (6, 160)),
+    ]
+)
+
+Key = tuple[int, int]
+"""An epoch, and one of its windows or `PLOTS_PAGE`."""
+
+
+def type_of(key: Key) -> np.dtype[Any]:
+    return PLOTS if key[1] == PLOTS_PAGE else ENTRY
+
+
+class Pages:
+    def __init__(self, grid: Grid) -> None:
+        self.resident: dict[Key, Table] = {}
+        self.stored: set[Key] = set()
+        self.asked = asyncio.Event()  # Set while a page is wanted.
+        self._window_frames = grid.window_frames
+        self._wanted: dict[Key, None] = {}
+        self._used: set[Key] = set()
+        self._unsaved: dict[Key, int] = {}  # With their sizes.
+        self._saving: dict[Key, int] = {}
+
+    @property
+    def unsaved_bytes(self) -> int:
+        return sum(self._unsaved.values()) + sum(self._saving.values())
+
+    @property
+    def resident_bytes(self) -> int:
+        return sum(page.nbytes for page in self.resident.values())
+
+    def get(self, key: Key) -> Table | None:
+        if key not in self.resident:
+            if key in self.stored:
+                self._wanted[key] = None
+                self.asked.set()
+                return None
+            self.resident[key] = np.zeros(1 if key[1] == PLOTS_PAGE else self._window_frames, type_of(key))
+        self._used.add(key)
+        return self.resident[key]
+
+    def wrote(self, key: Key) -> None:
+        self._unsaved[key] = self.resident[key].nbytes
+
+    def to_load(self, most: int) -> list[Key]:
+        if self.resident_bytes - self.unsaved_bytes > MAX_CLEAN_BYTES:
+            return []
+        return list(islice(self._wanted, most))
+
+    def loaded(self, pages: Iterable[tuple[Key, Table]]) -> None:
+        for key, page in pages:
+            del self._wanted[key]
+            self.resident[key] = page
+            self._used.add(key)
+        if not self._wanted:
+            self.asked.clear()
+
+    def begin_saving(self) -> dict[Key, Table]:
+        """Copies of the pages that differ from the last checkpoint."""
+        self._saving, self._unsaved = self._unsaved, {}
+        return {key: self.resident[key].view(np.uint8).copy().view(type_of(key)) for key in self._saving}
+
+    def end_saving(self, *, saved: bool) -> None:
+        if saved:
+            self.stored.update(self._saving)
+        else:
+            self._unsaved |= self._saving
+        self._saving = {}
+
+    def evict(self) -> None:
+        """Drop the saved pages that nobody has asked for since the last call."""
+        for key in self.resident.keys() - self._used - self._unsaved.keys() - self._saving.keys():
+            del self.resident[key]
+        self._used = set()

@@ -1,0 +1,149 @@
+"""The ledger's checkpoint on its disk. Every call blocks.
+
+A checkpoint is a manifest, one file for each book, and packs of pages. Files are written once, under new names, and
+the manifest last, so a crash leaves the old checkpoint or the new one. All of it can be recomputed from the edge logs:
+anything unreadable raises `Corrupt`, and is never repaired.
+"""
+
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from typing import NamedTuple, TypeVar
+
+import msgspec
+import numpy as np
+import xxhash
+import zstandard
+
+from beamloop.errors import Corrupt
+from beamloop.ledger.book import SavedBook
+from beamloop.ledger.floor import Progress
+from beamloop.ledger.pages import Key, type_of
+from beamloop.model.records import Table
+from beamloop.net.host import Disk
+from beamloop.net.wire import Buffer
+
+T = TypeVar("T")
+
+MANIFEST = "manifest.ledger"
+_SUFFIX = ".ledger"
+_MAGIC = b"BLDG\x01\0\0\0"  # The fifth byte is the format's version.
+
+
+class Checkpoint(NamedTuple):
+    progress: Progress  # `counted` holds the batches that are wholly in these books.
+    books: dict[int, tuple[SavedBook, bytes]]  # With what the judge knows of each.
+
+
+class _Extent(NamedTuple):
+    pack: str
+    offset: int
+    size: int
+
+
+class _Manifest(msgspec.Struct):
+    meaning: str
+    progress: Progress
+    book_files: list[str]
+
+
+class _BookFile(msgspec.Struct):
+    book: SavedBook
+    judged: bytes
+    pages: dict[int, _Extent]
+
+
+class Shelf:
+    def __init__(self, disk: Disk, meaning: str, *, restorable: bool = True) -> None:
+        """`meaning` stands for all settings that entries depend on. A checkpoint made under others is of no use."""
+        self._disk = disk
+        self._meaning = meaning
+        self._restorable = restorable
+        self._book_files: dict[int, str] = {}
+        self._extents: dict[int, dict[int, _Extent]] = {}
+
+    def stored(self) -> set[Key]:
+        return {(epoch, number) for epoch, pages in self._extents.items() for number in pages}
+
+    def restore(self) -> Checkpoint | None:
+        if not self._restorable:
+            self._disk.remove(MANIFEST)
+        sizes = self._disk.sizes()
+        if MANIFEST not in sizes:
+            return None
+        manifest = self._decode(MANIFEST, _Manifest)
+        if manifest.meaning != self._meaning:
+            raise Corrupt("it was made with another geometry, frame rate or screening")
+        files = [self._decode(name, _BookFile) for name in manifest.book_files]
+        for pack, offset, size in (extent for file in files for extent in file.pages.values()):
+            if sizes.get(pack, 0) < offset + size:
+                raise Corrupt(f"{pack} is missing or cut short")
+        self._book_files = dict(enumerate(manifest.book_files))
+        self._extents = {epoch: file.pages for epoch, file in enumerate(files)}
+        return Checkpoint(manifest.progress, {n: (file.book, file.judged) for n, file in enumerate(files)})
+
+    def load(self, keys: Iterable[Key]) -> list[tuple[Key, Table]]:
+        pages = []
+        for key in keys:
+            columns = np.frombuffer(self._read(*self._extents[key[0]][key[1]]), np.uint8)
+            rows = columns.reshape(type_of(key).itemsize, -1).T.copy()
+            pages.append((key, rows.reshape(-1).view(type_of(key))))
+        return pages
+
+    def save(self, stamp: str, checkpoint: Checkpoint, pages: Mapping[Key, Table]) -> None:
+        """Add these books and pages to the last checkpoint. Each page's book is among them, and `stamp` is new."""
+        extents = {epoch: dict(self._extents.get(epoch, {})) for epoch in checkpoint.books}
+        pack, sealed, offset = f"pages-{stamp}{_SUFFIX}", [], 0
+        for (epoch, number), page in pages.items():
+            # Byte by byte across the entries, neighbours are nearly equal.
+            sealed.append(_seal(np.ascontiguousarray(page.view(np.uint8).reshape(len(page), -1).T)))
+            extents[epoch][number] = _Extent(pack, offset, len(sealed[-1]))
+            offset += len(sealed[-1])
+        book_files = self._book_files | {epoch: f"book-{epoch}-{stamp}{_SUFFIX}" for epoch in extents}
+        manifest = _Manifest(self._meaning, checkpoint.progress, [book_files[n] for n in sorted(book_files)])
+        if sealed:
+            self._disk.replace(pack, *sealed)
+        for epoch, (book, judged) in checkpoint.books.items():
+            content = msgspec.msgpack.encode(_BookFile(book, judged, extents[epoch]))
+            self._disk.replace(book_files[epoch], _seal(content))
+        self._disk.replace(MANIFEST, _seal(msgspec.msgpack.encode(manifest)))
+        superseded = {self._book_files[epoch] for epoch in extents if epoch in self._book_files}
+        superseded |= {old.pack for epoch in extents for old in self._extents.get(epoch, {}).values()}
+        self._book_files = book_files
+        self._extents |= extents
+        with suppress(OSError):
+            for name in sorted(superseded - self._used()):
+                self._disk.remove(name)
+
+    def tidy(self) -> None:
+        """Remove what checkpoints that did not finish have left behind."""
+        with suppress(OSError, Corrupt):
+            # A manifest whose sync failed may be on the disk all the same, and then its files are needed.
+            on_disk = self._decode(MANIFEST, _Manifest).book_files if MANIFEST in self._disk.sizes() else []
+            if on_disk == [self._book_files[n] for n in sorted(self._book_files)]:
+                for name in sorted(self._disk.sizes().keys() - self._used()):
+                    if name.endswith(_SUFFIX):
+                        self._disk.remove(name)
+
+    def _used(self) -> set[str]:
+        packs = {extent.pack for pages in self._extents.values() for extent in pages.values()}
+        return {MANIFEST, *self._book_files.values(), *packs}
+
+    def _decode(self, name: str, kind: type[T]) -> T:
+        try:
+            return msgspec.msgpack.decode(self._read(name), type=kind)
+        except msgspec.DecodeError as error:
+            raise Corrupt(f"{name} was written by another release: {error}") from None
+
+    def _read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
+        try:
+            sealed = self._disk.read(name, offset, size)
+        except OSError as error:
+            raise Corrupt(f"{name} cannot be read: {error}") from None
+        if sealed[:8] != _MAGIC or sealed[8:16] != xxhash.xxh3_64_digest(sealed[16:]):
+            raise Corrupt(f"{name} fails its checksum, or was written by another release")
+        return zstandard.decompress(sealed[16:])
+
+
+def _seal(content: Buffer) -> bytes:
+    packed = zstandard.compress(content, 1)
+    return _MAGIC + xxhash.xxh3_64_digest(packed) + packed

@@ -1,0 +1,51 @@
+"""An epoch's summary: lost time, lattices, and how far its sample is from a target number of indexed frames."""
+
+from collections.abc import Sequence
+
+from beamloop.ledger import plots
+from beamloop.ledger.book import Book
+from beamloop.ledger.judging import Judge
+from beamloop.ledger.tally import Tally
+from beamloop.model.insights import Summary
+from beamloop.model.records import Table
+from beamloop.model.results import Interval
+
+
+def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_indexed: int) -> Summary:
+    totals, rate_hz = book.totals, book.grid.rate_hz
+    books = _of_same_sample(tally.books[: book.epoch.number + 1])
+    indexed = expected = 0.0
+    for other in books:
+        counts = other.totals
+        indexed += counts["indexed"]
+        if shed := counts["hits"] - counts["refined"]:
+            rate = judge.assess(other).remote.index_rate
+            expected += shed * rate.value if rate else 0
+    left = max(0.0, target_indexed - indexed - expected)
+    # Frames that are lost or go missing now will be in future too.
+    usable_hz = rate_hz * totals["usable"] / max(1, totals["included"] + book.missing)
+    yield_ = judge.assess(book).remote.yield_
+    needed_s = None if left else Interval(0.0, 0.0, 0.0)
+    if left and yield_ and yield_.low * usable_hz > 0:
+        needed_s = Interval(*(left / (usable_hz * each) for each in (yield_.value, yield_.high, yield_.low)))
+    return Summary(
+        epoch=book.epoch.number,
+        beam_s=book.captured / rate_hz,
+        no_beam_s=totals["no_beam"] / rate_hz,
+        no_jet_s=totals["no_jet"] / rate_hz,
+        multi_lattice_share=totals["multiple"] / totals["indexed"] if totals["indexed"] else None,
+        cell=plots.cell_of(drawn, plots.axes_of(tally.reader, book.epoch)),
+        second_form_share=plots.second_form_share(drawn),
+        best_epoch=judge.best([other.epoch.number for other in books]),
+        indexed_so_far=int(indexed),
+        indexed_expected=round(indexed + expected),
+        target_indexed=target_indexed,
+        beam_time_needed_s=needed_s,
+    )
+
+
+def _of_same_sample(books: Sequence[Book]) -> list[Book]:
+    """The last book, and all others with its sample and cell."""
+    last = books[-1].epoch
+    sample = last.setting.get("sample"), last.cell
+    return [book for book in books if (book.epoch.setting.get("sample"), book.epoch.cell) == sample]
