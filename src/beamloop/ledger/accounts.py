@@ -30,12 +30,13 @@ class Accounts:
         self.map = EpochMap()
         self.clock = CaptureClock(cluster.detector.rate_hz)
         self.tally = tally = Tally(Grid.at(cluster.detector.rate_hz), reader)
-        self.judge = Judge(tally)
+        self.judge = Judge(tally, cluster.verdicts)
         self.reports = Reports(BatchSet())
         self.following = Following(host, cluster.nodes("edge"), self.reports, self._take, lambda: tally.full)
         self.unsaved: set[int] = set()  # Epochs that have changed since the last checkpoint.
         self.on_change: Callable[[Changes], None] | None = None
         self.folded_at = host.now()
+        self.batches_taken = 0
         self._host = host
         self._peaks = peaks
         self._expiry_s = cluster.detector.resend_window_s + SAVING_SLACK_S
@@ -62,6 +63,7 @@ class Accounts:
             self.on_change(changes)
 
     def _take(self, batch: BatchId, records: Records) -> None:
+        self.batches_taken += 1
         self.tally.take(batch, records)
         if records.kind == Kind.FRAMES:
             self._peaks.remember(batch, records)

@@ -4,13 +4,13 @@ An epoch that can get no more work is retired from the review, and only its last
 brings it back.
 """
 
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import numpy.typing as npt
 
+from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import Corrupt
 from beamloop.ledger.book import Book
 from beamloop.ledger.floor import coverage
@@ -31,8 +31,8 @@ class _Saved(msgspec.Struct, frozen=True):
 
 
 class Judge:
-    def __init__(self, tally: Tally) -> None:
-        self.review = Review(tally.grid)
+    def __init__(self, tally: Tally, config: VerdictConfig) -> None:
+        self.review = Review(tally.grid, config)
         self.retired: dict[int, Assessment] = {}
         self._books = tally.books
         self._unread: set[int] = set()  # Epochs whose review is waiting for pages.
@@ -94,12 +94,6 @@ class Judge:
             report.resolution_a,
         )
         return Assessment(report.hit_rate, remote, report.verdict)
-
-    def best(self, numbers: Sequence[int]) -> int | None:
-        """Of these epochs, the steady one with the highest yield that can be vouched for."""
-        steady = (n for n in numbers if self._books[n].epoch.kind == "steady")
-        yields = ((n, (self.retired.get(n) or self.assess(self._books[n])).remote.yield_) for n in steady)
-        return max(((each.low, n) for n, each in yields if each), default=(0, None))[1]
 
     def sampled(self, book: Book) -> npt.NDArray[np.int32]:
         """The remote coverage of each slice."""

@@ -185,6 +185,7 @@ class Ledger:
         )
         gauges = {
             _SIGHT: accounts.following.sight(),
+            "batches_taken_total": accounts.batches_taken,
             "epochs_total": len(tally.books),
             "waiting_bytes": tally.waiting_bytes,
             "resident_bytes": tally.pages.resident_bytes,

@@ -49,6 +49,8 @@ class Publisher:
         self._version = max(self._version, (term - 1) * VERSIONS_A_TERM)
         self.note({book.epoch.number: [] for book in self._tally.books})
         for number, pages in self._due.items():
+            if published := self._floor.result(number):
+                self._judge.review.uphold(number, published.verdict)
             pages.update(range(self._page_of(len(self._tally.books[number].slices) - 1) + 1))
 
     def note(self, changes: Changes) -> None:

@@ -8,6 +8,7 @@ from beamloop.config.detector import DetectorConfig
 from beamloop.model.entries import Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Records, RowFlag
+from beamloop.science.cell import parse_cell
 from beamloop.science.geometry import Geometry
 
 VERSION = 1  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
@@ -25,6 +26,7 @@ class Reader:
     def __init__(self, geometry: Geometry, cell: str, detector: DetectorConfig) -> None:
         self.geometry = geometry
         self._cell = cell
+        parse_cell(cell)
         settings = f"{VERSION} {detector.rate_hz} {cell} {geometry.text()}"
         self.meaning = xxhash.xxh3_64_hexdigest(settings.encode())
 

@@ -18,9 +18,7 @@ def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_inde
     for other in books:
         counts = other.totals
         indexed += counts["indexed"]
-        if shed := counts["hits"] - counts["refined"]:
-            rate = judge.assess(other).remote.index_rate
-            expected += shed * rate.value if rate else 0
+        expected += (counts["hits"] - counts["refined"]) * counts["indexed"] / max(1, counts["refined"])
     left = max(0.0, target_indexed - indexed - expected)
     # Frames that are lost or go missing now will be in future too.
     usable_hz = rate_hz * totals["usable"] / max(1, totals["included"] + book.missing)
@@ -36,7 +34,7 @@ def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_inde
         multi_lattice_share=totals["multiple"] / totals["indexed"] if totals["indexed"] else None,
         cell=plots.cell_of(drawn, plots.axes_of(tally.reader, book.epoch)),
         second_form_share=plots.second_form_share(drawn),
-        best_epoch=judge.best([other.epoch.number for other in books]),
+        best_epoch=judge.review.best(books[0].epoch.number),
         indexed_so_far=int(indexed),
         indexed_expected=round(indexed + expected),
         target_indexed=target_indexed,

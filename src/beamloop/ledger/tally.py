@@ -177,7 +177,7 @@ class Tally:
             book.findings.conflicts += kernels.fold_rows(page, places, records.rows, origins, marks, news)
         else:
             kernels.fold_outcomes(page, places, records.rows, news)
-        return chosen[news != 0]
+        return chosen.compress(news)
 
     def _draw(self, book: Book, drawn: Table, parcel: Parcel, firsts: kernels.Places) -> None:
         if parcel.kind == Kind.FRAMES:

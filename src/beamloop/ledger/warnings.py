@@ -18,7 +18,7 @@ def warnings_of(book: Book) -> tuple[str, ...]:
 
 def lost_warning(frames: int) -> str:
     return (
-        f"lost: {frames:,} counted frames are on no edge node any more, since both their copies are gone. "
+        f"lost: {frames:,} counted frames are on no edge node that answers: both their copies are gone. "
         "The epoch's lists of lost and missing frames name them."
     )
 

@@ -1,0 +1,233 @@
+"""Ledgers, their disks and the store fail. `Hutch` checks that no commit steps backwards, then the final counts."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from beamloop.ledger.queries import FrameAnswer, FrameListAnswer, FrameListQuery, FrameQuery
+from beamloop.ledger.shelf import MANIFEST
+from beamloop.net.calls import Caller
+from beamloop.net.health import Health, HealthRequest
+from tests.ledger.hutch import Hutch, frame_records
+
+EDGES = ["edge0", "edge1", "edge2"]
+
+
+async def health(hutch, name):
+    return await Caller(hutch.host, f"{name}:1").call(HealthRequest(), Health, timeout_s=1)
+
+
+async def some_epochs(hutch, count, each_s):
+    for _ in range(count):
+        await asyncio.sleep(each_s)
+        hutch.change()
+
+
+async def listed(hutch, epoch, which):
+    ranges = (await hutch.ask(FrameListQuery(epoch, which), FrameListAnswer)).frames.ranges
+    return {frame for span in ranges for frame in range(*span)}
+
+
+FAULTS = {
+    "kill": lambda world, name: world.kill(name),
+    "power_loss": lambda world, name: world.power_loss(name),
+    "pause": lambda world, name: world.pause(name),
+    "cut_from_all": lambda world, name: world.partition([name], list(world.hosts)),
+    "cut_from_the_edge": lambda world, name: world.partition(EDGES, [name]),
+    "cut_from_one_edge_node": lambda world, name: world.partition(EDGES[:1], [name]),
+    "kill_with_an_edge_node": lambda world, name: (world.kill("edge1"), world.kill(name)),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_standby_is_fresh_within_two_seconds(fault):
+    hutch = Hutch(seed=len(fault))
+
+    async def story():
+        await some_epochs(hutch, 2, 1.1)
+        failed, at = hutch.active(), hutch.world.now()
+        FAULTS[fault](hutch.world, failed)
+        await hutch.until(lambda: hutch.active() != failed and not hutch.seen.current.edge.stale)
+        assert hutch.world.now() - at < 2
+        await some_epochs(hutch, 1, 1.0)
+        hutch.world.heal()
+        hutch.world.resume(failed)
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_a_restart_reads_its_checkpoint_and_not_the_logs():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await some_epochs(hutch, 8, 2.6)
+        page_bytes = (await health(hutch, "ledger0")).gauges["resident_bytes"]
+        await some_epochs(hutch, 8, 2.6)
+        assert (await health(hutch, "ledger0")).gauges["resident_bytes"] < 1.5 * page_bytes
+        told = (await hutch.ask(FrameQuery(1, 77), FrameAnswer)).story
+        hutch.world.power_loss("ledger0")
+        hutch.world.start("ledger0")
+        await asyncio.sleep(2)
+        assert hutch.longest_stale_s() <= 0
+        assert (await health(hutch, "ledger0")).gauges["batches_taken_total"] < 0.25 * hutch.captured / 20
+        assert (await hutch.ask(FrameQuery(1, 77), FrameAnswer)).story == told
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_late_frames_and_backfill_reach_epochs_that_are_on_disk():
+    hutch = Hutch(ledgers=1)
+    hutch.unsent = lambda frames: frames // 100 == 3
+
+    async def story():
+        await some_epochs(hutch, 1, 2)
+        await asyncio.sleep(1)
+        hutch.indexing = False
+        await some_epochs(hutch, 2, 7)
+        hutch.world.kill("ledger0")
+        hutch.world.start("ledger0")
+        await hutch.save(np.arange(300, 350))
+        hutch.indexing = True
+        await hutch.finish()
+        assert await listed(hutch, 0, "missing") == set(range(350, 400))
+
+    hutch.run(story)
+
+
+def damage(snapshot, prefix):
+    def flipped(data):
+        return bytes(byte ^ (place % 50 == 30) for place, byte in enumerate(data))
+
+    return {name: flipped(data) if name.startswith(prefix) else data for name, data in snapshot.items()}
+
+
+DISKS = {
+    "empty": lambda old, now: {},
+    "old": lambda old, now: old,
+    "damaged manifest": lambda old, now: damage(now, MANIFEST),
+    "damaged books": lambda old, now: damage(now, "book"),
+    "damaged pages": lambda old, now: damage(now, "pages"),
+    "pages gone": lambda old, now: {name: now[name] for name in now if not name.startswith("pages")},
+}
+
+
+@pytest.mark.parametrize("disk", DISKS)
+def test_a_lone_ledger_with_a_bad_disk_catches_up_before_it_publishes(disk):
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await some_epochs(hutch, 2, 3)
+        old = hutch.world.disks["ledger0"].snapshot()
+        await some_epochs(hutch, 2, 3)
+        hutch.world.rollback("ledger0", DISKS[disk](old, hutch.world.disks["ledger0"].snapshot()))
+        hutch.world.start("ledger0")
+        await asyncio.sleep(1)
+        await hutch.finish()
+        assert (await hutch.ask(FrameQuery(1, 77), FrameAnswer)).story.state == "included"
+
+    hutch.run(story)
+
+
+def test_a_checkpoint_of_another_beam_time_is_not_used():
+    earlier, hutch = Hutch(seed=1, ledgers=1), Hutch(seed=2, ledgers=1)
+    earlier.run(lambda: asyncio.sleep(6))
+    hutch.unsent = lambda frames: frames % 7 == 0
+    hutch.world.disks["ledger0"].restore(earlier.world.disks["ledger0"].snapshot())
+
+    async def story():
+        await asyncio.sleep(8)
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_counting_goes_on_while_the_disk_fails():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        hutch.world.disks["ledger0"].failing = True
+        await some_epochs(hutch, 2, 4)
+        assert (await health(hutch, "ledger0")).alarms[0].startswith("disk:")
+        hutch.world.disks["ledger0"].failing = False
+        await some_epochs(hutch, 1, 5)
+        assert not (await health(hutch, "ledger0")).alarms
+        assert hutch.longest_stale_s() <= 0
+        hutch.world.kill("ledger0")
+        hutch.world.start("ledger0")
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("loses_ledgers", [False, True])
+def test_a_store_that_steps_back_gets_every_result_again(loses_ledgers):
+    hutch = Hutch()
+
+    async def story():
+        await some_epochs(hutch, 1, 1)
+        old = hutch.world.disks["store0"].snapshot()
+        await some_epochs(hutch, 3, 1)
+        hutch.world.rollback("store0", old)
+        if loses_ledgers:
+            for name in ("ledger0", "ledger1"):
+                hutch.world.wipe(name)
+                hutch.world.start(name)
+        hutch.world.start("store0")
+        await asyncio.sleep(3)
+        stored = await hutch.store.scan("results/epoch/")
+        assert len(stored) == len(hutch.epochs)
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("ledger_saw_them", [True, False])
+def test_frames_that_lose_both_copies_are_reported_one_by_one(ledger_saw_them):
+    hutch = Hutch(ledgers=1)
+    hutch.indexing = False
+
+    async def story():
+        await some_epochs(hutch, 1, 2)
+        await asyncio.sleep(0.5)
+        before, frames = hutch.seen.results[0], set(range(hutch.epochs[0].end_frame))
+        for name in EDGES + ["ledger0"] * (not ledger_saw_them):
+            hutch.world.wipe(name)
+            hutch.world.start(name)
+        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        after = hutch.seen.results[0]
+        assert (after.edge.coverage, after.edge.hits) == (before.edge.coverage, before.edge.hits)
+        assert any(warning.startswith(f"lost: {len(frames)} ") for warning in after.warnings)
+        which = "lost" if ledger_saw_them else "missing"
+        assert await listed(hutch, 0, which) == frames
+        assert (await hutch.ask(FrameQuery(1, 77), FrameAnswer)).story.state == which
+        assert not hutch.seen.current.edge.stale
+        hutch.indexing = True
+        await asyncio.sleep(8)
+        await hutch.log.save(frame_records(sorted(frames)))
+        await asyncio.sleep(3)
+        hutch.check(hutch.epochs[0])
+        assert not hutch.seen.results[0].warnings
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_faults_drawn_from_a_seed(seed):
+    hutch = Hutch(seed)
+    world, random = hutch.world, hutch.world.random
+
+    async def story():
+        for _ in range(8):
+            name = random.choice(["ledger0", "ledger1", hutch.active(), "store0", random.choice(EDGES)])
+            faults = [world.kill, world.power_loss, world.pause] + [world.wipe] * name.startswith("ledger")
+            random.choice(faults)(name)
+            await some_epochs(hutch, 1, random.uniform(0.05, 2))
+            world.resume(name) if name in world.hosts else world.start(name)
+            await asyncio.sleep(random.uniform(0, 1))
+        await asyncio.sleep(3)
+        await hutch.finish()
+
+    hutch.run(story)
