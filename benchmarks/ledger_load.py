@@ -18,7 +18,7 @@ from pathlib import Path
 
 import numpy as np
 import uvloop
-from ledger_rig import Truth, Watcher, cpu_s, make_cluster, memory_mb, until
+from ledger_rig import Truth, Watcher, cpu_s, helpers, make_cluster, memory_mb, until
 from msgspec.structs import replace
 
 from beamloop.control.epoch_map import map_writes
@@ -102,7 +102,7 @@ async def chart(store, options, began, epochs):
         await asyncio.sleep(0.05)
 
 
-async def measure(folder, cluster, options, began):
+async def measure(folder, cluster, options, began, store_pid):
     truth, watcher, waits_s = Truth(options.seed, options.hits, options.rate), Watcher(), []
     epochs, shown = [Epoch(0, "steady", 1, 0, None, {})], 0
 
@@ -113,10 +113,10 @@ async def measure(folder, cluster, options, began):
         shown = max(shown, reached)
 
     async with Supervisor(folder / "cluster.toml") as supervisor:
-        supervisor.start_all(cluster.nodes("store") + cluster.nodes("ledger"))
+        supervisor.start_all(cluster.nodes("ledger"))
         await supervisor.wait_ready()
         await asyncio.sleep(3)
-        pids = {name: process.pid for name, process in supervisor.processes.items()}
+        pids = {"store": store_pid, "ledger": supervisor.processes["ledger0"].pid}
         with closing(open_store(host_in(cluster, "bench"), cluster)) as store:
             began.value = time.monotonic() + 0.5
             work = chart(store, options, began, epochs), watcher.run(store, note)
@@ -157,18 +157,9 @@ def main():
     with tempfile.TemporaryDirectory(dir=options.folder) as folder:
         cluster = make_cluster(Path(folder), options.rate, options.edges)
         shares = np.array_split(np.arange(options.edges), min(options.processes, options.edges))
-        processes = [
-            multiprocessing.Process(target=serve_edges, args=(cluster, options, share.tolist(), began))
-            for share in shares
-        ]
-        try:
-            for process in processes:
-                process.start()
-            uvloop.run(measure(Path(folder), cluster, options, began))
-        finally:
-            for process in processes:
-                process.kill()
-                process.join()
+        calls = [(serve_edges, cluster, options, share.tolist(), began) for share in shares]
+        with helpers(cluster, *calls) as store_pid:
+            uvloop.run(measure(Path(folder), cluster, options, began, store_pid))
 
 
 if __name__ == "__main__":

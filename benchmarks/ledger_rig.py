@@ -2,19 +2,24 @@
 
 import asyncio
 import os
-from contextlib import aclosing
+from contextlib import aclosing, contextmanager
+from multiprocessing import Process
 from pathlib import Path
 
 import numpy as np
+import uvloop
+from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.file import read_cluster, write_cluster
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
+from beamloop.control import store_node
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.ledger.published import PREFIX, Published
 from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, Kind, Reason, Records, RowFlag, Status
+from beamloop.net.access import host_in
 from beamloop.science.geometry import tiled_geometry
 
 CELL = """CrystFEL unit cell file version 1.0
@@ -38,6 +43,26 @@ def make_cluster(folder, rate_hz, edges):
     cluster = Cluster(detector, InstrumentConfig("127.0.0.1:1"), IndexingConfig("protein.cell"), nodes)
     write_cluster(cluster, folder / "cluster.toml")
     return read_cluster(folder / "cluster.toml")
+
+
+def _serve_store(cluster):
+    # Without agents in its cluster, the store does not wait for one to vouch for it.
+    alone = replace(cluster, node=tuple(cluster.nodes("store")))
+    uvloop.run(store_node.run(host_in(alone, "store0"), alone, alone.node[0]))
+
+
+@contextmanager
+def helpers(cluster, *calls):
+    """Run the store, and each (function, *arguments), in a process of its own. Gives the store's process id."""
+    processes = [Process(target=call[0], args=call[1:]) for call in ((_serve_store, cluster), *calls)]
+    for process in processes:
+        process.start()
+    try:
+        yield processes[0].pid
+    finally:
+        for process in processes:
+            process.kill()
+            process.join()
 
 
 class Truth:

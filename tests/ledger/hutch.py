@@ -7,6 +7,7 @@ import asyncio
 from contextlib import aclosing, suppress
 from functools import partial
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
@@ -15,7 +16,8 @@ from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.epoch_map import map_writes
-from beamloop.control.store import open_store
+from beamloop.control.lease import Holder
+from beamloop.control.store import Update, open_store
 from beamloop.edge import node as edge
 from beamloop.errors import Unreachable
 from beamloop.ledger import node as ledger
@@ -103,7 +105,7 @@ class Hutch:
         self.beam_on = True
         self.seen = Published()
         self.commits = []  # (time, head).
-        self.check_order = True
+        self._unshown = {}
 
     def run(self, story):
         async def whole():
@@ -122,6 +124,15 @@ class Hutch:
         last = self.epochs[-1] = replace(self.epochs[-1], end_frame=self.captured + 7)
         setting = {"jet_um": last.number + 1.0}
         self.epochs.append(Epoch(last.number + 1, kind, 1, last.end_frame, None, setting, **fields))
+
+    async def restart_sealed_store(self):
+        """As after an agent has restored it: the map is whole, every lease has ended, and terms have jumped."""
+        cuts = self.world.partition(["store0"], [node.name for node in self.cluster.nodes("ledger")])
+        self.world.start("store0")
+        await asyncio.sleep(0.1)
+        holder = msgspec.json.encode(Holder("nobody", 10_000, 0, 0))
+        await self.store.commit({}, {"lease/ledger": holder} | map_writes(self.epochs, None))
+        self.world.heal(cuts)
 
     def active(self):
         return self.seen.head.ledger.split(":")[0]
@@ -243,10 +254,14 @@ class Hutch:
                     after.apply(key, value)
                 # What a rolled-back store still holds is no new commit, and the API does not show it.
                 if after.head is None or (self.seen.head and after.head.version <= self.seen.head.version):
-                    assert update.whole
+                    assert update.whole or after.head is None
+                    self._unshown |= update.entries
                     continue
-                if self.check_order:
-                    self._check_order(after)
+                update = Update(self._unshown | update.entries, update.whole)
+                self._unshown = {}
+                for key, value in update.entries.items():
+                    after.apply(key, value)
+                self._check_order(after)
                 for key, value in update.entries.items():
                     self.seen.apply(key, value)
                 self.commits.append((self.world.now(), after.head))

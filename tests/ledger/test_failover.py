@@ -175,7 +175,7 @@ def test_a_store_that_steps_back_gets_every_result_again(loses_ledgers):
             for name in ("ledger0", "ledger1"):
                 hutch.world.wipe(name)
                 hutch.world.start(name)
-        hutch.world.start("store0")
+        await hutch.restart_sealed_store()
         await asyncio.sleep(3)
         stored = await hutch.store.scan("results/epoch/")
         assert len(stored) == len(hutch.epochs)

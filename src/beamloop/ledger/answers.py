@@ -6,21 +6,23 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.ledger.book import Book
-from beamloop.model.entries import REASON_LOST, Mark
+from beamloop.model.entries import FINDINGS_SHIFT, REASON_LOST, Mark
 from beamloop.model.records import Reason, Status, Table
 from beamloop.model.results import FrameStory
+from beamloop.refine.protocol import MISHAPS
+from beamloop.science.screening import Finding
 
 Which = Literal["missing", "shed", "failed", "lost"]
 
-_POISON = [Reason.HUNG, Reason.CRASHED]
-_PLAIN = Mark.INCLUDED | Mark.STORED_HIT | Mark.HIT | Mark.USABLE | Mark.LOST
+_PLAIN = Mark.INCLUDED | Mark.STORED_HIT | Mark.HIT | Mark.USABLE | Mark.LOST | Mark.NO_JET
 
 
 def story(book: Book, frame: int, entry: Any, *, pending: bool, nodes: tuple[str, ...]) -> FrameStory:
-    epoch, marks = book.epoch, Mark(int(entry["marks"]))
+    epoch, marks = book.epoch, Mark(int(entry["marks"]) % (1 << FINDINGS_SHIFT))
     if not marks:
         expired = (frame - epoch.first_frame) // book.grid.slice_frames < book.expired_slices
         return FrameStory(epoch.run, frame, "missing" if expired else "awaited", epoch.number)
+    findings = Finding(int(entry["marks"]) >> FINDINGS_SHIFT)
     hit, status = Mark.HIT in marks, Status(int(entry["status"]))
     outcomes: dict[Status, Literal["pending", "shed", "indexed", "failed"]] = {
         Status.NONE: "pending" if pending else "shed",
@@ -37,7 +39,7 @@ def story(book: Book, frame: int, entry: Any, *, pending: bool, nodes: tuple[str
         nodes=nodes,
         hit=hit,
         n_peaks=int(entry["n_peaks"]),
-        marks=tuple(str(mark.name).lower() for mark in marks & ~_PLAIN),
+        marks=tuple(str(mark.name).lower() for mark in (*(marks & ~_PLAIN), *findings)),
         outcome=outcomes[status] if hit else None,
         reason=_name_of(int(entry["reason"])) if failed else None,
         n_crystals=int(entry["n_crystals"]) if indexed else None,
@@ -54,7 +56,7 @@ def pages_with(book: Book, which: Which, from_frame: int) -> list[int]:
     if which == "lost":
         pages = np.flatnonzero(book.marked(Mark.LOST))
     elif which == "failed":
-        pages = np.flatnonzero(book.notes["reasons"][:, _POISON].sum(axis=1))
+        pages = np.flatnonzero(book.notes["reasons"][:, MISHAPS].sum(axis=1))
     else:
         slices = book.slices[: book.expired_slices if which == "missing" else None]
         done, due = ("included", "captured") if which == "missing" else ("refined", "hits")
@@ -75,7 +77,7 @@ def frames_in(book: Book, number: int, page: Table, which: Which) -> npt.NDArray
     elif which == "lost":
         chosen = (page["marks"] & Mark.LOST.value) != 0
     else:
-        chosen = hit & (page["status"] == Status.FAILED) & np.isin(page["reason"], _POISON)
+        chosen = hit & (page["status"] == Status.FAILED) & np.isin(page["reason"], MISHAPS)
     return np.flatnonzero(chosen) + (book.epoch.first_frame + first)
 
 

@@ -11,7 +11,7 @@ import numpy as np
 
 from beamloop.ledger import kernels
 from beamloop.ledger.pages import Pages
-from beamloop.model.entries import SLICE, Grid, Mark
+from beamloop.model.entries import SLICE, Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
 
@@ -103,8 +103,8 @@ class Book:
         ended = self.epoch.end_frame is not None and self.expired >= self.captured
         return len(self.slices) if ended else self.expired // self.grid.slice_frames
 
-    def marked(self, mark: Mark) -> Table:
-        """For each window, the frames that have this mark, which is `Mark.LOST` or higher."""
+    def marked(self, mark: int) -> Table:
+        """For each window, the frames that have this bit in their marks, which is `Mark.LOST` or higher."""
         return self.notes["marked"][:, mark.bit_length() - 1]
 
     def first_frame_of(self, index: int) -> int:

@@ -27,7 +27,7 @@ async def watch_for_losses(accounts: Accounts, edge_log: LogClient) -> NoReturn:
     reports, suspects = accounts.reports, BatchSet()
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
-        counted = reports.accepted | reports.vouched
+        counted = reports.counted()
         holdings = (await edge_log.holdings()).values()
         if not all(holdings):
             suspects = BatchSet()

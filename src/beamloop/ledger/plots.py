@@ -58,7 +58,8 @@ def _corners(geometry: Geometry) -> Floats:
 
 
 def draw_peaks(page: Table, records: Records, reader: Reader, epoch: Epoch) -> None:
-    axes, peaks, inverse_d = axes_of(reader, epoch), records.details, reader.inverse_d(records, epoch)
+    axes, peaks = axes_of(reader, epoch), records.details
+    inverse_d = np.linalg.norm(reader.vectors(records, epoch), axis=1)
     x_mm, y_mm = reader.geometry.xy_mm(peaks["fs"], peaks["ss"]).T
     log_photons = np.log10(np.maximum(peaks["intensity"], 1))
     page["frames"] += len(records.rows)

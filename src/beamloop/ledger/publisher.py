@@ -4,6 +4,8 @@ Every commit rewrites the current epoch's result, and then as many changed older
 commit may have failed to write is written again. All of it passes through the floor.
 """
 
+from itertools import islice
+
 import msgspec
 import numpy as np
 from msgspec.structs import replace
@@ -30,7 +32,8 @@ from beamloop.storage.batchset import BatchSet
 MAX_EPOCHS_A_COMMIT = 6
 MAX_PAGES_A_COMMIT = 24
 MAX_KEYS_A_COMMIT = 100
-VERSIONS_A_TERM = 10**9  # Terms rise even across a lost store, so versions do too.
+# Versions follow on from the floor. A lost store takes the floor with it, but terms then jump by thousands.
+VERSIONS_A_TERM = 10**6
 UNKNOWN_AGE_S = 86_400.0
 
 
@@ -91,15 +94,21 @@ class Publisher:
         for key in [*sorted(keys), current_key]:
             if key.startswith(RESULTS_PREFIX):
                 floor.raise_result(newest := replace(decode_result(floor.values[key]), version=self._next()))
-        return {key: floor.values[key] for key in [*keys, current_key]} | {
-            HEAD_KEY: msgspec.msgpack.encode(Head(newest.version, newest, self._address)),
-            PROGRESS_KEY: msgspec.msgpack.encode(Progress(counted, self._tally.expired)),
-        }
+        head = {HEAD_KEY: msgspec.msgpack.encode(Head(newest.version, newest, self._address))}
+        return {key: floor.values[key] for key in [*keys, current_key]} | head | self._progress(counted)
+
+    def prepare_repair(self, counted: BatchSet) -> Writes:
+        """A commit without a head, of what the store has lost. The API waits for a new head, so these go first."""
+        keys = islice(self._floor.unwritten, MAX_KEYS_A_COMMIT)
+        return {key: self._floor.values[key] for key in keys} | self._progress(counted)
 
     def committed(self, writes: Writes) -> None:
         for key, value in writes.items():
             if self._floor.values.get(key) == value:
                 self._floor.unwritten.pop(key, None)
+
+    def _progress(self, counted: BatchSet) -> dict[str, bytes]:
+        return {PROGRESS_KEY: msgspec.msgpack.encode(Progress(counted, self._tally.expired))}
 
     def _next(self) -> int:
         self._version = max(self._version, self._floor.version) + 1

@@ -5,11 +5,12 @@ import numpy.typing as npt
 import xxhash
 
 from beamloop.config.detector import DetectorConfig
-from beamloop.model.entries import Mark
+from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Records, RowFlag
 from beamloop.science.cell import parse_cell
 from beamloop.science.geometry import Geometry
+from beamloop.science.screening import Finding, Screener
 
 VERSION = 1  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
 
@@ -27,30 +28,39 @@ class Reader:
         self.geometry = geometry
         self._cell = cell
         parse_cell(cell)
-        settings = f"{VERSION} {detector.rate_hz} {cell} {geometry.text()}"
+        self._screener = Screener(geometry)
+        self._min_peaks = detector.min_peaks
+        settings = f"{VERSION} {detector.rate_hz} {detector.min_peaks} {cell} {geometry.text()}"
         self.meaning = xxhash.xxh3_64_hexdigest(settings.encode())
 
     def cell_of(self, epoch: Epoch) -> str:
         return epoch.cell or self._cell
 
-    def inverse_d(self, records: Records, epoch: Epoch) -> Floats:
-        """For each peak, in 1/angstrom."""
+    def vectors(self, records: Records, epoch: Epoch) -> Floats:
+        """(n, 3) scattering vectors of the peaks, in 1/angstrom."""
         rows, peaks = records.rows, records.details
-        q = self.geometry.q(
-            peaks["fs"], peaks["ss"], distance_of(epoch), rows["photon_ev"].repeat(rows["n_peaks"])
-        )
-        return np.asarray(np.sqrt(np.einsum("ij,ij->i", q, q)))
+        photon_ev = rows["photon_ev"].repeat(rows["n_peaks"])
+        return self.geometry.q(peaks["fs"], peaks["ss"], distance_of(epoch), photon_ev)
 
     def marks(self, records: Records, epoch: Epoch) -> Marks:
         rows = records.rows
-        hit = (rows["flags"] & RowFlag.HIT.value) != 0
+        findings = self._screener.screen(
+            rows, self.vectors(records, epoch), distance_of(epoch), self._min_peaks
+        )
         no_beam = rows["monitor"] <= 0
+        # A dark frame has no solvent ring either, and says nothing about the jet or the detector.
+        findings[no_beam] &= Finding.NOT_A_CRYSTAL.value
+        stored_hit = (rows["flags"] & RowFlag.HIT.value) != 0
+        no_jet = (findings & Finding.NO_JET.value) != 0
         other = rows["reduction"] != epoch.reduction
-        marks: Marks = (
-            Mark.INCLUDED.value
-            + hit * (Mark.STORED_HIT | Mark.HIT).value
-            + no_beam * Mark.NO_BEAM.value
-            + other * Mark.OTHER_REDUCTION.value
-            + ~(no_beam | other) * Mark.USABLE.value
-        ).astype(np.uint16)
+        marks = (findings.astype(np.intp) << FINDINGS_SHIFT | Mark.INCLUDED.value).astype(np.uint16)
+        for mark, where in (
+            (Mark.STORED_HIT, stored_hit),
+            (Mark.HIT, stored_hit & (findings & Finding.NOT_A_CRYSTAL.value == 0)),
+            (Mark.NO_BEAM, no_beam),
+            (Mark.NO_JET, no_jet),
+            (Mark.OTHER_REDUCTION, other),
+            (Mark.USABLE, ~(no_beam | no_jet | other)),
+        ):
+            marks |= where * np.uint16(mark.value)
         return marks

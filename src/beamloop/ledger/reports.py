@@ -36,6 +36,10 @@ class Reports:
             self._first_from[node] = first - self.accepted
         return [node for node, first in self._first_from.items() if first & self.vouched]
 
+    def counted(self) -> BatchSet:
+        """What this ledger or an earlier one has counted."""
+        return self.accepted | self.vouched
+
     def owed(self) -> BatchSet:
         """What was published, and has not arrived here."""
         return self.vouched - self.accepted - self.lost

@@ -40,6 +40,9 @@ class Tenure:
 
     async def serve(self, lease: Lease) -> None:
         await self._succeed()
+        while self._floor.unwritten:
+            await lease.commit(writes := self._publisher.prepare_repair(self._accounts.reports.counted()))
+            self._publisher.committed(writes)
         self._publisher.begin(lease.term)
         self.active, self._accounts.on_change = True, self._publisher.note
         try:
@@ -60,8 +63,10 @@ class Tenure:
         give_up_at = self._host.now() + GIVE_UP_OWED_S
         while True:
             accounts.fold()
-            owed = accounts.reports.owed()
-            complete = not owed or (self._host.now() > give_up_at and accounts.following.caught_up())
+            owed, late = accounts.reports.owed(), self._host.now() > give_up_at
+            complete = not owed or (late and accounts.following.caught_up())
+            # A map read from the store may be behind the agent's, until the agent is heard.
+            complete &= late or accounts.map.heard_at is not None
             if complete and self._publisher.covers_floor() and not accounts.tally.waits_for_pages():
                 break
             await asyncio.sleep(RETRY_S)
@@ -74,8 +79,7 @@ class Tenure:
         while True:
             accounts.map.changed.clear()
             accounts.fold()
-            counted = accounts.reports.accepted | accounts.reports.vouched
-            writes = self._publisher.prepare(counted, self._host.now())
+            writes = self._publisher.prepare(accounts.reports.counted(), self._host.now())
             try:
                 await lease.commit(writes)
             except Unreachable as error:

@@ -5,15 +5,26 @@ from collections.abc import Iterator
 import numpy as np
 
 from beamloop.ledger.book import Book
-from beamloop.model.entries import Mark
+from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.records import Reason
+from beamloop.refine.protocol import MISHAPS
+from beamloop.science.screening import Finding, warnings_for
 
+RECENT_WINDOWS = 4
 LEAST_LOST_S = 0.25
+LEAST_FOREIGN = 4
+LEAST_FOREIGN_SHARE = 0.015  # Of the failures. The indexer examines only one in eight of them.
 LEAST_OTHER_REDUCTION_SHARE = 0.05  # A few are normal just after a change of mask or thresholds.
 
 
 def warnings_of(book: Book) -> tuple[str, ...]:
-    return (*book.epoch.warnings, *_on_counts(book), *_on_coverage(book), *_on_lattices(book))
+    return (
+        *book.epoch.warnings,
+        *_on_screening(book),
+        *_on_counts(book),
+        *_on_coverage(book),
+        *_on_lattices(book),
+    )
 
 
 def lost_warning(frames: int) -> str:
@@ -23,6 +34,24 @@ def lost_warning(frames: int) -> str:
     )
 
 
+def _on_screening(book: Book) -> Iterator[str]:
+    """A fault that began a moment ago is a small share of a long epoch, so the last seconds are judged too."""
+    totals = book.totals
+    rejected = book.marked(Finding.NOT_A_CRYSTAL << FINDINGS_SHIFT)
+    first = max(0, len(rejected) - RECENT_WINDOWS)
+    recent = book.slices[first * book.grid.window_slices :]
+    for finding in Finding:
+        counts = book.marked(finding << FINDINGS_SHIFT)
+        if not (count := int(counts.sum())):
+            continue
+        found = warnings_for({finding: count}, totals["included"], totals["hits"] + int(rejected.sum()))
+        if not found and book.epoch.end_frame is None:
+            frames, hits = int(recent["included"].sum()), int(recent["hits"].sum() + rejected[first:].sum())
+            lately = warnings_for({finding: int(counts[first:].sum())}, frames, hits)
+            found = [warning.replace(": ", ": in the last few seconds, ", 1) for warning in lately]
+        yield from found
+
+
 def _on_counts(book: Book) -> Iterator[str]:
     totals, rate_hz = book.totals, book.grid.rate_hz
     if book.findings.conflicts:
@@ -30,9 +59,8 @@ def _on_counts(book: Book) -> Iterator[str]:
             "identity: different frames arrived under one frame number. All are saved, and each number counts "
             "once. Check that the detector was not restarted or armed without beamloop seeing it."
         )
-    for condition, field, what in (("beam_off", "no_beam", "beam"), ("jet_off", "no_jet", "jet")):
-        if (lost_s := totals[field] / rate_hz) >= LEAST_LOST_S:
-            yield f"{condition}: {lost_s:.1f} s without {what}. Those frames are left out of the verdicts."
+    if (lost_s := totals["no_beam"] / rate_hz) >= LEAST_LOST_S:
+        yield f"beam off: {lost_s:.1f} s without beam. Those frames are left out of the verdicts."
     other = totals["other_reduction"]
     if book.epoch.kind == "steady" and other > LEAST_OTHER_REDUCTION_SHARE * totals["included"]:
         yield (
@@ -66,8 +94,14 @@ def _on_coverage(book: Book) -> Iterator[str]:
 
 
 def _on_lattices(book: Book) -> Iterator[str]:
+    reasons = book.notes["reasons"].sum(axis=0)
+    foreign = reasons[Reason.OTHER_LATTICE]
     if share := book.findings.second_form_share:
         yield f"second_cell: {share:.0%} of the crystals have a cell of their own. See the cell histograms."
-    reasons = book.notes["reasons"].sum(axis=0)
-    if poisoned := int(reasons[Reason.HUNG] + reasons[Reason.CRASHED]):
+    elif foreign >= max(LEAST_FOREIGN, LEAST_FOREIGN_SHARE * (foreign + reasons[Reason.NO_LATTICE])):
+        yield (
+            "second_cell: many hits that fail to index lie on another lattice than the given cell. The sample "
+            "has a second crystal form, or the cell file or the detector distance is wrong."
+        )
+    if poisoned := int(reasons[list(MISHAPS)].sum()):
         yield f"indexer: {poisoned:,} hits hung or killed it. The epoch's list of failed frames names them."

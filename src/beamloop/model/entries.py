@@ -10,6 +10,7 @@ from enum import IntFlag
 import numpy as np
 
 SLICE_S = 0.05
+FINDINGS_SHIFT = 8  # The high byte of an entry's marks holds what screening found.
 REASON_LOST = 255  # In place of a `records.Reason`: the hit's peaks were lost before it was indexed.
 
 # One for every captured frame. All zero: nothing is known yet.
