@@ -22,8 +22,8 @@ class FirstInFirstOut(Scheduler):
     def urgent_epochs(self):
         return []
 
-    def choose(self, credit, outstanding):
-        orders = self._backfill(credit - sum(outstanding.values()), Priority.BACKFILL)
+    def choose(self, credit, outstanding, stalled):
+        orders = self._backfill(credit - sum(outstanding.values()), Priority.BACKFILL, stalled)
         return [order for order in orders if order.frames]
 
 

@@ -2,17 +2,22 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
 
 import numpy as np
 
+from beamloop.config.cluster import Cluster, Node
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig
 from beamloop.errors import Unreachable
 from beamloop.model.records import CRYSTAL, Reason
 from beamloop.net.calls import Router, session
-from beamloop.refine import protocol
+from beamloop.refine import broker_node, dispatch, protocol, worker_node
 from beamloop.refine.dispatch import Dispatcher
 from beamloop.refine.review import Review
 from beamloop.sim.virtual import World
-from tests.refine.books import GRID, Hand, flags
+from tests.refine.books import GRID, Hand, finished, flags
 
 CREDIT = 40
 
@@ -26,17 +31,24 @@ class Scene:
         self.indexed = Counter()
         self.most_held = 0
         self.reranks = []
+        self.outcomes_to_lose = 0
+        self.gone = range(0)
 
     async def vectors(self, epoch, frames):
         await asyncio.sleep(0.003)
         q = np.zeros((20, 3), np.float32)
-        return [protocol.Hit(1, frame, "cell", q) if self.edge_is_up else None for frame in frames]
+        return [
+            protocol.Hit(1, frame, "cell", q) if self.edge_is_up and frame not in self.gone else None
+            for frame in frames
+        ]
 
     async def save_outcomes(self, records):
         await asyncio.sleep(0.01)
         if not self.log_is_up:
             raise Unreachable("no two edge nodes")
-        self.hand.answer(records.rows["frame"], indexed=False)
+        kept = records.rows["frame"][self.outcomes_to_lose :]
+        self.outcomes_to_lose -= len(records.rows) - len(kept)
+        self.hand.answer(kept, indexed=False)
 
     async def ledger(self, host):
         dispatcher, router = Dispatcher(host, self.review, self), Router()
@@ -75,7 +87,7 @@ class Scene:
             self.world.start("ledger", self.ledger)
             self.world.start("broker", broker or self.broker)
             await story()
-            await asyncio.sleep(10)
+            await asyncio.sleep(20)
 
         self.world.run(whole())
         assert self.hand.book.totals["refined"] == len(self.hits)
@@ -138,3 +150,65 @@ def test_a_new_setting_demotes_the_urgent_work_of_the_last():
 
     scene.play(story)
     assert [(each.first_frame, each.priority) for each in scene.reranks] == [(0, protocol.Priority.SAMPLE)]
+
+
+def test_an_outcome_that_was_saved_and_then_lost_is_worked_out_again():
+    scene = Scene()
+    scene.outcomes_to_lose = 30
+    scene.play(lambda: asyncio.sleep(0))
+    assert Counter(scene.indexed.values()) == {1: len(scene.hits) - 30, 2: 30}
+
+
+def test_an_epoch_whose_peaks_are_gone_does_not_hold_up_the_others(monkeypatch):
+    monkeypatch.setattr(dispatch, "MAX_ABSENT", 100)
+    scene = Scene()
+    lost = scene.hand
+    lost.capture(flags(0.6, 2))
+    scene.hand, scene.gone = Hand(scene.review, 1, 100_000, "transition"), range(100_000)
+    scene.hits = scene.hand.capture(flags(0.1, 0.5)).tolist()
+    finished(scene.review, 2, 0.1)
+    scene.play(lambda: asyncio.sleep(0))
+    assert lost.report().pending < 1000
+
+
+class Sleeper:
+    """An indexer that takes 0.4 s for two hits in three, and 1.2 s for the third."""
+
+    def __init__(self, world):
+        self.world, self.spans = world, []
+
+    async def prepare(self):
+        pass
+
+    async def index(self, hit):
+        began = self.world.now()
+        try:
+            await asyncio.sleep(0.4 if hit.frame % 3 else 1.2)
+        finally:
+            self.spans.append((began, self.world.now()))
+        return np.zeros(0, CRYSTAL)
+
+
+def test_backfill_keeps_the_slots_of_real_brokers_and_workers_busy_until_the_backlog_is_gone():
+    scene = Scene()
+    scene.hits += scene.hand.capture(flags(0.3, 1)).tolist()
+    finished(scene.review, 1, 0.1)
+    nodes = [
+        Node("ledger", "ledger", "ledger:1"),
+        *(Node(f"broker{n}", "broker", f"broker{n}:1") for n in (0, 1)),
+    ]
+    nodes += [Node(f"worker{n}", "worker", slots=32) for n in range(4)]
+    cluster = Cluster(
+        DetectorConfig("none", 1e4), InstrumentConfig("none:1"), IndexingConfig("none"), tuple(nodes)
+    )
+    engine = Sleeper(scene.world)
+
+    async def story():
+        for node in nodes[1:3]:
+            scene.world.start(node.name, partial(broker_node.run, cluster=cluster, node=node))
+        for node in nodes[3:]:
+            scene.world.start(node.name, partial(worker_node.run, cluster=cluster, node=node, engine=engine))
+        await asyncio.sleep(5)
+
+    scene.play(story, broker=lambda _: asyncio.Event().wait())
+    assert np.diff(np.clip(engine.spans, 2, 16)).sum() > 0.98 * 128 * 14

@@ -141,7 +141,7 @@ def test_any_two_epochs_compare_and_the_best_is_the_one_that_is_sure():
         finished(review, number, share, seconds=seconds)
         review.retire(number)
     assert (review.verdict(2, 0).yield_, review.verdict(0, 2).yield_) == ("better", "worse")
-    assert (review.best(), review.best(since=2)) == (1, 3)
+    assert (review.best(range(4)), review.best([2, 3])) == (1, 3)
 
 
 def test_a_successor_gives_the_same_reports_from_a_checkpoint_without_reading_old_entries():

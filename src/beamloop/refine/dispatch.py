@@ -1,14 +1,15 @@
 """Carries out the scheduler's choices: fetches the vectors, sends them to brokers, and saves what comes back.
 
-Every hit that the scheduler has chosen is in exactly one place until its outcome is saved: outstanding at a broker
-(from the moment its vectors are asked for), waiting to be sent again, or among the unsaved outcomes. None of that is
-durable, and none needs to be: a successor finds the same hits without an outcome in its books.
+Every hit that the scheduler has chosen is in exactly one place until its outcome is counted: outstanding at a broker
+(from the moment its vectors are asked for), waiting to be sent again, or answered and due to be checked. None of that
+is durable, and none needs to be: a successor finds the same hits without an outcome in its books.
 """
 
 import asyncio
+import heapq
 import logging
-from collections import deque
-from collections.abc import Sequence
+from collections import Counter, deque
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from typing import NoReturn, Protocol
 
@@ -37,10 +38,16 @@ from beamloop.refine.scheduler import Order, Scheduler
 log = logging.getLogger(__name__)
 
 ROUND_S = 0.01  # Between two looks for room and work.
-RETRY_S = 0.25  # Before vectors that could not be had are asked for again.
+RETRY_S = (
+    0.25  # Before vectors that could not be had are asked for again, and longer when there are many such.
+)
+RETRIES_HZ = 2000
+CONFIRM_S = 15.0  # An outcome that is not in the books by then is taken for lost, and its hit is sent again.
 SAVES_AT_ONCE = 4  # So that one slow edge node does not hold up fresh outcomes.
 MAX_UNSAVED = 50_000  # Outcomes. Beyond it no more work is sent.
-MAX_SET_ASIDE = 50_000  # Hits whose vectors could not be had. Beyond it no new hits are chosen.
+MAX_ABSENT = (
+    20_000  # Hits of one epoch whose vectors could not be had. Beyond it that epoch's backfill waits.
+)
 
 
 class Backlog(Protocol):
@@ -67,10 +74,21 @@ class _Broker:
         self.outstanding[priority] += 1
         self.vector_bytes[priority] += size
 
-    def remove(self, run: int, frame: int) -> None:
-        if known := self.hits.pop((run, frame), None):
-            self.outstanding[known[1]] -= 1
-            self.vector_bytes[known[1]] -= known[2]
+    def remove(self, run: int, frame: int) -> tuple[int, Priority] | None:
+        if (known := self.hits.pop((run, frame), None)) is None:
+            return None
+        epoch, priority, size = known
+        self.outstanding[priority] -= 1
+        self.vector_bytes[priority] -= size
+        return epoch, priority
+
+    def release(self, keys: Iterable[tuple[int, int]]) -> list[Order]:
+        """Remove these hits, and return those that were outstanding."""
+        frames: dict[tuple[int, Priority], list[int]] = {}
+        for run, frame in keys:
+            if known := self.remove(run, frame):
+                frames.setdefault(known, []).append(frame)
+        return [Order(epoch, each, priority) for (epoch, priority), each in frames.items()]
 
     def used(self) -> dict[Priority, int]:
         """The credit that each priority has used up: by its count or by its bytes, whichever is more."""
@@ -86,7 +104,9 @@ class Dispatcher:
         self._scheduler = Scheduler(review)
         self._brokers: list[_Broker] = []
         self._again: deque[Order] = deque()  # They keep their place in the sample, and go first.
-        self._set_aside: deque[tuple[float, Order]] = deque()  # With the time of the next try.
+        # A heap by time. Whichever of these hits are still pending then are sent again.
+        self._later: list[tuple[float, Order, bool]] = []
+        self._absent: Counter[int] = Counter()  # By epoch: how many of those are there for want of vectors.
         self._unsaved: deque[Records] = deque()
         self._n_unsaved = 0
         self._has_unsaved = asyncio.Event()
@@ -115,11 +135,7 @@ class Dispatcher:
                     raise Corrupt(f"Broker {offer.name} sent {type(message).__name__}.")
         finally:
             self._brokers.remove(broker)
-            lost: dict[tuple[int, Priority], list[int]] = {}
-            for (_, frame), (epoch, priority, _) in broker.hits.items():
-                lost.setdefault((epoch, priority), []).append(frame)
-            self._again += (Order(epoch, frames, priority) for (epoch, priority), frames in lost.items())
-            broker.hits.clear()
+            self._again += broker.release(list(broker.hits))
 
     async def run(self) -> NoReturn:
         """Give out work until cancelled. Only the ledger that holds the lease runs this."""
@@ -128,8 +144,7 @@ class Dispatcher:
                 tasks.create_task(self._save())
             while True:
                 self._demote_old_work()
-                while self._set_aside and self._set_aside[0][0] <= self._host.now():
-                    self._again.append(self._set_aside.popleft()[1])
+                self._take_back_due()
                 # The emptiest broker chooses first, so that a trickle of work is spread over all of them.
                 for broker in sorted(
                     self._brokers, key=lambda each: len(each.hits) / max(each.credit.hits, 1)
@@ -152,9 +167,21 @@ class Dispatcher:
                 used[priority] += len(frames[:room])
                 orders += [Order(epoch, frames[:room], priority)] if room else []
                 self._again += [Order(epoch, frames[room:], priority)] if frames[room:] else []
-        if sum(len(order.frames) for _, order in self._set_aside) > MAX_SET_ASIDE:
-            return orders
-        return orders + self._scheduler.choose(broker.credit.hits, used)
+        stalled = [epoch for epoch, count in self._absent.items() if count > MAX_ABSENT]
+        return orders + self._scheduler.choose(broker.credit.hits, used, stalled)
+
+    def _put_off(self, order: Order, delay_s: float, absent: bool) -> None:
+        heapq.heappush(self._later, (self._host.now() + delay_s, order, absent))
+        if absent:
+            self._absent[order.epoch] += len(order.frames)
+
+    def _take_back_due(self) -> None:
+        while self._later and self._later[0][0] <= self._host.now():
+            _, (epoch, frames, priority), absent = heapq.heappop(self._later)
+            if absent:
+                self._absent -= Counter({epoch: len(frames)})
+            if frames := self._review.pending_among(epoch, frames):
+                self._again.append(Order(epoch, frames, priority))
 
     def _demote_old_work(self) -> None:
         """When the verdict that people wait for changes, what was urgent for the last one must not stand in its way."""
@@ -192,13 +219,12 @@ class Dispatcher:
             if ready:
                 broker.connection.send(*pack_work(ready, order.priority))
             if absent:
-                self._set_aside.append(
-                    (self._host.now() + RETRY_S, Order(order.epoch, absent, order.priority))
-                )
+                delay_s = RETRY_S + self._absent[order.epoch] / RETRIES_HZ
+                self._put_off(Order(order.epoch, absent, order.priority), delay_s, absent=True)
 
     def _receive(self, broker: _Broker, records: Records) -> None:
-        for frame in records.rows["frame"].tolist():
-            broker.remove(records.run, frame)
+        for order in broker.release((records.run, frame) for frame in records.rows["frame"].tolist()):
+            self._put_off(order, CONFIRM_S, absent=False)
         self._unsaved.append(records)
         self._n_unsaved += len(records.rows)
         self._has_unsaved.set()

@@ -109,9 +109,9 @@ class Review:
     def last_verdict(self, number: int) -> Verdict:
         return self._verdicts.get(number, Verdict())
 
-    def best(self, since: int = 0) -> int | None:
+    def best(self, among: Iterable[int]) -> int | None:
         """The steady epoch with the highest yield that can be vouched for: a lucky second does not win."""
-        numbers = self._steady[bisect_left(self._steady, since) :]
+        numbers = list(filter(self._is_steady, among))
         self._weighed(self.newest)
         for number in set(numbers) - self._sure_yields.keys():
             interval = self._weighed(number).interval("yield")
@@ -126,6 +126,10 @@ class Review:
 
     def is_pending(self, number: int, frame: int) -> bool:
         return number in self.samples and self.samples[number].is_pending(frame)
+
+    def pending_among(self, number: int, frames: list[int]) -> list[int]:
+        sample = self.samples.get(number)
+        return [frame for frame in frames if sample.is_pending(frame)] if sample else []
 
     def retire(self, number: int) -> None:
         """Keep only the evidence. A later `update` reads the whole epoch again."""

@@ -9,7 +9,7 @@ urgency:
 """
 
 import heapq
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -38,15 +38,22 @@ class Scheduler:
         self._review = review
         self._backfill_owed = 0.0
 
-    def choose(self, credit: int, outstanding: Mapping[Priority, int]) -> list[Order]:
-        """Fill one broker's credit. The hits count as pending from now on, so the caller must see them answered."""
+    def choose(
+        self, credit: int, outstanding: Mapping[Priority, int], stalled: Container[int] = ()
+    ) -> list[Order]:
+        """Fill one broker's credit. The hits count as pending from now on, so the caller must see them answered.
+
+        The `stalled` epochs get no backfill.
+        """
+        if not any(sample.waiting.any() for sample in self._review.samples.values()):
+            return []
         urgent, sampled, backfilled = (outstanding[priority] for priority in Priority)
         orders = self._inherited(credit - urgent)
         urgent += _size(orders)
         focus = self.urgent_epochs()
         for place, number in enumerate(focus):
             room = (credit - urgent) // (len(focus) - place)
-            owed = self._backfill(min(int(self._backfill_owed), room), Priority.URGENT)
+            owed = self._backfill(min(int(self._backfill_owed), room), Priority.URGENT, stalled)
             self._backfill_owed %= 1
             frames = _spread(self._review.samples[number], room - _size(owed))
             self._backfill_owed += len(frames) / URGENT_FOR_ONE_BACKFILL
@@ -57,7 +64,7 @@ class Scheduler:
             frames = _spread(self._review.samples[current], room)
             orders.append(Order(current, frames, Priority.SAMPLE))
             sampled += len(frames)
-        orders += self._backfill(credit - urgent - sampled - backfilled, Priority.BACKFILL)
+        orders += self._backfill(credit - urgent - sampled - backfilled, Priority.BACKFILL, stalled)
         return [order for order in orders if order.frames]
 
     def urgent_epochs(self) -> list[int]:
@@ -95,10 +102,10 @@ class Scheduler:
                 orders.append(Order(number, frames, Priority.URGENT))
         return orders
 
-    def _backfill(self, room: int, priority: Priority) -> list[Order]:
+    def _backfill(self, room: int, priority: Priority, stalled: Container[int]) -> list[Order]:
         orders: list[Order] = []
         slices_left = SLICES_AT_ONCE + room // 4
-        for number in sorted(self._review.samples):
+        for number in sorted(each for each in self._review.samples if each not in stalled):
             if room <= 0 or slices_left <= 0:
                 break
             sample, frames = self._review.samples[number], list[int]()
