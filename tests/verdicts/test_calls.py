@@ -8,6 +8,8 @@ import pytest
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import InputError
 from beamloop.model.entries import Mark
+from beamloop.model.results import Verdict
+from beamloop.refine import review as review_module
 from beamloop.refine.review import Review
 from tests.refine.books import GRID, Hand, finished, flags
 
@@ -215,3 +217,33 @@ def test_the_margin_for_same_can_be_set():
     assert (call(0.1), call(0.4)) == ("better", "same")
     with pytest.raises(InputError, match="rate_margin is 10"):
         call(10)
+
+
+def test_a_successor_keeps_a_published_call_only_while_the_evidence_leans_its_way():
+    def calls_with(published):
+        review, seen = Review(GRID), []
+        finished(review, 0, 0.05, seconds=20)
+        hand = Hand(review, 1, 900_000)
+        for tick in range(40):
+            hand.capture(flags(0.065, 0.05, tick + 1))
+            review.uphold(1, Verdict(0, hit_rate=published))
+            seen.append(hand.report().verdict.hit_rate)
+        return seen
+
+    assert calls_with("better").count("better") > calls_with("undecided").count("better")
+    assert calls_with("worse") == calls_with("undecided")
+
+
+def test_a_long_epoch_is_weighed_less_often_but_always_at_its_end(monkeypatch):
+    monkeypatch.setattr(review_module, "SLICES_AN_UPDATE", 10)
+    hand = finished(review := Review(GRID), 0, 0.1, seconds=5)
+    values = {hand.report().hit_rate.value}
+    for tick in range(25):
+        hand.capture(flags(0.5, 0.005, tick))
+        values.add(hand.report().hit_rate.value)
+    assert len(values) == 3
+    review.retire(0)
+    finished(review, 1, 0.1)
+    hits, frames = hand.book.totals["hits"], hand.book.totals["included"]
+    ratio = review.verdict(0, 1).change["hit_rate"].value
+    assert ratio * review.report(1).hit_rate.value == pytest.approx(hits / frames)

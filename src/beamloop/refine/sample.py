@@ -151,11 +151,12 @@ class Sample:
         """Hits that were lost with another ledger. They widen the intervals until they are answered."""
         frames: list[int] = []
         for index in sorted(self._holes - self._stale):
-            count = int(self._tallies["unanswered"][index] - self._pending[index])
-            if count <= 0:
-                self._holes.remove(index)
-            elif len(frames) < room:
+            if len(frames) >= room:
+                break
+            if (count := int(self._tallies["unanswered"][index] - self._pending[index])) > 0:
                 frames += self.take(index, min(count, room - len(frames)))
+            else:
+                self._holes.remove(index)
         return frames
 
     def _grow(self, size: int) -> None:
@@ -184,10 +185,13 @@ class Sample:
         taken, inherited = self._reach[index].item()
         if highest > taken:
             self._reach[index] = inherited = highest
-            self._holes.add(index)
         tickets = self._tickets.get(index, _NO_TICKETS)
         if not _tally(self._tallies, index, entries, keys, inherited, tickets, self._front, self._sent):
             self._tickets.pop(index, None)
+        if self._tallies["unanswered"][index]:
+            self._holes.add(index)
+        else:
+            self._holes.discard(index)
 
     def _cover_finished(self, touched: Integers) -> None:
         """With all its hits answered, a slice's blanks are all covered. But not while more hits are on their way."""

@@ -1,0 +1,35 @@
+"""A few changes of each hard kind through the fold, the scheduler and the verdicts, in virtual time.
+
+The large counts are in `benchmarks.verdicts`, whose model this uses.
+"""
+
+from dataclasses import replace
+
+import pytest
+
+from benchmarks.verdicts.cases import SPEED, TRUST
+from benchmarks.verdicts.watch import play
+
+CASES = {case.name: case for case in SPEED + TRUST}
+
+
+def few_changes(name, run):
+    case = CASES[name]
+    return play(replace(case, start=replace(case.start, seconds=8), changes_a_run=3), run, seed=1)
+
+
+@pytest.mark.parametrize(
+    ("name", "deadline_s"),
+    [("10% over 0.5 s, expensive", 4), ("indexing rate alone", 2), ("edge crash", 3), ("ledger failover, expensive", 5)],
+)
+def test_twofold_changes_of_yield_are_called_in_time(name, deadline_s):
+    for change in few_changes(name, run=3):
+        assert change.time_s("yield_") <= deadline_s
+        assert not change.wrong
+
+
+@pytest.mark.parametrize(
+    "name", ["30% over 3 s, afresh", "repeated crystals", "slow successes", "slow failures, ledger failover", "drop-outs"]
+)
+def test_changes_without_effect_get_no_verdict_and_intervals_hold_throughout(name):
+    assert [(change.wrong, change.uncovered) for change in few_changes(name, run=2)] == [(set(), set())] * 3
