@@ -49,6 +49,7 @@ class Case:
     step: Step = no_effect
     indexer: Indexer = BUILT_IN
     hit_probs: tuple[float, ...] = (0.02, 0.0375, 0.08, 0.15, 0.32, 0.6)
+    rate_hz: float = 10_000
     changes_a_run: int = 14
     share: float = 1.0  # Of the number of changes that its suite asks for.
     targets_s: tuple[float, float] | None = None  # For hit rate and yield.
@@ -92,6 +93,8 @@ TRUST = [
     Case("drop-outs", _jet(dropout_gap_s=2)),
     Case("repeated crystals", _jet(repeat_frames=8)),
     Case("pulse trains", _jet(train_hz=10, slot_factors=(1.5, 1.2, 1.0, 0.8, 0.5))),
+    Case("pulse trains that fade", _jet(train_hz=10, slot_factors=tuple(np.linspace(1.6, 0.4, 1000)))),
+    Case("120 frames a second", _jet(seconds=30), rate_hz=120),
     Case("slow failures", _jet(), indexer=SLOW_FAILURES),
     Case("slow successes", _jet(), indexer=SLOW_SUCCESSES),
     Case("slow failures, ledger failover", _jet(failover=True), indexer=SLOW_FAILURES),

@@ -29,7 +29,7 @@ _RING_FRAMES = 1 << 23  # The truth is kept for this many of the newest frames.
 
 
 class Shift:
-    def __init__(self, indexer: Indexer, seed: int, rate_hz: float = 10_000) -> None:
+    def __init__(self, indexer: Indexer, seed: int, rate_hz: float) -> None:
         random = np.random.default_rng(seed)
         self.grid = Grid.at(rate_hz)
         self.jet, self.centre = Jet(random, rate_hz), Centre(indexer, random, TICK_S)

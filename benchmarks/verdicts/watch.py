@@ -35,7 +35,7 @@ class Change:
 
 def play(case: Case, run: int, seed: int) -> list[Change]:
     random = np.random.default_rng([seed, run, *case.name.encode()])
-    shift = Shift(case.indexer, int(random.integers(1 << 62)))
+    shift = Shift(case.indexer, int(random.integers(1 << 62)), case.rate_hz)
     setting = replace(case.start, hit_prob=case.hit_probs[run % len(case.hit_probs)])
     for _ in shift.run(setting):
         pass

@@ -20,7 +20,12 @@ def few_changes(name, run):
 
 @pytest.mark.parametrize(
     ("name", "deadline_s"),
-    [("10% over 0.5 s, expensive", 4), ("indexing rate alone", 2), ("edge crash", 3), ("ledger failover, expensive", 5)],
+    [
+        ("10% over 0.5 s, expensive", 4),
+        ("indexing rate alone", 2),
+        ("edge crash", 3),
+        ("ledger failover, expensive", 5),
+    ],
 )
 def test_twofold_changes_of_yield_are_called_in_time(name, deadline_s):
     for change in few_changes(name, run=3):
@@ -29,7 +34,14 @@ def test_twofold_changes_of_yield_are_called_in_time(name, deadline_s):
 
 
 @pytest.mark.parametrize(
-    "name", ["30% over 3 s, afresh", "repeated crystals", "slow successes", "slow failures, ledger failover", "drop-outs"]
+    "name",
+    [
+        "30% over 3 s, afresh",
+        "repeated crystals",
+        "slow successes",
+        "slow failures, ledger failover",
+        "drop-outs",
+    ],
 )
 def test_changes_without_effect_get_no_verdict_and_intervals_hold_throughout(name):
     assert [(change.wrong, change.uncovered) for change in few_changes(name, run=2)] == [(set(), set())] * 3
