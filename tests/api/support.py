@@ -75,15 +75,14 @@ def wait_until(condition, timeout_s=60):
 
 
 @contextmanager
-def demo_process(folder, port, *options):
-    """`beamloop demo` on two cores."""
+def demo_process(folder, port, *options, cores=2):
     with subprocess.Popen(
         [sys.executable, "-m", "beamloop", "demo", "--port", str(port), *options],
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
         env=os.environ | {"TMPDIR": str(folder)},
-        preexec_fn=lambda: os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:]),
+        preexec_fn=lambda: os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-cores:]),
     ) as demo:
         try:
             yield demo

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from beamloop.control.instrument import Setting as Knobs
 from beamloop.deploy.layout import free_addresses
+from beamloop.model.addresses import split_address
 from beamloop.net.sockets import listening_socket
 from beamloop.sim.beamline.motors import Plan
 from beamloop.sim.scenario import Detector, Instrument, Limits, Nodes, Sample, Scenario
@@ -84,7 +85,8 @@ async def simulated_beamline(
     scenario: Scenario, folder: Path, api_port: int, progress: Progress = lambda _: None
 ) -> AsyncIterator[str]:
     """Run a cluster in `folder`, with frames flowing, and give its URL. The instrument needs the event loop free."""
-    address, addresses = f"127.0.0.1:{api_port}", free_addresses()
+    address = f"127.0.0.1:{api_port}"
+    addresses = (other for other in free_addresses() if abs(split_address(other)[1] - api_port) > 1)
     for port in (api_port, api_port + 1):
         listening_socket(f"127.0.0.1:{port}").close()
     nodes = [
