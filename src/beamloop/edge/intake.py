@@ -2,16 +2,16 @@
 cache.
 """
 
-import math
 from typing import Any, Protocol
 
-import numpy as np
 import numpy.typing as npt
 
+from beamloop.edge.packing import unpack
 from beamloop.edge.protocol import FrameBlock
 from beamloop.errors import Corrupt, InputError
-from beamloop.model.records import FRAME_INFO, Records, Table
+from beamloop.model.records import Records, Table
 from beamloop.net.wire import Message, Packet
+from beamloop.storage.batch import MAX_BATCH_BYTES
 
 
 class Reduces(Protocol):
@@ -32,21 +32,9 @@ def reduce_packet(reducer: Reduces, packet: Packet) -> Packet:
     if not isinstance(block, FrameBlock):
         raise Corrupt(f"This port takes only frames, not {type(block).__name__}. Use the port before it.")
     try:
-        records = reducer.reduce(block.run, *_unpack(block, packet.payload))
+        records = reducer.reduce(block.run, *unpack(block, packet.payload))
+        if len(records.bulk) > MAX_BATCH_BYTES:
+            raise InputError("These frames are too large to store together. Send fewer at a time.")
     except InputError as error:
         return Packet(ReducedBlock(block.ticket, len(packet.payload), None, str(error)))
     return Packet(ReducedBlock(block.ticket, len(packet.payload), records))
-
-
-def _unpack(block: FrameBlock, payload: memoryview) -> tuple[npt.NDArray[Any], Table]:
-    dtype, shape = np.dtype(block.dtype), (block.count, *block.shape)
-    pixel_bytes = math.prod(shape) * dtype.itemsize
-    if len(payload) != (expected := pixel_bytes + block.count * FRAME_INFO.itemsize):
-        raise InputError(
-            f"{block.count} frames of {shape[1]} x {shape[2]} {dtype} take {expected} bytes, but {len(payload)} "
-            "came. Check the shape and type that the sender declares."
-        )
-    info = np.frombuffer(payload[pixel_bytes:], FRAME_INFO).copy()
-    if info["frame"].min() < 0:
-        raise InputError(f"Frame number {info['frame'].min()} is negative. Send the detector's own numbers.")
-    return np.frombuffer(payload[:pixel_bytes], dtype).reshape(shape), info

@@ -12,19 +12,17 @@ import itertools
 import logging
 from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack, closing
-from functools import cache, partial
-from typing import Any, Self, cast, get_args
-
-import numpy as np
+from functools import partial
+from typing import Any, Self
 
 from beamloop.config.cluster import Node
-from beamloop.edge.outbox import Block, Channel, Outbox, Pixels
-from beamloop.edge.protocol import MAX_FRAMES_A_BLOCK, BlockAnswers, FrameBlock, PixelType
+from beamloop.edge.outbox import Block, Channel, Outbox
+from beamloop.edge.packing import Pixels, pack
+from beamloop.edge.protocol import MAX_FRAMES_A_BLOCK, BlockAnswers
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.calls import expect, keep_trying, receive_within
 from beamloop.net.host import Connection, Host
-from beamloop.net.wire import Buffer
 from beamloop.storage.placement import in_order_of_preference
 
 log = logging.getLogger(__name__)
@@ -32,7 +30,6 @@ log = logging.getLogger(__name__)
 TICK_S = 0.025
 SILENCE_S = 2.0
 NODES_KEPT_READY = 3
-MAX_BLOCK_BYTES = 128 << 20
 
 
 def _log_loss(run: int, info: Table, reason: str) -> None:
@@ -93,7 +90,7 @@ class Lane:
         ticket = next(self._tickets)
         size_bytes = 0
         if not callable(pixels):
-            size_bytes = sum(part.nbytes for part in _pack(ticket, run, info, pixels)[1])
+            size_bytes = sum(part.nbytes for part in pack(ticket, run, info, pixels)[1])
         self._outbox.add(Block(ticket, run, info, pixels, size_bytes, self._host.now()))
         self._age_out()
         self._hand_out()
@@ -171,7 +168,7 @@ class Lane:
                 block = await self._idle[channel]
             pixels = await self._host.offload(block.pixels) if callable(block.pixels) else block.pixels
             try:
-                message, payload = _pack(block.ticket, block.run, block.info, pixels)
+                message, payload = pack(block.ticket, block.run, block.info, pixels)
             except InputError as error:
                 self._reject(channel, block.ticket, str(error))
                 continue
@@ -209,35 +206,3 @@ class Lane:
     def _lose(self, block: Block, reason: str) -> None:
         self._on_lost(block.run, block.info, reason)
         self._settled.set()
-
-
-@cache
-def _type_name(dtype: np.dtype[Any]) -> str:
-    return dtype.name
-
-
-def _pack(ticket: int, run: int, info: Table, pixels: Pixels) -> tuple[FrameBlock, list[Buffer]]:
-    if len(pixels) != len(info) or pixels[0].ndim != 2:
-        raise InputError(f"There must be {len(info)} frames of rows x columns, one for each row of `info`.")
-    dtype, shape = pixels[0].dtype, pixels[0].shape
-    if (type_name := _type_name(dtype)) not in get_args(PixelType):
-        raise InputError(
-            f"Pixels must be one of {', '.join(get_args(PixelType))}, not {dtype}. Send raw counts."
-        )
-    if pixels[0].nbytes * len(info) > MAX_BLOCK_BYTES:
-        raise InputError(f"A block may hold {MAX_BLOCK_BYTES >> 20} MiB. Offer fewer frames at a time.")
-    parts = [pixels] if isinstance(pixels, np.ndarray) else pixels
-    if parts is pixels and any(frame.shape != shape or frame.dtype != dtype for frame in pixels):
-        raise InputError("The frames of one block must have the same shape and type.")
-    message = FrameBlock(
-        ticket,
-        run,
-        len(info),
-        (shape[0], shape[1]),
-        cast(PixelType, type_name),
-    )
-    little_endian = dtype.newbyteorder("<")
-    return message, [
-        *(np.ascontiguousarray(part, little_endian) for part in parts),
-        np.ascontiguousarray(info),
-    ]

@@ -6,16 +6,11 @@ and an acknowledgement that comes late still counts.
 """
 
 from collections import OrderedDict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any, TypeAlias
 
-import numpy.typing as npt
-
+from beamloop.edge.packing import Pixels
 from beamloop.model.records import Table
-
-Pixels: TypeAlias = npt.NDArray[Any] | Sequence[npt.NDArray[Any]]
-"""Frames as one (n, rows, columns) array, or as n arrays of (rows, columns)."""
 
 LEAST_PATIENCE_S = 0.2
 MOST_PATIENCE_S = 1.0

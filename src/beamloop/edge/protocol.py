@@ -1,19 +1,31 @@
 """What a lane and an edge node say to each other, on the node's second port. docs/sender.md describes it."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
+import numpy.typing as npt
 
-from beamloop.net.wire import Message
+from beamloop.net.wire import Buffer, Message
 
 HEARTBEAT_S = 0.25
 MAX_FRAMES_A_BLOCK = 4096
+MAX_BLOCK_BYTES = 128 << 20  # Of pixels, once expanded.
 
 Count = Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)]
 PixelType = Literal["uint8", "uint16", "uint32", "uint64", "int8", "int16", "int32", "int64", "float32"]
+Encoding = Literal["bslz4", "lz4"]
 
 
-class FrameBlock(Message, frozen=True):
+class CompressedFrame(NamedTuple):
+    """A frame as a DECTRIS detector compressed it. It is expanded on the edge node."""
+
+    encoding: Encoding
+    shape: tuple[int, int]
+    dtype: npt.DTypeLike
+    data: Buffer
+
+
+class FrameBlock(Message, frozen=True, omit_defaults=True):
     """The payload is the pixels of each frame, little-endian and row by row, then each frame's `FRAME_INFO`."""
 
     ticket: int  # The sender's name for this block, which comes back in the answer.
@@ -21,6 +33,8 @@ class FrameBlock(Message, frozen=True):
     count: Annotated[int, msgspec.Meta(ge=1, le=MAX_FRAMES_A_BLOCK)]
     shape: tuple[Count, Count]
     dtype: PixelType
+    encoding: Encoding | None = None  # If set, each frame is a compressed chunk.
+    chunk_bytes: tuple[Count, ...] = ()
 
 
 class BlockAnswers(Message, frozen=True, omit_defaults=True):

@@ -1,0 +1,92 @@
+"""A block of frames as a message and a payload, and back. Whatever does not add up raises `InputError`."""
+
+import math
+from collections.abc import Sequence
+from functools import cache
+from itertools import accumulate, pairwise
+from typing import Any, TypeAlias, cast, get_args
+
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.edge.protocol import MAX_BLOCK_BYTES, CompressedFrame, Encoding, FrameBlock, PixelType
+from beamloop.errors import InputError
+from beamloop.model.records import FRAME_INFO, Table
+from beamloop.net.wire import Buffer, as_bytes
+
+Pixels: TypeAlias = npt.NDArray[Any] | Sequence[npt.NDArray[Any]] | Sequence[CompressedFrame]
+"""Frames as one (n, rows, columns) array, as n arrays of (rows, columns), or as n compressed frames."""
+
+
+def pack(ticket: int, run: int, info: Table, pixels: Pixels) -> tuple[FrameBlock, list[Buffer]]:
+    """The payload points into `pixels` if they are contiguous and little-endian."""
+    if len(pixels) != len(info) or len(pixels[0].shape) != 2:
+        raise InputError(f"There must be {len(info)} frames of rows x columns, one for each row of `info`.")
+    frames: Sequence[Any] = [pixels] if isinstance(pixels, np.ndarray) else pixels
+    if len({(frame.shape, frame.dtype, getattr(frame, "encoding", None)) for frame in frames}) > 1:
+        raise InputError("The frames of one block must have the same shape and type.")
+    first = pixels[0]
+    dtype, (rows, columns) = np.dtype(first.dtype), first.shape
+    encoding, chunk_bytes = None, []
+    if isinstance(first, CompressedFrame):
+        if first.encoding not in get_args(Encoding):
+            raise InputError(f"The encoding must be {' or '.join(get_args(Encoding))}, not {first.encoding}.")
+        parts: list[Buffer] = [as_bytes(frame.data) for frame in frames]
+        encoding, chunk_bytes = first.encoding, [len(part) for part in parts]
+    else:
+        parts = [np.ascontiguousarray(frame, dtype.newbyteorder("<")) for frame in frames]
+    block = FrameBlock(
+        ticket, run, len(info), (rows, columns), _type_name(dtype), encoding, tuple(chunk_bytes)
+    )
+    _check_size(block)
+    return block, [*parts, np.ascontiguousarray(info)]
+
+
+def unpack(block: FrameBlock, payload: memoryview) -> tuple[npt.NDArray[Any], Table]:
+    """The frames may point into `payload`; their `FRAME_INFO` does not."""
+    _check_size(block)
+    pixel_bytes = sum(block.chunk_bytes) if block.encoding else _expanded_bytes(block)
+    if len(payload) != (expected := pixel_bytes + block.count * FRAME_INFO.itemsize):
+        raise InputError(
+            f"{block.count} frames of {block.shape[0]} x {block.shape[1]} {block.dtype} take {expected} bytes, "
+            f"but {len(payload)} came. Check the shape and type that the sender declares."
+        )
+    info = np.frombuffer(bytes(payload[pixel_bytes:]), FRAME_INFO)
+    if (lowest := min(info["frame"].tolist())) < 0:
+        raise InputError(f"Frame number {lowest} is negative. Send the detector's own numbers.")
+    if block.encoding is None:
+        return np.ndarray((block.count, *block.shape), block.dtype, payload), info
+    return _expand(block.encoding, block, payload), info
+
+
+def _expand(encoding: Encoding, block: FrameBlock, payload: memoryview) -> npt.NDArray[Any]:
+    # A lane imports this module too, and has no use for numba.
+    from beamloop.science.chunks import expand
+
+    if len(block.chunk_bytes) != block.count:
+        raise InputError(f"{block.count} compressed frames came with {len(block.chunk_bytes)} lengths.")
+    spans = pairwise(accumulate(block.chunk_bytes, initial=0))
+    frames = [expand(encoding, payload[start:end], block.shape, block.dtype) for start, end in spans]
+    return frames[0][np.newaxis] if block.count == 1 else np.stack(frames)
+
+
+def _expanded_bytes(block: FrameBlock) -> int:
+    return block.count * math.prod(block.shape) * np.dtype(block.dtype).itemsize
+
+
+def _check_size(block: FrameBlock) -> None:
+    if 0 in block.shape:
+        raise InputError(f"A frame of {block.shape[0]} x {block.shape[1]} has no pixels. Check the sender.")
+    if max(_expanded_bytes(block), sum(block.chunk_bytes)) > MAX_BLOCK_BYTES:
+        raise InputError(
+            f"A block may hold {MAX_BLOCK_BYTES >> 20} MiB of pixels. Send fewer frames at a time."
+        )
+
+
+@cache
+def _type_name(dtype: np.dtype[Any]) -> PixelType:
+    if dtype.name not in get_args(PixelType):
+        raise InputError(
+            f"Pixels must be one of {', '.join(get_args(PixelType))}, not {dtype}. Send raw counts."
+        )
+    return cast(PixelType, dtype.name)
