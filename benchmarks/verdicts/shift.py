@@ -8,12 +8,16 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from beamloop.config.detector import DetectorConfig
+from beamloop.ledger.reading import Reader
 from beamloop.ledger.tally import Tally
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, BatchId, Kind, Records, RowFlag, Status
 from beamloop.refine.review import Report, Review
 from beamloop.refine.scheduler import Scheduler
+from beamloop.science.cell import Cell
+from beamloop.science.geometry import tiled_geometry
 from benchmarks.verdicts.centre import Centre, Indexer
 from benchmarks.verdicts.jet import Frames, Jet, Setting
 
@@ -24,6 +28,8 @@ EDGE_S = 0.1  # From the detector to the ledger, with two synced copies and the 
 PUBLISH_S = 0.03
 FAILOVER_S = 0.8
 
+_GEOMETRY = tiled_geometry((256, 256), 0.4, 100.0, 9537.0)
+_CELL = Cell.from_space_group((79.1, 79.1, 38.0, 90.0, 90.0, 90.0), "P43212").text()
 _NO_PEAKS, _NO_CRYSTALS = np.zeros(0, PEAK), np.zeros(0, CRYSTAL)
 _RING_FRAMES = 1 << 23  # The truth is kept for this many of the newest frames.
 
@@ -33,7 +39,10 @@ class Shift:
         random = np.random.default_rng(seed)
         self.grid = Grid.at(rate_hz)
         self.jet, self.centre = Jet(random, rate_hz), Centre(indexer, random, TICK_S)
-        self.tally, self.review = Tally(self.grid), Review(self.grid)
+        self.tally, self.review = (
+            Tally(self.grid, Reader(_GEOMETRY, _CELL, DetectorConfig("", rate_hz))),
+            Review(self.grid),
+        )
         self.scheduler = Scheduler(self.review)
         self.now_s = self._leaderless_until_s = 0.0
         self.indexable, self.resolution_a = np.zeros(_RING_FRAMES, bool), np.zeros(_RING_FRAMES, np.float32)
@@ -66,7 +75,6 @@ class Shift:
             self.review.update(book, changed)
             if book.epoch.end_frame is not None and book.totals["hits"] == book.totals["refined"]:
                 self.review.retire(number)
-                book.pages.clear()
         if self.now_s >= self._leaderless_until_s:
             self.dispatch()
 
@@ -103,8 +111,8 @@ class Shift:
         self._open(kind)
         first, count = self._captured, len(frames.hit)
         rows = np.zeros(count, ROW)
-        rows["frame"], rows["flags"] = first + np.arange(count), frames.hit * RowFlag.HIT.value
-        rows["monitor"], rows["solvent"] = frames.jet, frames.jet * 2.0
+        rows["frame"], rows["monitor"] = first + np.arange(count), 1
+        rows["flags"] = frames.hit * RowFlag.HIT.value + ~frames.jet * RowFlag.NO_SOLVENT.value
         places = rows["frame"] % _RING_FRAMES
         self.indexable[places], self.resolution_a[places] = frames.indexable, frames.resolution_a
         order = np.argsort(frames.ready_s, kind="stable")

@@ -3,6 +3,7 @@
 import numpy as np
 
 from beamloop.ledger.book import Book
+from beamloop.ledger.pages import Pages
 from beamloop.model.entries import Grid, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status
@@ -15,7 +16,8 @@ HIT = BLANK | (Mark.STORED_HIT | Mark.HIT).value
 class Hand:
     def __init__(self, review, number=0, first_frame=0, kind="steady"):
         self.review, self.number = review, number
-        self.book = Book(Epoch(number, kind, 1, first_frame, None, {}), GRID)
+        self.pages = Pages(GRID)
+        self.book = Book(Epoch(number, kind, 1, first_frame, None, {}), GRID, self.pages)
         review.update(self.book, [])
 
     @property
@@ -40,6 +42,12 @@ class Hand:
                 self.book.page(page)[name][places[here]] = np.broadcast_to(values, len(places))[here]
             self.book.wrote(page, np.sort(places[here]))
         self.review.update(self.book, self.book.settle())
+
+    def spill(self):
+        """Put the entries out of reach, as if on disk, and return them."""
+        spilled, self.pages.resident = self.pages.resident, {}
+        self.pages.stored.update(spilled)
+        return spilled
 
     def report(self):
         return self.review.report(self.number)

@@ -77,13 +77,11 @@ def test_a_hit_that_is_never_answered_cannot_make_memory_grow(monkeypatch):
 def test_entries_on_disk_are_waited_for():
     hand = Hand(Review(GRID))
     hand.capture(flags(0.1, 1))
-    page = hand.book.pages.pop(0)
-    hand.book.spilled.add(0)
+    spilled = hand.spill()
     hand.review.update(hand.book, [3])
     assert hand.sample.take(3, 5) == []
     assert not hand.review.is_current(0)
-    hand.book.spilled.clear()
-    hand.book.pages[0] = page
+    hand.pages.loaded(spilled.items())
     hand.review.update(hand.book, [])
     assert hand.review.is_current(0)
     assert len(hand.sample.take(3, 5)) == 5

@@ -41,7 +41,7 @@ def test_a_change_gets_its_verdict(after, expected, headline):
 def test_values_are_the_plain_ratios_and_the_median():
     hand = finished(Review(GRID), 0, 0.05)
     report, totals = hand.report(), hand.book.totals
-    entries = np.concatenate(list(hand.book.pages.values()))
+    entries = np.concatenate([hand.book.entries(index) for index in range(80)])
     assert report.hit_rate.value == pytest.approx(totals["hits"] / totals["included"])
     assert report.yield_.value == pytest.approx(totals["indexed"] / totals["included"])
     assert report.resolution_a.value == pytest.approx(
@@ -155,7 +155,7 @@ def test_a_successor_gives_the_same_reports_from_a_checkpoint_without_reading_ol
     hand.answer([frame for index in range(40) for frame in hand.sample.take(index, 20)])
     for number in (0, 1):
         successor.restore(number, review.checkpoint(number))
-    hand.book.spilled.update(hand.book.pages)
+    hand.spill()
     successor.update(hand.book, [])
     before, after = hand.report(), successor.report(1)
     assert successor.is_current(1)

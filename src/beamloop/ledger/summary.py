@@ -34,7 +34,7 @@ def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_inde
         multi_lattice_share=totals["multiple"] / totals["indexed"] if totals["indexed"] else None,
         cell=plots.cell_of(drawn, plots.axes_of(tally.reader, book.epoch)),
         second_form_share=plots.second_form_share(drawn),
-        best_epoch=judge.review.best(books[0].epoch.number),
+        best_epoch=judge.review.best(each.epoch.number for each in books),
         indexed_so_far=int(indexed),
         indexed_expected=round(indexed + expected),
         target_indexed=target_indexed,
