@@ -6,8 +6,9 @@ import msgspec
 import numpy as np
 
 from beamloop.adapters.files import FrameFile
+from beamloop.adapters.winners import Winners, crystals_of
 from beamloop.config.cluster import Cluster
-from beamloop.model.records import Kind, RowFlag, outcome_rank, row_rank
+from beamloop.model.records import Kind, RowFlag
 from beamloop.net.access import folder_of
 from beamloop.science.cell import cell_parameters
 from beamloop.storage.offline import read_folder
@@ -29,34 +30,23 @@ class FrameReport(msgspec.Struct):
 
 
 def frame_reports(cluster: Cluster, files: list[FrameFile]) -> Iterator[FrameReport]:
-    rows: dict[int, tuple[int, bool, int]] = {}
-    lattices: dict[int, tuple[int, list[Lattice]]] = {}
+    winners = Winners()
     # There are two edge nodes, so each holds everything.
     for stored in read_folder(
         folder_of(cluster, cluster.nodes("edge")[0].name), (Kind.FRAMES, Kind.OUTCOMES)
     ):
-        records = stored.records
-        if records.kind == Kind.FRAMES:
-            for row, rank in zip(records.rows, row_rank(records.rows).tolist(), strict=True):
-                entry = rank, bool(row["flags"] & RowFlag.HIT.value), int(row["n_found"])
-                rows[int(row["frame"])] = min(entry, rows.get(int(row["frame"]), entry))
-            continue
-        crystals = np.split(records.details, np.cumsum(records.rows["n_crystals"], dtype=int))
-        for frame, rank, own in zip(
-            records.rows["frame"].tolist(), outcome_rank(records.rows).tolist(), crystals, strict=False
-        ):
-            if frame not in lattices or rank < lattices[frame][0]:
-                lattices[frame] = (
-                    rank,
-                    [
-                        Lattice(
-                            [round(float(x), 3) for x in cell_parameters(basis)],
-                            round(float(limit), 3),
-                            int(count),
-                        )
-                        for basis, limit, count in own
-                    ],
-                )
+        winners.add(stored.id, stored.records, np.ones(len(stored.records.rows), bool))
+    frames, crystals = winners.tables()
     places = ((file, event) for file in files for event in range(len(file)))
-    for frame, (file, event) in enumerate(places):
-        yield FrameReport(str(file.path), event, frame, *rows[frame][1:], lattices.get(frame, (0, []))[1])
+    for (file, event), winner in zip(places, frames, strict=True):
+        row = winner["row"]
+        lattices = [
+            Lattice(
+                np.round(cell_parameters(basis.astype(float)), 3).tolist(),
+                round(float(limit_a), 3),
+                int(count),
+            )
+            for basis, limit_a, count in crystals_of(winner, crystals)
+        ]
+        hit = bool(row["flags"] & RowFlag.HIT.value)
+        yield FrameReport(str(file.path), event, int(row["frame"]), hit, int(row["n_found"]), lattices)

@@ -157,11 +157,11 @@ class Geometry:
         """A `.geom` file for a stack of two-dimensional frames. Keyword arguments add or replace file-wide keys."""
         keys: dict[str, Any] = {"data": self.dataset, "dim0": "%", "dim1": "ss", "dim2": "fs"}
         if self.distance_mm is not None:
-            keys["clen"] = f"{fixed(self.distance_mm)} mm"
+            keys["clen"] = fixed(round(self.distance_mm / 1000, 12))  # Older readers know no units.
         elif header := self.distance_header:
             keys["clen"] = f"{header.path} {'mm' if header.scale == 1 else 'm'}"
         if self.photon_ev is not None:
-            keys["photon_energy"] = f"{fixed(self.photon_ev)} eV"
+            keys["photon_energy"] = fixed(self.photon_ev)
         elif (header := self.photon_header) and "photon_energy" not in file_wide:
             key, units = (
                 ("wavelength", ("A", "m")) if header.is_wavelength else ("photon_energy", ("eV", "keV"))

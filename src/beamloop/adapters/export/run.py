@@ -1,0 +1,80 @@
+"""A whole export. It ends in an error unless the files hold every hit that the published results count."""
+
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from beamloop.adapters.export.epoch_files import whole_file, write_epoch
+from beamloop.adapters.export.source import Source, open_source
+from beamloop.adapters.export.tables import write_csv, write_report
+from beamloop.errors import BeamloopError, InputError, require
+from beamloop.model.epochs import Epoch
+
+
+async def export(
+    cluster_file: Path,
+    folder: Path,
+    numbers: Sequence[int],
+    run: int | None,
+    pixels: bool,
+    progress: Callable[[str], None],
+) -> dict[int, int]:
+    """Write the epochs with these `numbers`, or those of `run`, or all. Returns the hits written for each."""
+    if pixels:
+        require("h5py", "files")
+    written: dict[int, int] = {}
+    progress("Reading the epochs")
+    async with open_source(cluster_file) as source:
+        listed = _chosen(source, numbers, run)
+        steady = [epoch for epoch in listed if epoch.kind == "steady"]
+        results = [source.results[epoch.number] for epoch in listed if epoch.number in source.results]
+        try:
+            folder.mkdir(parents=True, exist_ok=True)
+            for name, write in (("epochs.csv", write_csv), ("report.html", write_report)):
+                with whole_file(folder / name) as path:
+                    write(results, source.cluster.detector.rate_hz, path)
+            progress("Finding the hits")
+            await source.find_hits(steady)
+            for epoch in steady:
+
+                def say(count: int, epoch: Epoch = epoch) -> None:
+                    progress(f"Epoch {epoch.number}: {count:,} of {len(source.winners(epoch)):,} hits")
+
+                any_hits = len(source.winners(epoch)) > 0
+                written[epoch.number] = (
+                    await write_epoch(source, epoch, folder, pixels, say) if any_hits else 0
+                )
+        except OSError as error:
+            if isinstance(error, BeamloopError):
+                raise
+            raise InputError(
+                f"Cannot write into {folder}: {error.strerror or error}. Check the disk."
+            ) from None
+    counted = {result.epoch: result.edge.hits for result in results}
+    expected = {e.number: max(counted.get(e.number, 0), len(source.winners(e))) for e in steady}
+    if short := [
+        f"epoch {n} has {written[n]:,} of {count:,}" for n, count in expected.items() if written[n] < count
+    ]:
+        raise BeamloopError(
+            f"The files in {folder} lack hits that no node could give: {'; '.join(short)}. "
+            "Bring back the edge and archive nodes that `beamloop status` calls silent, and export again."
+        )
+    return written
+
+
+def _chosen(source: Source, numbers: Sequence[int], run: int | None) -> list[Epoch]:
+    epochs = source.map.epochs
+    if not epochs:
+        raise InputError("This cluster has taken no frames yet, so there is nothing to export.")
+    for number in numbers:
+        if not 0 <= number < len(epochs):
+            raise InputError(f"There is no epoch {number}. The newest is {len(epochs) - 1}.")
+        if epochs[number].kind == "transition":
+            raise InputError(
+                f"Epoch {number} is a transition, so no one geometry fits it. Choose a steady epoch."
+            )
+    chosen = [e for e in epochs if (not numbers or e.number in numbers) and run in (None, e.run)]
+    if not chosen:
+        raise InputError(
+            f"Run {run} has no such epochs. The runs go from {epochs[0].run} to {epochs[-1].run}."
+        )
+    return chosen

@@ -1,0 +1,162 @@
+"""Reads epochs, results and hits from a cluster's nodes. A cluster that has stopped is woken for the purpose."""
+
+import asyncio
+from collections import defaultdict, deque
+from collections.abc import AsyncIterator, Sequence
+from contextlib import aclosing, asynccontextmanager, closing, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from beamloop.adapters.winners import Winners, crystals_of
+from beamloop.config.cluster import Cluster
+from beamloop.control import epoch_map
+from beamloop.control.store import open_store
+from beamloop.deploy.machine import nodes_on
+from beamloop.deploy.supervisor import Supervisor
+from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
+from beamloop.ledger import published
+from beamloop.model.epochs import Epoch
+from beamloop.model.records import BatchId, Kind, RowFlag, Table
+from beamloop.model.results import Result
+from beamloop.net.access import folder_of, host_in
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import LogClient, follow
+
+_STORE_PATIENCE_S = 30.0
+_FETCHES_AHEAD = 8
+_MOST_BYTES_A_FETCH = 16 << 20
+
+
+class Hit(NamedTuple):
+    row: np.void
+    peaks: Table
+    pixels: bytes  # Empty if they were not asked for.
+    crystals: Table
+
+
+class Source:
+    def __init__(self, cluster: Cluster, woken: bool) -> None:
+        self.cluster = cluster
+        self.results: dict[int, Result] = {}
+        self.map = epoch_map.EpochMap()
+        self._woken = woken
+        self._host = host_in(cluster, "export")
+        self._nodes = cluster.nodes("edge") + cluster.nodes("archive")
+        self._log = LogClient(self._host, self._nodes)
+        self._tables: dict[int, tuple[Table, Table]] = {}
+        self._holders: dict[str, BatchSet] = {}
+
+    async def read_epochs(self) -> None:
+        deadline_s = self._host.now() + _STORE_PATIENCE_S
+        # No agent runs in a woken cluster, so none will vouch for its store.
+        with closing(open_store(self._host, self.cluster, restoring=self._woken)) as store:
+            while True:
+                try:
+                    entries = await store.scan(epoch_map.PREFIX, published.RESULTS_PREFIX)
+                    break
+                except (Unreachable, Refused) as error:
+                    if self._host.now() > deadline_s:
+                        raise Unreachable(f"The control store does not answer: {error} Start it.") from None
+                    await asyncio.sleep(0.2)
+        self.map.apply(
+            {key: value for key, value in entries.items() if key.startswith(epoch_map.PREFIX)}, None
+        )
+        results = (
+            published.decode_result(v) for key, v in entries.items() if key.startswith(published.PREFIX)
+        )
+        self.results = {result.epoch: result for result in results}
+
+    async def find_hits(self, epochs: Sequence[Epoch]) -> None:
+        """One pass over the rows of every node that answers. `epochs` are in order."""
+        bounds, runs, have = defaultdict[int, list[int]](list), defaultdict[int, Winners](Winners), BatchSet()
+        for epoch in epochs:
+            bounds[epoch.run] += [epoch.first_frame, self.map.final_end(epoch)]
+        for node in self._nodes:
+            with suppress(Unreachable, Refused):
+                async with aclosing(
+                    follow(self._host, node, have.copy(), (Kind.FRAMES, Kind.OUTCOMES))
+                ) as news:
+                    async for delivery in news:
+                        for batch, records in delivery.batches:
+                            have.add(batch)
+                            chosen = (
+                                np.searchsorted(bounds[records.run], records.rows["frame"], "right") % 2 == 1
+                            )
+                            if records.kind == Kind.FRAMES:
+                                chosen &= records.rows["flags"] & RowFlag.HIT.value != 0
+                            runs[records.run].add(batch, records, chosen)
+                        if delivery.caught_up:
+                            break
+        self._tables = {epoch.run: runs[epoch.run].tables() for epoch in {e.run: e for e in epochs}.values()}
+        self._holders = {name: held.whole for name, held in (await self._log.holdings()).items() if held}
+
+    def winners(self, epoch: Epoch) -> Table:
+        frames = self._tables[epoch.run][0]
+        first, end = np.searchsorted(frames["row"]["frame"], (epoch.first_frame, self.map.final_end(epoch)))
+        return frames[first:end]
+
+    async def hits(self, epoch: Epoch, pixels: bool) -> AsyncIterator[list[Hit]]:
+        """In the order in which they are stored, which is close to that of their frames."""
+        winners, crystals = self.winners(epoch), self._tables[epoch.run][1]
+        by_batch: defaultdict[BatchId, list[int]] = defaultdict(list)
+        for place, batch in enumerate(winners[["stream", "sequence"]].tolist()):
+            by_batch[BatchId(*batch)].append(place)
+        fetches: deque[asyncio.Task[list[Hit]]] = deque()
+        try:
+            for batch, places in by_batch.items():
+                portions = (
+                    np.cumsum(winners["row"]["pixel_bytes"][places], dtype=np.int64) // _MOST_BYTES_A_FETCH
+                )
+                for portion in np.split(winners[places], np.flatnonzero(np.diff(portions)) + 1):
+                    fetches.append(asyncio.create_task(self._fetch(batch, portion, crystals, pixels)))
+                    if len(fetches) > _FETCHES_AHEAD:
+                        yield await fetches.popleft()
+            while fetches:
+                yield await fetches.popleft()
+        finally:
+            for fetch in fetches:
+                fetch.cancel()
+
+    async def _fetch(self, batch: BatchId, winners: Table, crystals: Table, pixels: bool) -> list[Hit]:
+        holders = [name for name, whole in self._holders.items() if batch in whole]
+        try:
+            records = await self._log.fetch(batch, winners["place"].tolist(), pixels=pixels, holders=holders)
+        except BeamloopError:
+            return []  # The export goes on, and ends by saying how many hits it lacks.
+        rows, bulk = records.rows, memoryview(records.bulk)
+        peaks = np.split(records.details, np.cumsum(rows["n_peaks"], dtype=np.int64))
+        ends = np.cumsum(rows["pixel_bytes"], dtype=np.int64)
+        return [
+            Hit(row, own, bytes(bulk[end - row["pixel_bytes"] : end]), crystals_of(winner, crystals))
+            for row, own, end, winner in zip(rows, peaks, ends, winners, strict=False)
+        ]
+
+    def close(self) -> None:
+        self._log.close()
+
+
+@asynccontextmanager
+async def open_source(cluster_file: Path) -> AsyncIterator[Source]:
+    supervisor = Supervisor(cluster_file)
+    cluster = supervisor.cluster
+    keepers = [node for node in cluster.node if node.role in ("store", "edge", "archive")]
+    stopped = not any(await asyncio.gather(*map(supervisor.health, keepers)))
+    if stopped:
+        here = nodes_on(cluster, None)
+        if not all(node in here and folder_of(cluster, node.name).is_dir() for node in keepers):
+            raise InputError(
+                f"No node of {cluster_file} answers, and their data is not all on this machine. "
+                "Start the cluster with `beamloop up`, and try again."
+            )
+    async with supervisor:
+        if stopped:
+            supervisor.start_all(keepers)
+            while not all(await asyncio.gather(*map(supervisor.health, keepers))):
+                for name, last_words in supervisor.crashes:
+                    raise BeamloopError(f"{name} could not start: {last_words}")
+                await asyncio.sleep(0.1)
+        with closing(Source(cluster, stopped)) as source:
+            await source.read_epochs()
+            yield source

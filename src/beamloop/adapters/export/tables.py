@@ -1,0 +1,112 @@
+"""The table of epochs as CSV, and the shift report as one HTML page. Names and notes stay text in both."""
+
+import csv
+from collections.abc import Sequence
+from html import escape
+from pathlib import Path
+
+from beamloop.api import wording
+from beamloop.model.results import Result
+
+_STYLE = """
+body { font: 15px/1.45 system-ui, sans-serif; margin: 2em auto; max-width: 78em; padding: 0 1em; color: #1b1f24 }
+table { border-collapse: collapse; width: 100% }
+th, td { padding: .35em .6em; border-bottom: 1px solid #d8dce1; text-align: left; vertical-align: top }
+.number { text-align: right; white-space: nowrap; font-variant-numeric: tabular-nums }
+small { color: #59636e; display: block }
+.better { color: #116329 } .worse { color: #a40e26 } .mixed, .warning { color: #7d4e00 }
+svg { width: 11em; height: 1.2em } rect { fill: #9ec5ee } line { stroke: #0a3d75; stroke-width: 2 }
+"""
+
+
+def write_csv(results: Sequence[Result], rate_hz: float, path: Path) -> None:
+    knobs = list(dict.fromkeys(knob for result in results for knob in result.setting))
+    with path.open("w", encoding="utf-8", newline="") as file:
+        writer = csv.writer(file)
+        for number, result in enumerate(results):
+            cells = _cells(result, rate_hz, knobs)
+            if number == 0:
+                writer.writerow(_inert(name) for name, _ in cells)
+            writer.writerow(_inert(value) for _, value in cells)
+
+
+def _cells(result: Result, rate_hz: float, knobs: list[str]) -> list[tuple[str, object]]:
+    edge, remote = result.edge, result.remote
+    cells: list[tuple[str, object]] = [
+        *((name, result[name]) for name in ("epoch", "run", "kind", "state", "first_frame", "end_frame")),
+        ("seconds", round(edge.coverage.captured / rate_hz, 3)),
+        *((knob, result.setting.get(knob)) for knob in knobs),
+        ("captured", edge.coverage.captured),
+        ("included", edge.coverage.included),
+        ("missing", edge.missing),
+        ("hits", edge.hits),
+        *((name, remote[name]) for name in ("hits_refined", "indexed")),
+        ("against", result.verdict.against),
+    ]
+    for metric, interval in wording.intervals(result).items():
+        name = "resolution_a" if metric == "resolution" else metric
+        for suffix, part in (("", "value"), ("_low", "low"), ("_high", "high")):
+            cells.append((name + suffix, round(interval[part], 6) if interval else None))
+        cells.append((f"{metric}_verdict", result.verdict[metric]))
+    return [*cells, ("warnings", " | ".join(result.warnings))]
+
+
+def _inert(value: object) -> object:
+    """A spreadsheet would run text that looks like a formula."""
+    risky = isinstance(value, str) and value.lstrip().startswith(("=", "+", "-", "@"))
+    return f"'{value}" if risky else value
+
+
+def write_report(results: Sequence[Result], rate_hz: float, path: Path) -> None:
+    steady = [result for result in results if result.kind == "steady" and result.edge.coverage.captured]
+    captured = sum(result.edge.coverage.captured for result in results)
+    moving = captured - sum(result.edge.coverage.captured for result in steady)
+    hits, refined = sum(r.edge.hits for r in results), sum(r.remote.hits_refined for r in results)
+    facts = [
+        f"{captured:,} frames in {captured / rate_hz / 60:.1f} minutes of beam, at {len(steady)} settings.",
+        f"{sum(r.edge.coverage.included for r in results):,} are saved and counted, "
+        f"{sum(r.edge.missing for r in results):,} are missing, and {moving:,} were taken during changes.",
+        f"{hits:,} hits; {refined:,} have been through the indexer, "
+        f"and {sum(r.remote.indexed for r in results):,} of those were indexed.",
+    ]
+    yields = [(result.remote.yield_, result) for result in steady if result.remote.yield_]
+    if yields:
+        interval, best = max(yields, key=lambda pair: pair[0].low)
+        facts.append(
+            f"The highest yield that is certain is that of epoch {best.epoch} ({wording.setting_text(best.setting)}): "
+            f"{wording.percent(interval.value)}, and at least {wording.percent(interval.low)}."
+        )
+    top = max((interval.high for interval, _ in yields), default=0) or 1
+    titles = ("Epoch", "Setting", "Frames", "", "Yield", "Resolution", "Hit rate", "Indexing rate", "Verdict")
+    page = [
+        '<!doctype html><html lang="en"><meta charset="utf-8"><title>Shift report</title>',
+        f"<style>{_STYLE}</style><h1>Shift report</h1>",
+        *(f"<p>{escape(fact)}</p>" for fact in facts),
+        "<table><tr>"
+        + "".join(f"<th{' class=number' * (2 <= i < 8)}>{t}</th>" for i, t in enumerate(titles))
+        + "</tr>",
+        *(_report_row(result, top) for result in steady),
+        "</table><p><small>Yield is indexed frames for each frame with beam. The small figures are intervals, "
+        "and each verdict is against the epoch named under it.</small></p></html>",
+    ]
+    path.write_text("\n".join(page), encoding="utf-8")
+
+
+def _report_row(result: Result, top: float) -> str:
+    headline, coverage, bar = wording.headline(result), result.edge.coverage, ""
+    if interval := result.remote.yield_:
+        low, value, high = (100 * number / top for number in (interval.low, interval.value, interval.high))
+        bar = (
+            f'<svg><rect x="{low:.1f}%" width="{high - low:.1f}%" y="25%" height="50%"/>'
+            f'<line x1="{value:.1f}%" x2="{value:.1f}%" y1="0" y2="100%"/></svg>'
+        )
+    against = result.verdict.against
+    notes = f"<small>against {against}: {escape(headline.detail)}</small>" if against is not None else ""
+    notes += "".join(f"<small class=warning>! {escape(warning)}</small>" for warning in result.warnings)
+    return (
+        f"<tr><td>{result.epoch}<small>{result.state}</small></td>"
+        f"<td>{escape(wording.setting_text(result.setting))}</td>"
+        f"<td class=number>{coverage.included:,}<small>of {coverage.captured:,}</small></td><td>{bar}</td>"
+        + "".join(f"<td class=number>{m.value}<small>{m.range}</small></td>" for m in wording.metrics(result))
+        + f"<td class={headline.tone}>{wording.SYMBOLS[headline.tone]} {escape(headline.title)}{notes}</td></tr>"
+    )

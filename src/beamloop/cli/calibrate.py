@@ -1,0 +1,60 @@
+"""`beamloop calibrate`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+def calibrate(
+    photon_ev: Annotated[float, typer.Option(help="The photon energy that the frames will be taken at.")],
+    darks: Annotated[
+        list[Path] | None, typer.Argument(metavar="[DARKS]...", help="Files of dark frames.")
+    ] = None,
+    pedestal: Annotated[
+        list[Path] | None, typer.Option(help="A JUNGFRAU pedestal file, in place of darks.")
+    ] = None,
+    gain: Annotated[
+        list[Path] | None, typer.Option(help="A JUNGFRAU gain file. Repeat for each module.")
+    ] = None,
+    adu_per_photon: Annotated[
+        float | None, typer.Option(help="For a detector with one gain.", min=1e-6)
+    ] = None,
+    out: Annotated[Path, typer.Option("--out", "-o")] = Path("calibration.npz"),
+) -> None:
+    """Make a calibration file from dark frames or pedestal files, and the detector's gain."""
+    import numpy as np
+    from rich.console import Console
+    from rich.progress import track
+
+    from beamloop.adapters.files import open_frames
+    from beamloop.adapters.files.jungfrau import read_stages
+    from beamloop.errors import InputError
+    from beamloop.science.calibration import Calibration, Jungfrau
+    from beamloop.science.darks import pedestals_from_darks
+
+    if bool(darks) == bool(pedestal) or bool(gain) == bool(adu_per_photon) or (pedestal and not gain):
+        raise InputError("Give dark frames or --pedestal, with --gain; or dark frames with --adu-per-photon.")
+    gains = read_stages(gain) if gain else None
+    if pedestal:
+        pedestals = read_stages(pedestal)
+    else:
+        files = [open_frames(path, None) for path in darks or ()]
+        frames = (frame for file in files for frame in file.frames())
+        shown = track(
+            frames, "Dark frames", sum(map(len, files)), console=Console(stderr=True), transient=True
+        )
+        pedestals = pedestals_from_darks(shown, 3 if gain else 1)
+    if gains is None:
+        per_kev = (adu_per_photon or 0) * 1000 / max(photon_ev, 1)
+        calibration = Calibration(pedestals, np.full_like(pedestals, per_kev), photon_ev)
+    else:
+        calibration = Jungfrau(pedestals, gains, photon_ev)
+    try:
+        calibration.save(out)
+    except OSError as error:
+        raise InputError(f"Cannot write {out}: {error.strerror}. Check the path.") from None
+    masked = np.isnan(calibration.photons_per_adu()[0])
+    print(
+        f"Wrote {out} for {masked.shape[0]} x {masked.shape[1]} pixels, of which {masked.sum():,} are masked."
+    )

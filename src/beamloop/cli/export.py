@@ -1,0 +1,32 @@
+"""`beamloop export`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+def export(
+    cluster_file: Annotated[Path, typer.Argument(metavar="CLUSTER.toml")] = Path("cluster.toml"),
+    out: Annotated[Path, typer.Option("--out", "-o", help="The folder to write into.")] = Path("export"),
+    epoch: Annotated[list[int] | None, typer.Option(help="Only this epoch. May be repeated.")] = None,
+    run: Annotated[int | None, typer.Option(help="Only the epochs of this run.")] = None,
+    pixels: Annotated[bool, typer.Option(help="Whether to write the CXI files.")] = True,
+) -> None:
+    """Write CXI, geometry and stream files for CrystFEL, a table of the epochs, and a shift report."""
+    from rich.console import Console
+
+    from beamloop.adapters.export.run import export as export_all
+    from beamloop.deploy.process import run_process
+
+    outcomes: list[dict[int, int]] = []
+
+    async def write() -> None:
+        outcomes.append(await export_all(cluster_file, out, epoch or (), run, pixels, status.update))
+
+    with Console(stderr=True).status("") as status:
+        run_process("export", write)
+    if not outcomes:
+        raise typer.Exit(130)
+    hits = outcomes[0]
+    print(f"Wrote {sum(hits.values()):,} hits of {len(hits)} epochs, epochs.csv and report.html into {out}")
