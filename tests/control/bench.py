@@ -61,10 +61,11 @@ class Instrument:
         self.world, self.config = world, config
         self.motions, self.armings, self.actuations = [], [Arming()], []
         self.move_s, self.stalls_at = 0.3, None
+        self.extra = lambda series: series
 
     async def serve(self, host):
         router = Router()
-        serve_counter(router, self.series, self.assign)
+        serve_counter(router, lambda: [*map(self.extra, self.series())], self.assign)
         serve_knobs(router, self)
         async with host.listen("instrument:1", router):
             await asyncio.Future()
@@ -122,12 +123,12 @@ class Instrument:
 
 
 class Bench:
-    def __init__(self, seed=0, agents=2, edges=3, sample_lag_s=0.5, **instrument):
+    def __init__(self, seed=0, agents=2, edges=3, more_knobs=None, **instrument):
         knobs = {
             "jet_um": KnobConfig((-200.0, 200.0)),
             "dilution": KnobConfig((0.1, 64.0), lag_s=0.2),
-            "sample": KnobConfig(lag_s=sample_lag_s),
-        }
+            "sample": KnobConfig(lag_s=0.5),
+        } | (more_knobs or {})
         config = InstrumentConfig("instrument:1", "instrument:1", knobs, **instrument)
         nodes = [Node("store0", "store", "store0:1")]
         nodes += [Node(f"agent{n}", "agent", f"agent{n}:1") for n in range(agents)]

@@ -77,7 +77,7 @@ class RealStores:
             with closing(Store(self.host("client"), [self.cluster.named(name).address], True)) as store:
                 await patiently(lambda store=store: store.get("anything"))
 
-    def run(self, story):
+    def run(self, story, run=asyncio.run):
         async def whole():
             async with asyncio.TaskGroup() as self.tasks:
                 for name in self.names:
@@ -89,4 +89,4 @@ class RealStores:
                     client.close()
                 await self.stop(*self.running)
 
-        asyncio.run(whole())
+        run(whole())

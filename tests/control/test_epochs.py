@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from tests.control.bench import START, Bench
 
@@ -189,5 +190,50 @@ def test_the_end_of_a_series_closes_its_epoch_and_the_knobs_can_still_be_moved(l
         await asyncio.sleep(2)
         epoch = bench.map.current
         assert (epoch.kind, epoch.run, epoch.first_frame, epoch.setting["jet_um"]) == ("steady", 2, 0, 5.0)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("moved", [False, True])
+def test_frames_that_were_counted_late_reach_no_epoch_that_began_after_their_capture(moved):
+    bench = Bench()
+    instrument = bench.instrument
+
+    async def story():
+        await asyncio.sleep(5)
+        counted = stuck = instrument.series()[0].captured
+        instrument.extra = lambda series: replace(series, captured=stuck)
+        began = bench.world.now()
+        await asyncio.sleep(0.5)
+        if moved:
+            await bench.change(set={"jet_um": 5.0})
+        await asyncio.sleep(0.5)
+        late_s = bench.world.now() - began
+
+        def draining(series):
+            nonlocal counted
+            counted = min(series.captured, counted + 400)
+            late_below = counted if counted < series.captured else 0
+            return replace(series, captured=counted, late_below=late_below, late_s=late_s)
+
+        instrument.extra = draining
+        await asyncio.sleep(6)
+        assert bench.map.current.kind == "steady"
+        assert len(bench.map.epochs) == (5 if moved else 1)
+
+    bench.run(story)
+
+
+def test_a_detectors_warning_is_added_to_each_epoch_once():
+    bench = Bench()
+    bench.instrument.extra = lambda series: replace(
+        series, warnings=(f"detector: {series.captured} are missing.",)
+    )
+
+    async def story():
+        await bench.change(set={"jet_um": 5.0})
+        await asyncio.sleep(1)
+        assert [len(epoch.warnings) for epoch in bench.map.epochs[1:]] == [1, 1]
+        assert int(await bench.store.get("agent/sequence")) < 12
 
     bench.run(story)

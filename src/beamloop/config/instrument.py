@@ -1,5 +1,6 @@
 """`[instrument]`: the frame counter and the knobs. `[store]`: where the control state lives."""
 
+import re
 from typing import Annotated, Literal
 from urllib.parse import urlsplit
 
@@ -8,6 +9,8 @@ import msgspec
 from beamloop.config.section import Section
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
+REDUCTION_KNOBS = ("mask", "calibration", "min_peaks", "false_peaks", "lone_pixels")
+_RECORD = re.compile(r"[^\s.]+")
 _LOOPBACK = ("127.0.0.1", "localhost", "::1")
 
 
@@ -15,10 +18,22 @@ class KnobConfig(Section, frozen=True):
     limits: tuple[float, float] | None = None  # None: the knob takes a name, as `sample` does.
     tolerance: Annotated[float, msgspec.Meta(ge=0)] = 0.001  # Readbacks closer than this are one position.
     lag_s: Seconds = 0.0  # After a move, how long until the beam sees its effect.
+    pv: str | None = None  # An EPICS motor record. Otherwise the knob is the gateway's, unless it is manual.
+    stall_s: Seconds = 0.8  # A record that rests off its target for this long has stalled.
+    manual: bool = False  # It has no motor and no readback: a person sets it, and confirms.
+    start: float | str | None = None  # A manual knob's value until it is first set.
 
     def __post_init__(self) -> None:
         if self.limits is not None and not self.limits[0] <= self.limits[1]:
             raise ValueError(f"limits are [lowest, highest], not {list(self.limits)}")
+        if self.pv is not None and (self.manual or self.limits is None or not _RECORD.fullmatch(self.pv)):
+            raise ValueError(
+                "`pv` is a motor record's name without a field. It needs `limits`, and is not `manual`"
+            )
+        if self.manual != (self.start is not None):
+            raise ValueError("a `manual` knob needs `start`, its present value, and no other knob takes one")
+        if self.manual and isinstance(self.start, str) != (self.limits is None):
+            raise ValueError("`start` is a number for a knob with `limits`, and a name for one without")
 
 
 class InstrumentConfig(Section, frozen=True):
@@ -28,6 +43,18 @@ class InstrumentConfig(Section, frozen=True):
     readback_lag_s: Seconds = 0.0  # How old a readback may be.
     counter_lag_s: Seconds = 0.0  # How old a reading of the counter may be, one exposure included.
     move_timeout_s: Seconds = 120.0  # A move that takes longer is stopped.
+    counter_pv: str | None = (
+        None  # Counts the images of the present acquisition, also those that never arrive.
+    )
+
+    def __post_init__(self) -> None:
+        for name, knob in self.knobs.items():
+            if name in REDUCTION_KNOBS:
+                raise ValueError(f"{name} is a reduction setting. Give the knob another name")
+            if not (self.motors or knob.pv or knob.manual):
+                raise ValueError(
+                    f"nothing moves the knob {name}. Give `motors`, or its `pv`, or manual = true"
+                )
 
 
 class StoreConfig(Section, frozen=True):

@@ -6,7 +6,9 @@ from contextlib import ExitStack, closing
 from typing import NoReturn
 
 from beamloop.config.cluster import Cluster, Node
+from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
+from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.restoring import restore
 from beamloop.control.agent.tenure import Tenure, resume
 from beamloop.control.agent.witness import Witness
@@ -39,7 +41,7 @@ class Agent:
         self._store = stack.enter_context(closing(open_store(host, cluster)))
         self._sealed_store = stack.enter_context(closing(open_store(host, cluster, restoring=True)))
         self._witness = stack.enter_context(closing(Witness(host, cluster.nodes("edge"))))
-        self._devices = stack.enter_context(closing(Devices(host, cluster.instrument)))
+        self._devices = Devices(host, cluster.instrument)
         self._map = EpochMap()
         self._tenure: Tenure | None = None
         self._seal_trouble: str | None = None
@@ -48,16 +50,22 @@ class Agent:
         router = Router()
         router.call(SubmitCommand, self._submit)
         answer_health(router, self._health)
-        async with self._host.listen(address, router), asyncio.TaskGroup() as tasks:
+        async with (
+            self._host.listen(address, router),
+            self._devices.connected(),
+            asyncio.TaskGroup() as tasks,
+        ):
             tasks.create_task(self._map.follow(self._host, self._store))
             tasks.create_task(self._keep_restoring())
             await lead(self._host, self._store, LEASE, self._serve)
 
     async def _serve(self, lease: Lease) -> None:
+        host, cluster = self._host, self._cluster
+        sequencer, sequence = await resume(host, cluster, self._store, lease.term)
+        committer = Committer(host, lease, self._witness, sequencer, sequence)
+        self._tenure = Tenure(host, self._store, lease.term, self._devices, sequencer, committer)
         try:
-            committer, sequencer = await resume(self._host, self._cluster, self._store, lease, self._witness)
-            self._tenure = Tenure(self._host, self._store, lease.term, self._devices, sequencer, committer)
-            await self._tenure.run()
+            await self._tenure.run(Mover(host, cluster, lease, self._devices, sequencer, committer))
         finally:
             self._tenure = None
 

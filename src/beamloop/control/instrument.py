@@ -27,6 +27,11 @@ class Series(msgspec.Struct, frozen=True):
     ended: bool = (
         False  # `captured` is final, so the last epoch can close. Implied once a later series is listed.
     )
+    # For a counter that sees frames only as they arrive: those below `late_below` were counted up to `late_s` later
+    # than `counter_lag_s` allows. It says so in the reading that first counts them.
+    late_below: int = 0
+    late_s: float = 0.0
+    warnings: tuple[str, ...] = ()  # Each is "detector: a sentence". They are added to the open epoch.
 
 
 class ReadCounter(Message, frozen=True):
@@ -56,6 +61,9 @@ class KnobReading(Message, frozen=True):
     stamp: str
     lag_s: float = 0.0  # For the latest move, if longer than the knob's configured `lag_s`.
     cell: str = ""  # The text of the mounted sample's cell file, if the instrument knows it.
+    tentative: bool = (
+        False  # At rest, but perhaps only pausing. If it lasts, the epoch starts when the rest did.
+    )
 
 
 class MoveKnobs(Message, frozen=True):
@@ -98,7 +106,10 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
     def fence(term: int) -> None:
         nonlocal newest_term
         if term < newest_term:
-            raise Refused(f"The knobs obey the agent of term {newest_term}, and this one has term {term}.")
+            raise Refused(
+                f"The knobs obey the agent of term {newest_term}, and this one has term {term}. "
+                "If the cluster has a new data folder, restart the gateway."
+            )
         newest_term = term
 
     async def answer_read(request: ReadKnobs, _: memoryview) -> KnobReading:

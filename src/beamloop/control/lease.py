@@ -65,6 +65,10 @@ class Lease:
         self._turn = asyncio.Lock()
         self._renewed_at = host.now()
 
+    def unexpired(self) -> bool:
+        """Whether no standby can have taken over yet. For where nothing can be fenced: a pause may follow at once."""
+        return self._host.now() < self._renewed_at + EXPIRY_S
+
     async def commit(self, writes: Writes) -> None:
         """Write while still the holder, or raise `Deposed`.
 
@@ -73,11 +77,11 @@ class Lease:
         """
         async with self._turn:
             while True:
-                self._beat += 1
+                self._beat, sent_at = self._beat + 1, self._host.now()
                 renewed = msgspec.structs.replace(self._holder, beat=self._beat)
                 expected = {self._key: msgspec.json.encode(self._holder)}
                 if await self._store.commit(expected, {**writes, self._key: msgspec.json.encode(renewed)}):
-                    self._holder, self._renewed_at = renewed, self._host.now()
+                    self._holder, self._renewed_at = renewed, sent_at
                     return
                 entry = await self._store.get(self._key)
                 if entry is None or (holder := holder_in(entry)).token != self._holder.token:

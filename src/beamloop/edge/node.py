@@ -12,8 +12,10 @@ from functools import partial
 from typing import NoReturn
 
 from beamloop.config.cluster import Cluster, Node
+from beamloop.control.reduction import LoadReduction
 from beamloop.edge.intake import ReducedBlock, Reduces, reduce_packet
 from beamloop.edge.protocol import HEARTBEAT_S, BlockAnswers
+from beamloop.edge.reduction import LiveReducer
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.net.calls import expect
 from beamloop.net.health import Health, answer_health
@@ -96,9 +98,9 @@ class Edge:
                 for sender in self._senders:
                     self._answer(sender)
 
-    def health(self) -> Health:
+    def health(self, reducer_alarms: list[str]) -> Health:
         reason, rejected_at = self._rejection
-        alarms = self._storage.alarms()
+        alarms = self._storage.alarms() + reducer_alarms
         if reason and self._host.now() < rejected_at + ALARM_S:
             alarms.append(f"frames: {reason}")
         return Health(
@@ -165,21 +167,23 @@ async def run(host: Host, cluster: Cluster, node: Node, *, reducer: Reduces | No
     if len(nodes) < 2:
         raise InputError("Every frame is saved on two edge nodes, but the cluster file has one. Add another.")
     storage = Storage(host, node, nodes)
+    live = LiveReducer(host, cluster, _load_reducer if reducer is None else lambda *_: reducer)
     edge = Edge(host, storage)
-    answer_health(storage.router, edge.health)
+    answer_health(storage.router, lambda: edge.health(live.alarms()))
+    storage.router.call(LoadReduction, live.answer)
     async with asyncio.TaskGroup() as tasks:
         # It serves its log, and takes second copies, while the reducer is still being prepared.
         tasks.create_task(storage.run())
-        if reducer is None:
-            reducer = await host.offload(_load_reducer, cluster)
-        async with host.listen(node.second_address, edge.serve, digest=partial(reduce_packet, reducer)):
+        tasks.create_task(live.run())
+        await live.started.wait()
+        async with host.listen(node.second_address, edge.serve, digest=partial(reduce_packet, live)):
             edge.listening = True
             tasks.create_task(edge.beat_forever())
             await edge.save_forever()
 
 
-def _load_reducer(cluster: Cluster) -> Reduces:
+def _load_reducer(cluster: Cluster, version: int) -> Reduces:
     # Importing numba takes a while, and the log need not wait for it.
     from beamloop.science.reducer import reducer_for
 
-    return reducer_for(cluster)
+    return reducer_for(cluster, version)

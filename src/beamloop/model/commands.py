@@ -6,7 +6,7 @@ import msgspec
 
 
 class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """Exactly one of `set`, `step` and `stop` is given."""
+    """Exactly one of `set`, `step`, `stop` and `confirm` is given."""
 
     id: str
     epoch: Annotated[int, msgspec.Meta(ge=-(2**62), le=2**62)]  # The one that the sender believes is current.
@@ -16,6 +16,7 @@ class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     after: str | None = None  # The same client's previous command.
     cell: str | None = None  # With a new `sample`: the text of its cell file.
     by: str = ""  # Who says they sent it.
+    confirm: bool = False  # A person has done what the current epoch waits for.
 
 
 class Reply(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -18,7 +18,7 @@ class Epoch(msgspec.Struct, frozen=True):
     setting: dict[str, float | str]
     reduction: int = 0  # Rows of another version are counted, but stay out of verdicts.
     cell: str = ""  # The text of the sample's cell file. Empty: the one that the cluster file names.
-    cause: str = ""  # The id of the command behind it, or "start", "hand", "restart".
+    cause: str = ""  # The id of the command behind it, or "start", "hand", "restart", "late".
     warnings: tuple[str, ...] = ()
 
 

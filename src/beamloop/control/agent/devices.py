@@ -1,11 +1,16 @@
-"""The agent's end of the instrument. Every call raises `Unreachable` if the outcome is unknown."""
+"""The agent's end of the instrument: a gateway, EPICS, or both. `Unreachable` means that a call may be repeated."""
 
+import asyncio
 import math
-
-import msgspec
+from collections.abc import AsyncIterator, Callable
+from contextlib import AsyncExitStack, asynccontextmanager, closing
 
 from beamloop.config.instrument import InstrumentConfig
-from beamloop.control.agent.sequencer import Order
+from beamloop.control.agent.evidence import Span
+from beamloop.control.agent.state import Order
+from beamloop.control.epics.channels import Channels
+from beamloop.control.epics.counter import ImageCount
+from beamloop.control.epics.motors import EpicsMotors
 from beamloop.control.instrument import (
     AssignRun,
     CounterReading,
@@ -20,38 +25,91 @@ from beamloop.net.calls import Caller, Done
 from beamloop.net.host import Host
 
 TIMEOUT_S = 0.5
+REREAD_S = 0.005
 
 
 class Devices:
     def __init__(self, host: Host, config: InstrumentConfig) -> None:
+        self._host = host
         self._config = config
         self._counter = Caller(host, config.counter)
-        self._motors = Caller(host, config.motors) if config.motors else None
+        self._gateway = Caller(host, config.motors) if config.motors else None
+        self._gateway_knobs = [name for name, knob in config.knobs.items() if not knob.pv and not knob.manual]
+        self._images = ImageCount(config.counter_lag_s)
+        self._channels: Channels | None = None
+        self._epics: EpicsMotors | None = None
+
+    @asynccontextmanager
+    async def connected(self) -> AsyncIterator[None]:
+        config = self._config
+        records = {name: knob for name, knob in config.knobs.items() if knob.pv}
+        async with AsyncExitStack() as stack:
+            for caller in filter(None, (self._counter, self._gateway)):
+                stack.enter_context(closing(caller))
+            if records or config.counter_pv:
+                self._channels = Channels()
+                stack.push_async_callback(self._channels.close)
+                await self._channels.open(filter(None, [config.counter_pv]))
+                if records:
+                    self._epics = EpicsMotors(self._host, self._channels, records)
+                    await self._epics.open()
+            yield
 
     async def read_counter(self) -> tuple[Series, ...]:
-        return (await self._counter.call(ReadCounter(), CounterReading, timeout_s=TIMEOUT_S)).series
+        if self._channels is None or self._config.counter_pv is None:
+            return await self._list_series()
+        while True:
+            sent = self._host.now()
+            [images] = await self._channels.read(self._config.counter_pv)
+            listed = await self._list_series()
+            if (joined := self._images.join(int(images), listed, Span(sent, self._host.now()))) is not None:
+                return joined
+            await asyncio.sleep(REREAD_S)
 
     async def assign(self, series: str, run: int) -> None:
         await self._counter.call(AssignRun(series, run), Done, timeout_s=TIMEOUT_S)
 
     async def read_knobs(self, term: int) -> KnobReading:
-        """Has a usable value for exactly the configured knobs."""
-        if self._motors is None:
-            return KnobReading({}, moving=False, stamp="")
-        reading = await self._motors.call(ReadKnobs(term), KnobReading, timeout_s=TIMEOUT_S)
-        for name in self._config.knobs:
-            value = reading.values.get(name, math.nan)
+        """Has a usable value for exactly the configured knobs that have a readback."""
+        gateway = epics = KnobReading({}, moving=False, stamp="")
+        if self._gateway:
+            gateway = await self._gateway.call(ReadKnobs(term), KnobReading, timeout_s=TIMEOUT_S)
+        if self._epics:
+            epics = await self._epics.read()
+        values = {name: gateway.values.get(name, math.nan) for name in self._gateway_knobs}
+        for name, value in values.items():
             if not isinstance(value, str) and not math.isfinite(value):
                 raise Refused(f"The instrument has no readback for {name}. Check [instrument.knobs].")
-        return msgspec.structs.replace(
-            reading, values={name: reading.values[name] for name in self._config.knobs}
+        return KnobReading(
+            values | epics.values,
+            gateway.moving or epics.moving,
+            gateway.stamp + epics.stamp,
+            gateway.lag_s,
+            gateway.cell,
+            gateway.tentative or epics.tentative,
         )
 
-    async def order(self, term: int, order: Order) -> None:
-        if self._motors is not None:
-            await self._motors.call(MoveKnobs(term, *order), Done, timeout_s=TIMEOUT_S)
+    async def move(self, term: int, order: Order, in_office: Callable[[], bool]) -> None:
+        """EPICS comes last, because only the gateway takes an order twice without moving twice."""
+        by_gateway = {name: value for name, value in order.targets.items() if name in self._gateway_knobs}
+        by_epics = {name: value for name, value in order.targets.items() if name not in by_gateway}
+        if self._epics:
+            await self._epics.check(by_epics)
+        if by_gateway:
+            await self._tell_gateway(term, order._replace(targets=by_gateway))
+        if self._epics:
+            await self._epics.move(by_epics, in_office)
 
-    def close(self) -> None:
-        self._counter.close()
-        if self._motors is not None:
-            self._motors.close()
+    async def stop(self, term: int, order: Order) -> None:
+        try:
+            if self._epics:
+                await self._epics.stop()
+        finally:
+            await self._tell_gateway(term, order)
+
+    async def _list_series(self) -> tuple[Series, ...]:
+        return (await self._counter.call(ReadCounter(), CounterReading, timeout_s=TIMEOUT_S)).series
+
+    async def _tell_gateway(self, term: int, order: Order) -> None:
+        if self._gateway:
+            await self._gateway.call(MoveKnobs(term, *order), Done, timeout_s=TIMEOUT_S)

@@ -34,6 +34,11 @@ class Counts:
             self._readings.pop()
         self._readings.append((span, self.captured))
 
+    def add_late(self, span: Span, captured: int, late_s: float) -> None:
+        """The earlier readings missed frames that had been captured, so they can start no epoch."""
+        self._readings.clear()
+        self.add(Span(span.sent - late_s, span.received), captured)
+
     def captured_before(self, time: float) -> int | None:
         """All frames below the answer were captured before `time`. Forgets the readings that it passes."""
         frame = None

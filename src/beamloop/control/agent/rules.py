@@ -1,10 +1,14 @@
 """Whether a command is accepted. Every rejection says why, and what to do."""
 
 import math
+from collections.abc import Iterable
+from typing import Literal
 
 import msgspec
 
-from beamloop.config.instrument import InstrumentConfig, KnobConfig
+from beamloop.config.cluster import Cluster
+from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig, KnobConfig
+from beamloop.control import reduction
 from beamloop.control.instrument import Setting
 from beamloop.errors import InputError
 from beamloop.model.commands import Command
@@ -14,6 +18,8 @@ from beamloop.science.cell import parse_cell
 MAX_TEXT_CHARS = 200  # Ids, names of senders and knobs, and values.
 MAX_CELL_BYTES = 8192
 MAX_KNOBS = 32
+
+Kind = Literal["gateway", "record", "manual", "reduction"]
 
 
 def check_size(command: Command) -> None:
@@ -41,6 +47,8 @@ def check_turn(command: Command, epoch: Epoch | None, predecessor_decided: bool)
             f"The earlier command {command.after!r} has not been decided. "
             "Send that one again, then this one under a new id."
         )
+    if bool(command.set) + bool(command.step) + command.stop + command.confirm != 1:
+        raise InputError("Give exactly one of `set`, `step`, `stop` and `confirm`.")
     if epoch is None:
         raise InputError("There is no epoch yet. Arm the detector first.")
     if command.epoch != epoch.number:
@@ -49,7 +57,7 @@ def check_turn(command: Command, epoch: Epoch | None, predecessor_decided: bool)
             f"Epoch {command.epoch} {problem}: the current epoch is {epoch.number}. "
             "Look at its setting, then send a new command against it."
         )
-    if epoch.kind == "transition" and not command.stop:
+    if epoch.kind == "transition" and not (command.stop or command.confirm):
         raise InputError(
             f"Epoch {epoch.number} is a transition. Wait until the setting has settled, or stop it."
         )
@@ -58,25 +66,42 @@ def check_turn(command: Command, epoch: Epoch | None, predecessor_decided: bool)
     return epoch
 
 
-def targets_of(command: Command, config: InstrumentConfig, setting: Setting) -> Setting:
+def kinds(config: InstrumentConfig, names: Iterable[str]) -> set[Kind]:
+    def kind(knob: KnobConfig | None) -> Kind:
+        return (
+            "reduction" if knob is None else "record" if knob.pv else "manual" if knob.manual else "gateway"
+        )
+
+    return {kind(config.knobs.get(name)) for name in names}
+
+
+def targets_of(command: Command, cluster: Cluster, setting: Setting) -> Setting:
     """Absolute, and within the limits."""
-    if bool(command.set) + bool(command.step) + command.stop != 1:
-        raise InputError("Give exactly one of `set`, `step` and `stop`.")
+    knobs = cluster.instrument.knobs
     if command.cell is not None:
         if "sample" not in command.set:
             raise InputError("A cell goes with a new sample. Set the knob `sample` in the same command.")
         parse_cell(command.cell)
     targets: Setting = {}
     for name, value in {**command.set, **command.step}.items():
-        if (knob := config.knobs.get(name)) is None:
+        if name not in knobs and name not in REDUCTION_KNOBS:
             raise InputError(
-                f"There is no knob {name!r}. The knobs are: {', '.join(config.knobs) or 'none'}."
+                f"There is no knob {name!r}. The knobs are: {', '.join([*knobs, *REDUCTION_KNOBS])}."
             )
         if command.step:
-            if not isinstance(position := setting.get(name), float | int):
+            position = setting.get(name, None if name in knobs else getattr(cluster.detector, name))
+            if not isinstance(position, float | int):
                 raise InputError(f"{name} has no position to step from. Use `set`.")
             value = round(position + command.step[name], 9)
-        targets[name] = _checked(name, knob, value)
+        targets[name] = _checked(name, knobs[name], value) if name in knobs else value
+    found = kinds(cluster.instrument, targets)
+    if len(found) > 1 and found != {"gateway", "record"}:
+        raise InputError(
+            "Motors, knobs set by a person and reduction settings each need a command of their own."
+        )
+    if "reduction" in found:
+        changes = {name: value for name, value in (setting | targets).items() if name in REDUCTION_KNOBS}
+        reduction.changed_detector(cluster.detector, changes)
     return targets
 
 

@@ -12,15 +12,15 @@ from typing import Literal, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from beamloop.config.instrument import InstrumentConfig
-from beamloop.control.agent import rules
+from beamloop.config.cluster import Cluster
+from beamloop.control import reduction
+from beamloop.control.agent.command_log import CommandLog
 from beamloop.control.agent.evidence import Span, differing
-from beamloop.control.agent.state import HEAD_KEY, Changes, Head
+from beamloop.control.agent.settling import settle, show
+from beamloop.control.agent.state import HEAD_KEY, Changes, Head, Order
 from beamloop.control.agent.timeline import Timeline
 from beamloop.control.epoch_map import map_writes
 from beamloop.control.instrument import MAX_SERIES, KnobReading, Series, Setting
-from beamloop.control.steering import command_key
-from beamloop.errors import InputError
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch, Watermark
 
@@ -33,22 +33,14 @@ class Rest(NamedTuple):
     since: float
 
 
-class Order(NamedTuple):
-    """For the knobs. No targets: stop."""
-
-    order: int
-    command: str
-    targets: Setting
-
-
 class Sequencer:
-    def __init__(self, config: InstrumentConfig, head: Head, timeline: Timeline, now: float) -> None:
+    def __init__(self, cluster: Cluster, head: Head, timeline: Timeline, agent: str, now: float) -> None:
         self.head = head
         self.timeline = timeline
         self.changes = Changes()
-        self._config = config
-        self._decided: list[Decision] = []
-        self._counted_at = self._read_at = self._ordered_at = now
+        self._config = config = cluster.instrument
+        self._log = CommandLog(cluster, head, agent, now)
+        self._counted_at = self._read_at = self._steady_since = now
         # Readings asked for before this may still show the knobs as they were before the latest order.
         self._trusted_from = now + config.readback_lag_s
         self._rest: Rest | None = None
@@ -65,18 +57,19 @@ class Sequencer:
         return self.timeline.next_watermark(now - self._counted_at + self._config.counter_lag_s)
 
     def on_counter(self, listed: tuple[Series, ...], span: Span) -> None:
-        timeline, self._counted_at = self.timeline, span.sent
-        ended = False  # Whether the count of the series in hand is known to be final.
+        timeline = self.timeline
+        still_listed = False
         for series in listed:
             run = self.head.runs.get(series.id) or series.run or timeline.run + 1
             if series.id not in self.head.runs and run > timeline.run:
                 if series.captured == series.first_frame and series is not listed[-1]:
                     continue
-                self._on_series(series, run, span, ended)
+                self._on_series(series, run, span, still_listed)
             if self.head.runs.get(series.id) == timeline.run:
-                timeline.counts.add(span, series.captured)
-                ended, self._series_ended = True, series.ended
-        if not ended:
+                self._count(series, span)
+                still_listed, self._series_ended = True, series.ended
+        self._counted_at = span.sent
+        if not still_listed:
             timeline.counts.add(span, timeline.counts.captured)
         if timeline.epoch and not timeline.open and timeline.counts.captured > timeline.frame:
             self._begin("transition", "restart", self.head.setting)
@@ -84,6 +77,9 @@ class Sequencer:
 
     def on_knobs(self, reading: KnobReading, span: Span) -> None:
         self._read_at = span.received
+        at_first = {name: knob.start for name, knob in self._config.knobs.items() if knob.start is not None}
+        held = {name: value for name, value in self.head.held.items() if name in at_first}
+        reading = replace(reading, values=reading.values | at_first | held | self.head.reduction.changes)
         if self.steady:
             if self._unmoved(reading, self.head.readback, self.head.stamp):
                 self._vouch(span)
@@ -106,6 +102,8 @@ class Sequencer:
             reading, self._rest.reading.values, self._rest.reading.stamp
         ):
             self._rest = Rest(reading, span.received)
+        else:
+            self._rest = Rest(replace(self._rest.reading, tentative=reading.tentative), self._rest.since)
         self._cross(span)
 
     def on_knobs_silent(self, now: float) -> None:
@@ -119,59 +117,61 @@ class Sequencer:
     def decide(
         self, command: Command, sender: str, earlier: Decision | None, after_decided: bool, now: float
     ) -> Reply:
-        """`earlier` is the decision already made under this id. The reply holds once all changes are committed."""
-        current = self.timeline.epoch.number if self.timeline.epoch else None
-        stored = Command(command.id[: rules.MAX_TEXT_CHARS], command.epoch)
-        try:
-            rules.check_size(command)
-            stored = command
-            if earlier:
-                if rules.same_content(earlier.command, command):
-                    return earlier.reply
-                raise InputError(f"The id {command.id!r} was used for another command. Choose a new id.")
-            epoch = rules.check_turn(command, self.timeline.epoch, after_decided)
-            targets = rules.targets_of(command, self._config, epoch.setting)
-        except InputError as error:
-            reply = Reply("rejected", stored.id, reason=str(error), epoch=current)
-            if earlier is None and stored.id == command.id:
-                self._log(stored, sender, reply, {})
-                self._write(now)
-            return reply
-        if self.head.move:
-            self._conclude(self.head.move.failure or f"It was stopped by command {command.id!r}.")
-        self.head.order += 1
-        self.head.move = self._log(command, sender, Reply("accepted", command.id, self.head.order), targets)
-        self._touched.update(targets)
-        self._rest, self._ordered_at = None, now
-        self._begin("transition", command.id, self.head.setting | targets)
-        self._write(now)
-        return self.head.move.reply
+        """The reply holds once all changes are committed."""
+        order = self.head.order
+        reply = self._log.decide(command, sender, self.timeline.epoch, earlier, after_decided, now)
+        if self.head.order > order and (move := self.head.move):
+            self._touched.update(move.targets)
+            self._rest = None
+            asked = ", ".join(f"{name} to {show(value)}" for name, value in move.targets.items())
+            notes = [f"manual: Set {asked}, then confirm."] * self._log.waits_for_person
+            self._begin("transition", command.id, self.head.setting | move.targets, *notes)
+        if self._log.changed:
+            self._write(now)
+        return reply
 
     def order_due(self, now: float) -> Order | None:
-        """What the knobs must be told, once all changes are committed. The same until `on_ordered`."""
-        if (move := self.head.move) is None or move.reply.order is None:
-            return None
-        overdue = now - self._ordered_at > self._config.move_timeout_s and self._rest is None
-        if move.state == "accepted" or (overdue and not move.failure):
-            return Order(move.reply.order, move.command.id, {} if overdue else move.targets)
-        return None
+        return self._log.order_due(now, at_rest=self._rest is not None)
 
     def on_ordered(self, order: Order, refusal: str, now: float) -> None:
-        if (move := self.head.move) is None or move.reply.order != order.order:
-            return
-        if order.targets != move.targets or move.state == "started":
-            refusal = f"It took more than {self._config.move_timeout_s:g} s, and was stopped."
-        self.head.move = replace(move, state="started", failure=refusal)
-        self._decided.append(self.head.move)
-        self._rest, self._trusted_from = None, now + self._config.readback_lag_s
-        self._write(now)
+        if self._log.is_current(order):
+            self._log.on_ordered(order, refusal)
+            self._rest, self._trusted_from = None, now + self._config.readback_lag_s
+            self._write(now)
 
-    def _on_series(self, series: Series, run: int, span: Span, ended: bool) -> None:
+    def on_loaded(self, order: Order, loaded: reduction.Reduction, now: float) -> bool:
+        """Whether the live edge nodes are to use what they have loaded."""
+        if not self._log.is_current(order):
+            return False
+        self.head.reduction = loaded
+        self._write(now, {reduction.KEY: msgspec.json.encode(loaded)})
+        return True
+
+    def on_unblocked(self, now: float) -> None:
+        if self.head.blocked_by:
+            self.head.blocked_by = ""
+            self._write(now)
+
+    def _count(self, series: Series, span: Span) -> None:
+        counts = self.timeline.counts
+        if series.late_below > counts.captured and series.captured > counts.captured:
+            earliest = self._counted_at - self._config.counter_lag_s - series.late_s
+            if self.steady and earliest < self._steady_since:
+                self._begin("transition", "late", self.head.setting)
+                self._write(span.received)
+            counts.add_late(span, series.captured, series.late_s)
+        else:
+            counts.add(span, series.captured)
+        if series.warnings and self.timeline.warn(series.warnings):
+            self._write(span.received)
+
+    def _on_series(self, series: Series, run: int, span: Span, count_final: bool) -> None:
+        """`count_final` is about the series before."""
         timeline = self.timeline
         if timeline.epoch is None and self.head.runs:
             self._begin("transition", "start", {})
         epoch = timeline.epoch
-        if self.steady and timeline.open and (not ended or timeline.frame < timeline.counts.captured):
+        if self.steady and timeline.open and (not count_final or timeline.frame < timeline.counts.captured):
             self._begin("transition", "restart", self.head.setting)
         timeline.enter_run(run, series.first_frame)
         self.head.runs = dict([*self.head.runs.items(), (series.id, run)][-MAX_SERIES:])
@@ -183,9 +183,8 @@ class Sequencer:
     def _cross(self, span: Span) -> None:
         """Carry a transition forward, and end it if the knobs have settled."""
         timeline, rest, move = self.timeline, self._rest, self.head.move
-        lag_s = max(
-            (self._config.knobs[name].lag_s for name in self._touched or self._config.knobs), default=0.0
-        )
+        knobs = self._config.knobs
+        lag_s = max((knobs[name].lag_s for name in self._touched or knobs if name in knobs), default=0.0)
         start = timeline.counts.captured_after(
             rest.since + max(lag_s, rest.reading.lag_s) if rest else span.received
         )
@@ -197,41 +196,19 @@ class Sequencer:
         if rest is None or start is None or not self.head.runs:
             return
         arrived = move and move.targets and not differing(self._config, move.targets, rest.reading.values)
-        if arrived or not self._config.knobs or span.sent - rest.since >= QUIET_S:
+        if (arrived or not knobs or span.sent - rest.since >= QUIET_S) and not rest.reading.tentative:
+            self._steady_since = span.received
             self._settle(rest.reading)
             self._vouch(span)
             self._write(span.received)
 
     def _settle(self, reading: KnobReading) -> None:
-        head, move, values = self.head, self.head.move, reading.values
-        targets = move.targets if move else {}
-        missed = differing(self._config, targets, values)
-        by_hand = [name for name in differing(self._config, head.readback, values) if name not in targets]
-        notes = [
-            f"{name} stopped at {_show(values[name])}, not at {_show(targets[name])}." for name in missed
-        ]
-        failure = " ".join(filter(None, [move.failure if move else "", *notes]))
-        if not (move and move.command.stop):
-            notes += [
-                f"{name} was changed to {_show(values[name])} by hand." for name in by_hand if name in values
-            ]
-        # Within its tolerance a knob keeps the value that was asked for, not the readback's noise.
-        wanted = head.setting | targets
-        moved = differing(self._config, wanted, values)
-        head.setting = {
-            name: values[name] if name in moved else wanted.get(name, values[name]) for name in values
-        }
-        announced = move.command.cell if move and "sample" not in missed else None
-        head.cell = (
-            announced
-            or (reading.cell if head.readback.get("sample") != values.get("sample") else "")
-            or head.cell
-        )
-        head.readback, head.stamp = values, reading.stamp
-        if move:
-            self._conclude(failure)
+        head, settlement = self.head, settle(self._config, self.head, reading)
+        head.setting, head.cell = settlement.setting, settlement.cell
+        head.readback, head.stamp = reading.values, reading.stamp
+        self._log.conclude(settlement.failure)
         cause = self.timeline.epoch.cause if self.timeline.epoch else "start"
-        self._begin("steady", cause, head.setting, *(f"readback: {note}" for note in notes))
+        self._begin("steady", cause, head.setting, *settlement.warnings)
         self._rest, self._touched = None, set()
 
     def _unmoved(self, reading: KnobReading, values: Setting, stamp: str) -> bool:
@@ -244,31 +221,11 @@ class Sequencer:
     def _begin(
         self, kind: Literal["steady", "transition"], cause: str, setting: Setting, *warnings: str
     ) -> None:
+        head = self.head
         self.timeline.begin(
-            Epoch(0, kind, 0, 0, None, setting, cell=self.head.cell, cause=cause, warnings=warnings)
+            Epoch(0, kind, 0, 0, None, setting, head.reduction.version, head.cell, cause, warnings)
         )
 
-    def _log(self, command: Command, sender: str, reply: Reply, targets: Setting) -> Decision:
-        self.head.decisions += 1
-        state: Literal["accepted", "rejected"] = "accepted" if reply.status == "accepted" else "rejected"
-        self._decided.append(
-            Decision(self.head.decisions, command, sender[: rules.MAX_TEXT_CHARS], reply, state, targets)
-        )
-        return self._decided[-1]
-
-    def _conclude(self, failure: str) -> None:
-        if move := self.head.move:
-            self._decided.append(replace(move, state="failed" if failure else "settled", failure=failure))
-        self.head.move = None
-
-    def _write(self, now: float) -> None:
-        writes = map_writes(self.timeline.take_unwritten(), self.watermark(now))
-        writes |= {
-            command_key(decision.command.id): msgspec.json.encode(decision) for decision in self._decided
-        }
-        self._decided = []
-        self.changes.add(writes | {HEAD_KEY: msgspec.json.encode(self.head)})
-
-
-def _show(value: float | str) -> str:
-    return value if isinstance(value, str) else f"{value:.6g}"
+    def _write(self, now: float, more: dict[str, bytes] | None = None) -> None:
+        writes = map_writes(self.timeline.take_unwritten(), self.watermark(now)) | self._log.take_writes()
+        self.changes.add(writes | (more or {}) | {HEAD_KEY: msgspec.json.encode(self.head)})

@@ -5,15 +5,25 @@ no client, no detector and no motor.
 """
 
 from collections import deque
+from typing import NamedTuple
 
 import msgspec
 
 from beamloop.control.instrument import Setting
+from beamloop.control.reduction import Reduction
 from beamloop.errors import Unreachable
 from beamloop.model.commands import Decision
 
 HEAD_KEY = "agent/head"
 MAX_UNCOMMITTED = 1000  # Beyond it the agent resigns, and its successor starts from what the store has.
+
+
+class Order(NamedTuple):
+    """An accepted command, as the knobs hear of it. No targets: stop."""
+
+    order: int
+    command: str
+    targets: Setting
 
 
 class Head(msgspec.Struct):
@@ -22,6 +32,11 @@ class Head(msgspec.Struct):
     readback: Setting = {}
     stamp: str = ""
     cell: str = ""
+    cell_asked: str | None = None  # With the new sample of the command under way.
+    held: Setting = {}  # Knobs that a person has set and confirmed.
+    reduction: Reduction = Reduction()
+    agent: str = ""  # Who wrote this.
+    blocked_by: str = ""  # An agent that may still send a move to a motor record.
     decisions: int = 0
     order: int = 0
     move: Decision | None = None  # The command that the open transition waits for.

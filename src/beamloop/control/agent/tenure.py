@@ -13,14 +13,15 @@ import msgspec
 
 from beamloop.config.cluster import Cluster
 from beamloop.control import epoch_map
+from beamloop.control.agent.command_log import blocked_notice
 from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.evidence import Span
+from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import HEAD_KEY, Head
 from beamloop.control.agent.timeline import Timeline
-from beamloop.control.agent.witness import SEQUENCE_KEY, Witness
-from beamloop.control.lease import Lease
+from beamloop.control.agent.witness import SEQUENCE_KEY
 from beamloop.control.steering import SubmitCommand, read_decision
 from beamloop.control.store import Store
 from beamloop.errors import BeamloopError, Refused, Unreachable
@@ -31,7 +32,6 @@ log = logging.getLogger(__name__)
 
 BEAT_S = 0.025
 SETTLING_POLL_S = 0.005
-RETRY_S = 0.03
 MAX_WAITING_COMMANDS = 64  # Beyond it, commands are refused.
 COMMAND_WAIT_S = 1.0  # A command that has waited this long for its turn is dropped undecided.
 
@@ -41,9 +41,8 @@ class _Waiting(NamedTuple):
     reply: asyncio.Future[Reply]
 
 
-async def resume(
-    host: Host, cluster: Cluster, store: Store, lease: Lease, witness: Witness
-) -> tuple[Committer, Sequencer]:
+async def resume(host: Host, cluster: Cluster, store: Store, term: int) -> tuple[Sequencer, int]:
+    """Also returns the sequence number of the last witnessed entry that the store holds."""
     entries = await store.read(keys=[HEAD_KEY, SEQUENCE_KEY], prefixes=[epoch_map.PREFIX])
     head = msgspec.json.decode(entries.pop(HEAD_KEY, b"{}"), type=Head)
     sequence = int(entries.pop(SEQUENCE_KEY, 0))
@@ -51,9 +50,8 @@ async def resume(
     known.apply(entries, None)
     if known.current is None:
         head.runs = {}  # A run is minted only together with its first epoch.
-    timeline = Timeline(cluster.instrument, lease.term, known.current, known.watermark)
-    sequencer = Sequencer(cluster.instrument, head, timeline, host.now())
-    return Committer(host, lease, witness, sequencer, sequence), sequencer
+    timeline = Timeline(cluster.instrument, term, known.current, known.watermark)
+    return Sequencer(cluster, head, timeline, host.name, host.now()), sequence
 
 
 class Tenure:
@@ -75,19 +73,18 @@ class Tenure:
         self._devices = devices
         self._commands: asyncio.Queue[_Waiting] = asyncio.Queue(MAX_WAITING_COMMANDS)
 
-    async def run(self) -> None:
+    async def run(self, mover: Mover) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for loop in (
-                self._keep_reading,
-                self.committer.keep_committing,
-                self.committer.keep_marking,
-                self._keep_ordering,
-                self._keep_deciding,
-            ):
-                tasks.create_task(loop())
+            tasks.create_task(self._keep_reading())
+            tasks.create_task(self._keep_deciding())
+            tasks.create_task(self.committer.keep_committing())
+            tasks.create_task(self.committer.keep_marking())
+            tasks.create_task(mover.keep_ordering())
+            tasks.create_task(mover.await_predecessor())
 
     def alarms(self) -> list[str | None]:
-        return [*self._troubles.values(), self.committer.trouble]
+        blocked_by = self.sequencer.head.blocked_by
+        return [*self._troubles.values(), self.committer.trouble, blocked_by and blocked_notice(blocked_by)]
 
     async def submit(self, request: SubmitCommand) -> Reply:
         waiting = _Waiting(request, asyncio.get_running_loop().create_future())
@@ -139,22 +136,6 @@ class Tenure:
             return
         self._note("knobs", None)
         self.sequencer.on_knobs(reading, Span(sent, self._host.now()))
-
-    async def _keep_ordering(self) -> NoReturn:
-        while True:
-            if (order := self.sequencer.order_due(self._host.now())) is None:
-                await self.committer.next_commit()
-                continue
-            await self.committer.flush()
-            if order != self.sequencer.order_due(self._host.now()):
-                continue
-            try:
-                await self._devices.order(self._term, order)
-                self.sequencer.on_ordered(order, "", self._host.now())
-            except Refused as error:
-                self.sequencer.on_ordered(order, str(error), self._host.now())
-            except BeamloopError:
-                await asyncio.sleep(RETRY_S)
 
     async def _keep_deciding(self) -> NoReturn:
         while True:

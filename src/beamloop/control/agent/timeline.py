@@ -3,11 +3,17 @@
 Epochs tile each run's frames. The watermark only rises, never passes the counter, and every boundary is put at it.
 """
 
+import re
+from collections.abc import Iterable
+
 import msgspec
 
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.evidence import Counts
 from beamloop.model.epochs import Epoch, Watermark
+
+MAX_WARNINGS = 8
+MAX_WARNING_CHARS = 400
 
 # Each term's beats start above those of all earlier terms, even if the store has forgotten the latest.
 _BEATS_PER_TERM = 1 << 28
@@ -46,6 +52,18 @@ class Timeline:
         self.advance(self.counts.captured)
         self.end()
         self.run, self.frame, self.counts = run, first_frame, Counts(self._config, first_frame)
+
+    def warn(self, warnings: Iterable[str]) -> bool:
+        """Add them to the open epoch, unless it has one that differs only in its numbers. True if any was added."""
+        if (epoch := self.epoch) is None or not self.open:
+            return False
+        kept: dict[str, str] = {}
+        for warning in (*epoch.warnings, *(text[:MAX_WARNING_CHARS] for text in warnings)):
+            kept.setdefault(re.sub(r"[0-9.,]+", "", warning), warning)
+        if len(merged := tuple(kept.values())[:MAX_WARNINGS]) <= len(epoch.warnings):
+            return False
+        self.epoch = self._unwritten[epoch.number] = msgspec.structs.replace(epoch, warnings=merged)
+        return True
 
     def take_unwritten(self) -> list[Epoch]:
         epochs, self._unwritten = list(self._unwritten.values()), {}

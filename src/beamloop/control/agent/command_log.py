@@ -1,0 +1,154 @@
+"""Decides commands, and follows the accepted one from `accepted` through `started` to `settled` or `failed`. Pure.
+
+At most one command is under way. A gateway ignores an order that it has seen, so a successor sends it again. A motor
+record cannot, so a successor never does, and moves no record until the agent that may still send it has stood down.
+"""
+
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from beamloop.config.cluster import Cluster
+from beamloop.control.agent import rules
+from beamloop.control.agent.state import Head, Order
+from beamloop.control.instrument import Setting
+from beamloop.control.steering import command_key
+from beamloop.errors import InputError
+from beamloop.model.commands import Command, Decision, Reply
+from beamloop.model.epochs import Epoch
+
+
+class CommandLog:
+    def __init__(self, cluster: Cluster, head: Head, agent: str, now: float) -> None:
+        self._cluster = cluster
+        self._config = cluster.instrument
+        self._head = head
+        self._unwritten: list[Decision] = []
+        self._accepted_at = now
+        if (
+            (move := head.move)
+            and move.state == "accepted"
+            and "record" in rules.kinds(self._config, move.targets)
+        ):
+            head.blocked_by = head.agent
+            self._start("")
+        head.agent = agent
+        if head.blocked_by == agent:
+            head.blocked_by = ""
+
+    @property
+    def waits_for_person(self) -> bool:
+        move = self._head.move
+        return (
+            move is not None
+            and move.state == "accepted"
+            and "manual" in rules.kinds(self._config, move.targets)
+        )
+
+    @property
+    def changed(self) -> bool:
+        return bool(self._unwritten)
+
+    def decide(
+        self,
+        command: Command,
+        sender: str,
+        epoch: Epoch | None,
+        earlier: Decision | None,
+        after_decided: bool,
+        now: float,
+    ) -> Reply:
+        """`earlier` is the decision already made under this id."""
+        stored = Command(command.id[: rules.MAX_TEXT_CHARS], command.epoch)
+        try:
+            rules.check_size(command)
+            stored = command
+            if earlier:
+                if rules.same_content(earlier.command, command):
+                    return earlier.reply
+                raise InputError(f"The id {command.id!r} was used for another command. Choose a new id.")
+            targets = self._targets(command, rules.check_turn(command, epoch, after_decided))
+        except InputError as error:
+            reply = Reply("rejected", stored.id, reason=str(error), epoch=epoch.number if epoch else None)
+            if earlier is None and stored.id == command.id:
+                self._log(stored, sender, reply, "rejected", {})
+            return reply
+        head, self._accepted_at = self._head, now
+        head.cell_asked = command.cell or (head.cell_asked if command.confirm and targets else None)
+        if head.move:
+            self.conclude(
+                "" if command.confirm else head.move.failure or f"It was stopped by {command.id!r}."
+            )
+        if command.confirm and targets:
+            head.held = head.held | targets
+        elif command.confirm:
+            head.blocked_by = ""
+        head.order += 1
+        reply = Reply("accepted", command.id, head.order)
+        head.move = self._log(command, sender, reply, "started" if command.confirm else "accepted", targets)
+        return reply
+
+    def order_due(self, now: float, *, at_rest: bool) -> Order | None:
+        """What must be done, once all changes are committed. The same until `on_ordered`."""
+        if (move := self._head.move) is None or move.reply.order is None or self.waits_for_person:
+            return None
+        overdue = now - self._accepted_at > self._config.move_timeout_s and not at_rest
+        if move.state == "accepted" or (overdue and not move.failure):
+            return Order(move.reply.order, move.command.id, {} if overdue else move.targets)
+        return None
+
+    def is_current(self, order: Order) -> bool:
+        return self._head.move is not None and self._head.move.reply.order == order.order
+
+    def on_ordered(self, order: Order, refusal: str) -> None:
+        if (move := self._head.move) and (order.targets != move.targets or move.state == "started"):
+            refusal = f"It took more than {self._config.move_timeout_s:g} s, and was stopped."
+        self._start(refusal)
+
+    def conclude(self, failure: str) -> None:
+        if move := self._head.move:
+            self._unwritten.append(replace(move, state="failed" if failure else "settled", failure=failure))
+        self._head.move = None
+
+    def take_writes(self) -> dict[str, bytes]:
+        decisions, self._unwritten = self._unwritten, []
+        return {command_key(decision.command.id): msgspec.json.encode(decision) for decision in decisions}
+
+    def _targets(self, command: Command, epoch: Epoch) -> Setting:
+        head = self._head
+        if command.confirm:
+            if head.move and self.waits_for_person:
+                return head.move.targets
+            if not head.blocked_by or epoch.kind != "steady":
+                raise InputError("Nothing is waiting to be confirmed.")
+        targets = rules.targets_of(command, self._cluster, epoch.setting)
+        if head.blocked_by and "record" in rules.kinds(self._config, targets):
+            raise InputError(blocked_notice(head.blocked_by))
+        return targets
+
+    def _start(self, failure: str) -> None:
+        if move := self._head.move:
+            self._head.move = replace(move, state="started", failure=failure)
+            self._unwritten.append(self._head.move)
+
+    def _log(
+        self,
+        command: Command,
+        sender: str,
+        reply: Reply,
+        state: Literal["rejected", "accepted", "started"],
+        targets: Setting,
+    ) -> Decision:
+        self._head.decisions += 1
+        self._unwritten.append(
+            Decision(self._head.decisions, command, sender[: rules.MAX_TEXT_CHARS], reply, state, targets)
+        )
+        return self._unwritten[-1]
+
+
+def blocked_notice(agent: str) -> str:
+    return (
+        f"EPICS motors stay blocked while {agent} may still send a move. Start that agent again, or make sure "
+        "that its machine is off and run: beamloop steer --confirm"
+    )

@@ -1,0 +1,101 @@
+"""Carries out accepted commands, each only after it has been committed."""
+
+import asyncio
+from contextlib import closing, suppress
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from beamloop.config.cluster import Cluster
+from beamloop.config.instrument import REDUCTION_KNOBS
+from beamloop.control import reduction
+from beamloop.control.agent.committer import Committer
+from beamloop.control.agent.devices import Devices
+from beamloop.control.agent.sequencer import Sequencer
+from beamloop.control.agent.state import Order
+from beamloop.control.lease import Lease
+from beamloop.errors import BeamloopError, Refused
+from beamloop.net.calls import Caller
+from beamloop.net.health import Health, HealthRequest
+from beamloop.net.host import Host
+
+RETRY_S = 0.03
+ASK_PREDECESSOR_EVERY_S = 0.2
+
+
+class Mover:
+    def __init__(
+        self,
+        host: Host,
+        cluster: Cluster,
+        lease: Lease,
+        devices: Devices,
+        sequencer: Sequencer,
+        committer: Committer,
+    ) -> None:
+        self._host = host
+        self._cluster = cluster
+        self._lease = lease
+        self._devices = devices
+        self._sequencer = sequencer
+        self._committer = committer
+
+    async def keep_ordering(self) -> NoReturn:
+        sequencer = self._sequencer
+        while True:
+            if (order := sequencer.order_due(self._host.now())) is None:
+                await self._committer.next_commit()
+                continue
+            await self._committer.flush()
+            if order != sequencer.order_due(self._host.now()):
+                continue
+            try:
+                await self._carry_out(order)
+                sequencer.on_ordered(order, "", self._host.now())
+            except Refused as error:
+                sequencer.on_ordered(order, str(error), self._host.now())
+            except BeamloopError:
+                await asyncio.sleep(RETRY_S)
+
+    async def await_predecessor(self) -> None:
+        """An agent that says it is standing by has no move left to send. Silence proves nothing."""
+        name = self._sequencer.head.blocked_by
+        for node in self._cluster.nodes("agent"):
+            if node.name == name:
+                with closing(Caller(self._host, node.address)) as caller:
+                    while self._sequencer.head.blocked_by and not await _stands_by(caller):
+                        await asyncio.sleep(ASK_PREDECESSOR_EVERY_S)
+        self._sequencer.on_unblocked(self._host.now())
+
+    async def _carry_out(self, order: Order) -> None:
+        if not order.targets:
+            await self._devices.stop(self._lease.term, order)
+        elif order.targets.keys() & REDUCTION_KNOBS:
+            await self._change_reduction(order)
+        else:
+            await self._devices.move(self._lease.term, order, self._lease.unexpired)
+
+    async def _change_reduction(self, order: Order) -> None:
+        old = self._sequencer.head.reduction
+        new = reduction.Reduction(
+            old.version + (old.order != order.order), old.changes | order.targets, order.order
+        )
+        limit_s = self._cluster.instrument.move_timeout_s
+        with closing(reduction.Reducers(self._host, self._cluster.nodes("edge"))) as reducers:
+            try:
+                async with asyncio.timeout(limit_s):
+                    new = replace(new, digest=await reducers.load(new, use=False))
+                    if self._sequencer.on_loaded(order, new, self._host.now()):
+                        await self._committer.flush()
+                        # It is decided now. A node that cannot follow says so in its own alarms.
+                        with suppress(Refused):
+                            await reducers.load(new, use=True)
+            except TimeoutError:
+                raise Refused(f"The edge nodes did not load it within {limit_s:g} s.") from None
+
+
+async def _stands_by(agent: Caller) -> bool:
+    try:
+        return not (await agent.call(HealthRequest(), Health, timeout_s=1.0)).active
+    except BeamloopError:
+        return False

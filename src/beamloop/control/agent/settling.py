@@ -1,0 +1,46 @@
+"""What the knobs have settled at, and how that differs from what was asked for."""
+
+from typing import NamedTuple
+
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.control.agent.evidence import differing
+from beamloop.control.agent.state import Head
+from beamloop.control.instrument import KnobReading, Setting
+
+
+class Settlement(NamedTuple):
+    setting: Setting
+    cell: str
+    failure: str  # Of the command, if there is one.
+    warnings: list[str]
+
+
+def settle(config: InstrumentConfig, head: Head, reading: KnobReading) -> Settlement:
+    move, values = head.move, reading.values
+    targets = move.targets if move else {}
+    missed = differing(config, targets, values)
+    if move and move.failure:
+        notes = [move.failure]
+    else:
+        notes = [
+            f"{name} stopped at {show(values.get(name))}, not at {show(targets[name])}." for name in missed
+        ]
+    failure = " ".join(notes)
+    if not (move and move.command.stop):
+        by_hand = [name for name in differing(config, head.readback, values) if name not in targets]
+        notes += [
+            f"{name} was changed to {show(values[name])} by hand." for name in by_hand if name in values
+        ]
+    # Within its tolerance a knob keeps the value that was asked for, not the readback's noise.
+    wanted = head.setting | targets
+    moved = differing(config, wanted, values)
+    setting = {name: value if name in moved else wanted.get(name, value) for name, value in values.items()}
+    announced = head.cell_asked if move and "sample" not in missed else None
+    mounted = reading.cell if head.readback.get("sample") != values.get("sample") else ""
+    return Settlement(
+        setting, announced or mounted or head.cell, failure, [f"readback: {note}" for note in notes]
+    )
+
+
+def show(value: float | str | None) -> str:
+    return f"{value:.6g}" if isinstance(value, float) else str(value)

@@ -1,0 +1,110 @@
+"""Live changes of the mask, the calibration and the thresholds. They are steered like knobs.
+
+A change has two steps. First every live edge node loads it, and all must have read the same files. Only then is it
+committed under a new version, and used. Nodes that missed it find it in the store.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from pathlib import PurePosixPath
+
+import msgspec
+
+from beamloop.config.cluster import Node
+from beamloop.config.detector import DetectorConfig
+from beamloop.control.instrument import Setting
+from beamloop.errors import InputError, Refused, Unreachable
+from beamloop.net.calls import Caller
+from beamloop.net.host import Host
+from beamloop.net.wire import Message
+
+KEY = "reduction"
+FILES = ("mask", "calibration")
+LIVE_WITHIN_S = 1.0
+POLL_S = 0.01
+
+
+class Reduction(msgspec.Struct, frozen=True):
+    version: int = 0  # 0 is the cluster file as it stands.
+    changes: Setting = {}  # All that differs from the cluster file.
+    order: int = 0  # Of the command behind it. A version whose loading failed is given out again.
+    digest: str = ""  # Of the mask and calibration files.
+
+
+class LoadReduction(Message, frozen=True):
+    """Answered at once. It is sent again until the node is ready."""
+
+    reduction: Reduction
+    use: bool
+
+
+class ReductionLoading(Message, frozen=True):
+    digest: str | None  # None: not yet.
+
+
+def changed_detector(detector: DetectorConfig, changes: Setting) -> DetectorConfig:
+    """Raises `InputError` for a value that the cluster file would not take either."""
+    fields: dict[str, object] = {}
+    for name, value in changes.items():
+        if name in FILES:
+            path = PurePosixPath(str(value))
+            if (
+                not isinstance(value, str)
+                or path.is_absolute()
+                or ".." in path.parts
+                or not value.isprintable()
+            ):
+                raise InputError(
+                    f"{name} takes the name of a file in or below the cluster file's folder, or none."
+                )
+            fields[name] = None if value in ("", "none") else value
+        elif isinstance(value, str):
+            raise InputError(f"{name} takes a number, not {value!r}.")
+        elif name == "min_peaks" and value != int(value):
+            raise InputError(f"min_peaks takes a whole number, not {value:g}.")
+        elif name == "lone_pixels" and value not in (0, 1):
+            raise InputError(f"lone_pixels takes 0 or 1, not {value:g}.")
+        else:
+            fields[name] = {"min_peaks": int, "lone_pixels": bool}.get(name, float)(value)
+    detector = msgspec.structs.replace(detector, **fields)
+    _ = detector.thresholds
+    return detector
+
+
+class Reducers:
+    """The agent's end. A node that does not answer is not waited for."""
+
+    def __init__(self, host: Host, edges: Sequence[Node]) -> None:
+        self._callers = {node.name: Caller(host, node.address) for node in edges}
+
+    async def load(self, reduction: Reduction, *, use: bool) -> str:
+        """Returns the digest on which the live nodes agree, or raises `Refused` with what they said."""
+        request = LoadReduction(reduction, use)
+        answers = await asyncio.gather(*(self._ask(name, request) for name in self._callers))
+        digests = {name: it for name, it in zip(self._callers, answers, strict=True) if isinstance(it, str)}
+        if refusal := next((it for it in answers if isinstance(it, Refused)), None):
+            raise refusal
+        if not digests:
+            raise Refused("No edge node answers.")
+        first, digest = next(iter(digests.items()))
+        if others := [name for name in digests if digests[name] != digest]:
+            raise Refused(
+                f"{first} and {', '.join(others)} have different files. Copy the same to every machine."
+            )
+        return digest
+
+    def close(self) -> None:
+        for caller in self._callers.values():
+            caller.close()
+
+    async def _ask(self, name: str, request: LoadReduction) -> str | Refused | None:
+        try:
+            while True:
+                answer = await self._callers[name].call(request, ReductionLoading, timeout_s=LIVE_WITHIN_S)
+                if answer.digest is not None:
+                    return answer.digest
+                await asyncio.sleep(POLL_S)
+        except Refused as error:
+            return Refused(f"{name}: {error}")
+        except Unreachable:
+            return None

@@ -1,0 +1,81 @@
+"""Knobs that a person sets and confirms."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from beamloop.config.instrument import InstrumentConfig, KnobConfig, StoreConfig
+from tests.control.bench import Bench
+from tests.control.test_steering import CELL
+
+NOZZLE = {"nozzle_um": KnobConfig((10.0, 200.0), lag_s=1.0, manual=True, start=50.0)}
+
+
+def test_the_transition_lasts_until_the_person_confirms_and_the_lag_has_passed():
+    bench = Bench(more_knobs=NOZZLE, move_timeout_s=2.0)
+
+    async def story():
+        assert bench.map.current.setting["nozzle_um"] == 50
+        assert "Nothing is waiting" in (await bench.send(confirm=True)).reason
+        assert "of their own" in (await bench.send(set={"nozzle_um": 75.0, "jet_um": 1.0})).reason
+        before = bench.map.current.number
+        await bench.send(id="ask", step={"nozzle_um": 25.0})
+        bench.world.kill(await bench.active_agent())
+        await asyncio.sleep(5)
+        assert bench.map.current.warnings == ("manual: Set nozzle_um to 75, then confirm.",)
+        assert "is outdated" in (await bench.send(epoch=before, confirm=True)).reason
+        confirmed_at = bench.world.now()
+        epoch = await bench.change(confirm=True)
+        assert (epoch.setting["nozzle_um"], epoch.warnings) == (75, ())
+        assert 1.0 <= bench.times(epoch)[0] - confirmed_at < 1.1
+        assert (await bench.decision("ask")).state == "settled"
+        assert bench.instrument.actuations == []
+
+    bench.run(story)
+
+
+def test_stop_withdraws_the_request():
+    bench = Bench(more_knobs=NOZZLE)
+
+    async def story():
+        await bench.send(set={"nozzle_um": 75.0})
+        await asyncio.sleep(0.1)
+        assert (await bench.change(stop=True)).setting["nozzle_um"] == 50
+
+    bench.run(story)
+
+
+def test_a_sample_that_a_person_mounts_brings_its_cell():
+    bench = Bench(more_knobs={"sample": KnobConfig(manual=True, start="lysozyme")})
+    bench.check = lambda: None  # The instrument knows nothing of this sample.
+
+    async def story():
+        await bench.send(set={"sample": "thaumatin"}, cell=CELL)
+        await asyncio.sleep(0.1)
+        epoch = await bench.change(confirm=True)
+        assert (epoch.setting["sample"], epoch.cell) == ("thaumatin", CELL)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize(
+    ("knob", "complaint"),
+    [
+        ("a = { limits = [2, 1], manual = true, start = 1 }", "lowest, highest"),
+        ("a = { limits = [1, 2] }", "nothing moves the knob a"),
+        ("a = { limits = [1, 2], manual = true }", "needs `start`"),
+        ("a = { limits = [1, 2], manual = true, start = 'x' }", "is a number"),
+        ("a = { limits = [1, 2], pv = 'M1.VAL' }", "without a field"),
+        ("a = { pv = 'M1' }", "needs `limits`"),
+        ("mask = { manual = true, start = 'x' }", "another name"),
+    ],
+)
+def test_a_knob_that_cannot_work_is_refused_with_the_reason(knob, complaint):
+    with pytest.raises(msgspec.ValidationError, match=complaint):
+        msgspec.toml.decode(f"counter = 'host:1'\n[knobs]\n{knob}", type=InstrumentConfig)
+
+
+def test_an_etcd_on_another_machine_must_use_tls():
+    with pytest.raises(ValueError, match="must be an https"):
+        StoreConfig("etcd", ("http://etcd.example:2379",))

@@ -1,0 +1,179 @@
+"""Live changes of mask and thresholds, on real edge nodes with the real reducer."""
+
+import asyncio
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from beamloop.edge import node as edge
+from beamloop.edge.lane import Lane
+from beamloop.model.records import FRAME_INFO, Kind
+from beamloop.net.calls import Caller
+from beamloop.net.health import Health, HealthRequest
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import follow
+from tests.control.bench import Bench
+
+GEOMETRY = """photon_energy = 9000
+clen = 0.1
+res = 2500
+adu_per_photon = 1
+p/min_fs = 0
+p/max_fs = 127
+p/min_ss = 0
+p/max_ss = 127
+p/corner_x = -64
+p/corner_y = -64
+p/fs = +1.0x
+p/ss = +1.0y
+"""
+
+
+class Hutch(Bench):
+    """Each edge node has a folder of its own, as on separate machines."""
+
+    def __init__(self, folder):
+        super().__init__()
+        self.folder, self.frames = folder, 0
+        for node in self.cluster.nodes("edge"):
+            (folder / node.name).mkdir()
+            (folder / node.name / "g").write_text(GEOMETRY)
+
+    async def edge(self, host, cluster, node):
+        await edge.run(host, replace(cluster, folder=str(self.folder / node.name)), node)
+
+    def write_mask(self, bad_rows, names=("edge0", "edge1", "edge2")):
+        mask = np.zeros((128, 128), bool)
+        mask[:bad_rows] = True
+        for name in names:
+            np.save(self.folder / name / "mask.npy", mask)
+
+    async def reduced_by(self, number):
+        """The version and the stored peaks of a frame with 16 spots, four in each quarter of the rows."""
+        nodes, host = self.cluster.nodes("edge"), self.world.host("client")
+        pixels, info = np.zeros((1, 128, 128), np.uint16), np.zeros(1, FRAME_INFO)
+        for row in range(16, 128, 32):
+            for column in range(12, 128, 32):
+                pixels[0, row : row + 2, column : column + 2] = 200
+        self.frames += 1
+        info["frame"] = self.frames
+        lane = Lane(host, [nodes[number]], 0, 5.0)
+        sending = host.spawn(lane.run())
+        lane.offer(1, info, pixels)
+        async for delivery in follow(host, nodes[number], BatchSet(), [Kind.FRAMES]):
+            for _, records in delivery.batches:
+                if records.rows["frame"][0] == self.frames:
+                    sending.cancel()
+                    return records.rows[["reduction", "n_peaks"]][0].tolist()
+        return None
+
+    async def alarms(self, name):
+        caller = Caller(self.world.host("client"), self.cluster.named(name).address)
+        return " ".join((await caller.call(HealthRequest(), Health, timeout_s=1)).alarms)
+
+
+def test_a_change_opens_an_epoch_once_every_live_node_uses_it_and_a_node_that_was_down_follows(tmp_path):
+    hutch = Hutch(tmp_path)
+    hutch.write_mask(64)
+
+    async def story():
+        assert await hutch.reduced_by(0) == (0, 16)
+        hutch.world.kill("edge2")
+        epoch = await hutch.change(set={"mask": "mask.npy"})
+        assert (epoch.reduction, epoch.setting["mask"]) == (1, "mask.npy")
+        assert [await hutch.reduced_by(0), await hutch.reduced_by(1)] == [(1, 0), (1, 0)]
+        assert (await hutch.change(step={"min_peaks": -6})).reduction == 2
+        hutch.world.start("edge2")
+        await asyncio.sleep(0.5)
+        assert [await hutch.reduced_by(2), await hutch.reduced_by(0)] == [(2, 8), (2, 8)]
+        assert (await hutch.change(set={"jet_um": 1.0})).reduction == 2
+        hutch.write_mask(32)
+        await hutch.change(set={"mask": "mask.npy"})
+        assert await hutch.reduced_by(1) == (3, 12)
+        await hutch.change(set={"mask": "none"})
+        assert await hutch.reduced_by(1) == (4, 16)
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize(
+    ("odd_one", "complaint"),
+    [("absent", "edge1: There is no file"), ("other", "different files"), ("garbage", "edge1: ")],
+)
+def test_a_file_that_one_node_cannot_match_changes_nothing_anywhere(tmp_path, odd_one, complaint):
+    hutch = Hutch(tmp_path)
+    hutch.write_mask(64, ["edge0", "edge2"])
+    if odd_one == "other":
+        hutch.write_mask(10, ["edge1"])
+    elif odd_one == "garbage":
+        (tmp_path / "edge1/mask.npy").write_text("no mask")
+
+    async def story():
+        epoch = await hutch.change(id="bad", set={"mask": "mask.npy"})
+        assert epoch.reduction == 0 and "mask" not in epoch.setting
+        assert complaint in epoch.warnings[0]
+        assert (await hutch.decision("bad")).state == "failed"
+        assert await hutch.reduced_by(0) == (0, 16)
+        hutch.write_mask(32)
+        assert (await hutch.change(set={"mask": "mask.npy"})).reduction == 1
+        assert await hutch.reduced_by(0) == (1, 12)
+
+    hutch.run(story)
+
+
+def test_a_node_whose_file_was_replaced_never_uses_it_under_the_old_version(tmp_path):
+    hutch = Hutch(tmp_path)
+    hutch.write_mask(32)
+
+    async def story():
+        await hutch.change(set={"mask": "mask.npy"})
+        hutch.world.kill("edge1")
+        hutch.write_mask(10, ["edge1"])
+        hutch.world.start("edge1")
+        await asyncio.sleep(0.5)
+        assert await hutch.reduced_by(1) == (0, 16)
+        assert "has changed since it was chosen" in await hutch.alarms("edge1")
+        hutch.write_mask(32, ["edge1"])
+        await asyncio.sleep(3)
+        assert await hutch.reduced_by(1) == (1, 12)
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("after_s", [0.0, 0.004, 0.008, 0.012])
+def test_a_successor_finishes_the_change(tmp_path, after_s):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        active, before = await hutch.active_agent(), hutch.map.current.number
+        await hutch.send(set={"min_peaks": 20.0})
+        await asyncio.sleep(after_s)
+        hutch.world.kill(active)
+        epoch = await hutch.settled(before)
+        assert epoch.reduction == 1
+        assert [await hutch.reduced_by(number) for number in range(3)] == [(epoch.reduction, 0)] * 3
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize(
+    ("change", "reason"),
+    [
+        ({"mask": "../mask.npy"}, "in or below"),
+        ({"calibration": "/calibration.npz"}, "in or below"),
+        ({"mask": 3.0}, "name of a file"),
+        ({"min_peaks": 0.0}, "from 1 to 4096"),
+        ({"min_peaks": 2.5}, "whole number"),
+        ({"false_peaks": 9.0}, "a quarter"),
+        ({"lone_pixels": 2.0}, "0 or 1"),
+        ({"min_peaks": 5.0, "jet_um": 1.0}, "of their own"),
+    ],
+)
+def test_a_value_that_the_cluster_file_would_not_take_is_rejected(change, reason):
+    bench = Bench()
+
+    async def story():
+        assert reason in (await bench.send(set=change)).reason
+
+    bench.run(story)

@@ -1,0 +1,104 @@
+"""A motor record cannot turn away a deposed agent. Here it is a dictionary, under virtual time."""
+
+import asyncio
+
+import pytest
+
+from beamloop.config.instrument import KnobConfig
+from beamloop.control.agent.evidence import Span
+from beamloop.control.epics.counter import ImageCount
+from beamloop.control.instrument import Series
+from tests.control.bench import Bench
+
+
+@pytest.fixture
+def bench(monkeypatch):
+    bench = Bench(more_knobs={"x_mm": KnobConfig((-9.0, 9.0), pv="m")})
+    fields = {"m.RBV": 0.0, "m.VAL": 0.0, "m.DMOV": 1.0, "m.LLM": -5.0, "m.HLM": 5.0}
+    bench.written, bench.checking = [], asyncio.Event()
+
+    class Record:
+        async def open(self, names): ...
+
+        async def close(self): ...
+
+        def monitor(self, *_): ...
+
+        def writable(self, _):
+            return True
+
+        async def read(self, *names):
+            if "m.LLM" in names:
+                bench.checking.set()
+            await asyncio.sleep(0.001)
+            return [fields[name] for name in names]
+
+        async def write(self, name, value):
+            bench.written.append((name, value))
+            if name == "m.VAL":
+                fields["m.VAL"] = fields["m.RBV"] = value
+
+    monkeypatch.setattr("beamloop.control.agent.devices.Channels", Record)
+    return bench
+
+
+async def lose_agent_just_before_the_write(bench, fault):
+    first, before = await bench.active_agent(), bench.map.current.number
+    sending = asyncio.create_task(bench.send(id="lost", set={"x_mm": 1.0}))
+    await bench.checking.wait()
+    fault(first)
+    assert (await sending).status == "accepted"
+    epoch = await bench.settled(before)
+    await asyncio.sleep(10)
+    assert bench.world.now() - bench.times(epoch)[1] < 0.1
+    assert (await bench.decision("lost")).state == "failed"
+    assert f"while {first} may still send a move" in (await bench.send(set={"x_mm": 2.0})).reason
+    await bench.change(set={"jet_um": 3.0})
+    return first
+
+
+def test_a_paused_agent_blocks_motion_but_not_the_watermark_and_moves_nothing_when_it_wakes(bench):
+    async def story():
+        bench.world.resume(await lose_agent_just_before_the_write(bench, bench.world.pause))
+        await asyncio.sleep(2)
+        assert bench.written == []
+        assert (await bench.change(set={"x_mm": 2.0})).setting["x_mm"] == 2.0
+
+    bench.run(story)
+
+
+def test_a_person_can_vouch_for_an_agent_that_is_gone(bench):
+    async def story():
+        await lose_agent_just_before_the_write(bench, bench.world.power_loss)
+        await bench.change(confirm=True)
+        await bench.change(set={"x_mm": 2.0})
+        assert bench.written == [("m.VAL", 2.0)]
+
+    bench.run(story)
+
+
+def test_a_target_past_the_records_own_limits_moves_no_knob_at_all(bench):
+    async def story():
+        epoch = await bench.change(set={"x_mm": 7.0, "jet_um": 1.0})
+        assert epoch.warnings == ("readback: m allows only -5 to 5.",)
+        assert bench.written == bench.instrument.actuations == []
+
+    bench.run(story)
+
+
+def test_the_image_counter_is_believed_only_for_the_series_that_it_counts():
+    count = ImageCount(lag_s=0.1)
+
+    def captured(time, images, *listed):
+        joined = count.join(images, listed, Span(time, time))
+        return joined and joined[-1].captured
+
+    assert captured(0.0, 40, Series("a", 100, 110)) is None
+    assert captured(0.2, 50, Series("a", 100, 125)) == 150
+    assert captured(0.3, 2, Series("a", 100, 125)) == 150
+    assert captured(0.4, 90, Series("a", 100, 125)) == 150
+    assert captured(0.5, 9000, Series("b", 0, 1)) is None
+    assert captured(0.55, 9000, Series("b", 0, 1)) is None
+    assert captured(0.7, 8, Series("b", 0, 4)) == 8
+    assert captured(0.8, 9, Series("b", 0, 5, ended=True)) is None
+    assert captured(1.0, 10, Series("b", 0, 5, ended=True)) == 10
