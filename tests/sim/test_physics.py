@@ -22,7 +22,7 @@ def all_frames(truth):
 def test_the_truth_is_the_same_in_any_pieces_and_any_order():
     text = """
         duration_s = 3
-        sample = { wander_sigma = 0.3, dropout_gap_s = 0.5, dropout_s = 0.1, repeat_frames = 4, multi_lattice_frac = 0.3 }
+        sample = { wander_sigma = 0.3, dropout_gap_s = 0.5, dropout_s = 0.1, repeat_frames = 4 }
         setting = [{ at_s = 1, knob = "jet_um", value = 1, truth = { hit_prob = 0.5, wander_tau_s = 0.05 } }]
     """
     whole, other = all_frames(truth_of(text)), truth_of(text)
@@ -121,7 +121,7 @@ def test_the_background_is_poisson_with_a_ring_at_its_place():
     [([79.1, 79.1, 38, 90, 90, 90], "P43212"), ([103, 103, 103, 90, 90, 90], "I23"), ([90, 45, 60, 90, 105, 90], "C2")],
 )
 def test_spots_lie_on_the_lattice_only_if_the_hit_is_indexable(cell, group):
-    text = f"sample = {{ hit_prob = 0.9, index_ok = [0.5, 0.5], cell = {cell}, space_group = '{group}', d_min_a = 2.5 }}"
+    text = f"sample = {{ hit_prob = 0.9, cell = {cell}, space_group = '{group}', d_min_a = 2.5 }}"
     camera = Camera(truth_of(text), SMALL_POOL)
     frames = camera.truth.frames(0, 300)
     hits = frames[frames["crystals"] > 0]

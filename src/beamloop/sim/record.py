@@ -1,6 +1,6 @@
 """The record of a drill: what the detector, the instrument and the clients saw. docs/drills.md lists its files.
 
-Nothing in it comes from the pipeline's own counters. `t` is seconds since the first frame.
+Nothing that is checked comes from the pipeline's own counters. `t` is seconds since the first frame.
 """
 
 from collections.abc import Iterator, Sequence
@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from beamloop.model.results import Result
+from beamloop.net.health import Health
 from beamloop.sim.physics.sensor import Image
 
 TRUTH = np.dtype(
@@ -85,7 +86,7 @@ class Faulted(msgspec.Struct, frozen=True):
     """faults.jsonl."""
 
     t: float
-    until_t: float
+    until_t: float | None  # None if it was never undone.
     kind: str
     target: str
     fault: int  # Its place in the scenario.
@@ -99,9 +100,17 @@ class Crash(msgspec.Struct, frozen=True):
     last_words: str
 
 
-Line = Seen | Tried | Actuation | Moved | Faulted | Crash
+class Reported(msgspec.Struct, frozen=True):
+    """health.jsonl: what each node said of itself, or None if it did not answer. No check reads it."""
+
+    t: float
+    node: str
+    health: Health | None
+
+
+Line = Seen | Tried | Actuation | Moved | Faulted | Crash | Reported
 L = TypeVar("L", bound=Line)
-LINE_FILES = ("results", "history", "commands", "actuations", "moves", "faults", "crashes")
+LINE_FILES = ("results", "history", "commands", "actuations", "moves", "faults", "crashes", "health")
 
 
 class Journal:

@@ -36,6 +36,10 @@ class Secrets(msgspec.Struct, frozen=True):
     pool_bytes: int = POOL_BYTES
 
 
+def is_site(folder: Path) -> bool:
+    return (folder / _SECRETS_FILE).exists()
+
+
 def read_secrets(folder: Path) -> Secrets:
     return msgspec.msgpack.decode((folder / _SECRETS_FILE).read_bytes(), type=Secrets)
 

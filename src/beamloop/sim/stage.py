@@ -25,42 +25,59 @@ class Stage(NamedTuple):
     instrument: SimulatedInstrument
 
 
+def rig_for(cluster_file: Path, addresses: Iterator[str], emulate_link: bool) -> Rig:
+    link = read_secrets(cluster_file.parent).scenario.link
+    state = LinkState(link.mbit_s, link.round_trip_ms, link.jitter_ms, link.loss_prob)
+    return Rig(cluster_file, addresses, state if emulate_link else None, "beamloop.sim.beamline.slots:substitutes")
+
+
+def start_processes(rig: Rig, machine: str | None) -> None:
+    """The nodes of one machine, or all of them, and the lane of each of those edge nodes."""
+    nodes = [node for node in rig.cluster.node if machine in (None, node.machine)]
+    rig.start_all(nodes)
+    for lane, edge in enumerate(rig.cluster.nodes("edge")):
+        if edge in nodes:
+            rig.start(f"lane{lane}", [sys.executable, "-m", "beamloop.sim.beamline", str(rig.cluster_file), str(lane)])
+
+
 @asynccontextmanager
 async def staged(
-    cluster_file: Path, addresses: Iterator[str], progress: Progress, planner: Planner | None = None
+    cluster_file: Path,
+    addresses: Iterator[str],
+    progress: Progress,
+    planner: Planner | None = None,
+    machine: str | None = None,
 ) -> AsyncIterator[Stage]:
-    """Start what `write_site` described. Frames flow once the caller says `stage.instrument.begin()`."""
+    """Start what `write_site` described. Frames flow once the caller says `stage.instrument.begin()`.
+
+    With `machine`, start only what belongs on it, and wait for the other machines.
+    """
     scenario = read_secrets(cluster_file.parent).scenario
-    link = scenario.link
-    state = LinkState(link.mbit_s, link.round_trip_ms, link.jitter_ms, link.loss_prob)
-    rig = Rig(cluster_file, addresses, state, "beamloop.sim.beamline.slots:substitutes")
+    rig = rig_for(cluster_file, addresses, emulate_link=machine is None)
     instrument = SimulatedInstrument(host_in(rig.cluster, "instrument"), scenario, planner)
     async with instrument.serving(rig.cluster.instrument.counter), rig:
-        rig.start_all()
-        for lane in range(scenario.nodes.edge):
-            rig.start(
-                f"lane{lane}",
-                [sys.executable, "-m", "beamloop.sim.beamline", str(rig.cluster_file), str(lane)],
-            )
+        start_processes(rig, machine)
         await rig.wait_ready(START_PATIENCE_S, lambda names: progress(f"Starting {', '.join(names)}"))
-        progress("Starting the detector and the workers")
-        await _wait_for_detector(rig, instrument)
+        await _wait_for_the_rest(rig, instrument, progress)
         yield Stage(rig, instrument)
 
 
-async def _wait_for_detector(rig: Rig, instrument: SimulatedInstrument) -> None:
+async def _wait_for_the_rest(rig: Rig, instrument: SimulatedInstrument, progress: Progress) -> None:
     deadline = asyncio.get_running_loop().time() + START_PATIENCE_S
-    while not instrument.ready or not await _workers_ready(rig):
+    while waiting := ", ".join(await _not_ready(rig, instrument)):
+        progress(f"Starting {waiting}")
         for name, last_words in rig.crashes:
             raise BeamloopError(f"{name} could not start: {last_words} (Its log is {rig.log_of(name)}.)")
         if asyncio.get_running_loop().time() > deadline:
-            raise BeamloopError(
-                f"The detector is not ready after {START_PATIENCE_S:g} s. The logs are in {rig.logs}."
-            )
-        await asyncio.sleep(0.05)
+            raise BeamloopError(f"Not ready after {START_PATIENCE_S:g} s: {waiting}. The logs are in {rig.logs}.")
+        await asyncio.sleep(0.2)
 
 
-async def _workers_ready(rig: Rig) -> bool:
-    answers = await asyncio.gather(*map(rig.health, rig.cluster.nodes("broker")))
-    offered = sum(health.gauges.get("slots", 0) for health in answers if health)
-    return offered >= sum(node.slots for node in rig.cluster.nodes("worker"))
+async def _not_ready(rig: Rig, instrument: SimulatedInstrument) -> list[str]:
+    nodes = [node for node in rig.cluster.node if node.address]
+    answers = list(zip(nodes, await asyncio.gather(*map(rig.health, nodes)), strict=True))
+    waiting = [node.name for node, health in answers if not (health and health.ready)]
+    offered = sum(health.gauges.get("slots", 0) for node, health in answers if health and node.role == "broker")
+    if offered < sum(node.slots for node in rig.cluster.nodes("worker")):
+        waiting.append("the workers")
+    return waiting if instrument.ready else [*waiting, "the detector"]

@@ -28,7 +28,12 @@ class Dispatch:
     def next_due_s(self) -> float:
         return float(self._waiting["due_s"][0]) if len(self._waiting) else math.inf
 
-    def plan(self, now_s: float, until_s: float) -> None:
+    def skip_to(self, now_s: float) -> None:
+        """For a lane that starts late: what its memory held is gone."""
+        self._next_tick = self._truth.timing.ticks_before(now_s)
+
+    def plan(self, now_s: float, until_s: float) -> Table:
+        """Returns the ticks that are newly planned."""
         timing, traffic = self._truth.timing, self._truth.scenario.traffic
         first = max(self._next_tick, timing.ticks_before(now_s - self._window_s - traffic.late_max_s))
         self._next_tick = max(self._next_tick, timing.ticks_before(until_s))
@@ -43,6 +48,7 @@ class Dispatch:
             parts.append(self._duplicates(frames))
         waiting = np.concatenate(parts, dtype=_PLANNED)
         self._waiting = waiting.take(np.argsort(waiting["due_s"], kind="stable"))
+        return np.concatenate([part["tick"] for part in parts[1:]])
 
     def take(self, now_s: float, series_named: int) -> Table:
         """The frames that are due: `FRAME_TRUTH` fields, and `torn`. Those of a series without a run wait."""

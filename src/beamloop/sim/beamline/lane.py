@@ -49,7 +49,7 @@ class SimulatedLane:
         self._dispatch = Dispatch(truth, number)
         self._runs: list[int] = []
         self._clock_offset_s = -math.inf
-        self._ready = False
+        self._ready = self._heard = False
         # Grows only while the instrument is out of reach, and then no new frames are made.
         self._unreported: list[Table] = []
 
@@ -87,17 +87,20 @@ class SimulatedLane:
             self._runs = horizon.runs
             for phase in horizon.phases:
                 self._truth.add(phase)
+            if not self._heard and horizon.now_s is not None:
+                self._dispatch.skip_to(horizon.now_s)
+            self._heard = True
             if horizon.now_s is None:
                 await asyncio.sleep(0.05)
                 continue
             self._clock_offset_s = max(self._clock_offset_s, horizon.now_s - self._host.now())
-            self._dispatch.plan(horizon.now_s, horizon.until_s)
+            # Frames are reported before they leave, so that a lane that dies has sent none unreported.
+            self._report(self._dispatch.plan(horizon.now_s, horizon.until_s), math.nan)
             await asyncio.sleep((horizon.until_s - max(horizon.now_s, -0.1)) / _ASKS_A_LOOKAHEAD)
 
     def _offer(self, due: Table) -> None:
         if not len(due):
             return
-        self._report(due["tick"], math.nan)
         info = frame_info(due)
         series, torn = due["series"], due["torn"]
         # A block holds frames of one run. A torn frame goes alone, so that it spoils no other.

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from beamloop.errors import InputError
 from beamloop.sim.checks import Report, check_drill
 from beamloop.sim.checks.check import breaches, not_run
 from beamloop.sim.checks.outcomes import check_outcomes
@@ -11,6 +12,8 @@ from beamloop.sim.scenario import Scenario
 
 
 def judge_drill(scenario: Scenario, out: Path) -> Report:
+    if not (out / "samples.npz").exists():
+        raise InputError(f"{out} holds no finished record. Give the --out of a drill that ran to its end.")
     crashes = (f"{crash.node}: {crash.last_words}" for crash in read_lines(out, "crashes", Crash))
     struck = {line.fault for line in read_lines(out, "faults", Faulted)}
     more = [
@@ -18,7 +21,7 @@ def judge_drill(scenario: Scenario, out: Path) -> Report:
         *check_outcomes(scenario, read_lines(out, "commands", Tried), read_lines(out, "moves", Moved)),
         breaches("No process ended by itself", crashes),
         *(
-            not_run(f"The fault {fault.kind} on {fault.target}", "its time or its trigger never came")
+            not_run(f"The fault {fault.kind} on {fault.target}", "it was not carried out")
             for place, fault in enumerate(scenario.fault)
             if place not in struck
         ),

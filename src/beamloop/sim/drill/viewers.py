@@ -28,6 +28,7 @@ class Recorder:
 
     def __init__(self, name: str, apis: Sequence[Api], now_s: Callable[[], float], journal: Journal) -> None:
         self.name = name
+        self.address = ""  # Of the API process that it follows.
         self.held: Result | None = None
         self.on_result: Callable[[Result], None] = lambda result: None
         self._apis, self._now_s, self._journal = apis, now_s, journal
@@ -50,7 +51,7 @@ class Recorder:
                 self._timer.cancel()
 
     async def _follow(self, api: Api) -> None:
-        clock = StreamClock(self._now_s())
+        self.address, clock = api.address, StreamClock(self._now_s())
         with closing(Session(api)) as session:
             async with aclosing(session.events("stream", SILENCE_S)) as events:
                 async for event in events:

@@ -1,6 +1,8 @@
 """A supervisor whose nodes can be harmed."""
 
 import asyncio
+import os
+from contextlib import suppress
 import shutil
 import signal
 import sys
@@ -89,10 +91,27 @@ class Rig(Supervisor):
         """Kill the node, and leave it an empty disk or the folder `copy`."""
         await self.stop(name, kill=True)
         folder = folder_of(self.cluster, name)
-        await asyncio.to_thread(shutil.rmtree, folder)
+        await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
         self._journal(name).unlink(missing_ok=True)
         if copy is not None:
             copy.rename(folder)
+
+    def family(self, name: str) -> list[int]:
+        """The id of the node's process, then those of its children. Empty while it is down."""
+        if name not in self.processes:
+            return []
+        pids = [self.processes[name].pid]
+        with suppress(OSError):
+            for listing in Path(f"/proc/{pids[0]}/task").glob("*/children"):
+                pids += map(int, listing.read_text().split())
+        return pids
+
+    def cpu_s(self, name: str) -> float:
+        """Since its process last started."""
+        with suppress(OSError, KeyError):
+            fields = Path(f"/proc/{self.processes[name].pid}/stat").read_text().rpartition(")")[2].split()
+            return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+        return 0.0
 
     def _journal(self, name: str) -> Path:
         return self.folder / f"{name}.synced"
