@@ -20,14 +20,20 @@ def drill(
     scenario_file: Annotated[Path, typer.Argument(metavar="SCENARIO.toml")],
     out: Annotated[Path | None, typer.Option(help="For the record. By default, drills/NAME.")] = None,
     store: Annotated[Store, typer.Option(help="The control store.")] = Store.SQLITE,
-    data: Annotated[Path | None, typer.Option(help="For the nodes' disks and logs. By default, OUT/cluster.")] = None,
+    data: Annotated[
+        Path | None, typer.Option(help="For the nodes' disks and logs. By default, OUT/cluster.")
+    ] = None,
     recheck: Annotated[bool, typer.Option("--recheck", help="Only check the record that is in OUT.")] = False,
     on: Annotated[
-        list[str] | None, typer.Option(metavar="ROLE=HOSTS", help="Where a role runs.", rich_help_panel=_MACHINES)
+        list[str] | None,
+        typer.Option(metavar="ROLE=HOSTS", help="Where a role runs.", rich_help_panel=_MACHINES),
     ] = None,
-    here: Annotated[str | None, typer.Option(help="Which of the hosts this is.", rich_help_panel=_MACHINES)] = None,
+    here: Annotated[
+        str | None, typer.Option(help="Which of the hosts this is.", rich_help_panel=_MACHINES)
+    ] = None,
     credentials: Annotated[
-        Path | None, typer.Option(help="A copy of the folder from `beamloop init`.", rich_help_panel=_MACHINES)
+        Path | None,
+        typer.Option(help="A copy of the folder from `beamloop init`.", rich_help_panel=_MACHINES),
     ] = None,
     port: Annotated[int, typer.Option(help="The first port to use.", rich_help_panel=_MACHINES)] = 17400,
 ) -> None:
@@ -48,7 +54,9 @@ def drill(
         if on and not recheck:
             placement = Placement(on)
             machine = placement.check(here)
-            cluster_file = write_shared_site(scenario, placement, data or out / "cluster", kind, credentials, port)
+            cluster_file = write_shared_site(
+                scenario, placement, data or out / "cluster", kind, credentials, port
+            )
             if machine != placement.director:
                 progress("Running this machine's nodes. Ctrl-C stops them")
                 run_process(machine, lambda: serve_machine(cluster_file, machine))

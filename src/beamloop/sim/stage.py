@@ -28,7 +28,9 @@ class Stage(NamedTuple):
 def rig_for(cluster_file: Path, addresses: Iterator[str], emulate_link: bool) -> Rig:
     link = read_secrets(cluster_file.parent).scenario.link
     state = LinkState(link.mbit_s, link.round_trip_ms, link.jitter_ms, link.loss_prob)
-    return Rig(cluster_file, addresses, state if emulate_link else None, "beamloop.sim.beamline.slots:substitutes")
+    return Rig(
+        cluster_file, addresses, state if emulate_link else None, "beamloop.sim.beamline.slots:substitutes"
+    )
 
 
 def start_processes(rig: Rig, machine: str | None) -> None:
@@ -37,7 +39,10 @@ def start_processes(rig: Rig, machine: str | None) -> None:
     rig.start_all(nodes)
     for lane, edge in enumerate(rig.cluster.nodes("edge")):
         if edge in nodes:
-            rig.start(f"lane{lane}", [sys.executable, "-m", "beamloop.sim.beamline", str(rig.cluster_file), str(lane)])
+            rig.start(
+                f"lane{lane}",
+                [sys.executable, "-m", "beamloop.sim.beamline", str(rig.cluster_file), str(lane)],
+            )
 
 
 @asynccontextmanager
@@ -69,7 +74,9 @@ async def _wait_for_the_rest(rig: Rig, instrument: SimulatedInstrument, progress
         for name, last_words in rig.crashes:
             raise BeamloopError(f"{name} could not start: {last_words} (Its log is {rig.log_of(name)}.)")
         if asyncio.get_running_loop().time() > deadline:
-            raise BeamloopError(f"Not ready after {START_PATIENCE_S:g} s: {waiting}. The logs are in {rig.logs}.")
+            raise BeamloopError(
+                f"Not ready after {START_PATIENCE_S:g} s: {waiting}. The logs are in {rig.logs}."
+            )
         await asyncio.sleep(0.2)
 
 
@@ -77,7 +84,9 @@ async def _not_ready(rig: Rig, instrument: SimulatedInstrument) -> list[str]:
     nodes = [node for node in rig.cluster.node if node.address]
     answers = list(zip(nodes, await asyncio.gather(*map(rig.health, nodes)), strict=True))
     waiting = [node.name for node, health in answers if not (health and health.ready)]
-    offered = sum(health.gauges.get("slots", 0) for node, health in answers if health and node.role == "broker")
+    offered = sum(
+        health.gauges.get("slots", 0) for node, health in answers if health and node.role == "broker"
+    )
     if offered < sum(node.slots for node in rig.cluster.nodes("worker")):
         waiting.append("the workers")
     return waiting if instrument.ready else [*waiting, "the detector"]

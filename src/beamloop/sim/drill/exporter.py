@@ -38,7 +38,9 @@ async def _read_epoch(host: Host, cluster: Cluster, run: int, frames: range) -> 
 
 async def _export(cluster: Cluster, clients: int, run: int, first_frame: int, end_frame: int) -> None:
     host, frames = host_in(cluster, "exporter"), range(first_frame, end_frame)
-    await asyncio.gather(*(keep_trying(lambda: _read_epoch(host, cluster, run, frames)) for _ in range(clients)))
+    await asyncio.gather(
+        *(keep_trying(lambda: _read_epoch(host, cluster, run, frames)) for _ in range(clients))
+    )
 
 
 if __name__ == "__main__":

@@ -84,7 +84,11 @@ class Faults:
         """Wait until a node that an earlier fault ended answers again: the target itself, if it is down now."""
         down = {name for name, count in self._harmed.items() if count}
         role = self._role(fault)
-        names = [n.name for n in self._rig.cluster.nodes(role) if n.name in down] if role else await self._nodes(fault)
+        names = (
+            [n.name for n in self._rig.cluster.nodes(role) if n.name in down]
+            if role
+            else await self._nodes(fault)
+        )
         awaited = down.intersection(names) or down
 
         def restarted() -> list[str]:

@@ -44,7 +44,9 @@ class Placement:
                 raise InputError(f"{place!r} is not ROLE=HOSTS. The roles are: {', '.join(_FALLBACK)}.")
             self._hosts[role] = [host for pattern in hosts.split(",") for host in _expand(pattern.strip())]
         if len(self._hosts.get("drill", ())) != 1:
-            raise InputError("Name the one machine that runs the instrument and the clients: --on drill=HOST.")
+            raise InputError(
+                "Name the one machine that runs the instrument and the clients: --on drill=HOST."
+            )
         self.director = self._hosts["drill"][0]
 
     def hosts(self, role: str) -> list[str]:
@@ -62,7 +64,9 @@ class Placement:
         placed = []
         for place, node in enumerate(nodes):
             host = next(turns[node.role])
-            placed.append(replace(node, machine=host, address=node.address and f"{host}:{first_port + 2 * place + 2}"))
+            placed.append(
+                replace(node, machine=host, address=node.address and f"{host}:{first_port + 2 * place + 2}")
+            )
         return placed
 
 
@@ -73,9 +77,18 @@ def _expand(pattern: str) -> list[str]:
 
 
 def write_shared_site(
-    scenario: Scenario, placement: Placement, site: Path, store: StoreKind, credentials: Path | None, port: int
+    scenario: Scenario,
+    placement: Placement,
+    site: Path,
+    store: StoreKind,
+    credentials: Path | None,
+    port: int,
 ) -> Path:
-    if site.exists() and any(site.iterdir()) and not (is_site(site) and read_secrets(site).scenario == scenario):
+    if (
+        site.exists()
+        and any(site.iterdir())
+        and not (is_site(site) and read_secrets(site).scenario == scenario)
+    ):
         raise InputError(f"{site} holds files that are not this drill's. Empty it, or choose another --data.")
     stand_ins = (f"127.0.0.1:{2 * number}" for number in itertools.count(1))
     nodes = placement.place(scenario_nodes(scenario, stand_ins, store), port)

@@ -23,7 +23,9 @@ from beamloop.sim.scenario import Scenario
 from beamloop.sim.site import Secrets, StoreKind, is_site, scenario_nodes, write_site
 from beamloop.sim.stage import Progress, Stage, staged
 
-SETTLE_AFTER_FAULT_S = 5.0  # For a node to come back and find out what it lacks, before the drain may end early.
+SETTLE_AFTER_FAULT_S = (
+    5.0  # For a node to come back and find out what it lacks, before the drain may end early.
+)
 
 
 async def run_drill(
@@ -70,7 +72,9 @@ def make_room(out: Path, site: Path | None = None) -> None:
         for name in ("samples.npz", "report.json", "report.html"):
             (out / name).unlink(missing_ok=True)
     except OSError as error:
-        raise InputError(f"Cannot write to {error.filename}: {error.strerror}. Choose another folder.") from None
+        raise InputError(
+            f"Cannot write to {error.filename}: {error.strerror}. Choose another folder."
+        ) from None
 
 
 async def _perform(stage: Stage, out: Path, progress: Progress, with_faults: bool) -> Tables:
@@ -81,7 +85,9 @@ async def _perform(stage: Stage, out: Path, progress: Progress, with_faults: boo
         audience, watch = Audience(cue, rig), Watch(cue, rig)
         faults = Faults(cue, rig, watch, lambda: audience.steady.address) if with_faults else None
         instrument.begin()
-        (out / "clock.json").write_bytes(msgspec.json.encode({"first_frame_unix_s": time.time() - cue.now_s()}))
+        (out / "clock.json").write_bytes(
+            msgspec.json.encode({"first_frame_unix_s": time.time() - cue.now_s()})
+        )
         async with asyncio.TaskGroup() as tasks:
             parts = (audience, watch, Clients(cue, audience.apis), faults)
             running = [tasks.create_task(part.run()) for part in parts if part]
@@ -97,7 +103,7 @@ async def _perform(stage: Stage, out: Path, progress: Progress, with_faults: boo
 async def _wait_for_end(
     cue: Cue, audience: Audience, watch: Watch, faults: Faults | None, progress: Progress
 ) -> None:
-    """Until the drain is over, or sooner if nothing is left to do. Only a scrub finds flipped bits, so they get it all."""
+    """Until the drain is over, or sooner if nothing is left to do. A scrub for flipped bits gets all of it."""
     scenario, instrument, historian = cue.scenario, cue.instrument, audience.historian
     captured = sum(series.end_tick - series.first_tick for series in instrument.truth.timing.series)
     may_end_early = all(fault.kind != "corrupt" for fault in scenario.fault)
@@ -119,7 +125,11 @@ def _all_done(epochs: Sequence[Result], captured: int) -> bool:
 
 def _status(cue: Cue, result: Result | None) -> str:
     now_s, duration_s = max(cue.now_s(), 0), cue.scenario.duration_s
-    words = f"{now_s:.0f} of {duration_s:g} s" if now_s < duration_s else f"Draining for {now_s - duration_s:.0f} s"
+    words = (
+        f"{now_s:.0f} of {duration_s:g} s"
+        if now_s < duration_s
+        else f"Draining for {now_s - duration_s:.0f} s"
+    )
     if result is None:
         return words
     coverage = result.edge.coverage

@@ -72,7 +72,9 @@ class Tables:
     def write(self, out: Path, holdings: list[Holding]) -> None:
         np.save(out / "truth.npy", self._truth)
         np.save(out / "saved.npy", saved_table(holdings))
-        write_samples(out / "samples.npz", sampled_hits(self._camera, self._sample, self._sample_runs, holdings))
+        write_samples(
+            out / "samples.npz", sampled_hits(self._camera, self._sample, self._sample_runs, holdings)
+        )
 
     def _note(self, deliveries: Table) -> None:
         self._sent[deliveries["tick"]] = True
@@ -87,7 +89,9 @@ class Tables:
                 async for batches, caught_up in deliveries:
                     for batch, records in batches:
                         holding.read([Stored(batch, records, batch in held.whole)], self._sampled)
-                        sampled = self._sampled.intersection(keys_of(records.run, records.rows["frame"]).tolist())
+                        sampled = self._sampled.intersection(
+                            keys_of(records.run, records.rows["frame"]).tolist()
+                        )
                         if sampled and records.kind == Kind.FRAMES and batch in held.whole:
                             with_sample.append(batch)
                     if caught_up:

@@ -66,7 +66,9 @@ class Harm:
                 shutil.copy2(source, target)
 
         with self._paused(name):
-            await asyncio.to_thread(shutil.copytree, folder_of(self._rig.cluster, name), copy, copy_function=keep)
+            await asyncio.to_thread(
+                shutil.copytree, folder_of(self._rig.cluster, name), copy, copy_function=keep
+            )
         return copy
 
     async def _end_process(self, fault: Fault, name: str, old_disk: Path | None) -> None:
@@ -142,7 +144,9 @@ class Harm:
             changes = {field: value for field in _LINK_FIELDS if (value := getattr(fault, field)) is not None}
 
         def apply() -> None:
-            self._rig.set_link(**first | {key: value for it in self._link_changes for key, value in it.items()})
+            self._rig.set_link(
+                **first | {key: value for it in self._link_changes for key, value in it.items()}
+            )
 
         self._link_changes.append(changes)
         apply()

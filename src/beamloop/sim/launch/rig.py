@@ -2,11 +2,11 @@
 
 import asyncio
 import os
-from contextlib import suppress
 import shutil
 import signal
 import sys
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 from typing import Any, Self

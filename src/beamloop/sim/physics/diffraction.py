@@ -20,7 +20,9 @@ from beamloop.sim.scenario import Detector, median_and_sigma
 
 SEPARATION_PIXELS = 4.5
 MAX_SPOTS_A_LATTICE = 1000
-MAX_MISS_Q = 0.002  # A small cell shows fewer spots, sooner than reflections further from the sphere than this.
+MAX_MISS_Q = (
+    0.002  # A small cell shows fewer spots, sooner than reflections further from the sphere than this.
+)
 _MAX_CANDIDATES = 8192
 
 
