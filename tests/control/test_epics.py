@@ -1,0 +1,156 @@
+"""A real agent and store against caproto's IOC in a process of its own. Everything stays on loopback."""
+
+import asyncio
+import subprocess
+import sys
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+import uvloop
+from msgspec.structs import replace
+
+from beamloop.config.cluster import Node
+from beamloop.config.instrument import InstrumentConfig, KnobConfig
+from beamloop.control import agent_node
+from beamloop.control.epics.channels import Channels
+from beamloop.control.epoch_map import EpochMap
+from beamloop.control.instrument import Series, serve_counter
+from beamloop.control.steering import Steering
+from beamloop.deploy.layout import free_addresses
+from beamloop.model.commands import Command
+from beamloop.net.calls import Router
+from tests.control.stores import RealStores
+
+pytestmark = pytest.mark.system
+
+KNOBS = {
+    "distance_mm": KnobConfig((0.0, 500.0), pv="test:plain"),
+    "jet_um": KnobConfig((-9.0, 9.0), pv="test:bouncy", stall_s=30.0),
+}
+
+
+class Beamline:
+    def __init__(self, folder):
+        addresses, self.stores = free_addresses(), RealStores("sqlite", folder)
+        self.agent = Node("agent", "agent", next(addresses))
+        instrument = InstrumentConfig(next(addresses), knobs=KNOBS, counter_pv="test:images")
+        cluster = self.stores.cluster
+        self.cluster = replace(cluster, instrument=instrument, node=(*cluster.node, self.agent))
+        self.map, self.ioc = EpochMap(), None
+
+    def start_ioc(self):
+        self.ioc = subprocess.Popen([sys.executable, Path(__file__).with_name("ioc.py")])
+
+    def stop_ioc(self):
+        self.ioc.kill()
+        self.ioc.wait()
+
+    async def until(self, condition):
+        async with asyncio.timeout(120):
+            while not (self.map.current and condition(self.map.current)):
+                await asyncio.sleep(0.01)
+        return self.map.current
+
+    async def steady_after(self, number):
+        return await self.until(lambda epoch: epoch.kind == "steady" and epoch.number > number)
+
+    async def send(self, **fields):
+        number = self.map.current.number
+        while (
+            reply := await self.steering.submit(Command(f"c{number}", number, **fields))
+        ).status == "unknown":
+            pass
+        assert reply.status == "accepted", reply
+        return number
+
+    def run(self, story):
+        async def with_agent(store):
+            host, router = self.stores.host("test"), Router()
+            serve_counter(router, lambda: [Series("only", 0, 0, 1)], print)
+            async with host.listen(self.cluster.instrument.counter, router), asyncio.TaskGroup() as tasks:
+                agent = tasks.create_task(agent_node.run(self.stores.host("agent"), self.cluster, self.agent))
+                following = tasks.create_task(self.map.follow(host, store))
+                with closing(Steering(host, self.cluster)) as self.steering:
+                    await self.steady_after(-1)
+                    await story()
+                agent.cancel()
+                following.cancel()
+
+        self.stores.run(with_agent, uvloop.run)
+
+
+@pytest.fixture
+def beamline(tmp_path, monkeypatch):
+    addresses = free_addresses()
+    server, repeater = (next(addresses).partition(":")[2] for _ in range(2))
+    confined = {
+        "EPICS_CA_AUTO_ADDR_LIST": "NO",
+        "EPICS_CAS_AUTO_BEACON_ADDR_LIST": "NO",
+        "EPICS_CA_ADDR_LIST": "127.0.0.1",
+        "EPICS_CAS_INTF_ADDR_LIST": "127.0.0.1",
+        "EPICS_CAS_BEACON_ADDR_LIST": "127.0.0.1",
+        "EPICS_CA_SERVER_PORT": server,
+        "EPICS_CAS_SERVER_PORT": server,
+        "EPICS_CA_REPEATER_PORT": repeater,
+        "EPICS_CAS_BEACON_PORT": repeater,
+    }
+    for name, value in confined.items():
+        monkeypatch.setenv(name, value)
+    beamline = Beamline(tmp_path)
+    beamline.start_ioc()
+    yield beamline
+    beamline.stop_ioc()
+
+
+def test_a_motor_record_is_moved_stopped_limited_and_seen_to_move_by_hand(beamline):
+    async def story():
+        epoch = await beamline.steady_after(await beamline.send(set={"distance_mm": 1.0}))
+        assert (epoch.setting["distance_mm"], epoch.warnings) == (1.0, ())
+        await beamline.until(lambda epoch: beamline.map.final_end(epoch) > epoch.first_frame > 0)
+
+        epoch = await beamline.steady_after(await beamline.send(set={"distance_mm": 200.0}))
+        assert (epoch.setting["distance_mm"], epoch.warnings) == (
+            1.0,
+            ("readback: test:plain allows only 0 to 100.",),
+        )
+
+        other = Channels()
+        await other.open(["test:plain.VAL", "test:plain.RBV"])
+        await beamline.send(set={"distance_mm": 100.0})
+        await beamline.until(lambda epoch: epoch.kind == "transition")
+        while not other.writable("test:plain.VAL") or (await other.read("test:plain.RBV"))[0] < 1.5:
+            await asyncio.sleep(0.05)
+        epoch = await beamline.steady_after(await beamline.send(stop=True))
+        assert 1.5 <= epoch.setting["distance_mm"] < 100
+        assert [epoch.setting["distance_mm"]] == await other.read("test:plain.RBV")
+
+        await other.write("test:plain.VAL", 2.0)
+        epoch = await beamline.until(
+            lambda epoch: epoch.kind == "steady" and epoch.setting["distance_mm"] == 2
+        )
+        assert epoch.warnings == ("readback: distance_mm was changed to 2 by hand.",)
+        await other.close()
+
+    beamline.run(story)
+
+
+def test_a_done_flag_that_goes_1_0_1_0_1_off_target_opens_one_epoch_after_the_motor_has_settled(beamline):
+    async def story():
+        before = await beamline.send(set={"jet_um": 5.0})
+        epoch = await beamline.steady_after(before)
+        assert (epoch.number, epoch.setting["jet_um"], epoch.warnings) == (before + 2, 5.0, ())
+
+    beamline.run(story)
+
+
+def test_the_agent_outlives_a_restart_of_the_ioc(beamline):
+    async def story():
+        epoch = await beamline.steady_after(await beamline.send(set={"distance_mm": 1.0}))
+        beamline.stop_ioc()
+        await beamline.until(lambda now: now.kind == "transition")
+        beamline.start_ioc()
+        assert (await beamline.steady_after(epoch.number)).setting["distance_mm"] == 0
+        assert (await beamline.steady_after(await beamline.send(set={"distance_mm": 0.5}))).warnings == ()
+
+    beamline.run(story)
