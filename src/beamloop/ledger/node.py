@@ -24,7 +24,7 @@ from beamloop.ledger.floor import PROGRESS_KEY, Floor
 from beamloop.ledger.keeper import Keeper
 from beamloop.ledger.losses import watch_for_losses
 from beamloop.ledger.peaks import PeakSource
-from beamloop.ledger.reading import Reader
+from beamloop.ledger.reading import Reader, reader_for
 from beamloop.ledger.shelf import Shelf
 from beamloop.ledger.tally import Tally
 from beamloop.ledger.tenure import Tenure
@@ -37,7 +37,7 @@ from beamloop.net.host import Host
 from beamloop.refine import review
 from beamloop.refine.dispatch import Dispatcher
 from beamloop.refine.protocol import OfferSlots
-from beamloop.science.geometry import Geometry, geometry_for
+from beamloop.science.geometry import Geometry
 from beamloop.storage.client import LogClient
 
 log = logging.getLogger(__name__)
@@ -52,9 +52,7 @@ _SIGHT = "edge_nodes_followed"
 async def run(
     host: Host, cluster: Cluster, node: Node, *, geometry: Geometry | None = None, cell: str | None = None
 ) -> None:
-    """`cell` is the text of the cell file."""
-    cell = cluster.path(cluster.indexing.cell).read_text() if cell is None else cell
-    reader = Reader(geometry or geometry_for(cluster), cell, cluster.detector)
+    reader = reader_for(cluster, geometry, cell)
     await host.offload(_warm_up, reader)
     shelf, floor = Shelf(host.disk, reader.meaning), Floor()
     with (

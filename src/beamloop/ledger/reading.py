@@ -4,12 +4,13 @@ import numpy as np
 import numpy.typing as npt
 import xxhash
 
+from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Records, RowFlag
-from beamloop.science.cell import parse_cell
-from beamloop.science.geometry import Geometry
+from beamloop.science.cell import read_cell
+from beamloop.science.geometry import Geometry, geometry_for
 from beamloop.science.screening import Finding, Screener
 
 VERSION = 1  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
@@ -27,7 +28,6 @@ class Reader:
     def __init__(self, geometry: Geometry, cell: str, detector: DetectorConfig) -> None:
         self.geometry = geometry
         self._cell = cell
-        parse_cell(cell)
         self._screener = Screener(geometry)
         self._min_peaks = detector.min_peaks
         settings = f"{VERSION} {detector.rate_hz} {detector.min_peaks} {cell} {geometry.text()}"
@@ -64,3 +64,9 @@ class Reader:
         ):
             marks |= where * np.uint16(mark.value)
         return marks
+
+
+def reader_for(cluster: Cluster, geometry: Geometry | None = None, cell: str | None = None) -> Reader:
+    """`geometry` and `cell`, which is a text, stand in for the files that the cluster names."""
+    cell = read_cell(cluster.path(cluster.indexing.cell)).text() if cell is None else cell
+    return Reader(geometry or geometry_for(cluster), cell, cluster.detector)

@@ -1,0 +1,65 @@
+"""`beamloop audit`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from beamloop.cli._options import Json, print_json
+
+if TYPE_CHECKING:
+    from beamloop.adapters.audit import Audit
+
+
+def audit(
+    cluster_file: Annotated[Path, typer.Argument(metavar="CLUSTER.toml")] = Path("cluster.toml"),
+    as_json: Json = False,
+) -> None:
+    """Recount every epoch from the stored records, and compare with what was published. Exits 1 if they differ."""
+    from rich.console import Console
+
+    from beamloop.adapters.audit import audit_records
+    from beamloop.adapters.export.source import open_source
+    from beamloop.deploy.process import run_process
+    from beamloop.errors import InputError
+    from beamloop.ledger.reading import reader_for
+    from beamloop.net.access import host_in
+
+    audits: list[Audit] = []
+
+    async def recount() -> None:
+        async with open_source(cluster_file) as source:
+            cluster = source.cluster
+            if not source.map.epochs:
+                raise InputError(
+                    f"The cluster of {cluster_file} has no epochs, so there is nothing to recount."
+                )
+            nodes = cluster.nodes("edge") + cluster.nodes("archive")
+            host, reader = host_in(cluster, "audit"), reader_for(cluster)
+            audits.append(await audit_records(host, nodes, reader, source.map, source.results, status.update))
+
+    with Console(stderr=True).status("Reading the epochs") as status:
+        run_process("audit", recount)
+    if not audits:
+        raise typer.Exit(130)
+    (print_json if as_json else _print)(audits[0])
+    raise typer.Exit(0 if audits[0].agrees else 1)
+
+
+def _print(found: "Audit") -> None:
+    from rich.console import Console
+    from rich.table import Column, Table
+
+    numbers = ("Captured", "Stored", "Hits", "Refined", "Indexed", "One copy")
+    table = Table("Epoch", "State", *(Column(name, justify="right") for name in numbers), "Agrees", box=None)
+    for each in found.epochs:
+        counts = (f"{count:,}" for count in (each.captured, *each.recount.values(), each.single_copy_frames))
+        table.add_row(str(each.epoch), each.state, *counts, "NO" if each.differences else "yes")
+    Console().print(table)
+    for each in found.epochs:
+        for difference in each.differences:
+            print(f"Epoch {each.epoch}: {difference}.")
+    if found.unread_nodes:
+        print(f"These nodes did not answer, so their copies are left out: {', '.join(found.unread_nodes)}.")
+    if found.agrees:
+        print(f"The results of all {len(found.epochs)} epochs agree with the stored records.")

@@ -1,0 +1,98 @@
+"""Counts epochs from stored records alone, as a check on the ledger.
+
+It shares with the ledger only the meaning of a record (`reading`) and the ranks in `model.records`: no kernels, pages,
+slices, watermarks or checkpoints. Each frame keeps its best rank in a temporary file, so memory does not grow.
+"""
+
+import tempfile
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from beamloop.ledger.parcel import Parcel
+from beamloop.ledger.reading import Reader
+from beamloop.model.entries import Mark
+from beamloop.model.epochs import Epoch
+from beamloop.model.records import BatchId, Kind, Records, Status, outcome_rank, row_rank
+from beamloop.model.results import Result
+
+ROWS_AT_ONCE = 200_000
+
+
+class Counts(NamedTuple):
+    included: int
+    hits: int
+    refined: int
+    indexed: int
+
+
+class Recount:
+    def __init__(self, reader: Reader, epochs: Sequence[Epoch]) -> None:
+        """`epochs` are in order, and each has an `end_frame`."""
+        self._reader = reader
+        self._epochs = epochs
+        sizes = [(epoch.end_frame or 0) - epoch.first_frame for epoch in epochs]
+        self._starts = np.cumsum([0, *sizes])
+        # Complements of ranks, for rows and for outcomes: the highest wins, and zero means none.
+        with tempfile.TemporaryFile() as file:
+            self._best = np.memmap(file, np.uint64, "w+", shape=(2, self._starts[-1] + 1)).view(np.ndarray)
+        self._batches: dict[tuple[Kind, int], list[tuple[BatchId, Records]]] = {}
+        self._rows = 0
+
+    def add(self, batch: BatchId, records: Records) -> None:
+        if len(records.rows):
+            self._batches.setdefault((records.kind, records.run), []).append((batch, records))
+            self._rows += len(records.rows)
+        if self._rows > ROWS_AT_ONCE:
+            self._rank()
+
+    def counts(self) -> list[Counts]:
+        self._rank()
+        found = []
+        for start, end in zip(self._starts, self._starts[1:], strict=False):
+            rows, outcomes = self._best[:, start:end]
+            hit = (rows != 0) & (~rows & np.uint64(Mark.HIT.value) != 0)
+            answers = outcomes[hit][outcomes[hit] != 0]
+            indexed = ~answers >> np.uint64(32) == Status.INDEXED.value
+            found.append(Counts(*(int(np.count_nonzero(each)) for each in (rows, hit, answers, indexed))))
+        return found
+
+    def _rank(self) -> None:
+        for parcel in map(Parcel.of, self._batches.values()):
+            frames = parcel.rows["frame"][parcel.waiting]
+            for epoch, start in zip(self._epochs, self._starts, strict=False):
+                first, end = np.searchsorted(frames, (epoch.first_frame, epoch.end_frame or 0))
+                if epoch.run != parcel.run or first == end:
+                    continue
+                records = parcel.records(parcel.waiting[first:end])
+                if parcel.kind == Kind.FRAMES:
+                    ranks = row_rank(records.rows) << np.uint64(16) | self._reader.marks(records, epoch)
+                else:
+                    ranks = outcome_rank(records.rows)
+                best = self._best[int(parcel.kind == Kind.OUTCOMES)]
+                np.maximum.at(best, frames[first:end] - epoch.first_frame + start, ~ranks)
+        self._batches, self._rows = {}, 0
+
+
+def differences(epoch: Epoch, result: Result | None, twice: Counts, once: Counts) -> Iterator[str]:
+    """How a result departs from the map, and from recounts of what is stored `twice` and at least `once`.
+
+    No result may count more than is stored, and a final one must count all that is stored twice.
+    """
+    if result is None:
+        yield "it has no published result"
+        return
+    for name in ("kind", "run", "first_frame", "setting"):
+        if result[name] != getattr(epoch, name):
+            yield f"its {name} was published as {result[name]}, and the epoch map has {getattr(epoch, name)}"
+    edge, remote = result.edge, result.remote
+    captured = (epoch.end_frame or 0) - epoch.first_frame
+    if edge.coverage.captured > captured or (result.state != "open" and edge.coverage.captured < captured):
+        yield f"{edge.coverage.captured:,} frames were published as captured, and the map has {captured:,}"
+    published = edge.coverage.included, edge.hits, remote.hits_refined, remote.indexed
+    for name, said, least, most in zip(Counts._fields, published, twice, once, strict=True):
+        if said > most:
+            yield f"{name}: {said:,} were published, and only {most:,} are stored"
+        elif said < least and result.state == "final":
+            yield f"{name}: {said:,} were published as final, and {least:,} are stored twice"

@@ -1,0 +1,157 @@
+"""Warnings, plots and summaries, from records alone."""
+
+import asyncio
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from beamloop.config.verdicts import VerdictConfig
+from beamloop.ledger import plots, queries
+from beamloop.ledger.capture_clock import Place
+from beamloop.ledger.judging import Judge
+from beamloop.ledger.pages import PLOTS_PAGE
+from beamloop.ledger.summary import summary_of
+from beamloop.ledger.tally import Tally
+from beamloop.ledger.warnings import warnings_of
+from beamloop.model.entries import Grid
+from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.records import PEAK, BatchId, Reason, RowFlag
+from tests.ledger.hutch import GEOMETRY, READER, Hutch, frame_records, is_hit, is_indexable, outcome_records
+
+FRAMES = np.arange(4000)
+HITS = FRAMES[is_hit(FRAMES)]
+
+
+def counted(*batches, frames=4000, closed=True):
+    tally = Tally(Grid.at(1000), READER)
+    judge = Judge(tally, VerdictConfig())
+    tally.chart(
+        [Epoch(0, "steady", 1, 0, frames if closed else None, {})], Watermark(1, frames, frames, 0, 0)
+    )
+    for sequence, records in enumerate(batches):
+        tally.take(BatchId(1, sequence), records)
+    tally.expire(Place(1, frames))
+    judge.note(tally.fold())
+    return tally.books[0], tally, judge
+
+
+def warnings(*batches, **options):
+    return dict(warning.split(": ", 1) for warning in warnings_of(counted(*batches, **options)[0]))
+
+
+def summary(*batches, target=10_000):
+    book, tally, judge = counted(*batches)
+    return summary_of(book, book.page(PLOTS_PAGE), tally, judge, target)
+
+
+def crystals(frames, spread=0.003, second_share=0.0, seed=0):
+    random, records = np.random.default_rng(seed), outcome_records(frames)
+    details = records.details.copy()
+    details["basis"] *= 1 + spread * random.normal(size=(len(details), 3, 1))
+    details["basis"][random.random(len(details)) < second_share, 2] *= 1.02
+    return replace(records, details=details)
+
+
+def test_a_clean_epoch_has_no_warnings():
+    assert warnings(frame_records(FRAMES), crystals(HITS)) == {}
+
+
+@pytest.mark.parametrize("clients", [2, 5])
+def test_a_second_client_that_takes_its_turn_of_the_images_is_named(clients):
+    records = frame_records(FRAMES[FRAMES % clients != 0])
+    book = counted(records)[0]
+    assert (book.totals["included"], book.missing) == (4000 - 4000 // clients, 4000 // clients)
+    assert f"one frame in {clients} " in warnings(records)["coverage"]
+    assert "second client" in warnings(records)["coverage"]
+
+
+@pytest.mark.parametrize("absent", [FRAMES // 16 % 4 == 0, np.random.default_rng(0).random(4000) < 0.1])
+def test_other_losses_do_not_blame_a_second_client(absent):
+    assert warnings(frame_records(FRAMES[~absent]))["coverage"].startswith(f"{absent.sum():,} captured")
+
+
+def test_ice_is_warned_of_and_kept_out_of_the_hits():
+    icy = frame_records(FRAMES[:400], hit=True)
+    angle = np.random.default_rng(0).uniform(0, 2 * np.pi, len(icy.details))
+    radius = 1 / np.resize([3.897, 3.669, 3.441], len(angle))
+    along = -(radius**2) * 1.3 / 2
+    across = np.sqrt(radius**2 - along**2)
+    peaks = np.zeros(len(angle), PEAK)
+    peaks["fs"], peaks["ss"] = GEOMETRY.pixels(np.c_[across * np.cos(angle), across * np.sin(angle), along])
+    batches = replace(icy, details=peaks), frame_records(FRAMES[400:])
+    assert list(warnings(*batches)) == ["ice"]
+    assert counted(*batches)[0].totals["hits"] == (HITS >= 400).sum()
+
+
+def test_time_without_beam_or_jet_is_reported_as_lost_and_not_mixed_up():
+    records = frame_records(FRAMES)
+    records.rows["monitor"][:500] = 0
+    records.rows["flags"][:1500] |= RowFlag.NO_SOLVENT.value
+    assert sorted(warnings(records)) == ["beam off", "jet off"]
+    found = summary(records)
+    assert (found.beam_s, found.no_beam_s, found.no_jet_s) == (4.0, 0.5, 1.0)
+    assert counted(records)[0].totals["usable"] == 2500
+
+
+def test_a_fault_that_has_just_begun_shows_in_a_long_epoch():
+    records = frame_records(np.arange(100_000), hit=False)
+    records.rows["n_dark_modules"][-300:] = 1
+    assert warnings(records, frames=100_000, closed=False)["detector"].startswith("in the last few seconds")
+
+
+def test_rows_of_another_reduction_are_warned_of():
+    records = frame_records(FRAMES)
+    records.rows["reduction"][::4] = 1
+    assert warnings(records)["reduction"].startswith("1,000 frames")
+
+
+def test_a_second_form_shows_in_the_cell_or_among_the_failures():
+    mixed = frame_records(FRAMES), crystals(HITS, second_share=0.3)
+    assert "second_cell" in warnings(*mixed)
+    assert summary(*mixed).second_form_share == pytest.approx(0.3, abs=0.05)
+    outcomes = outcome_records(HITS)
+    rows = outcomes.rows.copy()
+    rows["reason"][np.flatnonzero(rows["reason"])[::20]] = Reason.OTHER_LATTICE
+    assert "another lattice" in warnings(frame_records(FRAMES), replace(outcomes, rows=rows))["second_cell"]
+
+
+@pytest.mark.parametrize("spread", [0.0005, 0.003, 0.015])
+def test_one_form_is_never_taken_for_two(spread):
+    for seed, count in enumerate([10, 30, 100, 300, 1000] * 2):
+        book = counted(frame_records(FRAMES), crystals(HITS[:count], spread, seed=seed))[0]
+        assert plots.second_form_share(book.page(PLOTS_PAGE)) == 0
+
+
+def test_the_summary_gives_the_cell_and_the_beam_time_still_needed():
+    found, indexed = summary(frame_records(FRAMES), crystals(HITS, 0.005)), is_indexable(HITS).sum()
+    assert found.cell["c"].value == pytest.approx(38.0, abs=0.05)
+    assert found.cell["a"].high - found.cell["a"].low == pytest.approx(2 * 0.005 * 79.1, rel=0.2)
+    assert (found.indexed_so_far, found.multi_lattice_share, found.best_epoch) == (indexed, 0.0, 0)
+    needed = found.beam_time_needed_s
+    assert needed.low < needed.value == pytest.approx((10_000 - indexed) / (indexed / 4), rel=0.02)
+    assert summary(frame_records(FRAMES), crystals(HITS), target=10).beam_time_needed_s.high == 0
+    assert summary(frame_records(FRAMES)).beam_time_needed_s is None
+
+
+def test_the_ledger_serves_plots_and_the_latest_hit():
+    hutch = Hutch()
+
+    async def story():
+        await asyncio.sleep(1)
+        await hutch.finish()
+        result = hutch.seen.results[0]
+        hits = np.flatnonzero(is_hit(np.arange(result.end_frame)))
+        drawn = (await hutch.ask(queries.PlotsQuery(0), queries.PlotsAnswer)).plots
+        peaks = frame_records(hits).details
+        assert drawn.frames_drawn == len(hits)
+        assert np.sum(drawn.powder.counts) == np.sum(drawn.peakogram.counts) == len(peaks)
+        inverse_d = np.linalg.norm(GEOMETRY.q(peaks["fs"], peaks["ss"]), axis=1)
+        wanted = np.histogram(inverse_d, len(drawn.radial.counts), (drawn.radial.low, drawn.radial.high))[0]
+        assert drawn.radial.counts == wanted.tolist()
+        assert sum(drawn.cell["a"].counts) == result.remote.indexed
+        hit = (await hutch.ask(queries.LatestHitQuery(0), queries.LatestHitAnswer)).hit
+        assert (hit.frame, len(hit.bases)) == (hits[is_indexable(hits)][-1], 1)
+        assert (await hutch.log.fetch(BatchId(*hit.batch), [hit.row])).rows["frame"] == [hit.frame]
+
+    hutch.run(story)
