@@ -7,6 +7,7 @@ It needs about 14 cores, and 1 GB in the folder for each change.
 
 import argparse
 import math
+import re
 import secrets
 import sys
 import tempfile
@@ -97,7 +98,7 @@ def main() -> int:
         report = judge_drill(scenario, Path(out))
         busy = busy_share(scenario, Path(out)) if options.expensive else None
     print(f"seed {options.seed}")
-    print(*(line for line in report.lines() if not line.lstrip().startswith("passed  S")), sep="\n")
+    print(*(line for line in report.lines() if not re.match(r" *passed  S\d", line)), sep="\n")
     for metric in ("hit_rate", "yield"):
         times_s = [each.seconds or math.inf for each in report.verdicts if each.metric == metric]
         print(
