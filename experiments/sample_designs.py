@@ -34,8 +34,9 @@ DESIGNS = {
     },
     "no urgency, only the steady share": {(scheduler.Scheduler, "urgent_epochs"): lambda _: []},
 }
+_TIMED = ("10% over 0.5 s, expensive", "indexing rate alone, expensive", "a small, expensive centre")
 CASES = [
-    *(case for case in SPEED if case.name in ("10% over 0.5 s, expensive", "indexing rate alone, expensive")),
+    *(case for case in SPEED if case.name in _TIMED),
     *(
         replace(case, start=replace(case.start, seconds=10))
         for case in TRUST

@@ -74,6 +74,7 @@ SPEED = [
     Case("indexing rate alone, expensive", _USUAL, twofold_indexing, EXPENSIVE),
     Case("hits up, yield down", _USUAL, clumps, hit_probs=_BELOW_HALF),
     Case("hits up, yield down, expensive", _USUAL, clumps, EXPENSIVE, _BELOW_HALF),
+    Case("a small, expensive centre", _USUAL, twofold_hits, replace(EXPENSIVE, slots=128)),
     Case("brown-out, expensive", _USUAL, twofold_hits, _BROWN_OUT, targets_s=(2.5, 5)),
     Case("edge crash", replace(_USUAL, late_share=0.4), twofold_hits, targets_s=(2.5, 3)),
     Case("ledger failover, expensive", replace(_USUAL, failover=True), twofold_hits, EXPENSIVE),
