@@ -65,11 +65,12 @@ def test_names_stay_text(beamline, client, run):
 
 
 def test_moves():
+    assert parse_moves(["mask=new.npy"]) == ({"mask": "new.npy"}, {})
     assert parse_moves(["a=1e2", " b = -3", "sample=42"]) == ({"a": 100, "b": -3, "sample": "42"}, {})
     assert parse_moves(["a+=2", "b-=2"]) == ({}, {"a": 2, "b": -2})
 
 
-@pytest.mark.parametrize("moves", [["a"], ["a="], ["=1"], ["a=1,5"], ["a=5mm"], ["a=1", "a=2"]])
+@pytest.mark.parametrize("moves", [["a"], ["a="], ["=1"], ["a+=1,5"], ["a-=5mm"], ["a=1", "a=2"]])
 def test_a_malformed_move_is_refused(moves):
     with pytest.raises(InputError):
         parse_moves(moves)

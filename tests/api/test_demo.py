@@ -5,11 +5,13 @@ import socket
 from collections import defaultdict
 from pathlib import Path
 
+import httpx
 import numpy as np
 import pytest
 from bluesky import RunEngine
 from bluesky.plan_stubs import mv
 from bluesky.utils import FailedStatus
+from playwright.sync_api import expect
 
 import beamloop
 from beamloop.adapters.scans import Verdicts, find_best
@@ -75,3 +77,58 @@ def test_a_real_run_engine_finds_the_jet_by_verdicts(demo_url):
     assert (middle["jet_um"], middle["beamloop_yield_verdict"]) == (BEAM_UM, "better")
     assert (last["beamloop_against"], last["beamloop_yield_verdict"]) == (middle["beamloop_epoch"], "worse")
     assert documents["stop"][0]["exit_status"] == "success"
+
+
+@pytest.mark.system
+def test_the_dashboard_draws_a_real_cluster_and_goes_back_to_the_best_setting(demo_url, page):
+    with beamloop.connect(demo_url) as client:
+        client.wait_for_move(client.steer(jet_um=BEAM_UM))
+        assert any(result.remote.indexed > 200 for result in client.follow())
+        client.wait_for_move(client.steer(jet_um=-20))
+    page.goto(demo_url)
+    expect(page.locator("#title")).to_have_text("Worse")
+    expect(page.locator("#counted-strip i.full").first).to_be_visible()
+    page.click("#use-best")
+    expect(page.locator("[name=jet_um]")).to_have_value("12")
+    page.click("#move")
+    expect(page.locator("#reply")).to_contain_text("settled")
+    expect(page.locator("#title")).to_have_text("Better")
+    page.locator("#detector").scroll_into_view_if_needed()
+    for drawn in (
+        "#hit image",
+        "#hit circle",
+        "#hit rect",
+        "#powder image",
+        "#cell .point",
+        "#radial .point",
+    ):
+        expect(page.locator(drawn).first).to_be_attached()
+
+
+@pytest.mark.system
+def test_no_question_about_any_epoch_ends_a_process(demo_url):
+    huge = 2**63 - 1
+    with (
+        beamloop.connect(demo_url) as client,
+        httpx.Client(base_url=f"{demo_url}/api/v1/", timeout=60) as http,
+    ):
+        client.wait_for_move(client.steer(jet_um=3))
+        newest = next(client.follow()).epoch
+        endings = [
+            "windows",
+            "plots",
+            "hit",
+            f"summary?target_indexed={huge}",
+            "summary?target_indexed=0",
+            "against/0",
+        ]
+        endings += [
+            f"frames/{which}?from_frame={first}"
+            for which in ("missing", "shed", "lost")
+            for first in (0, huge)
+        ]
+        paths = [f"epochs/{epoch}/{ending}" for epoch in (newest, newest - 1, 0, huge) for ending in endings]
+        paths += [f"frames/{run}/{frame}" for run in (0, 1, huge) for frame in (0, huge)]
+        statuses = {path: http.get(path).status_code for path in paths}
+        assert {path: status for path, status in statuses.items() if status >= 500} == {}
+        assert client.get("frames/1/10")["state"] == "included"

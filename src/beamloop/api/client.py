@@ -126,6 +126,7 @@ class Client:
         *,
         step: Mapping[str, float] | None = None,
         stop: bool = False,
+        confirm: bool = False,
         cell: str | None = None,
         epoch: int | None = None,
         id: str | None = None,
@@ -141,13 +142,16 @@ class Client:
         with self._steering:
             deadline_s = time.monotonic() + timeout_s
             if epoch is None:
-                epoch = self.current().epoch if self._seen_epoch is None or stop else self._seen_epoch
+                epoch = (
+                    self.current().epoch if self._seen_epoch is None or stop or confirm else self._seen_epoch
+                )
             fields = {
                 "id": id or secrets.token_hex(8),
                 "epoch": epoch,
                 "set": {**(set or {}), **knobs},
                 "step": dict(step or {}),
                 "stop": stop,
+                "confirm": confirm,
                 "cell": cell,
                 "by": self._name or getpass.getuser(),
             }

@@ -62,7 +62,7 @@ async def _demo(console: Console, folder: Path, port: int, seconds: float, tour:
 def _tour(url: str, view: LiveView) -> None:
     """Each command names the epoch that the tour itself opened, so the first one after a person's is rejected."""
     with connect(url, name="demo tour") as client, suppress(Unreachable):
-        pause_s, epoch = FIRST_LOOK_S, None
+        pause_s, epoch = FIRST_LOOK_S, 0
         for move, why in TOUR:
             if view.done.wait(pause_s) or client.steer(move, epoch=epoch).status != "accepted":
                 break

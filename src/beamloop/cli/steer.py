@@ -28,18 +28,21 @@ def steer(
         Path | None, typer.Option(exists=True, dir_okay=False, help="With sample=NAME: its .cell file.")
     ] = None,
     stop: Annotated[bool, typer.Option("--stop", help="Halt the move that is under way.")] = False,
+    confirm: Annotated[bool, typer.Option("--confirm", help="Say that a manual knob has been set.")] = False,
     wait: Annotated[float, typer.Option(min=0, help="Wait up to this many seconds for the verdict.")] = 0,
 ) -> None:
     """Move one or more knobs. Exits with 0 if accepted, 1 if rejected and 3 if the outcome is unknown."""
     from beamloop.api.client import connect
 
     targets, steps = parse_moves(moves or [])
-    if bool(targets) + bool(steps) + stop != 1:
-        raise InputError("Give either targets (jet_um=5), or steps (jet_um+=5), or --stop.")
+    if bool(targets) + bool(steps) + stop + confirm != 1:
+        raise InputError("Give either targets (jet_um=5), or steps (jet_um+=5), or --stop, or --confirm.")
     with connect(url) as client:
         epoch = client.current().epoch if epoch is None else epoch
         cell_text = cell.read_text(encoding="utf-8-sig", errors="replace") if cell else None
-        reply = client.steer(targets, step=steps, stop=stop, cell=cell_text, epoch=epoch, id=command_id)
+        reply = client.steer(
+            targets, step=steps, stop=stop, confirm=confirm, cell=cell_text, epoch=epoch, id=command_id
+        )
         if as_json:
             print_json(reply)
         elif reply.status == "accepted":
@@ -73,15 +76,16 @@ def parse_moves(moves: list[str]) -> tuple[dict[str, float | str], dict[str, flo
         knob, sign, text = match.groups()
         if knob in targets or knob in steps:
             raise InputError(f"{knob} is given twice. Give each knob once.")
-        if knob == "sample" and not sign:
-            targets[knob] = text
-            continue
         try:
-            value = float(text)
+            value = text if knob == "sample" and not sign else float(text)
         except ValueError:
-            raise InputError(f"{knob} needs a plain number, such as 12.5, and not {text!r}.") from None
-        if sign:
-            steps[knob] = -value if sign == "-" else value
-        else:
+            value = (
+                text  # Only the cluster knows which knobs take a name. It rejects the others with a reason.
+            )
+        if not sign:
             targets[knob] = value
+        elif isinstance(value, str):
+            raise InputError(f"A step of {knob} needs a plain number, such as 12.5, and not {text!r}.")
+        else:
+            steps[knob] = -value if sign == "-" else value
     return targets, steps

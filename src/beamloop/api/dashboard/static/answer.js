@@ -21,6 +21,7 @@ export function showFreshness(held, ageS, connected) {
     words = `⚠ ${connected ? "STALE" : "DISCONNECTED"}: ${why}`;
   }
   document.body.classList.toggle("stale", stale);
+  document.body.classList.toggle("disconnected", stale && !connected);
   setText("freshness", words);
   document.title = `${stale ? "STALE" : `${SYMBOLS[held.headline.tone]} ${held.headline.title}`} · beamloop`;
 }

@@ -50,8 +50,8 @@ function cells({ result, headline }, knobs, isBest) {
   ];
 }
 
-export function showBest(best, currentEpoch) {
-  const elsewhere = best && best.epoch !== currentEpoch;
+export function showBest(best, current) {
+  const elsewhere = best && current && settingText(best.setting) !== settingText(current.setting);
   const share = best?.remote.yield ? `, yield ${percent(best.remote.yield.value)}` : "";
   setText("best", elsewhere ? `★ Best: epoch ${best.epoch}${share}, at ${settingText(best.setting)}` : best ? "★ This is the best setting so far." : "");
   Object.assign(byId("use-best"), { hidden: !elsewhere, onclick: () => propose(best) });

@@ -49,7 +49,7 @@ async function refreshEpochs() {
   drawn = null;
   const knobs = Object.keys(instrument.knobs);
   showEpochs([...cards.values()], knobs, best);
-  showBest(cards.get(best)?.result, held?.result.epoch);
+  showBest(cards.get(best)?.result, held?.result);
   if (held && inView(byId("knob-charts"))) drawKnobs([...cards.values()], knobs, held.result);
 }
 

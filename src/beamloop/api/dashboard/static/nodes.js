@@ -2,13 +2,14 @@
 
 import { byId, count, duration, element, setText } from "./page.js";
 
+const DAY_S = 86400;
 const LOOKS = { ready: ["✓", "better"], standby: ["○", "undecided"], starting: ["…", "mixed"], silent: ["✕", "worse"] };
 
 export function showNodes(nodes) {
   const gauges = (role, name) => nodes.filter((node) => node.role === role && name in node.gauges).map((node) => node.gauges[name]);
   const figure = (values, combine, text) => (values.length ? text(combine(...values)) : "–");
   const sum = (...values) => values.reduce((a, b) => a + b);
-  const disk = figure(gauges("edge", "disk_time_left_s").filter(Number.isFinite), Math.min, duration);
+  const disk = figure(gauges("edge", "disk_time_left_s"), Math.min, (left) => (left > DAY_S ? "over a day" : duration(left)));
   const tiles = [
     ["Edge disks are full in", disk, figure(gauges("edge", "disk_room_bytes"), Math.min, (room) => `${(room / 2 ** 30).toFixed(1)} GiB left on the fullest`)],
     ["Link round trip", figure(gauges("archive", "round_trip_s"), Math.max, (seconds) => `${(1000 * seconds).toFixed(0)} ms`), "as the archive sees it"],

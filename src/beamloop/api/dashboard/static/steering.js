@@ -23,10 +23,12 @@ export function setUpSteering(knobs) {
     move();
   });
   byId("stop").addEventListener("click", () => submit({ epoch: shownEpoch, stop: true }));
+  byId("confirm").addEventListener("click", () => submit({ epoch: shownEpoch, confirm: true }));
 }
 
 export function showSetting(result) {
   shownEpoch = result.epoch;
+  byId("confirm").hidden = !result.warnings.some((warning) => warning.startsWith("manual:"));
   for (const [knob, { readback }] of rows) readback.textContent = knobValue(result.setting[knob]);
 }
 
@@ -77,9 +79,9 @@ async function submit(fields) {
   }
 }
 
-async function followMove({ id, stop }) {
-  say("better", stop ? "✓ Stop accepted." : "✓ Accepted. Moving…");
-  while (!stop) {
+async function followMove({ id, set }) {
+  say("better", set ? "✓ Accepted. Moving…" : "✓ Accepted.");
+  while (set) {
     await pause(0.3);
     const { state, failure } = await get(`commands/${id}`).catch(() => ({}));
     if (latestId !== id) return;
