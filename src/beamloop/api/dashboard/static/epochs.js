@@ -1,7 +1,7 @@
 // Every steady epoch so far: the table, the best of them, and a comparison of any two.
 
 import { METRICS, changeText, metricTiles } from "./answer.js";
-import { SYMBOLS, byId, count, element, knobValue, onChoice, percent, setOptions, setText, settingText } from "./page.js";
+import { SYMBOLS, byId, count, element, knobValue, onChoice, setOptions, setText, settingText } from "./page.js";
 import { get } from "./server.js";
 import { propose } from "./steering.js";
 
@@ -52,8 +52,9 @@ function cells({ result, headline }, knobs, isBest) {
 
 export function showBest(best, current) {
   const elsewhere = best && current && settingText(best.setting) !== settingText(current.setting);
-  const share = best?.remote.yield ? `, yield ${percent(best.remote.yield.value)}` : "";
-  setText("best", elsewhere ? `★ Best: epoch ${best.epoch}${share}, at ${settingText(best.setting)}` : best ? "★ This is the best setting so far." : "");
+  const figures = METRICS.slice(0, 2).filter(({ of }) => best && of(best)).map(({ of, text }) => text(of(best).value));
+  const there = () => `★ Best yield: ${figures.join(" at ")}, in epoch ${best.epoch} (${settingText(best.setting)})`;
+  setText("best", elsewhere ? there() : best ? "★ This setting has the best yield so far." : "");
   Object.assign(byId("use-best"), { hidden: !elsewhere, onclick: () => propose(best) });
 }
 
