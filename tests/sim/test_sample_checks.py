@@ -1,0 +1,63 @@
+"""The checks of sampled hits and of command outcomes pass a true record, and catch each kind of false one."""
+
+import numpy as np
+import pytest
+
+from beamloop.sim.checks.outcomes import check_outcomes
+from beamloop.sim.checks.samples import check_samples
+from beamloop.sim.record import Copy, Moved, SampledHit, Tried, read_samples, write_samples
+from beamloop.sim.scenario import parse_scenario
+
+BASIS = np.diag([79.0, 79.0, 38.0])
+TRUE = Copy(np.full((32, 32), 3), np.array([[5.0, 5.0, 100.0], [20.0, 9.0, 100.0]]))
+ONE_PIXEL = np.eye(1, 32 * 32, dtype=int).reshape(32, 32)
+
+
+def failed(checks):
+    return [check.name for check in checks if check.status == "failed"]
+
+
+@pytest.mark.parametrize(
+    ("copy", "basis", "wrong"),
+    [
+        (TRUE, BASIS[[1, 0, 2]] * [[1], [1], [-1]], None),
+        (TRUE._replace(pixels=TRUE.pixels + 2 * ONE_PIXEL), BASIS, "pixels"),
+        (TRUE._replace(peaks=TRUE.peaks[:, [1, 0, 2]]), BASIS, "peaks"),
+        (TRUE, BASIS * [[1], [1], [2]], "lattices"),
+        (TRUE, BASIS @ [[1, 0.1, 0], [-0.1, 1, 0], [0, 0, 1]], "lattices"),
+    ],
+)
+def test_one_wrong_copy_or_lattice_fails_its_own_check(tmp_path, copy, basis, wrong):
+    hit = SampledHit(1, 7, TRUE, BASIS[None], basis[None], {"edge0": TRUE, "edge1": copy}, True, True)
+    write_samples(tmp_path / "samples.npz", [hit])
+    checks = list(check_samples(parse_scenario(""), list(read_samples(tmp_path / "samples.npz"))))
+    assert failed(checks) == ([f"Sampled {wrong} agree with the truth"] if wrong else [])
+
+
+def test_without_samples_nothing_passes():
+    assert {check.status for check in check_samples(parse_scenario(""), [])} == {"not run"}
+
+
+@pytest.mark.parametrize(
+    ("kind", "name", "reply", "passes"),
+    [
+        ("race", "rival", {"status": "rejected"}, True),
+        ("race", "rival", {"status": "accepted", "order": 2}, False),
+        ("retry", "S1", {"status": "accepted", "order": 1}, True),
+        ("retry", "S1", {"status": "accepted", "order": 2}, False),
+        ("retry", "S1", {"status": "rejected"}, False),
+        ("outdated", "late", {"status": "rejected"}, True),
+        ("outdated", "late", {"status": "accepted", "order": 2}, False),
+        ("outdated", "late", {"status": "unknown"}, False),
+    ],
+)
+def test_an_extra_command_must_get_its_outcome(kind, name, reply, passes):
+    scenario = parse_scenario(
+        f"setting = [{{ knob = 'jet_um', value = 1 }}]\ncommand = [{{ kind = '{kind}', of = 'S1' }}]"
+    )
+    tries = [
+        Tried("a", 1, 1.1, {"id": "S1", "epoch": 0}, {"status": "accepted", "order": 1}, setting=1),
+        Tried("b", 2, 2.1, {"id": name, "epoch": 0}, reply, command=0),
+    ]
+    assert (not failed(check_outcomes(scenario, tries, [Moved(1, 2, 1, "S1", {})]))) == passes
+    assert "Every setting was carried out" in failed(check_outcomes(scenario, tries, []))
