@@ -1,0 +1,47 @@
+# Pixels yield to peak lists through one shared signal
+
+## The problem
+
+Pixels and peak lists wait in the same first-in-first-out queue on the link. With the link at a third and full of
+pixels, a peak list's round trip must stay under 150 ms at p99, and the link must stay 85% used. The rate is not known
+and changes. Left to TCP, bulk transfers fill the whole buffer, which at a third of the rate takes 300 ms to empty.
+
+## Choice: the receiver pulls, under a window that follows delay
+
+Archive nodes have to dial out anyway, so they ask for every batch, and what they have asked for is the credit. Each
+measures the round trip with small probes and scales its window towards a fixed queue. They need no coordination,
+because they all see the same queue. Sizes are listed before batches are fetched: a request for "up to so many bytes"
+can come back with one batch of 2 MiB, and many of those at once overshoot.
+
+## What was tried
+
+In virtual time: two archive nodes, 40 ms, a link falling from 18 to 6 MB/s for 20 s. A slow link is the hard case,
+because one fetch is a large part of the queue.
+
+| Version | Used | Round trip, ms: median | p99 | Most |
+|---|---|---|---|---|
+| Aim at 20 ms of queue, fetches of 256 KiB | 97% | 92 | 203 | 257 |
+| Fetches of a quarter window, smaller least window | 100% | 69 | 175 | 216 |
+| Also hold back while a probe is 40 ms late | 92% | 73 | 165 | 216 |
+| **The same, aiming at 15 ms** | 100% | 65 | 96 | 185 |
+| The same, aiming at 10 ms | 99% | 59 | 82 | 177 |
+
+The steady state was never the trouble; the first quarter of a second was. A window that takes 65 ms to cross takes
+195 ms at a third of the rate, and the probes that would show it are stuck in that queue. Holding back on lateness was
+expected to cure that alone, and did not. What is already on its way cannot be called back, so the worst trip stays
+near three times the aim. 10 ms is a little better here, but leaves less room for the delays of busy processes, which
+would be taken for a queue.
+
+On real processes and the emulated link (`benchmarks/archive_link.py`), the first run gave a p99 of 79 ms with the
+link 100% used.
+
+## A bug that a byte count found
+
+After an outage, 24% more bytes crossed than there were pixels. The link comes back for all nodes at once, each still
+believed that the others were cut off, and each claimed the whole backlog. Now a node waits to hear from its peers, and
+claims only four windows ahead.
+
+## Not built
+
+Cutting a batch into slices for the link. Capping a batch at 2 MiB of pixels costs nothing, since one sync covers many
+batches, and needs no second way to read.

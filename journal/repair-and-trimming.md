@@ -1,0 +1,47 @@
+# The holder repairs, and only pixels are trimmed
+
+## Who notices a lost copy?
+
+A node that was wiped or rolled back cannot know what it lacks, and a dead one cannot ask. So the node that still has
+the data decides: whatever it holds and no peer reports, it copies. Wipe, rollback, rot, an unreadable file, a dead
+node and a batch that never got its second copy are then one case, with one loop.
+
+Two waits keep that loop from doing harm. It compares what it held *before* it asked its peers, or every copy under
+way would look lost. And a silent peer is believed for 5 s, or every restart would copy a whole disk. The second wait
+costs the ledger nothing: batches newer than the peer's last report are not covered by it, and those are the ones that
+it may not have counted yet.
+
+One 8 MiB chunk is under way at a time, with no other throttle. On the first run of `benchmarks/storage_repair.py`,
+3.6 GB were back to two copies in 7.2 s, while saving kept a p99 of 34 ms. So no rate limit was added.
+
+A test with a disk that could write but not read stayed at one copy for ever: its peers repaired the lost batches onto
+that same disk. A failed read now takes the node out of service until a test file can be read back.
+
+## What to delete at the edge
+
+The design allows deleting a record once the archive has it twice and its outcome is safe. That would make trimming
+depend on the ledger, and an empty ledger on the link. On simulated frames of 256 x 256, a hit's pixels take about
+20 KB and its row and peaks about 0.6 KB; at 2048 x 2048 the pixels take 500 KB. So rows, peaks and outcomes simply stay.
+Trimming needs one fact, from the archive, and a backlog of unindexed hits can never fill a disk with pixels.
+
+The price is that an edge folder grows by those few percent for as long as it is used.
+
+## Failed syncs
+
+After a failed sync, Linux may drop the dirty pages and report success the next time, while a new process can still
+read the lost bytes from the page cache. So the file is retired, its index lists only what was synced before, and any
+segment that is found without an index is copied to a new file. That costs at most one segment at each start.
+
+## Starting after a whole shift
+
+Memory holds a few ranges for each segment, and the newest 32 indexes. A start reads every index once. With 9 million
+batches in 1,000 segments that took 2.9 s and 16 MB more than an empty node, so no summary file was built.
+
+Witness batches first shared a stream with frames. Finding them meant reading the whole log, and a set of them alone
+would have had one range for each. Giving each kind its own stream, with the kind in the stream's number, fixed both.
+
+## Seeds
+
+`run_seed` in `tests/storage/test_repair.py` gives every edge and archive node two overlapping faults while trimming
+runs, then damages or wipes one disk. The first 300 seeds all ended with every acknowledged frame on two edge and two
+archive nodes.
