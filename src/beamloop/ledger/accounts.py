@@ -28,7 +28,7 @@ SAVING_SLACK_S = 1.0  # A frame resent at the last moment still has to be saved 
 class Accounts:
     def __init__(self, host: Host, cluster: Cluster, reader: Reader, peaks: PeakSource) -> None:
         self.map = EpochMap()
-        self.clock = CaptureClock(cluster.detector.rate_hz)
+        self.clock = CaptureClock()
         self.tally = tally = Tally(Grid.at(cluster.detector.rate_hz), reader)
         self.judge = Judge(tally, cluster.verdicts)
         self.reports = Reports(BatchSet())
@@ -51,7 +51,7 @@ class Accounts:
         """For `EpochMap.follow`."""
         self.tally.chart(epochs, mark := self.map.watermark)
         if mark:
-            self.clock.hear(mark, self._host.now(), live=self.map.heard_at is not None)
+            self.clock.hear(mark, self._host.now())
 
     def fold(self) -> None:
         self.folded_at = now = self._host.now()

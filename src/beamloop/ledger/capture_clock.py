@@ -1,16 +1,18 @@
 """When each recent frame was captured, on the ledger's own monotonic clock.
 
 It is built from the detector's counter as the watermarks bring it, so no two machines' clocks are ever compared.
-Estimates err towards old: a reading is dated back by its declared lag, and by any stall before it arrived.
+A frame was captured after the last reading that had not reached it, and before the first that had arrived. Ages use
+the first bound and so are never too low; expiry uses the second and so is never too early. Neither assumes a rate.
 """
 
+import math
 from bisect import bisect_left, bisect_right
 from typing import NamedTuple
 
+from beamloop.ledger.age_bound import AgeBound
 from beamloop.model.epochs import Watermark
 
-BEAT_S = 0.1  # A reading that arrives later than this after the last one may have been held up on its way.
-MAX_READINGS = 20_000  # When full, the older half is forgotten, and their frames are dated by the frame rate.
+MAX_READINGS = 20_000  # When full, the older half is forgotten, and the age of their frames is unknown.
 
 
 class Place(NamedTuple):
@@ -21,44 +23,34 @@ class Place(NamedTuple):
 
 
 class CaptureClock:
-    def __init__(self, rate_hz: float) -> None:
-        self._rate_hz = rate_hz
-        self._heard_at: float | None = None
-        # For each value that the counter has shown: the earliest that it can have been read, and when that was known.
+    def __init__(self) -> None:
+        self.bound = AgeBound()  # To be told of plain reads of the watermark, by its beat.
+        self._beat = -1
+        # For each value of the counter: a time at which it had not been passed, and when it was first heard.
         self._places: list[Place] = []
-        self._read_at: list[float] = []
-        self._known_at: list[float] = []
-        self._dated = False
+        self._not_passed_at: list[float] = []
+        self._heard_at: list[float] = []
 
-    def hear(self, mark: Watermark, now: float, *, live: bool) -> None:
-        """`live` is false for a watermark that may have lain in the store for any time."""
-        place = Place(mark.run, mark.captured)
-        sent_at = now if self._heard_at is None else min(now, self._heard_at + BEAT_S)
-        self._heard_at = now
-        if self._places and place <= self._places[-1]:
+    def hear(self, mark: Watermark, now: float) -> None:
+        if mark.beat == self._beat:
             return
-        # The first reading only says that its frames are no younger than it. Only a rise dates a frame.
-        self._dated = live and bool(self._places)
-        self._places.append(place)
-        self._read_at.append(sent_at - mark.lag_s)
-        self._known_at.append(now)
+        self._beat, place = mark.beat, Place(mark.run, mark.captured)
+        if not self._places or place > self._places[-1]:
+            self._places.append(place)
+            self._not_passed_at.append(self._not_passed_at[-1] if self._not_passed_at else -math.inf)
+            self._heard_at.append(now)
+        if (sent_after := self.bound.computed_after_s(mark.beat)) is not None:
+            self._not_passed_at[-1] = max(self._not_passed_at[-1], sent_after - mark.lag_s)
         if len(self._places) > MAX_READINGS:
-            for column in (self._places, self._read_at, self._known_at):
+            for column in (self._places, self._not_passed_at, self._heard_at):
                 del column[: MAX_READINGS // 2]
 
-    def age_s(self, run: int, frame: int, now: float) -> float | None:
-        """How long ago the frames up to `frame` had been captured. None if that is unknown."""
-        if not self._dated:
-            return None
-        index = min(bisect_left(self._places, (run, frame)), len(self._places) - 1)
-        after = self._places[index]
-        behind_s = max(0, after.frame - frame) / self._rate_hz if after.run == run else 0.0
-        if index:
-            # The counter had not reached the frame at the reading before, however slowly it ran since.
-            behind_s = min(behind_s, max(0.0, self._read_at[index] - self._read_at[index - 1]))
-        return max(0.0, now - self._read_at[index] + behind_s)
+    def age_s(self, run: int, end_frame: int, now: float) -> float:
+        """The most that the frame before `end_frame` can have aged. Infinite if nothing is known."""
+        index = bisect_left(self._places, (run, end_frame))
+        return now - self._not_passed_at[index - 1] if index else math.inf
 
     def captured_before(self, time: float) -> Place | None:
         """Every frame before this place was surely captured by then."""
-        index = bisect_right(self._known_at, time)
+        index = bisect_right(self._heard_at, time)
         return self._places[index - 1] if index else None

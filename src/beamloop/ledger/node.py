@@ -10,12 +10,14 @@ from contextlib import aclosing, closing, suppress
 from functools import cache
 from typing import NoReturn
 
+import msgspec
 import numpy as np
 
 from beamloop.config.cluster import Cluster, Node
+from beamloop.control.epoch_map import WATERMARK_KEY
 from beamloop.control.lease import EXPIRY_S, lead
 from beamloop.control.store import Store, open_store
-from beamloop.errors import BeamloopError, Corrupt
+from beamloop.errors import BeamloopError, Corrupt, Unreachable
 from beamloop.ledger import published
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.backlog import Backlog
@@ -29,7 +31,7 @@ from beamloop.ledger.shelf import Shelf
 from beamloop.ledger.tally import Tally
 from beamloop.ledger.tenure import Tenure
 from beamloop.model.entries import Grid
-from beamloop.model.epochs import Epoch
+from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records
 from beamloop.net.calls import Caller, Router
 from beamloop.net.health import Health, HealthRequest, answer_health
@@ -45,6 +47,7 @@ log = logging.getLogger(__name__)
 LEASE = "ledger"
 FOLD_EVERY_S = 0.025
 VOUCH_EVERY_S = 1.0
+READ_BEAT_EVERY_S = 0.04
 COMPARE_EVERY_S = 0.2
 _SIGHT = "edge_nodes_followed"
 
@@ -123,6 +126,7 @@ class Ledger:
                 self._keep_folding(),
                 self._keep_hearing_published(),
                 self._keep_vouching(),
+                self._keep_reading_beat(),
             ):
                 tasks.create_task(work)
             while True:
@@ -144,6 +148,16 @@ class Ledger:
         async with aclosing(self._store.watch(published.PREFIX, PROGRESS_KEY)) as updates:
             async for update in updates:
                 self._floor.hear(update)
+
+    async def _keep_reading_beat(self) -> NoReturn:
+        """Only a read that this node started can show that a watermark is recent."""
+        while True:
+            started_s = self._host.now()
+            with suppress(Unreachable):
+                entry = await self._store.get(WATERMARK_KEY)
+                beat = msgspec.json.decode(entry, type=Watermark).beat if entry else -1
+                self._accounts.clock.bound.read(beat, started_s)
+            await asyncio.sleep(READ_BEAT_EVERY_S)
 
     async def _keep_vouching(self) -> NoReturn:
         """A standby takes the batches that were published, and of which one copy has since been lost."""

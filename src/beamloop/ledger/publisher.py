@@ -155,8 +155,7 @@ class Publisher:
         for number in range(book.epoch.number, -1, -1):
             if (index := (book := self._tally.books[number]).newest_full_slice) >= 0:
                 end_frame = book.first_frame_of(index) + int(book.slices["captured"][index])
-                age_s = self._clock.age_s(book.epoch.run, end_frame, now)
-                return UNKNOWN_AGE_S if age_s is None else round(age_s, 4)
+                return round(min(self._clock.age_s(book.epoch.run, end_frame, now), UNKNOWN_AGE_S), 4)
         return UNKNOWN_AGE_S
 
     def _windows(self, book: Book, page: int) -> list[Window]:
