@@ -12,6 +12,7 @@ from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.control import agent_node
+from beamloop.control.agent.witness import keeper_on
 from beamloop.control.epoch_map import EpochMap
 from beamloop.control.instrument import KnobReading, Series, serve_counter, serve_knobs
 from beamloop.control.steering import Steering, read_decision
@@ -161,7 +162,8 @@ class Bench:
         client.spawn(self.map.follow(client, self.store, self._watch_ends))
 
     async def edge(self, host, cluster, node):
-        await Storage(host, node, cluster.nodes("edge")).run()
+        storage = Storage(host, node, cluster.nodes("edge"))
+        await asyncio.gather(keeper_on(host, storage).keep_saving(), storage.run())
 
     async def until(self, condition, within_s=30):
         async with asyncio.timeout(within_s):

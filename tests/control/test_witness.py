@@ -68,16 +68,38 @@ def test_the_store_is_rebuilt_with_every_epoch_and_decision(fault, agents_too):
     bench.run(story)
 
 
-def test_a_change_by_hand_while_store_and_agent_are_lost_takes_back_no_frame():
+@pytest.mark.parametrize("edges_too", [False, True])
+def test_a_change_by_hand_while_the_store_and_every_agent_are_lost_takes_back_no_frame(edges_too):
     bench = Bench()
 
     async def story():
         await asyncio.sleep(3)
-        bench.world.kill(await bench.active_agent())
-        bench.world.wipe("store0")
+        for name in ("agent0", "agent1", "store0"):
+            bench.world.wipe(name)
+        await asyncio.sleep(0.2)
+        published = bench.map.watermark.frame
+        for name in ("edge0", "edge1", "edge2") * edges_too:
+            bench.world.power_loss(name)
+            bench.world.start(name)
         bench.instrument.turn("jet_um", 5.0)
-        bench.world.start("store0")
+        for name in ("agent0", "store0"):
+            bench.world.start(name)
         await bench.settled(0)
+        assert bench.map.epochs[0].end_frame >= published > 29_000
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("fault", ["pause", "power_loss", "kill"])
+def test_the_watermark_does_not_wait_for_one_edge_node(fault):
+    bench = Bench()
+
+    async def story():
+        await asyncio.sleep(0.5)
+        getattr(bench.world, fault)("edge0")
+        for _ in range(200):
+            await asyncio.sleep(0.01)
+            assert bench.world.now() - bench.times(bench.map.current)[1] < 0.04
 
     bench.run(story)
 

@@ -12,7 +12,6 @@ from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.restoring import restore
 from beamloop.control.agent.tenure import Tenure, resume
 from beamloop.control.agent.witness import Witness
-from beamloop.control.epoch_map import EpochMap
 from beamloop.control.lease import Lease, lead
 from beamloop.control.steering import CommandDecided, SubmitCommand
 from beamloop.control.store import open_store
@@ -26,7 +25,6 @@ log = logging.getLogger(__name__)
 
 LEASE = "agent"
 SEAL_POLL_S = 0.1
-STANDBY_DELAY_S = 0.4  # The active agent remembers the newest watermark, so it gets to restore first.
 
 
 async def run(host: Host, cluster: Cluster, node: Node) -> None:
@@ -42,7 +40,6 @@ class Agent:
         self._sealed_store = stack.enter_context(closing(open_store(host, cluster, restoring=True)))
         self._witness = stack.enter_context(closing(Witness(host, cluster.nodes("edge"))))
         self._devices = Devices(host, cluster.instrument)
-        self._map = EpochMap()
         self._tenure: Tenure | None = None
         self._seal_trouble: str | None = None
 
@@ -55,7 +52,6 @@ class Agent:
             self._devices.connected(),
             asyncio.TaskGroup() as tasks,
         ):
-            tasks.create_task(self._map.follow(self._host, self._store))
             tasks.create_task(self._keep_restoring())
             await lead(self._host, self._store, LEASE, self._serve)
 
@@ -73,8 +69,8 @@ class Agent:
         while True:
             seal = trouble = None
             try:
-                if not self._hears_beats() and (seal := await self._sealed_store.get(SEAL_KEY)):
-                    await self._restore(seal)
+                if seal := await self._sealed_store.get(SEAL_KEY):
+                    await restore(self._sealed_store, self._witness, seal)
             except BeamloopError as error:
                 trouble = (
                     f"The control store is closed until it is known to be current. {error}" if seal else None
@@ -83,15 +79,6 @@ class Agent:
                 log.warning(trouble)
             self._seal_trouble = trouble
             await asyncio.sleep(SEAL_POLL_S)
-
-    def _hears_beats(self) -> bool:
-        return self._map.heard_at is not None and self._host.now() < self._map.heard_at + SEAL_POLL_S
-
-    async def _restore(self, seal: bytes) -> None:
-        if self._tenure is None and self._map.watermark:
-            await asyncio.sleep(STANDBY_DELAY_S)
-        sent = self._tenure.committer.sent if self._tenure else None
-        await restore(self._sealed_store, self._witness, seal, [self._map.watermark, sent])
 
     async def _submit(self, request: SubmitCommand, _: memoryview) -> CommandDecided:
         if self._tenure is None:

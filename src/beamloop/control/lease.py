@@ -133,5 +133,8 @@ async def lead(host: Host, store: Store, name: str, work: Callable[[Lease], Awai
                 await work(lease)
                 keeping.cancel()
         except* (Deposed, Unreachable) as errors:
-            log.warning("standing by as %s: %s", name, errors.exceptions[0])
+            cause: BaseException = errors
+            while isinstance(cause, BaseExceptionGroup):
+                cause = cause.exceptions[0]
+            log.warning("standing by as %s: %s", name, cause)
         await asyncio.sleep(POLL_S)

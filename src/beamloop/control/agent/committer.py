@@ -5,8 +5,10 @@ import itertools
 from contextlib import suppress
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from beamloop.control.agent.sequencer import Sequencer
-from beamloop.control.agent.witness import SEQUENCE_KEY, Entry, Mark, Witness
+from beamloop.control.agent.witness import SEQUENCE_KEY, Entry, Witness
 from beamloop.control.epoch_map import map_writes
 from beamloop.control.lease import Lease
 from beamloop.errors import Unreachable
@@ -14,7 +16,6 @@ from beamloop.model.epochs import Watermark
 from beamloop.net.host import Host
 
 CHANGES_PER_COMMIT = 8
-MARK_EVERY_S = 2.0
 RETRY_S = 0.03
 
 
@@ -22,14 +23,12 @@ class Committer:
     def __init__(
         self, host: Host, lease: Lease, witness: Witness, sequencer: Sequencer, sequence: int
     ) -> None:
-        self.sent: Watermark | None = None  # The newest that the store may have.
         self.trouble: str | None = None
         self._host = host
         self._lease = lease
         self._witness = witness
         self._sequencer = sequencer
         self._first = self._next = sequence + 1
-        self._confirmed: Watermark | None = None
         self._due = asyncio.Event()
         self._committed = asyncio.Event()
 
@@ -63,15 +62,6 @@ class Committer:
             self._committed.set()
             self._committed = asyncio.Event()
 
-    async def keep_marking(self) -> NoReturn:
-        marked = None
-        while True:
-            await asyncio.sleep(MARK_EVERY_S)
-            if (mark := self._confirmed) and (mark.run, mark.frame) != marked:
-                with suppress(Unreachable):
-                    await self._witness.save(Mark(mark))
-                    marked = mark.run, mark.frame
-
     async def _witnessed(self, entry: Entry) -> None:
         while True:
             try:
@@ -87,10 +77,17 @@ class Committer:
             # The present watermark may lie beyond a boundary that is not part of this commit.
             all_taken = changes == len(self._sequencer.changes.uncommitted)
             mark = self._sequencer.watermark(self._host.now()) if all_taken else None
-            self.sent = mark or self.sent
-            writes = writes | map_writes([], mark)
             with suppress(Unreachable):
-                await self._lease.commit(writes)
-                self._confirmed = mark or self._confirmed
+                await self._lease.commit(writes | map_writes([], mark and await self._kept(mark)))
                 return
             await asyncio.sleep(RETRY_S)
+
+    async def _kept(self, mark: Watermark) -> Watermark:
+        began = self._host.now()
+        try:
+            await self._witness.keepers.keep(mark)
+        except Unreachable as error:
+            self.trouble = f"The watermark waits. {error}"
+            raise
+        self.trouble = None
+        return replace(mark, lag_s=mark.lag_s + self._host.now() - began)

@@ -5,13 +5,13 @@ any number of agents may try at once, or die half-way. Opening the store ends al
 """
 
 import logging
-from collections.abc import Iterable
 
 import msgspec
 
 from beamloop.control import lease
 from beamloop.control.agent.witness import SEQUENCE_KEY, Entry, Witness
 from beamloop.control.epoch_map import WATERMARK_KEY, map_writes
+from beamloop.control.keeping import newest
 from beamloop.control.store import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Store
 from beamloop.control.store.protocol import SEAL_KEY, size_bytes
 from beamloop.model.epochs import Watermark
@@ -19,10 +19,7 @@ from beamloop.model.epochs import Watermark
 log = logging.getLogger(__name__)
 
 
-async def restore(
-    store: Store, witness: Witness, seal: bytes, remembered: Iterable[Watermark | None]
-) -> None:
-    """`remembered` are watermarks that this agent has seen or sent. The witness has only an older one."""
+async def restore(store: Store, witness: Witness, seal: bytes) -> None:
     testimony = await witness.gather()
     held = await store.read(keys=[SEQUENCE_KEY, WATERMARK_KEY], prefixes=[lease.PREFIX])
     sequence = held.get(SEQUENCE_KEY)
@@ -35,13 +32,8 @@ async def restore(
             return
         sequence = writes[SEQUENCE_KEY]
     stored = [source.get(WATERMARK_KEY) for source in (held, *(entry.writes for entry in lacking))]
-    marks = [
-        testimony.watermark,
-        *remembered,
-        *(msgspec.json.decode(it, type=Watermark) for it in stored if it),
-    ]
-    newest = max(filter(None, marks), key=lambda mark: mark.beat, default=None)
-    opening = {**lease.ending_all(held, testimony.highest_term), **map_writes([], newest), SEAL_KEY: None}
+    mark = newest(testimony.watermark, *(msgspec.json.decode(it, type=Watermark) for it in stored if it))
+    opening = {**lease.ending_all(held, testimony.highest_term), **map_writes([], mark), SEAL_KEY: None}
     if await store.commit({SEAL_KEY: seal, SEQUENCE_KEY: sequence}, opening):
         log.info("opened the control store, which lacked %d witnessed changes", len(lacking))
 

@@ -24,7 +24,10 @@ from beamloop.control.instrument import MAX_SERIES, KnobReading, Series, Setting
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch, Watermark
 
-QUIET_S = 0.25  # Rest that no command asked for may be only a pause, so it must last this long.
+# Rest may be only a pause, so it must last: longer short of a target than after a stop or a change by hand.
+STALL_QUIET_S = 0.25
+QUIET_S = 0.1
+INHERITED_LAG_S = 3600.0  # Nobody knows how old the count is that a predecessor left.
 BLIND_S = 2.0  # After so long without a readback, frames are counted in a transition.
 
 
@@ -44,7 +47,7 @@ class Sequencer:
         # Readings asked for before this may still show the knobs as they were before the latest order.
         self._trusted_from = now + config.readback_lag_s
         self._rest: Rest | None = None
-        self._series_ended = False
+        self._series_ended = self._counted = False
         # Which knobs' lags the transition must wait for. A successor cannot know what was touched before it came.
         self._touched = set() if self.steady else set(config.knobs)
         self._write(now)  # The witness must know of this term before any of its watermarks is seen.
@@ -54,7 +57,8 @@ class Sequencer:
         return self.timeline.epoch is not None and self.timeline.epoch.kind == "steady"
 
     def watermark(self, now: float) -> Watermark | None:
-        return self.timeline.next_watermark(now - self._counted_at + self._config.counter_lag_s)
+        lag_s = now - self._counted_at + self._config.counter_lag_s
+        return self.timeline.next_watermark(lag_s if self._counted else INHERITED_LAG_S)
 
     def on_counter(self, listed: tuple[Series, ...], span: Span) -> None:
         timeline = self.timeline
@@ -68,7 +72,7 @@ class Sequencer:
             if self.head.runs.get(series.id) == timeline.run:
                 self._count(series, span)
                 still_listed, self._series_ended = True, series.ended
-        self._counted_at = span.sent
+        self._counted_at, self._counted = span.sent, True
         if not still_listed:
             timeline.counts.add(span, timeline.counts.captured)
         if timeline.epoch and not timeline.open and timeline.counts.captured > timeline.frame:
@@ -195,8 +199,9 @@ class Sequencer:
         timeline.advance(frame)
         if rest is None or start is None or not self.head.runs:
             return
+        quiet_s = STALL_QUIET_S if move and move.targets else QUIET_S
         arrived = move and move.targets and not differing(self._config, move.targets, rest.reading.values)
-        if (arrived or not knobs or span.sent - rest.since >= QUIET_S) and not rest.reading.tentative:
+        if (arrived or not knobs or span.sent - rest.since >= quiet_s) and not rest.reading.tentative:
             self._steady_since = span.received
             self._settle(rest.reading)
             self._vouch(span)

@@ -78,7 +78,6 @@ class Tenure:
             tasks.create_task(self._keep_reading())
             tasks.create_task(self._keep_deciding())
             tasks.create_task(self.committer.keep_committing())
-            tasks.create_task(self.committer.keep_marking())
             tasks.create_task(mover.keep_ordering())
             tasks.create_task(mover.await_predecessor())
 

@@ -13,12 +13,14 @@ import msgspec
 import numpy as np
 
 from beamloop.config.cluster import Node
+from beamloop.control.keeping import Keeper, Keepers, newest
 from beamloop.errors import BeamloopError, Corrupt, Unreachable
 from beamloop.model.epochs import Watermark
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Kind, Records
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
+from beamloop.storage.service import Storage
 
 SEQUENCE_KEY = "agent/sequence"  # Of the newest entry that the store holds.
 WAIT_FOR_ALL_S = 0.3
@@ -34,9 +36,18 @@ class Entry(msgspec.Struct, frozen=True, tag="entry-1"):
 
 
 class Mark(msgspec.Struct, frozen=True, tag="mark-1"):
-    """A watermark that was committed. Only one in many is witnessed, and afterwards."""
+    """A watermark, saved by an edge node that was keeping it. All changes before it have been witnessed."""
 
     watermark: Watermark
+
+
+def as_records(record: Entry | Mark) -> Records:
+    rows = np.frombuffer(msgspec.msgpack.encode(record), ROW_TYPE[Kind.WITNESS])
+    return Records(Kind.WITNESS, 0, rows, np.empty(0, DETAIL_TYPE[Kind.WITNESS]))
+
+
+def keeper_on(host: Host, storage: Storage) -> Keeper:
+    return Keeper(host, storage.router, lambda mark: storage.writer.save([as_records(Mark(mark))]))
 
 
 _DECODER: msgspec.msgpack.Decoder[Entry | Mark] = msgspec.msgpack.Decoder(Entry | Mark)
@@ -56,21 +67,21 @@ class Testimony:
     def add(self, record: Entry | Mark) -> None:
         if isinstance(record, Entry):
             self._entries[record.term, record.sequence] = record
-        elif self.watermark is None or record.watermark.beat > self.watermark.beat:
-            self.watermark = record.watermark
+        else:
+            self.watermark = newest(self.watermark, record.watermark)
 
     def after(self, sequence: int) -> list[Entry]:
         """The entries that a store which has reached `sequence` lacks, in order."""
         chain: dict[int, Entry] = {}
-        newest = term = 0
+        last = term = 0
         belongs = True
         for _, entry in sorted(self._entries.items()):
             if entry.term != term:
                 # A term that would undo more than one entry was begun on a store that has since been lost.
-                term, belongs = entry.term, entry.first >= newest
+                term, belongs = entry.term, entry.first >= last
             if belongs:
-                chain[newest := entry.sequence] = entry
-        wanted = range(sequence + 1, newest + 1)
+                chain[last := entry.sequence] = entry
+        wanted = range(sequence + 1, last + 1)
         if lost := [number for number in wanted if number not in chain]:
             raise Corrupt(
                 f"{len(lost)} changes to the epoch map are in neither the control store nor the edge nodes that "
@@ -86,14 +97,14 @@ class Witness:
         self._host = host
         self._edges = edges
         self._log = LogClient(host, edges)
+        self.keepers = Keepers(host, edges)
         self._testimony = Testimony()
         self._read = BatchSet()
 
-    async def save(self, record: Entry | Mark) -> None:
+    async def save(self, entry: Entry) -> None:
         """Returns once it is on two disks. Raises `Unreachable` otherwise."""
         if self._edges:
-            rows = np.frombuffer(msgspec.msgpack.encode(record), ROW_TYPE[Kind.WITNESS])
-            await self._log.save(Records(Kind.WITNESS, 0, rows, np.empty(0, DETAIL_TYPE[Kind.WITNESS])))
+            await self._log.save(as_records(entry))
 
     async def gather(self) -> Testimony:
         """All that was saved before this call. Enough nodes must answer that one of any two copies is read."""
@@ -119,8 +130,11 @@ class Witness:
 
     def close(self) -> None:
         self._log.close()
+        self.keepers.close()
 
     async def _read_all(self, node: Node) -> None:
+        if kept := await self.keepers.ask(node.name):
+            self._testimony.add(Mark(kept))
         async with aclosing(follow(self._host, node, self._read, [Kind.WITNESS])) as deliveries:
             async for delivery in deliveries:
                 for batch, records in delivery.batches:
