@@ -18,6 +18,7 @@ from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.results import Result
 
 EPOCH_WITHIN_S = 60.0
+NO_EPOCH = -1
 
 Reading = dict[str, dict[str, Any]]
 
@@ -25,6 +26,10 @@ Reading = dict[str, dict[str, Any]]
 class Status:
     def __init__(self, future: Future[None]) -> None:
         self._future = future
+
+    def __repr__(self) -> str:
+        """Bluesky shows this when a plan fails."""
+        return f"Status({self.exception() or 'done' if self.done else 'under way'})"
 
     @property
     def done(self) -> bool:
@@ -44,7 +49,8 @@ class Status:
 class Verdicts:
     """A detector. A trigger counts for `least_s`, and then until `metric` has a verdict, but for `most_s` at most.
 
-    The verdict is against the epoch `against`, or the previous steady one. `knobs` holds a motor for each knob.
+    The verdict is against the epoch `against`, or by default the previous steady one. With `NO_EPOCH` it is not waited
+    for. `knobs` holds a motor for each knob.
     """
 
     parent = None
@@ -86,9 +92,7 @@ class Verdicts:
         if start is None:
             raise Unreachable(f"No fresh frames came at a steady setting within {self.most_s:g} s.")
         time.sleep(self.least_s)
-        nothing_to_judge = self.against == start.epoch or (
-            self.against is None and start.verdict.against is None
-        )
+        nothing_to_judge = self.against in (NO_EPOCH, start.epoch) or start.verdict.against is None
         result = self.client.wait_for_verdict(
             start.epoch,
             metric=self.metric,
@@ -107,7 +111,7 @@ class Verdicts:
         edge, remote, verdict = result.edge, result.remote, result.verdict
         values: dict[str, float | str] = {
             "epoch": result.epoch,
-            "against": -1 if verdict.against is None else verdict.against,
+            "against": NO_EPOCH if verdict.against is None else verdict.against,
             "captured": edge.coverage.captured,
             "included": edge.coverage.included,
             "indexed": remote.indexed,

@@ -3,7 +3,7 @@
 from collections.abc import Generator, Iterable
 from typing import Any
 
-from beamloop.adapters.scans.devices import Knob, Verdicts
+from beamloop.adapters.scans.devices import NO_EPOCH, Knob, Verdicts
 from beamloop.api.wording import intervals
 from beamloop.errors import InputError, require
 
@@ -24,7 +24,7 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
 
     def scan() -> Generator[Any, Any, None]:
         nonlocal best
-        earlier, verdicts.against = verdicts.against, None
+        earlier, verdicts.against = verdicts.against, NO_EPOCH
         try:
             for place in places:
                 yield from stubs.checkpoint()
@@ -33,7 +33,7 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
                 result = verdicts.result
                 if result is None or intervals(result)[verdicts.metric] is None:
                     continue  # Nothing was measured here, such as with the jet out of the beam.
-                if verdicts.against is None or result.verdict[verdicts.metric] == "better":
+                if verdicts.against == NO_EPOCH or result.verdict[verdicts.metric] == "better":
                     best, verdicts.against = place, result.epoch
         finally:
             verdicts.against = earlier
