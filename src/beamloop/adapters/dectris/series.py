@@ -1,0 +1,200 @@
+"""What all receivers together know about each arming of the detector. Pure: sightings and the time go in.
+
+The stream deals its messages out among the receivers, so `start`, images and `end` come in any order. The count is one
+more than the highest image id seen, whatever `start` announced. The stream is the only counter there is, and it can
+fall behind: images that were counted later than `counter_lag_s` allows are found by their timestamps, and marked.
+"""
+
+import math
+from dataclasses import dataclass, field
+from random import Random
+
+import msgspec
+
+from beamloop.control.instrument import MAX_SERIES, Series
+from beamloop.net.wire import Message
+
+LEAST_LAG_S = 0.1
+_UNSEEN_LAG_S = 0.03  # What the promptest image is taken to need from its exposure to here.
+_CLOCK_DRIFT = 2e-4  # The most that the detector's clock is taken to lose against ours.
+_AWAIT_START_S = 0.5  # Then frames go on with the geometry's photon energy.
+_AWAIT_STRAGGLERS_S = 1.0  # After `end`.
+_AWAIT_PREVIOUS_S = 0.03  # Listing a series makes the count of the one before it final.
+_MID_SERIES = 256  # A series that is first seen at a later image was joined midway.
+_REVIEW_S, _REVIEW_FRAMES, _LEAST_SHARE = 1.0, 8, 0.8
+_UNKNOWN_DELAY_S = 3600.0
+_LATENESS_KEPT_S = 30.0  # For an agent that has missed some readings.
+
+_SECOND_CLIENT = (
+    "detector: many of its images never reach the gateway. Most likely a second client is attached to the stream "
+    "and takes its share: disconnect it. Otherwise the detector's buffer has overflowed."
+)
+_UNMASKED = "detector: it is not applying its pixel mask. Enable that, or give the cluster a mask of its own."
+_STRAGGLERS = (
+    "detector: the last images of a series came after the next series had begun. They are saved, but belong to "
+    "no epoch. Leave a moment between series."
+)
+
+
+class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Some messages of one series, as one receiver saw them. Telling it twice is harmless."""
+
+    key: str
+    start: int = 0  # For a `start`: a random number, which tells a repeated report from a new arming.
+    photon_ev: float = math.nan
+    unmasked: bool = False
+    end: bool = False
+    images: int = 0
+    numbers: tuple[int, int] = (0, 0)  # The lowest and highest image id.
+    times_s: tuple[float, float] = (0.0, 0.0)  # The earliest and latest timestamp.
+
+
+class ReportSightings(Message, frozen=True):
+    sightings: list[Sighting]
+
+
+class SeriesKnown(Message, frozen=True):
+    ids: list[str]  # For each sighting, the series that it belongs to.
+    ready: dict[str, tuple[int, float]]  # The series whose frames may be sent: their run and photon energy.
+    waiting: list[str]  # Those whose frames must be held a little longer.
+
+
+class Arming(msgspec.Struct):
+    """The part that is kept on disk, so that a restarted gateway carries on with the same run."""
+
+    key: str
+    id: str
+    first_frame: int = 0
+    start: int = 0
+    photon_ev: float = math.nan
+
+
+class Lateness:
+    """An image's delay is its arrival less its timestamp, less the smallest such offset so far."""
+
+    def __init__(self, allowed_s: float) -> None:
+        self.below, self.worst_s = 0, 0.0
+        self._allowed_s = allowed_s
+        self._offset_s = self._believed_offset_s = math.inf
+        self._newest_s, self._seen_at, self._late_at = -math.inf, 0.0, -math.inf
+
+    def note(self, captured: int, times_s: tuple[float, float], now: float) -> None:
+        """For images that raise the count to `captured`. Timestamps that stand still say nothing."""
+        if times_s[1] <= self._newest_s:
+            return
+        drift_s = _CLOCK_DRIFT * (now - self._seen_at)
+        self._offset_s = min(self._offset_s + drift_s, now - times_s[1])
+        if math.isinf(self._believed_offset_s):
+            self._believed_offset_s = self._offset_s
+        self._believed_offset_s += drift_s
+        delay_s = now - max(times_s[0], self._newest_s) - self._offset_s
+        # Images that come faster than they were taken are a backlog of unknown depth.
+        if self._believed_offset_s - self._offset_s > self._allowed_s / 4:
+            delay_s, self._believed_offset_s = max(delay_s, _UNKNOWN_DELAY_S), self._offset_s
+        if delay_s > self._allowed_s:
+            recent_s = self.worst_s if now < self._late_at + _LATENESS_KEPT_S else 0.0
+            self.below, self.worst_s, self._late_at = captured, max(recent_s, delay_s), now
+        self._newest_s, self._seen_at = times_s[1], now
+
+
+@dataclass(eq=False)
+class _Entry:
+    arming: Arming
+    lateness: Lateness
+    known_at: float
+    active_at: float
+    captured: int
+    run: int | None = None
+    ended: bool = False
+    received: int = 0
+    reviewed: tuple[float, int, int] | None = None  # When, and the counts of captured and received then.
+    warnings: dict[str, str] = field(default_factory=dict)
+
+
+class SeriesBook:
+    def __init__(self, counter_lag_s: float, random: Random, resumed: Arming | None = None) -> None:
+        self._allowed_s = counter_lag_s - _UNSEEN_LAG_S
+        self._random = random
+        self._entries: list[_Entry] = []
+        self._listed = 0  # How many of the entries a reading has shown.
+        if resumed:
+            self._add(resumed, -math.inf)
+
+    @property
+    def newest(self) -> Arming | None:
+        return self._entries[-1].arming if self._entries else None
+
+    def note(self, sightings: list[Sighting], now: float) -> SeriesKnown:
+        ids = [self._note(sighting, now).arming.id for sighting in sightings]
+        ready = {
+            entry.arming.id: (entry.run, entry.arming.photon_ev)
+            for entry in self._entries
+            if entry.run is not None and (entry.arming.start or now > entry.known_at + _AWAIT_START_S)
+        }
+        return SeriesKnown(ids, ready, [it.arming.id for it in self._entries if it.arming.id not in ready])
+
+    def assign(self, series_id: str, run: int) -> None:
+        for entry in self._entries:
+            if entry.arming.id == series_id:
+                entry.run = run
+
+    def read(self, now: float) -> list[Series]:
+        while self._listed < len(self._entries) and (
+            not self._listed or now >= self._entries[self._listed - 1].active_at + _AWAIT_PREVIOUS_S
+        ):
+            self._listed += 1
+        return [self._series(entry, now) for entry in self._entries[: self._listed]]
+
+    def _series(self, entry: _Entry, now: float) -> Series:
+        self._review(entry, now)
+        return Series(
+            entry.arming.id,
+            entry.arming.first_frame,
+            entry.captured,
+            entry.run,
+            ended=entry.ended and now > entry.active_at + _AWAIT_STRAGGLERS_S,
+            late_below=entry.lateness.below,
+            late_s=entry.lateness.worst_s,
+            warnings=tuple(entry.warnings.values()),
+        )
+
+    def _note(self, sighting: Sighting, now: float) -> _Entry:
+        entry = next((it for it in reversed(self._entries) if it.arming.key == sighting.key), None)
+        if entry is None or (sighting.start and entry.arming.start not in (0, sighting.start)):
+            first_frame = sighting.numbers[0] if sighting.numbers[0] >= _MID_SERIES else 0
+            entry = self._add(
+                Arming(sighting.key, f"{sighting.key}/{self._random.getrandbits(48):x}", first_frame), now
+            )
+        if sighting.start:
+            entry.arming.start, entry.arming.photon_ev = sighting.start, sighting.photon_ev
+            if sighting.unmasked:
+                entry.warnings["mask"] = _UNMASKED
+        if sighting.end and not entry.ended:
+            entry.ended, entry.active_at = True, now
+        if sighting.images:
+            entry.reviewed = entry.reviewed or (now, max(entry.captured, sighting.numbers[0]), 0)
+            entry.received += sighting.images
+            entry.active_at = now
+            if sighting.numbers[1] >= entry.captured:
+                entry.captured = sighting.numbers[1] + 1
+                entry.lateness.note(entry.captured, sighting.times_s, now)
+                if entry in self._entries[: max(self._listed - 1, 0)]:
+                    self._entries[-1].warnings["stragglers"] = _STRAGGLERS
+        return entry
+
+    def _add(self, arming: Arming, now: float) -> _Entry:
+        self._entries.append(_Entry(arming, Lateness(self._allowed_s), now, now, arming.first_frame))
+        if len(self._entries) > MAX_SERIES:
+            del self._entries[0]
+            self._listed = max(self._listed - 1, 0)
+        return self._entries[-1]
+
+    def _review(self, entry: _Entry, now: float) -> None:
+        if entry.reviewed is None:
+            return
+        at, captured, received = entry.reviewed
+        if now > at + _REVIEW_S and entry.captured >= captured + _REVIEW_FRAMES:
+            entry.warnings.pop("share", None)
+            if entry.received - received < _LEAST_SHARE * (entry.captured - captured):
+                entry.warnings["share"] = _SECOND_CLIENT
+            entry.reviewed = now, entry.captured, entry.received

@@ -1,0 +1,317 @@
+"""The gateway with a real store, agent, edge nodes and ledger, in virtual time. A frame is one pixel."""
+
+import asyncio
+from collections import deque
+from contextlib import aclosing
+from functools import partial
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from beamloop.adapters.dectris import gateway
+from beamloop.adapters.dectris.messages import End, parse_message
+from beamloop.config.cluster import Cluster, Node
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig, KnobConfig
+from beamloop.control.instrument import KnobReading, serve_knobs
+from beamloop.control.store import open_store
+from beamloop.deploy.roles import program_of
+from beamloop.errors import InputError
+from beamloop.ledger.published import PREFIX, Published
+from beamloop.net.calls import Caller, Router
+from beamloop.net.health import Health, HealthRequest
+from beamloop.science.chunks import expand
+from beamloop.sim.seeded.standins import CELL, GEOMETRY, OnePixelReducer
+from beamloop.sim.store import run_store
+from beamloop.sim.virtual import World
+from tests.adapters.stream2 import end, image, start
+
+RATE_HZ = 100
+BLANK = np.zeros((1, 1), np.uint16)
+
+
+class Beamline:
+    """The detector's socket is a queue. Whoever asks next gets the next message."""
+
+    def __init__(self, buffer_bytes=1 << 30):
+        self.world, self.seen = World(), Published()
+        self.queue, self.stalled = deque(), False
+        self.jet_um, self.number, self.began = 0.0, 0, None
+        self.photon_evs = {}
+        self._buffer_bytes = buffer_bytes
+        names = ["store", "agent", "ledger", "edge0", "edge1"]
+        nodes = tuple(Node(name, name.rstrip("01"), f"{name}:1", threads=1) for name in names)
+        instrument = InstrumentConfig(
+            "gateway:1", "knobs:1", {"jet_um": KnobConfig((-9, 9))}, counter_lag_s=0.2
+        )
+        self.cluster = Cluster(
+            DetectorConfig("", RATE_HZ, resend_window_s=1.0), instrument, IndexingConfig(""), nodes
+        )
+
+    def run(self, story):
+        async def whole():
+            extras = {"edge": {"reducer": self}, "ledger": {"geometry": GEOMETRY, "cell": CELL.text()}}
+            for node in self.cluster.node:
+                program = run_store if node.role == "store" else program_of(node.role)
+                self.world.start(
+                    node.name, partial(program, cluster=self.cluster, node=node, **extras.get(node.role, {}))
+                )
+            self.world.start("knobs", self._serve_knobs)
+            self.world.start("viewer", self._watch)
+            self.start_gateway("gateway", 0)
+            await asyncio.sleep(3)
+            await story()
+
+        self.world.run(whole())
+
+    def start_gateway(self, name, first_lane):
+        options = {"first_lane": first_lane, "buffer_bytes": self._buffer_bytes}
+        self.world.start(name, lambda host: gateway.run(host, self.cluster, [self._fetch] * 2, **options))
+
+    async def expose(self, count, wanted=lambda number: True, series=1):
+        for _ in range(count):
+            self.began = self.world.now() if self.number == 0 else self.began
+            message = image(self.number, BLANK, self.world.now() - self.began, series)
+            await asyncio.sleep(1 / RATE_HZ)
+            self.queue.extend([message] * wanted(self.number))
+            self.number += 1
+
+    async def until(self, condition):
+        async with asyncio.timeout(30):
+            while not condition():
+                await asyncio.sleep(0.05)
+
+    async def counts_when_final(self):
+        """For each run: included and captured."""
+        await asyncio.sleep(3)
+        await self.until(lambda: self.results and all(result.state == "final" for result in self.results))
+        counts = {}
+        for result in self.results:
+            coverage = result.edge.coverage
+            counts[result.run] = np.add(
+                counts.get(result.run, 0), (coverage.included, coverage.captured)
+            ).tolist()
+        return list(counts.values())
+
+    async def alarms(self):
+        health = await Caller(self.world.host("operator"), "gateway:1").call(
+            HealthRequest(), Health, timeout_s=1
+        )
+        return " ".join(health.alarms)
+
+    @property
+    def results(self):
+        return [result for _, result in sorted(self.seen.results.items())]
+
+    def reduce(self, run, frames, info):
+        self.photon_evs |= dict(zip(info["frame"].tolist(), info["photon_ev"].tolist(), strict=True))
+        return OnePixelReducer(self.world.random).reduce(run, frames, info)
+
+    def read(self):
+        return KnobReading({"jet_um": self.jet_um}, False, str(self.jet_um))
+
+    async def _fetch(self):
+        await asyncio.sleep(0.001 if self.queue else self.world.random.uniform(0.01, 0.03))
+        return [self.queue.popleft()] if self.queue and not self.stalled else []
+
+    async def _serve_knobs(self, host):
+        serve_knobs(router := Router(), self)
+        async with host.listen("knobs:1", router):
+            await asyncio.Future()
+
+    async def _watch(self, host):
+        async with aclosing(open_store(host, self.cluster).watch(PREFIX)) as updates:
+            async for update in updates:
+                for key, value in update.entries.items():
+                    self.seen.apply(key, value)
+
+
+def frames(*numbers, series=1):
+    return [image(number, BLANK, series=series) for number in numbers]
+
+
+@pytest.mark.parametrize(
+    ("messages", "counts"),
+    [
+        ([start(), *frames(0), end(), *frames(1, 2)], [[3, 3]]),
+        ([start(), *frames(0, 1, 2), end(), end()], [[3, 3]]),
+        ([*frames(2, 0), end(), start(), *frames(1, 1)], [[3, 3]]),
+        ([start(number_of_images=1_000_000), *frames(*range(7)), end()], [[7, 7]]),
+        ([start(), *frames(0, 1), start(2), *frames(0, 1, 2, series=2), end(2)], [[2, 2], [3, 3]]),
+        ([start(), *frames(0, 1), end(), start(), *frames(0, 1, 2), end()], [[2, 2], [3, 3]]),
+        ([start(), end(), start(2), *frames(0, series=2), end(2)], [[1, 1]]),
+        (
+            [start(), b"", b'{"htype": "dimage-1.0"}', *frames(0), frames(1)[0][:-1], *frames(2), end()],
+            [[2, 3]],
+        ),
+    ],
+    ids=[
+        "end early",
+        "end twice",
+        "start late",
+        "cut short",
+        "no end",
+        "reused id",
+        "empty series",
+        "damage",
+    ],
+)
+def test_every_image_counts_once_however_the_messages_come(messages, counts):
+    beamline = Beamline()
+
+    async def story():
+        beamline.queue += messages
+        assert [pair for pair in await beamline.counts_when_final() if pair[1]] == counts
+
+    beamline.run(story)
+    assert set(beamline.photon_evs.values()) == {9500}
+
+
+def test_after_three_images_and_silence_the_epoch_is_stale_and_can_be_closed():
+    beamline = Beamline()
+
+    async def story():
+        beamline.queue += [start(), *frames(0, 1, 2)]
+        await asyncio.sleep(5)
+        idle = beamline.seen.current
+        assert (idle.state, idle.edge.stale) == ("open", True)
+        beamline.jet_um = 1.0
+        await beamline.until(lambda: beamline.seen.results[idle.epoch].state == "final")
+        assert sum(result.edge.coverage.included for result in beamline.results) == 3
+
+    beamline.run(story)
+
+
+def test_a_second_client_shows_in_the_coverage_and_is_named():
+    beamline = Beamline()
+
+    async def story():
+        await beamline.expose(301, lambda number: number % 2 == 0)  # It took `start` too.
+        assert "second client" in " ".join(beamline.seen.current.warnings)
+        assert "second client" in await beamline.alarms()
+        beamline.queue.append(end())
+        assert await beamline.counts_when_final() == [[151, 301]]
+
+    beamline.run(story)
+
+
+def test_a_further_gateway_shares_the_series_and_its_metadata():
+    beamline = Beamline()
+
+    async def story():
+        beamline.start_gateway("further", 2)
+        beamline.queue.append(start())
+        await beamline.expose(300)
+        beamline.queue.append(end())
+        assert await beamline.counts_when_final() == [[300, 300]]
+        assert not await beamline.alarms()
+        health = await Caller(beamline.world.host("operator"), "gateway:1").call(
+            HealthRequest(), Health, timeout_s=1
+        )
+        assert 30 < health.gauges["frames_saved_total"] < 270
+
+    beamline.run(story)
+    assert set(beamline.photon_evs.values()) == {9500}
+
+
+def test_a_restarted_gateway_carries_on_the_run_and_what_it_held_is_missing():
+    beamline = Beamline()
+
+    async def story():
+        beamline.queue.append(start())
+        await beamline.expose(300)
+        await asyncio.sleep(0.2)
+        for name in "edge0", "edge1":
+            beamline.world.kill(name)
+        await beamline.expose(20)
+        await asyncio.sleep(0.1)
+        beamline.world.power_loss("gateway")
+        await beamline.expose(50)
+        for name in "edge0", "edge1", "gateway":
+            beamline.world.start(name)
+        await beamline.expose(300)
+        beamline.queue.append(end())
+        assert await beamline.counts_when_final() == [[650, 670]]
+
+    beamline.run(story)
+    assert set(beamline.photon_evs.values()) == {9500}
+
+
+def test_while_nothing_can_be_saved_frames_wait_in_the_detector_and_none_is_lost():
+    beamline = Beamline(buffer_bytes=100)
+
+    async def story():
+        beamline.queue.append(start())
+        await beamline.expose(100)
+        beamline.world.kill("edge1")
+        await beamline.expose(800)
+        assert len(beamline.queue) > 700
+        assert "pile up" in await beamline.alarms()
+        beamline.world.start("edge1")
+        await beamline.expose(300)
+        beamline.queue.append(end())
+        await beamline.until(lambda: not beamline.queue)
+        assert await beamline.counts_when_final() == [[1200, 1200]]
+
+    beamline.run(story)
+
+
+def test_frames_that_a_stalled_stream_held_back_never_count_under_the_next_setting():
+    beamline = Beamline()
+
+    async def story():
+        beamline.queue.append(start())
+        await beamline.expose(200)
+        beamline.stalled = True
+        await beamline.expose(100)
+        beamline.jet_um = 1.0
+        await beamline.expose(100)
+        beamline.stalled = False
+        await beamline.expose(300)
+        beamline.queue.append(end())
+        assert await beamline.counts_when_final() == [[700, 700]]
+
+    beamline.run(story)
+    moved = [
+        it
+        for it in beamline.results
+        if it.kind == "steady" and it.setting["jet_um"] and it.edge.coverage.captured
+    ]
+    assert min(result.first_frame for result in moved) >= 300
+    assert sum(result.edge.coverage.captured for result in moved) > 200
+
+
+def test_a_counter_lag_too_short_to_be_true_is_refused():
+    cluster = Cluster(DetectorConfig("", 1), InstrumentConfig("gateway:1"), IndexingConfig(""), ())
+    world = World()
+    with pytest.raises(InputError, match="counter_lag_s"):
+        world.run(gateway.run(world.host("gateway"), cluster, []))
+
+
+@given(st.integers(0, 160), st.binary(max_size=6))
+def test_any_damage_to_a_message_gives_a_message_or_an_input_error(place, junk):
+    whole = image(1, BLANK, encoding="lz4")
+    try:
+        assert parse_message(whole[:place] + junk + whole[place + len(junk) :]).key
+    except InputError as error:
+        assert "not Stream V2" in str(error)
+
+
+def test_the_recorded_messages_are_read_and_their_chunks_left_as_they_came(shared):
+    folder = shared / "data/stream2"
+    assert isinstance(parse_message((folder / "bslz4_16bit_000011.cbor").read_bytes()), End)
+    for name, kind in ("bslz4_16bit_000001", ("bslz4", "uint16")), ("lz4_8bit_000001", ("lz4", "uint8")):
+        raw = (folder / f"{name}.cbor").read_bytes()
+        frames = [parse_message(raw, channel).pixels for channel in (None, "threshold_2", "difference")]
+        assert {(it.encoding, it.dtype, it.shape, it.data in raw) for it in frames} == {
+            (*kind, (514, 1030), True)
+        }
+        low, high, difference = (
+            expand(it.encoding, it.data, it.shape, it.dtype).astype(int) for it in frames
+        )
+        assert low.max() == 4
+        assert np.array_equal(difference, np.where(low >= high, low - high, np.iinfo(kind[1]).max))
+        assert "only threshold_1, threshold_2" in str(parse_message(raw, "threshold_9").pixels)
