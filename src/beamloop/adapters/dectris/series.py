@@ -72,7 +72,9 @@ class Arming(msgspec.Struct):
 class Lateness:
     """An image's delay is its arrival less its timestamp, less the smallest such offset so far."""
 
-    def __init__(self, allowed_s: float) -> None:
+    def __init__(self, allowed_s: float, midway: bool) -> None:
+        """`midway`: the series began before this gateway did, so its first images may have waited any time."""
+        self._midway = midway
         self.below, self.worst_s = 0, 0.0
         self._allowed_s = allowed_s
         self._offset_s = self._believed_offset_s = math.inf
@@ -84,7 +86,7 @@ class Lateness:
             return
         drift_s = _CLOCK_DRIFT * (now - self._seen_at)
         self._offset_s = min(self._offset_s + drift_s, now - times_s[1])
-        if math.isinf(self._believed_offset_s):
+        if math.isinf(self._believed_offset_s) and not self._midway:
             self._believed_offset_s = self._offset_s
         self._believed_offset_s += drift_s
         delay_s = now - max(times_s[0], self._newest_s) - self._offset_s
@@ -183,7 +185,8 @@ class SeriesBook:
         return entry
 
     def _add(self, arming: Arming, now: float) -> _Entry:
-        self._entries.append(_Entry(arming, Lateness(self._allowed_s), now, now, arming.first_frame))
+        lateness = Lateness(self._allowed_s, midway=math.isinf(now) or arming.first_frame > 0)
+        self._entries.append(_Entry(arming, lateness, now, now, arming.first_frame))
         if len(self._entries) > MAX_SERIES:
             del self._entries[0]
             self._listed = max(self._listed - 1, 0)
