@@ -27,16 +27,44 @@ the whole epoch. The finished hash prefix still defines remote *coverage*, where
 
 A lower limit is held back by slow successes and an upper one by slow failures, so each picks its own prefix.
 
+## The options, measured
+
+`python -m experiments.sample_designs` plays 308 changes of each kind through the real fold and scheduler, with 1,024 slots.
+Times are median / p99 in seconds to the verdict on yield. The last columns are no-effect changes that ever got a direction,
+when one outcome takes ten times as long as the other.
+
+| The estimate rests on | Twofold hits | Twofold indexing rate | Slow failures | Slow successes |
+|---|---|---|---|---|
+| Whatever has finished | 0.73 / 3.03, all with a wrong call | 2.48 / 5.18, a third with one | 100% | 100% |
+| Only the unbroken finished prefix | 2.13 / 5.73 | 3.08 / 5.93 | 0.0% | 0.3% |
+| Limits over all that was sent | 2.43 / 4.58 | 4.68 / 9.53 | 0.0% | 0.0% |
+| **Limits over the best prefix** | 1.18 / 2.48 | 2.03 / 3.33 | 0.0% | 1.3% |
+
+We considered comparing the share that has succeeded by the same age in both epochs, which would not wait for failures at
+all. It holds only while indexing takes equally long in both, which a brown-out or a busier centre breaks. We did not build it.
+
 ## How credits shaped it
 
 Credit only moves a queue upstream, and the detector cannot wait. So the scheduler has no queue at all: the backlog is
 the hits without an outcome, and the choice is made when a broker has room. Credit is counted for each priority against
 what is outstanding at that priority or above. Backfill can therefore fill every slot, and a new epoch still finds its
-whole credit free. The steady sample is a share of the credit (30%) and not a rate, so it needs no estimate of what a hit
-costs.
+whole credit free. The steady sample is a share of the credit and not a rate, so it needs no estimate of what a hit costs.
+A share of the credit is not a share of the slots, though: with a fast indexer most of the credit only covers the round
+trip. So backfill earns a fixed number of places at each higher priority for every hit sent there.
+
+We expected urgency to matter most. It does not: with 1,024 slots the steady share alone gave 1.18 / 2.58 s, because the wait
+is for slow failures and not for slots. With 128 slots it does (112 changes): 1.33 / 3.18 s against 1.68 / 3.43 s. What
+counts is that a new epoch never queues behind an old one; see [fifo.md](fifo.md).
 
 ## What went wrong on the way
 
+- Tickets die with their ledger. A successor took the outcomes that it found for a fair sample, which is the first row of
+  the table again. We saw this by reading, before any run did. Saving the tickets would put a write on the path of every
+  hit. But the predecessor kept to the hash order, so an answered hit proves that all before it in its slice were sent: the
+  successor counts those as unanswered, and sends them first. With a failover in the first two seconds of each of 1,008
+  no-effect changes, and slow failures, 0.4% got a false verdict.
+- Choosing the best prefix is itself a look at the data. With slow successes, the upper limit sometimes chose a dozen hits
+  that had all failed quickly, and that made most of the 1.3% in the table. A prefix now has at least 40 hits.
 - The first point estimate divided the indexed hits by the answered ones. The limits were right, but the value read
   1.0 while only the quick successes were back. Unanswered hits now count at the rate of the settled prefix.
 - With no hits at all there was no indexing rate, and so no yield and no verdict on it: moving the jet out of the beam

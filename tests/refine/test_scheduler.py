@@ -3,6 +3,7 @@
 from collections import Counter
 
 import numpy as np
+import pytest
 
 from beamloop.refine.protocol import Priority
 from beamloop.refine.review import Review
@@ -33,17 +34,26 @@ def test_a_new_epoch_gets_the_whole_credit_although_backfill_has_filled_it():
     assert sizes(scheduler.choose(1000, IDLE | {Priority.BACKFILL: 1000})) == {(1, Priority.URGENT): 1000}
 
 
-def test_backfill_gets_a_share_even_while_a_verdict_waits():
-    review, scheduler, _ = behind_a_backlog()
-    Hand(review, 1, 100_000).capture(flags(0.6, 2))
-    sent = sizes(order for _ in range(50) for order in scheduler.choose(100, IDLE))
-    assert sum(sent.values()) == 5000
-    assert 200 < sent[0, Priority.URGENT] < 300
-
-
 def test_once_the_hurry_is_over_the_current_epoch_keeps_a_share_and_backfill_takes_the_rest():
     _, scheduler, _ = behind_a_backlog()
-    assert sizes(scheduler.choose(1000, IDLE)) == {(0, Priority.SAMPLE): 300, (0, Priority.BACKFILL): 700}
+    assert sizes(scheduler.choose(1000, IDLE)) == {(0, Priority.SAMPLE): 400, (0, Priority.BACKFILL): 600}
+
+
+@pytest.mark.parametrize(
+    ("seconds", "priority", "share"), [(1, Priority.URGENT, 0.05), (8, Priority.SAMPLE, 0.25)]
+)
+def test_backfill_gets_its_share_of_a_centre_that_frees_one_slot_at_a_time(seconds, priority, share):
+    review, scheduler, _ = behind_a_backlog()
+    hand = Hand(review, 1, 100_000)
+    hand.capture(flags(0.6, seconds))
+    hand.answer([frame for index in range(20) for frame in hand.sample.take(index, 40)])
+    full = {Priority.URGENT: 10, Priority.SAMPLE: 4}[priority]
+    busy = [IDLE | {Priority.BACKFILL: 10, priority: full - freed} for freed in (0, 1) * 400]
+    sent = sizes(order for outstanding in busy for order in scheduler.choose(10, outstanding))
+    assert sent == {
+        (0, priority): pytest.approx(400 * share, abs=1),
+        (1, priority): pytest.approx(400 * (1 - share), abs=1),
+    }
 
 
 def test_a_reference_with_a_thin_sample_is_as_urgent_as_the_new_epoch():

@@ -8,6 +8,7 @@ from bisect import bisect_left, insort
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -38,6 +39,7 @@ class Report:
 
 
 class _Checkpoint(msgspec.Struct, frozen=True):
+    version: Literal[1]  # Raise it when a tally, the evidence or a grid of wander changes.
     steady: bool
     evidence: bytes
     verdict: Verdict
@@ -65,7 +67,7 @@ class Review:
         if number not in self.samples:
             self.samples[number] = sample = Sample(book)
             self._enter(number, book.epoch.kind == "steady")
-            known = self._restored.pop(number, _Checkpoint(False, b"", Verdict()))
+            known = self._restored.pop(number, _Checkpoint(1, False, b"", Verdict()))
             tallies = np.frombuffer(known.tallies, TALLY)[: len(book.slices)]
             sample.adopt(tallies, np.frombuffer(known.covered, np.int32)[: len(tallies)])
         self.samples[number].book = book
@@ -140,7 +142,7 @@ class Review:
 
     def checkpoint(self, number: int) -> bytes:
         saved = self._restored.get(number) or _Checkpoint(
-            self._is_steady(number), self._weighed(number).encode(), self.last_verdict(number)
+            1, self._is_steady(number), self._weighed(number).encode(), self.last_verdict(number)
         )
         if sample := self.samples.get(number):
             saved = replace(saved, tallies=sample.tallies.tobytes(), covered=sample.covered().tobytes())

@@ -5,7 +5,7 @@ urgency:
 
 1. the current epoch until its verdict is settled, and the epoch that it is compared with if that one's sample is thin;
 2. a steady sample of the current epoch, spread evenly over its slices;
-3. backfill, oldest first. It also gets a small share of the urgent work, so that no run of changes can starve it.
+3. backfill, oldest first. It also gets a share at each of those priorities, so that nothing can starve it.
 """
 
 import heapq
@@ -21,8 +21,8 @@ from beamloop.refine.sample import Sample
 # Of beam time. A change that has not shown by then is small, and more hits would not hurry it.
 URGENT_S = 6.0
 ENOUGH_HITS = 600  # A sample of this size knows an indexing rate to a few percent.
-STEADY_SHARE = 0.3  # Of the credit.
-URGENT_FOR_ONE_BACKFILL = 19
+STEADY_SHARE = 0.4  # Of the credit.
+BACKFILL_FOR_ONE_HIT = {Priority.URGENT: 1 / 19, Priority.SAMPLE: 1 / 3}
 RECENT_SLICES = 2400  # Older slices of a long epoch are left to backfill.
 SLICES_AT_ONCE = 16  # The most slices that one choice reads.
 
@@ -36,7 +36,7 @@ class Order(NamedTuple):
 class Scheduler:
     def __init__(self, review: Review) -> None:
         self._review = review
-        self._backfill_owed = 0.0
+        self._backfill_owed = dict.fromkeys(BACKFILL_FOR_ONE_HIT, 0.0)
 
     def choose(
         self, credit: int, outstanding: Mapping[Priority, int], stalled: Container[int] = ()
@@ -52,18 +52,14 @@ class Scheduler:
         urgent += _size(orders)
         focus = self.urgent_epochs()
         for place, number in enumerate(focus):
-            room = (credit - urgent) // (len(focus) - place)
-            owed = self._backfill(min(int(self._backfill_owed), room), Priority.URGENT, stalled)
-            self._backfill_owed %= 1
-            frames = _spread(self._review.samples[number], room - _size(owed))
-            self._backfill_owed += len(frames) / URGENT_FOR_ONE_BACKFILL
-            orders += [Order(number, frames, Priority.URGENT), *owed]
-            urgent += len(frames) + _size(owed)
+            orders += self._sample(
+                number, (credit - urgent) // (len(focus) - place), Priority.URGENT, stalled
+            )
+            urgent = outstanding[Priority.URGENT] + _size(orders)
         if (current := self._current()) is not None and current not in focus:
             room = min(credit - urgent, max(round(STEADY_SHARE * credit), 1)) - sampled
-            frames = _spread(self._review.samples[current], room)
-            orders.append(Order(current, frames, Priority.SAMPLE))
-            sampled += len(frames)
+            steady = self._sample(current, room, Priority.SAMPLE, stalled)
+            orders, sampled = orders + steady, sampled + _size(steady)
         orders += self._backfill(credit - urgent - sampled - backfilled, Priority.BACKFILL, stalled)
         return [order for order in orders if order.frames]
 
@@ -101,6 +97,14 @@ class Scheduler:
                 frames = self._review.samples[number].take_inherited(room - _size(orders))
                 orders.append(Order(number, frames, Priority.URGENT))
         return orders
+
+    def _sample(self, number: int, room: int, priority: Priority, stalled: Container[int]) -> list[Order]:
+        """Hits of one epoch, and the backfill that the last ones have earned."""
+        due = max(min(int(self._backfill_owed[priority]), room), 0)
+        backfill = self._backfill(due, priority, stalled)
+        frames = _spread(self._review.samples[number], room - _size(backfill))
+        self._backfill_owed[priority] += len(frames) * BACKFILL_FOR_ONE_HIT[priority] - due
+        return [Order(number, frames, priority), *backfill]
 
     def _backfill(self, room: int, priority: Priority, stalled: Container[int]) -> list[Order]:
         orders: list[Order] = []

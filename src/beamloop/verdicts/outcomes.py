@@ -28,6 +28,7 @@ from beamloop.verdicts.wander import CRYSTALS, Floats
 # Hits in the order of sending, from the first that is unanswered. Their outcomes are not in the tallies.
 SENT = np.dtype([("slice", "<i4"), ("status", "u1"), ("usable", "?"), ("resolution", "<u2")], align=True)
 
+MIN_PREFIX = 40  # A shorter one would be chosen only for a lucky run of quick outcomes.
 MIN_CRYSTALS = 8  # Fewer have no median worth showing.
 RESOLUTION_WANDER = 0.15  # Resolution wanders on the same grid as the indexing rate, scaled by this.
 
@@ -163,7 +164,8 @@ def _best_lengths(sent: Table, answered: float, indexed: float, deviations: floa
     for place in range(len(sent)):
         finished += sent[place]["status"] != _NONE
         successes += sent[place]["status"] == _INDEXED
-    rate = (successes + 1) / (finished + 2)
+    # What has finished may be all of one kind, so it is only a hint.
+    rate = min(max((successes + 1) / (finished + 2), 0.25), 0.75)
     spread = deviations * np.sqrt(rate * (1 - rate))
     # What an unanswered hit costs each of the three, on the scale of one limit's counting error.
     prices = (rate, 0.5, 1 - rate)
@@ -171,7 +173,7 @@ def _best_lengths(sent: Table, answered: float, indexed: float, deviations: floa
     for length in range(len(sent) + 1):
         unanswered += length > 0 and sent[length - 1]["status"] == _NONE
         size = answered + length
-        if size > unanswered:
+        if size > unanswered and (size >= MIN_PREFIX or length == len(sent)):
             for goal in range(3):
                 cost = spread / np.sqrt(size) + (3 + prices[goal] * unanswered) / size
                 if cost <= costs[goal]:
