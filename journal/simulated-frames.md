@@ -38,6 +38,11 @@ Two changes went in together, so their shares are not known: the socket now take
 makes a block with one gather and one kernel. A blank frame is now copied, and still costs 6 microseconds; a hit costs 114. A
 lone blank frame, which is what a 2048 x 2048 block is, is sent straight from the pool.
 
+At 60% hits, rendering still cost half as much as reducing. Solving a row of columns without branches, so that it vectorises,
+took a pattern from 95 to 59 microseconds. Drawing a spot's photons by the Cornish-Fisher formula, in place of inverting the
+distribution, took them from 53 to 17. A hit now costs 63. The background stays exactly Poisson, because its tail decides the
+false peaks.
+
 A test with a small centred cell then found spots 0.0031 per angstrom from their lattice points. Asked for 150 spots, the
 search had widened its shell around the sphere until it had them. The shell now stops at 0.002, and such a crystal shows
 fewer spots.

@@ -127,6 +127,28 @@ def _orient(basis: Image, spread: float, turned: Image, reciprocal: Image) -> fl
     return abs(volume)
 
 
+@kernel(fastmath=True)
+def _crossings(star: Image, h: int, wave_number: float, nearest: Image, misses: Image) -> None:
+    """For each k about 0, the two l at which (h, k, l) comes closest to the Ewald sphere, and by how much each misses.
+
+    The outgoing ray is p + l c*, and has the incoming ray's length at the two roots of a quadratic.
+    """
+    bx, by, bz, cx, cy, cz = star[1, 0], star[1, 1], star[1, 2], star[2, 0], star[2, 1], star[2, 2]
+    ax, ay, az = h * star[0, 0], h * star[0, 1], h * star[0, 2] + wave_number
+    square, columns = cx * cx + cy * cy + cz * cz, nearest.shape[1]
+    for side in range(2):
+        sign, side_nearest, side_misses = 2.0 * side - 1, nearest[side], misses[side]
+        for column in range(columns):
+            k = np.int32(column - columns // 2)
+            px, py, pz = ax + k * bx, ay + k * by, az + k * bz
+            along = px * cx + py * cy + pz * cz
+            discriminant = along * along - square * (px * px + py * py + pz * pz - wave_number**2)
+            root = math.sqrt(abs(discriminant))
+            exact = (sign * root - along) / square
+            side_nearest[column] = whole = np.rint(exact)
+            side_misses[column] = abs(whole - exact) * max(root, square) / wave_number + (discriminant <= 0)
+
+
 @kernel()
 def _near_sphere(
     turned: Image, star: Image, absent: Image, exposure: Exposure, width: float, found: Image
@@ -135,34 +157,26 @@ def _near_sphere(
     wave_number, q_max = exposure.wave_number, exposure.q_max
     h_max = int(q_max * math.sqrt(turned[0, 0] ** 2 + turned[0, 1] ** 2 + turned[0, 2] ** 2))
     k_max = int(q_max * math.sqrt(turned[1, 0] ** 2 + turned[1, 1] ** 2 + turned[1, 2] ** 2))
-    cx, cy, cz = star[2, 0], star[2, 1], star[2, 2]
-    square = cx * cx + cy * cy + cz * cz
-    count = 0
+    columns, count = 2 * k_max + 1, 0
+    nearest, misses = np.empty((2, columns)), np.empty((2, columns))
     for h in range(-h_max, h_max + 1):
-        for k in range(-k_max, k_max + 1):
-            # The outgoing ray is p + l c*. It has the incoming ray's length at two values of l.
-            px, py = h * star[0, 0] + k * star[1, 0], h * star[0, 1] + k * star[1, 1]
-            pz = h * star[0, 2] + k * star[1, 2] + wave_number
-            along = px * cx + py * cy + pz * cz
-            discriminant = along * along - square * (px * px + py * py + pz * pz - wave_number**2)
-            if discriminant <= 0:
-                continue
-            root = math.sqrt(discriminant)
-            for side in (-1.0, 1.0):
-                exact = (side * root - along) * (1 / square)
-                whole = np.rint(exact)
-                miss = abs(whole - exact) * max(root, square) * (1 / wave_number)
-                if miss > width:
+        _crossings(star, h, wave_number, nearest, misses)
+        for side in range(2):
+            for column in range(columns):
+                if misses[side, column] > width:
                     continue
-                x, y, z = px + whole * cx, py + whole * cy, pz + whole * cz
+                k, last = column - k_max, nearest[side, column]
+                x = h * star[0, 0] + k * star[1, 0] + last * star[2, 0]
+                y = h * star[0, 1] + k * star[1, 1] + last * star[2, 1]
+                z = h * star[0, 2] + k * star[1, 2] + last * star[2, 2] + wave_number
                 q_squared = x * x + y * y + (z - wave_number) ** 2
-                if z <= 0 or q_squared > q_max**2 or absent[_residue(h), _residue(k), _residue(int(whole))]:
+                if z <= 0 or q_squared > q_max**2 or absent[_residue(h), _residue(k), _residue(int(last))]:
                     continue
-                rank = miss * math.exp(q_squared * exposure.d_min_a**2) / (0.5 + 0.5 * np.random.random())
-                if rank <= width and count < len(found):
+                brightness = math.exp(-q_squared * exposure.d_min_a**2) * (0.5 + 0.5 * np.random.random())
+                if misses[side, column] <= width * brightness and count < len(found):
                     found[count, 0] = x / z * exposure.distance_pixels
                     found[count, 1] = y / z * exposure.distance_pixels
-                    found[count, 2] = rank
+                    found[count, 2] = misses[side, column] / brightness
                     count += 1
     return count
 
@@ -202,9 +216,10 @@ def _pattern(
             count = first
             left = _near_sphere(bases[lattice], star, absent, exposure, width, found)
             while left and count < first + wanted:
-                best = 0
+                best, lowest = 0, np.inf
                 for candidate in range(left):
-                    best = candidate if found[candidate, 2] < found[best, 2] else best
+                    if found[candidate, 2] < lowest:
+                        best, lowest = candidate, found[candidate, 2]
                 x, y = found[best, 0], found[best, 1]
                 left -= 1
                 for column in range(3):

@@ -23,7 +23,8 @@ LATER_PEDESTAL_ADU = 14500.0
 STAGE_CODES = (0x0000, 0x4000, 0xC000)
 FIRST_STAGE_PHOTONS = 25.0
 _ADC_MAX = 0x3FFF
-_NORMAL = ndtri((np.arange(1 << 12) + 0.5) / (1 << 12)).astype(np.float32)
+# Twelve random bits index a unit normal draw.
+NORMAL = ndtri((np.arange(1 << 12) + 0.5) / (1 << 12)).astype(np.float32)
 
 
 class Sensor:
@@ -82,7 +83,7 @@ class Sensor:
     def digitise(self, photons: Image, random: np.random.Generator) -> Image:
         words = np.empty(self.shape, self.dtype)
         draws = random.integers(0, 1 << 16, words.size, np.uint16)
-        noise = _NORMAL * np.float32(self.detector.read_noise_adu)
+        noise = NORMAL * np.float32(self.detector.read_noise_adu)
         _digitise(words.ravel(), photons.ravel(), draws, noise, *self.response())
         words.ravel()[self._masked] = self._junk
         return words

@@ -5,29 +5,21 @@ import math
 import numpy as np
 
 from beamloop.science.jit import kernel
-from beamloop.sim.physics.sensor import Image
+from beamloop.sim.physics.sensor import NORMAL, Image
 
 SIGMA_PIXELS = 0.7
-_NORMAL_ABOVE_PHOTONS = 16
 
 
-@kernel()
-def _poisson(mean: float) -> int:
-    """Exact for a small mean, and right in mean and variance for a large one. It costs a third of numpy's."""
-    if mean > _NORMAL_ABOVE_PHOTONS:
-        return max(int(mean + math.sqrt(mean) * np.random.randn() + 0.5), 0)
-    count, term, left = 0, math.exp(-mean), np.random.random()
-    while left > term > 0:
-        left -= term
-        count += 1
-        term *= mean / count
-    return count
+@kernel(inline="always")
+def _poisson(mean: float, normal: float) -> int:
+    """The Cornish-Fisher approximation. It has no branches, and is close from a mean of about one."""
+    return int(mean + math.sqrt(mean) * normal + (normal * normal - 1) / 6 + 0.5)
 
 
-@kernel()
+@kernel(fastmath=True)
 def scatter_photons(seed: int, spots: Image, rows: int, columns: int) -> tuple[Image, Image]:
     """Draw the photons of these (fs, ss, photons) spots: flat pixel numbers, and how many land on each."""
-    np.random.seed(seed)
+    state = np.uint64(seed)
     pixels, photons = np.empty(25 * len(spots), np.int64), np.empty(25 * len(spots), np.int32)
     across = np.empty(5)
     count = 0
@@ -40,8 +32,10 @@ def scatter_photons(seed: int, spots: Image, rows: int, columns: int) -> tuple[I
             down = math.exp(-0.5 * ((row - ss) / SIGMA_PIXELS) ** 2) / (2 * math.pi * SIGMA_PIXELS**2)
             for column in range(max(left, 0), min(left + 5, columns)):
                 mean = spots[spot, 2] * down * across[column - left]
-                landed = _poisson(mean) if mean > 0.2 else 0
-                if landed:
-                    pixels[count], photons[count] = row * columns + column, landed
-                    count += 1
+                state = state * np.uint64(6364136223846793005) + np.uint64(
+                    1442695040888963407
+                )  # Knuth's generator.
+                pixels[count] = row * columns + column
+                photons[count] = _poisson(mean, NORMAL[state >> np.uint64(52)])
+                count += (mean > 0.2) & (photons[count] > 0)
     return pixels[:count], photons[:count]
