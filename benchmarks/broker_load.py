@@ -3,7 +3,8 @@
     python -m benchmarks.broker_load [--workers 1000] [--rate 21000] [--cost-s 0.002] [--slots 64]
 
 The brokers are real, each in its own process. The workers are real, many to a process, around an indexer that sleeps
-for a log-normal time. Hits come at `--rate` (35 kHz at 60% hits), a third at each priority, and every answer is checked.
+for a log-normal time. Hits come at `--rate` (35 kHz at 60% hits), a third at each priority.
+Every answer is checked.
 """
 
 import argparse

@@ -19,7 +19,7 @@ def compressed(frame, encoding):
 
 @pytest.mark.parametrize("encoding", ["bslz4", "lz4"])
 @pytest.mark.parametrize("dtype", ["u1", "u2", "u4", "u8"])
-@pytest.mark.parametrize("shape", [(1, 7), (64, 128), (101, 203)])
+@pytest.mark.parametrize("shape", [(1, 7), (64, 128), (101, 203), (512, 512), (517, 1031)])
 def test_chunks_from_hdf5_filters_are_expanded_exactly(encoding, dtype, shape):
     random = np.random.default_rng(0)
     for frame in random.poisson(0.3, shape), random.integers(0, np.iinfo(dtype).max, shape, dtype):

@@ -24,6 +24,7 @@ from beamloop.refine.protocol import (
 )
 
 MAX_TRIES = 3
+_HITS_A_PACKET = 8  # For a worker with that many slots. Packets, not hits, are what a broker pays for.
 # Work held beyond a round trip. It covers the scheduler's pace, and is all that a new hit can queue behind.
 HOLD_S = 0.15
 # A worker is slow, and a lease overdue, at this many times the usual cost of a hit, plus the slack.
@@ -144,7 +145,8 @@ class Broker:
             for turns, level in pools:
                 while queue and turns:
                     worker, _ = turns.popitem(last=False)
-                    share = min(worker.room(level), -(-len(queue) // (len(turns) + 1)))
+                    even = max(-(-len(queue) // (len(turns) + 1)), min(worker.credit.slots, _HITS_A_PACKET))
+                    share = min(even, worker.room(level), len(queue))
                     self._lease(worker, [queue.popitem(last=False)[1] for _ in range(share)], now)
 
     def hedge(self, now: float) -> None:

@@ -20,6 +20,8 @@ Bytes = npt.NDArray[np.uint8]
 
 _HEADER = struct.Struct(">QI")
 _LARGEST_FRAME_BLOCK = 4 << 20
+# Decoded at a time. A second buffer of a frame's size would cost more in page faults than all the decoding.
+_PIECE_BYTES = 512 << 10
 _LZ4_FRAME_HEADER = np.frombuffer(
     bytes.fromhex("04224d18607073"), np.uint8
 )  # Independent blocks of up to 4 MiB.
@@ -62,15 +64,22 @@ def _bslz4(body: Bytes, size: int, block_bytes: int, element_bytes: int) -> Byte
     if block_bytes % (8 * element_bytes) or block_bytes > _LARGEST_FRAME_BLOCK:
         raise ValueError(f"its blocks have {block_bytes} bytes")
     loose = size % (8 * element_bytes)  # The last few elements follow as they are.
-    # With little-endian lengths, the thousands of blocks are one LZ4 frame: a single call, made without the GIL.
+    # With little-endian lengths, the thousands of blocks are one LZ4 frame, and take only a few calls.
     frame = np.concatenate([_LZ4_FRAME_HEADER, body[: len(body) - loose], np.zeros(4, np.uint8)])
     _swap_lengths(frame[len(_LZ4_FRAME_HEADER) : -4])
-    context = lz4.frame.create_decompression_context()
-    planes, used, ended = lz4.frame.decompress_chunk(context, frame, max_length=size + 1)
-    if len(planes) != size - loose or used != len(frame) or not ended:
-        raise ValueError("its blocks add up to another size")
-    pixels = np.empty(size, np.uint8)
-    _unshuffle(np.frombuffer(planes, np.uint8), block_bytes, element_bytes, pixels)
+    context, rest = lz4.frame.create_decompression_context(), frame.data
+    pixels, piece_bytes = np.empty(size, np.uint8), max(_PIECE_BYTES // block_bytes, 1) * block_bytes
+    ended = False
+    for start in range(0, size - loose + 1, piece_bytes):
+        planes, used, ended = (
+            lz4.frame.decompress_chunk(context, rest, piece_bytes) if rest else (b"", 0, ended)
+        )
+        if len(planes) != min(piece_bytes, size - loose - start):
+            raise ValueError("its blocks add up to another size")
+        _unshuffle(np.frombuffer(planes, np.uint8), block_bytes, element_bytes, pixels[start:])
+        rest = rest[used:]
+    if len(rest) or not ended:
+        raise ValueError("its last block is cut or overlong")
     pixels[size - loose :] = body[len(body) - loose :]
     return pixels
 
