@@ -14,7 +14,7 @@ it may not have counted yet.
 One 8 MiB chunk is under way at a time, with no other throttle. On the first run of `benchmarks/storage_repair.py`,
 3.6 GB were back to two copies in 7.2 s, while saving kept a p99 of 34 ms. So no rate limit was added.
 
-A test with a disk that could write but not read stayed at one copy for ever: its peers repaired the lost batches onto
+A test with a disk that could write but not read stayed at one copy: its peers repaired the lost batches onto
 that same disk. A failed read now takes the node out of service until a test file can be read back.
 
 ## What to delete at the edge
@@ -25,6 +25,17 @@ depend on the ledger, and an empty ledger on the link. On simulated frames of 25
 Trimming needs one fact, from the archive, and a backlog of unindexed hits can never fill a disk with pixels.
 
 The price is that an edge folder grows by those few percent for as long as it is used.
+
+## A loss that the fault matrix found
+
+The first version trimmed as soon as it was allowed to, kept 512 MiB, and scrubbed at a fixed 100 MB/s. In a drill, bits
+were flipped on one archive node and the other was wiped 45 s later. The scrub had not come round, the edge had trimmed,
+and 24 to 31 acknowledged frames had no copy left. Our own seeds had missed it, because they damage and wipe the *same*
+disk, and virtual disks are small enough to scrub at once.
+
+Two guesses were wrong: that free space at the edge is worth having, and that a fixed scrub rate suits every disk. Now
+archived pixels stay until half of the space is used, so the archive can pull them again, and the scrub takes a quarter
+of the time, however much that reads.
 
 ## Failed syncs
 

@@ -73,3 +73,20 @@ def test_the_archive_gives_rows_back_when_every_edge_disk_is_lost():
     holdings = site.world.run(story())
     assert site.fewest_copies(whole=False) >= 2
     assert all(one.batches <= one.archived for one in holdings.values())
+
+
+def test_pixels_that_the_archive_loses_are_pulled_again_while_the_edge_has_room_to_keep_them():
+    site = Site(archives=2, disk_gib=16 / 1024, hit_bytes=16_000)
+
+    async def story():
+        await site.start()
+        await site.beam(5)
+        await asyncio.sleep(3)
+        site.world.disks["archive0"].flip_bits(site.world.random, 10)
+        site.world.wipe("archive1")
+        assert site.fewest_copies(site.archives) == 0
+        site.world.start("archive1")
+        await asyncio.sleep(10)
+
+    site.world.run(story())
+    assert site.fewest_copies(site.archives) == site.fewest_copies() == 2

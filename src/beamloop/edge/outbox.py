@@ -9,6 +9,7 @@ from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from beamloop.edge.backlog import Backlog
 from beamloop.edge.packing import Pixels
 from beamloop.model.records import Table
 
@@ -57,6 +58,7 @@ class Outbox:
         self._fresh: OrderedDict[int, Block] = OrderedDict()  # Never sent.
         self._again: OrderedDict[int, Block] = OrderedDict()  # To be sent again. These go first.
         self._latency_s = 0.0
+        self._backlog = Backlog(window_s)
 
     @property
     def patience_s(self) -> float:
@@ -87,9 +89,13 @@ class Outbox:
         queue = self._again if self._again and not channel.overdue else self._fresh
         if not queue:
             return None
-        block = next(iter(queue.values()))
+        block, newest = next(iter(queue.values())), next(reversed(queue.values()))
         if rank > best and now - block.offered_at < SPILL_AFTER_S:
             return None
+        if queue is self._fresh and self._backlog.newest_first(
+            now - block.offered_at, now - newest.offered_at, now
+        ):
+            block = newest
         del queue[block.ticket]
         channel.unanswered[block.ticket] = now
         return block
@@ -101,6 +107,7 @@ class Outbox:
             waited_s = self.patience_s if sent_at is None else now - sent_at
             self._latency_s += 0.05 * (waited_s - self._latency_s)
         channel.overdue.discard(ticket)
+        self._backlog.saved(now)
         return self._remove(ticket)
 
     def refused(self, channel: Channel, ticket: int, now: float) -> None:
@@ -137,6 +144,7 @@ class Outbox:
             if now - oldest.offered_at <= self._window_s and self._held_bytes <= self._max_bytes:
                 break
             self._remove(oldest.ticket)
+            self._backlog.aged_out(now)
             dropped.append(oldest)
         return dropped
 

@@ -22,7 +22,9 @@ from beamloop.net.inbox import Inbox
 log = logging.getLogger(__name__)
 
 MAX_WAITING_PACKETS = 256  # Beyond this, the socket is not read.
-_DRAINED_BYTES = 16 << 20
+# Queues are short, so that a frame that has been sent is soon reduced, and one that has not can still go elsewhere.
+_DRAINED_BYTES = 2 << 20
+_SOCKET_BUFFER_BYTES = 512 << 10
 _LINGER_S = 1.0
 _MAX_PIECES = 1024  # Linux's IOV_MAX.
 
@@ -32,6 +34,8 @@ class ThreadedConnection:
         sock.setblocking(True)
         # These connections stay inside the hutch, where BBR's pacing only costs time. Reno is always permitted.
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+        for option in (socket.SO_SNDBUF, socket.SO_RCVBUF):
+            sock.setsockopt(socket.SOL_SOCKET, option, _SOCKET_BUFFER_BYTES)
         self._socket, self._peer, self._digest = sock, peer, digest
         self._loop = asyncio.get_running_loop()
         self._inbox = Inbox()

@@ -171,11 +171,22 @@ class Log:
         if self.open_segment in old:
             self.open_segment = None
         self.space.used_bytes = sum(one.size_bytes for one in self.segments)
-        self.batches = BatchSet.union(one.batches for one in self.segments)
-        self.whole = BatchSet.union(one.whole for one in self.segments)
+        self._recount(BatchSet.union(one.batches for one in old))
+        for one in new:
+            self.batches.update(one.batches)
+            self.whole.update(one.whole)
 
     def new_name(self, place: int) -> str:
         return files.segment_name(place, self.host.random.getrandbits(64))
+
+    def _recount(self, doubtful: BatchSet) -> None:
+        """Some segment no longer holds these, but another may."""
+        self.batches -= doubtful
+        self.whole -= doubtful
+        for one in self.segments:
+            if one.batches.overlaps(doubtful):
+                self.batches.update(one.batches)
+                self.whole.update(one.whole)
 
     def _holds(self, batch: Batch) -> bool:
         return batch.header.id in (self.whole if batch.header.whole else self.batches)
@@ -235,7 +246,7 @@ class Log:
         segment.unindexed = entries[~np.isin(entries["offset"], damaged["offset"])]
         segment.batches, segment.whole, segment.pixel_bytes = BatchSet(), BatchSet(), 0
         segment.include(segment.unindexed)
-        self.exchange([], [])
+        self._recount(files.ids_of(damaged))
 
     def _set_aside(self, segment: Segment, error: Exception) -> None:
         if segment in self.segments:

@@ -10,19 +10,17 @@ GROUP_TABLE_BYTES = 32 << 20
 SMALL_BYTES = 2 << 20
 
 
-def to_trim(segments: Sequence[Segment], archived: BatchSet, kept_pixel_bytes: int) -> list[Segment]:
-    """The oldest whose every batch the archive holds twice. The newest `kept_pixel_bytes` stay, for viewers."""
-    safe = [
-        one for one in segments if one.pixel_bytes and one.whole.overlaps(archived) and one.whole <= archived
-    ]
-    spare_bytes = sum(one.pixel_bytes for one in safe) - kept_pixel_bytes
-    group, table_bytes = [], 0
-    for segment in safe[:GROUP_SEGMENTS]:
-        if spare_bytes <= 0 or table_bytes > GROUP_TABLE_BYTES:
+def to_trim(segments: Sequence[Segment], archived: BatchSet, excess_bytes: int) -> list[Segment]:
+    """The oldest whose every batch the archive holds twice, as far as it takes to free `excess_bytes`."""
+    group: list[Segment] = []
+    table_bytes = 0
+    for one in segments:
+        if excess_bytes <= 0 or table_bytes > GROUP_TABLE_BYTES or len(group) == GROUP_SEGMENTS:
             break
-        group.append(segment)
-        spare_bytes -= segment.pixel_bytes
-        table_bytes += segment.size_bytes - segment.pixel_bytes
+        if one.pixel_bytes and one.whole.overlaps(archived) and one.whole <= archived:
+            group.append(one)
+            excess_bytes -= one.pixel_bytes
+            table_bytes += one.size_bytes - one.pixel_bytes
     return group
 
 
@@ -32,10 +30,12 @@ def to_merge(segments: Sequence[Segment]) -> list[Segment]:
     return small[:GROUP_SEGMENTS] if len(small) >= GROUP_SEGMENTS else []
 
 
-def pinned_bytes(segments: Sequence[Segment], archived: BatchSet) -> float:
+def pinned_bytes(segments: Sequence[Segment], unarchived: BatchSet) -> float:
     """About how much trimming could not free. The batches of one segment are taken to be of one size."""
-    total = float(sum(one.size_bytes for one in segments))
+    total = float(sum(one.size_bytes - one.pixel_bytes for one in segments))
     for one in segments:
-        if one.pixel_bytes and one.whole.overlaps(archived):
-            total -= one.pixel_bytes * len(one.whole & archived) / len(one.whole)
+        if one.pixel_bytes and one.whole.overlaps(unarchived):
+            total += one.pixel_bytes * (
+                1 if one.whole <= unarchived else len(one.whole & unarchived) / len(one.whole)
+            )
     return total

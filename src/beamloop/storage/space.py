@@ -8,7 +8,7 @@ from collections import deque
 
 MAX_SEGMENT_BYTES = 64 << 20
 MAX_RESERVE_BYTES = 512 << 20
-MAX_KEPT_PIXEL_BYTES = 512 << 20
+MAX_UNTRIMMED_BYTES = 64 << 30  # It bounds the number of segments, and so memory and the time to start.
 TREND_S = 10.0
 MOST_TIME_LEFT_S = 30 * 86400.0
 
@@ -36,9 +36,9 @@ class Space:
         return self._full() if self.room_bytes <= self.reserve_bytes else ""
 
     @property
-    def kept_pixel_bytes(self) -> int:
-        """How much of what the archive holds may stay here too."""
-        return max(0, min(MAX_KEPT_PIXEL_BYTES, self.room_bytes // 8 - self.reserve_bytes))
+    def excess_bytes(self) -> int:
+        """What should be trimmed, if it can be. Up to half of the space, archived pixels stay as spare copies."""
+        return self.used_bytes - min((self.used_bytes + self.room_bytes) // 2, MAX_UNTRIMMED_BYTES)
 
     @property
     def time_left_s(self) -> float:

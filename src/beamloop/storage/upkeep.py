@@ -43,7 +43,7 @@ class Upkeep:
     async def _check_disk(self) -> None:
         log, disk = self._log, self._host.disk
         log.space.free_bytes = await self._host.offload(disk.free_bytes)
-        log.space.observe(pinned_bytes(log.segments, self.archived), self._host.now())
+        log.space.observe(pinned_bytes(log.segments, log.whole - self.archived), self._host.now())
         if log.unreadable:
             await log.load()
         if log.disk_error:
@@ -60,7 +60,7 @@ class Upkeep:
                     self._log.cache_index(segment, entries)
 
     async def _trim(self) -> None:
-        while group := to_trim(self._closed(), self.archived, self._log.space.kept_pixel_bytes):
+        while group := to_trim(self._closed(), self.archived, self._log.space.excess_bytes):
             await self._rewrite(group, pixels=False)
             self.trimmed_bytes += sum(segment.pixel_bytes for segment in group)
             await self._check_disk()

@@ -1,0 +1,45 @@
+"""A lane's order of sending, against an edge of a given speed."""
+
+from collections import deque
+
+from beamloop.edge.outbox import Block, Channel, Outbox
+
+STEP_S, WINDOW_S, LATENCY_STEPS = 0.01, 5.0, 3
+
+
+def run(speed, seconds):
+    """One block a step is offered, and `speed(t)` can be sent. Returns the delay by time of offer, and the losses."""
+    outbox, channel = Outbox(WINDOW_S, 1), Channel(0, credit_bytes=1, troubled=False)
+    outbox.channels.append(channel)
+    delays_s, lost, allowance, under_way = {}, [], 0.0, deque([[]] * LATENCY_STEPS)
+    for step in range(round(seconds / STEP_S)):
+        now = step * STEP_S
+        outbox.add(Block(step, 1, None, None, 0, now))
+        for block in under_way.popleft():
+            if outbox.saved(channel, block.ticket, now):
+                delays_s[block.offered_at] = now - block.offered_at
+        lost += outbox.age_out(now)
+        sends, allowance = divmod(allowance + speed(now), 1)
+        under_way.append([block for _ in range(int(sends)) if (block := outbox.take(channel, now))])
+    return delays_s, lost
+
+
+def test_after_a_short_outage_new_frames_are_fresh_at_once_and_none_is_lost():
+    delays_s, lost = run(lambda t: 0 if t < 1 else 1.5, seconds=8)
+    assert not lost
+    assert max(delay_s for offered_at, delay_s in delays_s.items() if offered_at > 1) < 0.35
+
+
+def test_an_edge_that_only_just_keeps_up_loses_nothing_after_a_long_outage():
+    assert not run(lambda t: 0 if t < 4.5 else 1.05, seconds=30)[1]
+
+
+def test_an_outage_beyond_the_window_loses_only_what_it_must():
+    assert len(run(lambda t: 0 if t < 8 else 1.2, seconds=30)[1]) * STEP_S < 3.3
+
+
+def test_an_edge_that_is_too_slow_saves_all_that_it_can_and_saves_it_fresh():
+    delays_s, _ = run(lambda t: 0.6, seconds=30)
+    late = [delay_s for offered_at, delay_s in delays_s.items() if offered_at >= 20]
+    assert len(late) * STEP_S > 0.95 * 0.6 * 10
+    assert max(late) < 0.1
