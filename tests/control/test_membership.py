@@ -44,3 +44,12 @@ def test_a_lone_founder_gives_way_to_a_cluster_that_serves():
     lone = Standing("a", running=True, voters=1)
     assert first_step(lone, Standing("b", running=True, voters=2))[0] is Step.JOIN
     assert first_step(lone, Standing("b", running=True, voters=1))[0] is None
+
+
+def test_a_member_that_caught_up_by_snapshot_and_takes_no_clients_is_restarted_once():
+    membership, sponsor = Membership(0.0), [Standing("b", running=True, voters=3)]
+    own = Standing("a", running=True, has_disk=True, has_snapshot=True)
+    membership.took(Step.JOIN, 0.0)
+    assert membership.next_step(own, sponsor, 1.1) is Step.RESTART
+    membership.took(Step.RESTART, 1.1)
+    assert membership.next_step(own, sponsor, 3.0) is None

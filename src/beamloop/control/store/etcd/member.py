@@ -24,7 +24,7 @@ QUORUM_FRESH_S = 1.0
 
 
 class AdmitMember(Message, frozen=True):
-    """The sender has stopped its member. Replace it by one without a vote."""
+    """Replace the sender's member by one without a vote."""
 
     name: str
 
@@ -62,7 +62,13 @@ class OwnMember:
         quorate = process.running and database.without_quorum_s < QUORUM_FRESH_S
         voters = sum(not member.learner for member in self._members) if quorate else 0
         return Standing(
-            self._node.name, process.running, voters, database.doubted(), process.has_disk, database.revision
+            self._node.name,
+            process.running,
+            voters,
+            database.doubted(),
+            process.has_disk,
+            database.revision,
+            process.has_snapshot,
         )
 
     async def keep_running(self) -> NoReturn:
@@ -83,7 +89,7 @@ class OwnMember:
         while True:
             with suppress(BeamloopError):
                 for member in await self._change("list"):
-                    if member.learner and self._database.leads:
+                    if member.learner:
                         await self._change("promote", ID=str(member.id))
             await asyncio.sleep(LOOK_EVERY_S)
 
@@ -92,7 +98,11 @@ class OwnMember:
             raise Refused(f"{self._node.name} cannot admit {request.name} now.")
         async with self._admitting:
             await self._database.reach_quorum()
-            for member in await self._change("list"):
+            members = await self._change("list")
+            voters = [member.peer_urls[0] for member in members if not member.learner]
+            if url in voters and len(voters) <= 2:
+                raise Refused("Its vote is needed.")
+            for member in members:
                 if (
                     url not in member.peer_urls
                     and not member.learner
@@ -120,13 +130,18 @@ class OwnMember:
 
     async def _take(self, step: Step, others: list[Standing]) -> None:
         process, alone = self._process, {self._node.name: self._urls[self._node.name]}
+        await self._host.offload(process.check_disk)
+        # It asks before it stops its member, which may be a voter that the others need.
+        sponsor = sponsor_among(others) if step is Step.JOIN else None
+        admitted = sponsor and await self._peers.call(
+            sponsor.name, AdmitMember(self._node.name), MemberAdmitted
+        )
         await self._host.offload(process.stop)
         self._database.forget()
         self._members, self._database.usable = [], False
-        if step is Step.RESUME:
+        if step in (Step.RESUME, Step.RESTART):
             process.start(alone)
-        elif step is Step.JOIN and (sponsor := sponsor_among(others)):
-            admitted = await self._peers.call(sponsor.name, AdmitMember(self._node.name), MemberAdmitted)
+        elif admitted:
             await self._host.offload(process.wipe)
             process.start(admitted.members, "--initial-cluster-state=existing")
         elif process.has_disk and not self._founded_from_disk:

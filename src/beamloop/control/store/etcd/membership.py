@@ -33,10 +33,12 @@ class Standing(Message, frozen=True):
     doubted: bool = True
     has_disk: bool = False
     revision: int = 0  # The newest that this process has seen.
+    has_snapshot: bool = False
 
 
 class Step(Enum):
     JOIN = auto()
+    RESTART = auto()  # From the disk that this process has just filled.
     RESUME = auto()
     FOUND = auto()
 
@@ -50,11 +52,12 @@ class Membership:
     def __init__(self, now: float) -> None:
         self._no_quorum_since = self._own_quorum_at = now
         self._stepped_at = float("-inf")
-        self._resumed = False
+        self._resumed = self._joining = False
 
     def took(self, step: Step, now: float) -> None:
         self._stepped_at = now
         self._resumed = step is Step.RESUME
+        self._joining = step is Step.JOIN
 
     def next_step(self, own: Standing, others: list[Standing], now: float) -> Step | None:
         """`others` are those that answered."""
@@ -62,11 +65,14 @@ class Membership:
         if sponsor or not others:
             self._no_quorum_since, self._resumed = now, False
         if own.voters:
-            self._own_quorum_at = now
+            self._own_quorum_at, self._joining = now, False
         if now - self._stepped_at < LEAST_PAUSE_S:
             return None
         if own.voters:
             return Step.JOIN if own.voters < 2 and sponsor is not own else None
+        if self._joining and own.running and own.has_snapshot:
+            # A member whose announcement came back inside a snapshot misses it, and takes no clients for over 5 s.
+            return Step.RESTART
         if sponsor:
             stuck = now - max(self._stepped_at, self._own_quorum_at) > JOIN_PATIENCE_S
             return Step.JOIN if stuck or not own.running else None

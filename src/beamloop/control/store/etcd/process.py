@@ -55,6 +55,16 @@ class EtcdProcess:
     def has_disk(self) -> bool:
         return (self._data / "member" / "wal").is_dir()
 
+    @property
+    def has_snapshot(self) -> bool:
+        return any((self._data / "member" / "snap").glob("*.snap"))
+
+    def check_disk(self) -> None:
+        """Blocks, and raises `OSError`. A member that cannot write must not keep the others busy admitting it."""
+        with (self._folder / "probe").open("wb", buffering=0) as file:
+            file.write(bytes(4096))
+            os.fsync(file.fileno())
+
     def peer_url(self, node: Node) -> str:
         return f"{'https' if self._credentials else 'http'}://{node.second_address}"
 
