@@ -82,7 +82,7 @@ class Agent:
 
     async def _submit(self, request: SubmitCommand, _: memoryview) -> CommandDecided:
         if self._tenure is None:
-            raise Refused("No agent is active.")
+            raise Refused("It is standing by.")
         return CommandDecided(await self._tenure.submit(request))
 
     def _health(self) -> Health:

@@ -13,10 +13,11 @@ from beamloop.model.commands import Command, Decision, Reply
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.net.wire import Message
+from beamloop.storage.hedge import first_success
 
 PREFIX = "command/"
 DEADLINE_S = 3.0
-ATTEMPT_S = 1.0
+ATTEMPT_S = 1.2
 RETRY_S = 0.05
 
 
@@ -46,30 +47,30 @@ async def read_decisions(store: Store) -> list[Decision]:
 
 class Steering:
     def __init__(self, host: Host, cluster: Cluster) -> None:
-        self._agents = [Caller(host, node.address) for node in cluster.nodes("agent")]
-        self._current = 0
+        self._agents = {node.name: Caller(host, node.address) for node in cluster.nodes("agent")}
+        self._last = ""  # The agent that answered last is asked first, and the others a moment later.
 
     async def submit(self, command: Command, sender: str = "") -> Reply:
-        """`sender` is what the server itself knows of the client, such as its address.
+        """`sender` is what the server itself knows of the client, such as its address. It goes into the log."""
 
-        It goes into the log.
-        """
-        trouble = "No agent is active."
-        with suppress(TimeoutError):
+        async def ask(name: str) -> Reply:
+            while True:
+                try:
+                    request = SubmitCommand(command, sender)
+                    return (await self._agents[name].call(request, CommandDecided, timeout_s=ATTEMPT_S)).reply
+                except (Unreachable, Refused) as error:
+                    troubles[name] = f"{name}: {error}"
+                await asyncio.sleep(RETRY_S)
+
+        troubles: dict[str, str] = {}
+        names = sorted(self._agents, key=lambda name: name != self._last)
+        with suppress(TimeoutError, Unreachable):
             async with asyncio.timeout(DEADLINE_S):
-                while self._agents:
-                    index = self._current
-                    try:
-                        request = SubmitCommand(command, sender)
-                        return (
-                            await self._agents[index].call(request, CommandDecided, timeout_s=ATTEMPT_S)
-                        ).reply
-                    except (Unreachable, Refused) as error:
-                        trouble = str(error)
-                    self._current = (index + 1) % len(self._agents)
-                    await asyncio.sleep(RETRY_S)
+                self._last, reply = await first_success(names, ask, RETRY_S, "")
+                return reply
+        trouble = " ".join(troubles.values()) or "No agent answers."
         return Reply("unknown", command.id, reason=f"{trouble} Send the command again with the same id.")
 
     def close(self) -> None:
-        for agent in self._agents:
+        for agent in self._agents.values():
             agent.close()

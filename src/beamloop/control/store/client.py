@@ -1,10 +1,11 @@
 """The one way into the control store, whichever database stands behind it.
 
 Reads and commits are linearizable. `Unreachable` means "unknown": the commit may take effect, even later.
-A store node that fails a request is left for the next one.
+After a failure, the first store node that proves to have a quorum is used.
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import AsyncGenerator, Sequence
 
 from beamloop.config.cluster import Cluster
@@ -25,21 +26,41 @@ from beamloop.errors import Corrupt, InputError, Refused, Unreachable
 from beamloop.net.calls import Caller, expect, receive_within, session
 from beamloop.net.host import Host
 from beamloop.net.wire import Message, Packet
+from beamloop.storage.hedge import first_success
 
-PATIENCE_S = (
-    0.5  # With another node to try. Doubles while requests time out, so that a slow disk still works.
-)
+PATIENCE_S = 0.4
+PATIENCE_ALONE_S = 2.0  # With no other node to try.
 MAX_PATIENCE_S = 4.0
 RETRY_S = 0.03
+_SILENT = "The control store is not answering"
+
+
+class _Patience:
+    """How long to wait for one kind of request. It grows while they time out, so that a slow disk still works."""
+
+    def __init__(self, least_s: float) -> None:
+        self.limit_s = self._least_s = least_s
+        self._timeouts = 0
+
+    def took(self, elapsed_s: float) -> None:
+        if elapsed_s >= 0.99 * self.limit_s:
+            self._timeouts += 1
+            if self._timeouts > 2:
+                self.limit_s = min(2 * self.limit_s, MAX_PATIENCE_S)
+        elif elapsed_s < self._least_s / 2:
+            self.limit_s, self._timeouts = self._least_s, 0
 
 
 class Store:
     def __init__(self, host: Host, addresses: Sequence[str], restoring: bool) -> None:
         self._restoring = restoring
         self._host = host
-        self._callers = [Caller(host, address) for address in addresses]
-        self._current = host.random.randrange(len(addresses))
-        self._failures = 0
+        self._callers = {
+            address: Caller(host, address) for address in host.random.sample(addresses, len(addresses))
+        }
+        self._chosen: str | None = None
+        least_s = PATIENCE_S if len(addresses) > 1 else PATIENCE_ALONE_S
+        self._patience: defaultdict[object, _Patience] = defaultdict(lambda: _Patience(least_s))
 
     async def get(self, key: str) -> bytes | None:
         return (await self.read(keys=(key,))).get(key)
@@ -67,49 +88,70 @@ class Store:
 
         A slow reader gets several commits in one update. Use it within `contextlib.aclosing`.
         """
+        patience = self._patience[StoreWatch]
         while True:
-            index, whole = self._current, True
+            address, whole, began = None, True, self._host.now()
             try:
+                address, began = await self._choose(), self._host.now()
                 async with (
-                    asyncio.timeout(self._patience_s()) as dialling,
-                    session(self._host, self._callers[index].address, StoreWatch(prefixes)) as connection,
+                    asyncio.timeout(patience.limit_s) as dialling,
+                    session(self._host, address, StoreWatch(prefixes)) as connection,
                 ):
                     dialling.reschedule(None)
                     while True:
-                        packet = await receive_within(connection, self._patience_s())
+                        packet = await receive_within(connection, patience.limit_s)
                         expect(packet, StoreEntries)
+                        patience.took(self._host.now() - began)
                         if (entries := ENTRIES.decode(packet.payload)) or whole:
-                            self._failures = 0
                             yield Update(entries, whole)
-                        whole = False
-            except (Unreachable, Refused, Corrupt, TimeoutError) as error:
-                self._leave(index, error)
+                        whole, began = False, self._host.now()
+            except (Unreachable, Refused, Corrupt, TimeoutError):
+                if address:
+                    patience.took(self._host.now() - began)
+                    self._leave(address)
             await asyncio.sleep(RETRY_S)
 
     def close(self) -> None:
-        for caller in self._callers:
+        for caller in self._callers.values():
             caller.close()
 
     async def _exchange(self, request: Message, reply: type[Message]) -> Packet:
-        index = self._current
+        address = await self._choose()
         try:
-            packet = await self._callers[index].exchange(request, timeout_s=self._patience_s())
-            expect(packet, reply)
+            return await self._ask(address, request, reply, self._patience[type(request)])
         except (Unreachable, Refused, Corrupt) as error:
-            self._leave(index, error)
-            raise Unreachable(f"The control store is not answering: {error}") from None
-        self._failures = 0
+            self._leave(address)
+            raise Unreachable(f"{_SILENT}: {error}") from None
+
+    async def _ask(self, address: str, request: Message, reply: type[Message], patience: _Patience) -> Packet:
+        began = self._host.now()
+        try:
+            packet = await self._callers[address].exchange(request, timeout_s=patience.limit_s)
+        except Unreachable:
+            if self._host.now() - began > RETRY_S:
+                patience.took(self._host.now() - began)
+            raise
+        expect(packet, reply)
+        patience.took(self._host.now() - began)
         return packet
 
-    def _patience_s(self) -> float:
+    async def _choose(self) -> str:
         if len(self._callers) == 1:
-            return MAX_PATIENCE_S / 2 if self._failures == 0 else MAX_PATIENCE_S
-        return min(PATIENCE_S * 2.0 ** (self._failures // len(self._callers)), MAX_PATIENCE_S)
+            return next(iter(self._callers))
+        if self._chosen is None:
+            probe = StoreRead(restoring=self._restoring)
+            self._chosen, _ = await first_success(
+                list(self._callers),
+                lambda address: self._ask(address, probe, StoreEntries, self._patience[address]),
+                RETRY_S,
+                _SILENT,
+            )
+        return self._chosen
 
-    def _leave(self, index: int, error: Exception) -> None:
-        if index == self._current:
-            self._current = (index + 1) % len(self._callers)
-            self._failures = min(self._failures + (not isinstance(error, Refused)), 100)
+    def _leave(self, address: str) -> None:
+        if address == self._chosen:
+            self._chosen = None
+            self._callers[address] = self._callers.pop(address)
 
 
 def open_store(host: Host, cluster: Cluster, *, restoring: bool = False) -> Store:
