@@ -237,3 +237,18 @@ def test_a_detectors_warning_is_added_to_each_epoch_once():
         assert int(await bench.store.get("agent/sequence")) < 12
 
     bench.run(story)
+
+
+def test_slow_disks_delay_a_move_without_giving_settled_frames_to_its_transition():
+    bench = Bench()
+
+    async def story():
+        for disk in bench.world.disks.values():
+            disk.sync_s = 0.1
+        await asyncio.sleep(1)
+        await bench.change(set={"jet_um": 5.0})
+        first, last = bench.times(bench.map.epochs[1])
+        [motion] = bench.instrument.motions
+        assert motion.began - first + last - motion.ended < 0.05
+
+    bench.run(story)

@@ -35,15 +35,12 @@ class Committer:
     def beat(self) -> None:
         self._due.set()
 
-    async def next_commit(self) -> None:
-        await self._committed.wait()
-
     async def flush(self) -> None:
         """Wait until every change made so far is committed."""
         changes, newest = self._sequencer.changes, self._sequencer.changes.newest
         while changes.committed < newest:
             self.beat()
-            await self.next_commit()
+            await self._committed.wait()
 
     async def keep_committing(self) -> NoReturn:
         changes = self._sequencer.changes

@@ -20,6 +20,7 @@ from beamloop.net.health import Health, HealthRequest
 from beamloop.net.host import Host
 
 RETRY_S = 0.03
+LOOK_EVERY_S = 0.05
 ASK_PREDECESSOR_EVERY_S = 0.2
 
 
@@ -39,15 +40,19 @@ class Mover:
         self._devices = devices
         self._sequencer = sequencer
         self._committer = committer
+        self._look = asyncio.Event()
+
+    def wake(self) -> None:
+        self._look.set()
 
     async def keep_ordering(self) -> NoReturn:
         sequencer = self._sequencer
         while True:
             if (order := sequencer.order_due(self._host.now())) is None:
-                await self._committer.next_commit()
-                continue
-            await self._committer.flush()
-            if order != sequencer.order_due(self._host.now()):
+                self._look.clear()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(LOOK_EVERY_S):
+                        await self._look.wait()
                 continue
             try:
                 await self._carry_out(order)

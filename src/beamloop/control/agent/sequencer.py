@@ -49,8 +49,12 @@ class Sequencer:
         self._rest: Rest | None = None
         self._series_ended = self._counted = False
         # Which knobs' lags the transition must wait for. A successor cannot know what was touched before it came.
-        self._touched = set() if self.steady else set(config.knobs)
+        self._touched = set() if self.steady and not head.move else set(config.knobs)
         self._write(now)  # The witness must know of this term before any of its watermarks is seen.
+        self._accepted_in = (
+            self.changes.newest
+        )  # The change that must be committed before the knobs are told.
+        self.end_outdated_epoch(now)
 
     @property
     def steady(self) -> bool:
@@ -76,7 +80,7 @@ class Sequencer:
         if not still_listed:
             timeline.counts.add(span, timeline.counts.captured)
         if timeline.epoch and not timeline.open and timeline.counts.captured > timeline.frame:
-            self._begin("transition", "restart", self.head.setting)
+            self._interrupt("restart")
             self._write(span.received)
 
     def on_knobs(self, reading: KnobReading, span: Span) -> None:
@@ -95,8 +99,7 @@ class Sequencer:
                     self.timeline.end()
                     self._write(span.received)
                 return
-            self._touched = set(differing(self._config, self.head.readback, reading.values))
-            self._begin("transition", "hand", self.head.setting)
+            self._interrupt("hand")
             self._write(span.received)
         self._touched.update(differing(self._config, self.head.readback, reading.values))
         move = self.head.move
@@ -113,7 +116,7 @@ class Sequencer:
     def on_knobs_silent(self, now: float) -> None:
         self._rest = None
         if self.steady and now - self._read_at > BLIND_S:
-            self._begin("transition", "hand", self.head.setting, "readback: The knobs do not answer.")
+            self._interrupt("hand", "readback: The knobs do not answer.")
             self._write(now)
         if not self.steady:
             self._cross(Span(now, now))
@@ -122,19 +125,29 @@ class Sequencer:
         self, command: Command, sender: str, earlier: Decision | None, after_decided: bool, now: float
     ) -> Reply:
         """The reply holds once all changes are committed."""
+        self.end_outdated_epoch(now)
         order = self.head.order
         reply = self._log.decide(command, sender, self.timeline.epoch, earlier, after_decided, now)
         if self.head.order > order and (move := self.head.move):
+            self._accepted_in = self.changes.newest + 1
             self._touched.update(move.targets)
             self._rest = None
-            asked = ", ".join(f"{name} to {show(value)}" for name, value in move.targets.items())
-            notes = [f"manual: Set {asked}, then confirm."] * self._log.waits_for_person
-            self._begin("transition", command.id, self.head.setting | move.targets, *notes)
+            if not self.steady or command.confirm:
+                self._begin_move(move)
         if self._log.changed:
             self._write(now)
         return reply
 
+    def end_outdated_epoch(self, now: float) -> None:
+        """Call this once an accepted command is committed. Until then nothing moves, so the epoch keeps growing."""
+        if self.steady and (move := self.head.move):
+            self._begin_move(move)
+            self._write(now)
+
     def order_due(self, now: float) -> Order | None:
+        """The boundary need not be committed first: like any motion, this one keeps the watermark below it."""
+        if self.steady or self.changes.committed < self._accepted_in:
+            return None
         return self._log.order_due(now, at_rest=self._rest is not None)
 
     def on_ordered(self, order: Order, refusal: str, now: float) -> None:
@@ -161,7 +174,7 @@ class Sequencer:
         if series.late_below > counts.captured and series.captured > counts.captured:
             earliest = self._counted_at - self._config.counter_lag_s - series.late_s
             if self.steady and earliest < self._steady_since:
-                self._begin("transition", "late", self.head.setting)
+                self._interrupt("late")
                 self._write(span.received)
             counts.add_late(span, series.captured, series.late_s)
         else:
@@ -172,11 +185,12 @@ class Sequencer:
     def _on_series(self, series: Series, run: int, span: Span, count_final: bool) -> None:
         """`count_final` is about the series before."""
         timeline = self.timeline
+        self.end_outdated_epoch(span.received)
         if timeline.epoch is None and self.head.runs:
             self._begin("transition", "start", {})
         epoch = timeline.epoch
         if self.steady and timeline.open and (not count_final or timeline.frame < timeline.counts.captured):
-            self._begin("transition", "restart", self.head.setting)
+            self._interrupt("restart")
         timeline.enter_run(run, series.first_frame)
         self.head.runs = dict([*self.head.runs.items(), (series.id, run)][-MAX_SERIES:])
         if epoch is not None:
@@ -222,6 +236,17 @@ class Sequencer:
 
     def _vouch(self, span: Span) -> None:
         self.timeline.advance(self.timeline.counts.captured_before(span.sent - self._config.readback_lag_s))
+
+    def _begin_move(self, move: Decision) -> None:
+        asked = ", ".join(f"{name} to {show(value)}" for name, value in move.targets.items())
+        notes = [f"manual: Set {asked}, then confirm."] * self._log.waits_for_person
+        self._begin("transition", move.command.id, self.head.setting | move.targets, *notes)
+
+    def _interrupt(self, cause: str, *warnings: str) -> None:
+        if move := self.head.move:
+            self._begin_move(move)
+        else:
+            self._begin("transition", cause, self.head.setting, *warnings)
 
     def _begin(
         self, kind: Literal["steady", "transition"], cause: str, setting: Setting, *warnings: str

@@ -1,7 +1,7 @@
 """What an agent leaves in the store for its successor, and the changes that are on their way there.
 
-The agent decides in memory and commits afterwards, in order. Nobody may hear of a change before it is committed:
-no client, no detector and no motor.
+The agent decides in memory and commits afterwards, in order. No client hears a reply, no detector a run and no motor
+a command before it is committed.
 """
 
 from collections import deque

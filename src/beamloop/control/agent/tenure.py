@@ -76,7 +76,7 @@ class Tenure:
     async def run(self, mover: Mover) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_reading())
-            tasks.create_task(self._keep_deciding())
+            tasks.create_task(self._keep_deciding(mover))
             tasks.create_task(self.committer.keep_committing())
             tasks.create_task(mover.keep_ordering())
             tasks.create_task(mover.await_predecessor())
@@ -136,7 +136,7 @@ class Tenure:
         self._note("knobs", None)
         self.sequencer.on_knobs(reading, Span(sent, self._host.now()))
 
-    async def _keep_deciding(self) -> NoReturn:
+    async def _keep_deciding(self, mover: Mover) -> NoReturn:
         while True:
             request, answer = await self._commands.get()
             command = request.command
@@ -149,6 +149,8 @@ class Tenure:
                     command, request.sender, earlier, bool(predecessor), self._host.now()
                 )
                 await self.committer.flush()
+                self.sequencer.end_outdated_epoch(self._host.now())
+                mover.wake()
                 log.info(
                     "command %.200r by %.200r from %.200r: %s", command.id, command.by, request.sender, reply
                 )
