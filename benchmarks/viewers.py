@@ -75,7 +75,7 @@ async def measure(options, folder):
         seed=options.seed,
         duration_s=WARM_UP_S + options.seconds + 2,
         detector=detector,
-        nodes=Nodes(edge=options.edges, remote=4, archive=options.archives),
+        nodes=Nodes(edge=options.edges, edge_cores=3, remote=4, archive=options.archives),
         sample=Sample(hit_prob=options.hits, wander_sigma=0.1),
     )
     addresses = free_addresses()
