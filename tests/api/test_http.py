@@ -30,6 +30,16 @@ def test_the_stream_rises_and_repeats_a_version_only_to_turn_it_stale(beamline):
     assert places == sorted(set(places))
 
 
+def test_a_process_that_has_lost_the_store_says_stale_and_lets_its_viewers_go(two_apis):
+    url = f"{two_apis.urls[0]}/api/v1/stream"
+    with httpx.stream("GET", url) as response:
+        results = results_of(response)
+        next(results)
+        two_apis.stop("store0")
+        assert list(results)[-1]["edge"]["stale"]
+    assert httpx.get(url).status_code == 503
+
+
 def test_a_viewer_that_stops_reading_delays_nobody_and_then_skips_ahead(beamline):
     beamline.shown = {"epoch": 0, "warnings": ("x" * 100_000,)}
     address = beamline.cluster.named("api0").address

@@ -4,13 +4,11 @@
 before a viewer's first answer it reads the store's head and waits for its own copy to get there. If it cannot,
 it says so and shows nothing.
 
-**Honest age.** A result's own age dates from after the previous commit landed. That was after the start of the
-last read that had not yet seen the previous commit. Counting from there, on this process's clock alone, the age
-covers any pause of the ledger, the store, the network or this process.
+**Honest age.** To a result's own age it adds the longest that the result can have been on its way (`AgeBound`).
 """
 
 import asyncio
-from collections import deque
+import math
 from contextlib import aclosing, suppress
 from typing import NoReturn
 
@@ -18,33 +16,14 @@ from beamloop.api.coalesce import Coalescer
 from beamloop.api.held import Held
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
+from beamloop.ledger.age_bound import AgeBound
 from beamloop.ledger.published import HEAD_KEY, PREFIX, Published
 from beamloop.model.results import Result, Window
 from beamloop.net.host import Host
 
 READ_EVERY_S = 0.03  # Ages are overstated by up to this, and by one commit's period.
 CONFIRM_WITHIN_S = 1.0
-READS_KEPT = 256
-
-
-class AgeBound:
-    """Works out the earliest time, on this clock, at which each new head can have been computed."""
-
-    def __init__(self) -> None:
-        self._reads: deque[tuple[int, float]] = deque(
-            maxlen=READS_KEPT
-        )  # Version, and its last read's start.
-        self._previous_version = -1
-
-    def read(self, version: int, started_s: float) -> None:
-        while self._reads and self._reads[-1][0] >= version:
-            self._reads.pop()
-        self._reads.append((version, started_s))
-
-    def computed_after_s(self, version: int) -> float | None:
-        """Call it once for each head, in order. None: there is no bound yet."""
-        previous, self._previous_version = self._previous_version, version
-        return next((started_s for seen, started_s in reversed(self._reads) if seen < previous), None)
+CUT_OFF_AFTER_S = 0.7
 
 
 class Feed:
@@ -58,6 +37,7 @@ class Feed:
         self._results: dict[int, Result] = {}  # Unlike the copy, these survive a store that is rolled back.
         self._held = Held()
         self._bound = AgeBound()
+        self._confirmed_s = -math.inf
         self._changed = asyncio.Event()
         self._read_head = Coalescer(self._read_head_now)
 
@@ -73,6 +53,11 @@ class Feed:
     def held(self) -> Result | None:
         """Only for a viewer whom this process has already given `current()`, with nothing in between."""
         return self._held.shown(self._host.now())
+
+    @property
+    def cut_off(self) -> bool:
+        """The store is silent here, so another API process may have newer results."""
+        return not self._alone and self._host.now() > self._confirmed_s + CUT_OFF_AFTER_S
 
     async def news(self, timeout_s: float) -> None:
         """Wait until `held()` has a new version or turns stale, or for `timeout_s`."""
@@ -124,6 +109,7 @@ class Feed:
         self._bound.read(version, started_s)
         if held and version < held.version:
             raise Unreachable("The control store has lost results, and the ledger has not yet put them back.")
+        self._confirmed_s = self._host.now()
         return version
 
     async def _follow(self) -> None:

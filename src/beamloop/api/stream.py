@@ -58,12 +58,14 @@ class Broadcast:
         self.viewers += 1
         try:
             await send(self._event(first))
-            while True:
+            # A viewer is told that its result is stale, and then let go if another process may do better.
+            while not (sent[1] and self._feed.cut_off):
                 if self._newest[0] <= sent:
                     await self._tick.wait()
                 place, event = self._newest
                 await send(event if place > sent else _KEEP_ALIVE)
                 sent = max(sent, place)
+            await send({"type": "http.response.body"})
         finally:
             self.viewers -= 1
 
