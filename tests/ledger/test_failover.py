@@ -184,6 +184,43 @@ def test_a_store_that_steps_back_gets_every_result_again(loses_ledgers):
     hutch.run(story)
 
 
+def test_a_standby_that_was_cut_off_does_not_publish_its_old_counts_into_an_empty_store():
+    hutch = Hutch()
+    world = hutch.world
+
+    async def story():
+        active = hutch.active()
+        standby = ({"ledger0", "ledger1"} - {active}).pop()
+        from_store, from_edge = (world.partition([standby], others) for others in (["store0"], EDGES))
+        await some_epochs(hutch, 2, 0.4)
+        await asyncio.sleep(0.1)
+        world.kill(active)
+        world.wipe("store0")
+        world.heal(from_store)
+        await hutch.restart_sealed_store()
+        await asyncio.sleep(1.5)
+        world.heal(from_edge)
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_a_ledger_that_lags_hands_over():
+    hutch = Hutch()
+
+    async def story():
+        slow, at = hutch.active(), hutch.world.now()
+        while hutch.active() == slow:
+            assert hutch.world.now() - at < 4
+            cuts = hutch.world.partition(EDGES, [slow])
+            await asyncio.sleep(0.9)
+            hutch.world.heal(cuts)
+            await asyncio.sleep(0.001)
+        await hutch.finish()
+
+    hutch.run(story)
+
+
 @pytest.mark.parametrize("ledger_saw_them", [True, False])
 def test_frames_that_lose_both_copies_are_reported_one_by_one(ledger_saw_them):
     hutch = Hutch(ledgers=1)

@@ -22,6 +22,7 @@ from beamloop.model.records import BatchId, Kind, Records
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 
+UNKNOWN_AGE_S = 86_400.0
 SAVING_SLACK_S = 1.0  # A frame resent at the last moment still has to be saved and reported.
 
 
@@ -61,6 +62,16 @@ class Accounts:
         self.unsaved.update(changes)
         if self.on_change:
             self.on_change(changes)
+
+    def age_s(self, epoch: int) -> float:
+        """Of the newest slice with most of its frames included. An epoch without one is as fresh as the last."""
+        for number in range(epoch, -1, -1):
+            if (index := (book := self.tally.books[number]).newest_full_slice) >= 0:
+                end_frame = book.first_frame_of(index) + int(book.slices["captured"][index])
+                return round(
+                    min(self.clock.age_s(book.epoch.run, end_frame, self._host.now()), UNKNOWN_AGE_S), 4
+                )
+        return UNKNOWN_AGE_S
 
     def _take(self, batch: BatchId, records: Records) -> None:
         self.batches_taken += 1

@@ -30,6 +30,7 @@ class Progress(msgspec.Struct, frozen=True):
 
     counted: BatchSet
     expired: Place
+    term: int = 0  # Of the ledger that wrote it.
 
 
 def coverage(included: int, captured: int, *, closed: bool) -> Coverage:
@@ -97,7 +98,10 @@ class Floor:
             if value is None or value == self.values.get(key) or key == HEAD_KEY:
                 continue
             if key == PROGRESS_KEY:
-                self.progress = msgspec.msgpack.decode(value, type=Progress)
+                heard = msgspec.msgpack.decode(value, type=Progress)
+                if update.whole or heard.term != self.progress.term:
+                    heard.counted.update(self.progress.counted)
+                self.progress = heard
             elif key.startswith(RESULTS_PREFIX):
                 self._hear_result(key, decode_result(value))
             elif known := self.values.get(key):
@@ -109,6 +113,10 @@ class Floor:
         if update.whole:
             behind = (key for key, value in self.values.items() if update.entries.get(key) != value)
             self.unwritten = dict.fromkeys(behind)
+
+    def entries(self) -> dict[str, bytes]:
+        """As another ledger can `hear` them."""
+        return self.values | {PROGRESS_KEY: msgspec.msgpack.encode(self.progress)}
 
     def result(self, epoch: int) -> Result | None:
         value = self.values.get(result_key(epoch))

@@ -60,8 +60,14 @@ class Following:
         self._reports.vouch(batches)
         self._repeat.update(self._heard_at)
 
-    async def run(self) -> None:
+    def start_afresh(self) -> None:
+        """Dial every node again. `caught_up` then speaks of all that they held at this moment."""
         self._heard_at = dict.fromkeys(self._heard_at, self._host.now())
+        self._repeat.update(self._heard_at)
+        self._current.clear()
+
+    async def run(self) -> None:
+        self.start_afresh()
         async with asyncio.TaskGroup() as tasks:
             for node in self._nodes:
                 tasks.create_task(keep_trying(partial(self._follow, node)))

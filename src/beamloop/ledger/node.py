@@ -1,7 +1,7 @@
 """The `ledger` role. Every ledger folds every record; the one that holds the lease also publishes and schedules.
 
 A ledger asks for the lease only once it has read all that the edge nodes hold, and gives it up when another ledger
-sees more of them. One whose checkpoint proves wrong starts again from the logs.
+is fitter. One whose checkpoint proves wrong starts again from the logs.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.control.epoch_map import WATERMARK_KEY
 from beamloop.control.lease import EXPIRY_S, lead
 from beamloop.control.store import Store, open_store
-from beamloop.errors import BeamloopError, Corrupt, Unreachable
+from beamloop.errors import Corrupt, Unreachable
 from beamloop.ledger import published
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.backlog import Backlog
@@ -27,14 +27,15 @@ from beamloop.ledger.keeper import Keeper
 from beamloop.ledger.losses import watch_for_losses
 from beamloop.ledger.peaks import PeakSource
 from beamloop.ledger.reading import Reader, reader_for
+from beamloop.ledger.rivals import Fitness, Rivals
 from beamloop.ledger.shelf import Shelf
 from beamloop.ledger.tally import Tally
 from beamloop.ledger.tenure import Tenure
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records
-from beamloop.net.calls import Caller, Router
-from beamloop.net.health import Health, HealthRequest, answer_health
+from beamloop.net.calls import Router
+from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
 from beamloop.refine import review
 from beamloop.refine.dispatch import Dispatcher
@@ -48,8 +49,6 @@ LEASE = "ledger"
 FOLD_EVERY_S = 0.025
 VOUCH_EVERY_S = 1.0
 READ_BEAT_EVERY_S = 0.04
-COMPARE_EVERY_S = 0.2
-_SIGHT = "edge_nodes_followed"
 
 
 async def run(
@@ -99,7 +98,6 @@ class Ledger:
     ) -> None:
         self._host = host
         self._address = node.address
-        self._others = [other.address for other in cluster.nodes("ledger") if other != node]
         self._store = store
         self._edge_log = edge_log
         self._floor = floor
@@ -107,7 +105,11 @@ class Ledger:
         self._accounts = accounts = Accounts(host, cluster, reader, peaks)
         self._keeper = Keeper(host, shelf, accounts)
         self._dispatcher = Dispatcher(host, accounts.judge.review, Backlog(accounts.tally, peaks, edge_log))
-        self._tenure = tenure = Tenure(host, store, node.address, accounts, floor, self._dispatcher)
+        others = [other.address for other in cluster.nodes("ledger") if other != node]
+        self._rivals = Rivals(host, others, len(cluster.nodes("edge")), floor, self._fitness)
+        self._tenure = tenure = Tenure(
+            host, store, node.address, accounts, floor, self._rivals, self._dispatcher
+        )
         self._desk = Desk(accounts.tally, accounts.judge, edge_log, lambda: tenure.active)
         self._ready = False  # It has caught up with the edge logs at some time.
 
@@ -115,6 +117,7 @@ class Ledger:
         host, accounts, router = self._host, self._accounts, Router()
         answer_health(router, self._health)
         self._desk.register(router)
+        self._rivals.register(router)
         router.session(OfferSlots, self._dispatcher.serve)
         async with host.listen(self._address, router), asyncio.TaskGroup() as tasks:
             await self._keeper.restore(self._edge_log)
@@ -134,7 +137,8 @@ class Ledger:
                     await asyncio.sleep(FOLD_EVERY_S)
                 self._ready = True
                 leading = tasks.create_task(lead(host, self._store, LEASE, self._tenure.serve))
-                await self._until_another_sees_more()
+                reason = await self._rivals.until_one_is_fitter(lambda: self._tenure.holding)
+                log.warning("standing down, since %s", reason)
                 leading.cancel()
                 await asyncio.sleep(2 * EXPIRY_S)
 
@@ -166,21 +170,11 @@ class Ledger:
             await asyncio.sleep(VOUCH_EVERY_S)
             self._accounts.following.vouch(counted)
 
-    async def _until_another_sees_more(self) -> None:
-        following = self._accounts.following
-        while True:
-            await asyncio.sleep(COMPARE_EVERY_S)
-            if self._tenure.active and (following.down() or self._accounts.tally.full):
-                sights = await asyncio.gather(*map(self._sight_of, self._others))
-                if max(sights, default=0) > following.sight():
-                    log.warning("standing down, since another ledger follows more edge nodes")
-                    return
-
-    async def _sight_of(self, address: str) -> float:
-        with closing(Caller(self._host, address)) as caller, suppress(BeamloopError):
-            health = await caller.call(HealthRequest(), Health, timeout_s=COMPARE_EVERY_S)
-            return health.gauges[_SIGHT] * health.ready
-        return 0
+    def _fitness(self) -> Fitness:
+        accounts = self._accounts
+        return Fitness(
+            accounts.following.sight() * self._ready, accounts.age_s(len(accounts.tally.books) - 1)
+        )
 
     def _health(self) -> Health:
         accounts, tally = self._accounts, self._accounts.tally
@@ -196,7 +190,7 @@ class Ledger:
             and f"lost: {len(accounts.reports.lost)} counted batches are on no edge node.",
         )
         gauges = {
-            _SIGHT: accounts.following.sight(),
+            "edge_nodes_followed": accounts.following.sight(),
             "batches_taken_total": accounts.batches_taken,
             "epochs_total": len(tally.books),
             "waiting_bytes": tally.waiting_bytes,

@@ -53,13 +53,12 @@ class PeakSource:
     def vectors(self, epoch: Epoch, entries: Table) -> list[Vectors | None]:
         """For each entry, (n, 3) in 1/angstrom. None where its batch needs `fetch`."""
         spans: list[slice | None] = []
+        columns = (entries[name].tolist() for name in ("stream", "sequence", "row", "first_peak", "n_peaks"))
         pieces, energies, total = [], [], 0
-        for stream, sequence, row, first, count in entries[
-            ["stream", "sequence", "row", "first_peak", "n_peaks"]
-        ].tolist():
+        for stream, sequence, row, first, count in zip(*columns, strict=True):
             if kept := self._cached.get((stream, sequence)):
                 pieces.append(kept[1][first * PEAK.itemsize : (first + count) * PEAK.itemsize])
-                energies.append(kept[0][row])
+                energies.append(kept[0].item(row))
             elif count:
                 spans.append(None)
                 continue

@@ -69,10 +69,10 @@ def draw_peaks(page: Table, records: Records, reader: Reader, epoch: Epoch) -> N
 
 
 def draw_crystals(page: Table, crystals: Table, axes: Axes) -> None:
-    for counts, values, span in zip(
-        page["cell"][0], cell_parameters(crystals["basis"]).T, axes.cell, strict=True
-    ):
-        _add(counts, (values, span))
+    low, high = np.array(axes.cell).T
+    shares = (cell_parameters(crystals["basis"]) - low) / (high - low)
+    parameters = np.tile(np.arange(len(low)) + 0.5, len(shares))
+    _add(page["cell"][0], (parameters, (0, len(low))), (shares.ravel(), (0, 1)))
 
 
 def _add(counts: Table, *columns: tuple[Floats, Range]) -> None:

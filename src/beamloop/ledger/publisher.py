@@ -11,10 +11,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from beamloop.control.store import Writes
+from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.book import Book
-from beamloop.ledger.capture_clock import CaptureClock
 from beamloop.ledger.floor import PROGRESS_KEY, Floor, Progress, coverage, result_above
-from beamloop.ledger.judging import Judge
 from beamloop.ledger.published import (
     HEAD_KEY,
     RESULTS_PREFIX,
@@ -23,33 +22,31 @@ from beamloop.ledger.published import (
     decode_result,
     result_key,
 )
-from beamloop.ledger.tally import Changes, Tally
+from beamloop.ledger.tally import Changes
 from beamloop.ledger.warnings import warnings_of
 from beamloop.model.results import STALE_AFTER_S, EdgeResult, Result, Window
 from beamloop.refine.sample import RIPE_SLICES
-from beamloop.storage.batchset import BatchSet
 
 MAX_EPOCHS_A_COMMIT = 6
 MAX_PAGES_A_COMMIT = 24
 MAX_KEYS_A_COMMIT = 100
 # Versions follow on from the floor. A lost store takes the floor with it, but terms then jump by thousands.
 VERSIONS_A_TERM = 10**6
-UNKNOWN_AGE_S = 86_400.0
 
 
 class Publisher:
-    def __init__(self, tally: Tally, judge: Judge, clock: CaptureClock, floor: Floor, address: str) -> None:
-        self._tally = tally
-        self._judge = judge
-        self._clock = clock
+    def __init__(self, accounts: Accounts, floor: Floor, address: str) -> None:
+        self._accounts = accounts
+        self._tally = accounts.tally
+        self._judge = accounts.judge
         self._floor = floor
         self._address = address
-        self._version = 0
+        self._version = self._term = 0
         self._due: dict[int, set[int]] = {}  # Epochs to look at again, with their pages of windows.
 
     def begin(self, term: int) -> None:
         """Start of a tenure: anything may differ from what the store holds."""
-        self._version = max(self._version, (term - 1) * VERSIONS_A_TERM)
+        self._version, self._term = max(self._version, (term - 1) * VERSIONS_A_TERM), term
         self.note({book.epoch.number: [] for book in self._tally.books})
         for number, pages in self._due.items():
             if published := self._floor.result(number):
@@ -74,14 +71,14 @@ class Publisher:
         book = books[newest.epoch]
         return book.captured >= newest.edge.coverage.captured or book.epoch.end_frame is not None
 
-    def prepare(self, counted: BatchSet, now: float) -> Writes:
+    def prepare(self) -> Writes:
         """The next commit. Pass it to `committed` once the store has confirmed it."""
         floor, books = self._floor, self._tally.books
         current = len(books) - 1
         self._due.setdefault(current, set())
         budget = MAX_PAGES_A_COMMIT
         for number in sorted(self._due, reverse=True)[:MAX_EPOCHS_A_COMMIT]:
-            self._raise_result(books[number], now, always=number == current)
+            self._raise_result(books[number], always=number == current)
             pages = self._due[number]
             for page in sorted(pages, reverse=True)[:budget]:
                 floor.raise_windows(number, page, self._windows(books[number], page))
@@ -95,20 +92,24 @@ class Publisher:
             if key.startswith(RESULTS_PREFIX):
                 floor.raise_result(newest := replace(decode_result(floor.values[key]), version=self._next()))
         head = {HEAD_KEY: msgspec.msgpack.encode(Head(newest.version, newest, self._address))}
-        return {key: floor.values[key] for key in [*keys, current_key]} | head | self._progress(counted)
+        return {key: floor.values[key] for key in [*keys, current_key]} | head | self._progress()
 
-    def prepare_repair(self, counted: BatchSet) -> Writes:
+    def prepare_repair(self) -> Writes:
         """A commit without a head, of what the store has lost. The API waits for a new head, so these go first."""
         keys = islice(self._floor.unwritten, MAX_KEYS_A_COMMIT)
-        return {key: self._floor.values[key] for key in keys} | self._progress(counted)
+        return {key: self._floor.values[key] for key in keys} | self._progress()
 
     def committed(self, writes: Writes) -> None:
         for key, value in writes.items():
             if self._floor.values.get(key) == value:
                 self._floor.unwritten.pop(key, None)
 
-    def _progress(self, counted: BatchSet) -> dict[str, bytes]:
-        return {PROGRESS_KEY: msgspec.msgpack.encode(Progress(counted, self._tally.expired))}
+    def _progress(self) -> dict[str, bytes]:
+        return {
+            PROGRESS_KEY: msgspec.msgpack.encode(
+                Progress(self._accounts.reports.counted(), self._tally.expired, self._term)
+            )
+        }
 
     def _next(self) -> int:
         self._version = max(self._version, self._floor.version) + 1
@@ -117,16 +118,16 @@ class Publisher:
     def _page_of(self, index: int) -> int:
         return index // (self._tally.grid.window_slices * WINDOWS_A_KEY)
 
-    def _raise_result(self, book: Book, now: float, *, always: bool) -> None:
+    def _raise_result(self, book: Book, *, always: bool) -> None:
         old = self._floor.result(book.epoch.number)
-        new = result_above(self._result(book, now), old)
+        new = result_above(self._result(book), old)
         if always or old is None or _content(new) != _content(old):
             self._floor.raise_result(replace(new, version=self._floor.version + 1))
 
-    def _result(self, book: Book, now: float) -> Result:
+    def _result(self, book: Book) -> Result:
         epoch, totals, missing = book.epoch, book.totals, book.missing
         closed = epoch.end_frame is not None
-        age_s = self._age_s(book, now)
+        age_s = self._accounts.age_s(epoch.number)
         hit_rate, remote, verdict = self._judge.assess(book)
         return Result(
             version=0,
@@ -149,14 +150,6 @@ class Publisher:
             verdict=verdict,
             warnings=warnings_of(book),
         )
-
-    def _age_s(self, book: Book, now: float) -> float:
-        """An epoch that has no full slice yet is as fresh as the one before it."""
-        for number in range(book.epoch.number, -1, -1):
-            if (index := (book := self._tally.books[number]).newest_full_slice) >= 0:
-                end_frame = book.first_frame_of(index) + int(book.slices["captured"][index])
-                return round(min(self._clock.age_s(book.epoch.run, end_frame, now), UNKNOWN_AGE_S), 4)
-        return UNKNOWN_AGE_S
 
     def _windows(self, book: Book, page: int) -> list[Window]:
         grid = book.grid

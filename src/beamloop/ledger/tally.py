@@ -22,7 +22,7 @@ from beamloop.model.records import BatchId, Kind, Records, Table
 from beamloop.storage.batchset import BatchSet
 
 MAX_WAITING_BYTES = 256 << 20  # When full, the logs are not read. They keep everything, so only time is lost.
-MAX_HITS_DRAWN = 50  # In one fold into one page. Beyond it, an even choice of them is drawn.
+MAX_HITS_DRAWN = 24  # In one fold into one page. Beyond it, an even choice of them is drawn.
 MAX_UNCOUNTED_S = 3600  # A frame number further beyond the end of its run is taken for a fault.
 
 Changes = dict[int, list[int]]

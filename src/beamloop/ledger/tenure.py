@@ -8,13 +8,15 @@ import logging
 from contextlib import suppress
 from typing import NoReturn
 
+from beamloop.control import epoch_map
 from beamloop.control.lease import Lease
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
 from beamloop.ledger import published
-from beamloop.ledger.accounts import Accounts
+from beamloop.ledger.accounts import UNKNOWN_AGE_S, Accounts
 from beamloop.ledger.floor import PROGRESS_KEY, Floor
 from beamloop.ledger.publisher import Publisher
+from beamloop.ledger.rivals import Rivals
 from beamloop.net.host import Host
 from beamloop.refine.dispatch import Dispatcher
 
@@ -23,51 +25,71 @@ log = logging.getLogger(__name__)
 RETRY_S = 0.02
 COMMIT_WITHIN_S = 0.06  # A commit follows each watermark, or this much silence.
 PENDING_EVERY_S = 0.5
-GIVE_UP_OWED_S = 0.7  # After this, a published batch that no answering node holds is not waited for.
+GIVE_UP_S = 0.7  # After this, a published batch that no answering node holds is not waited for.
 
 
 class Tenure:
     def __init__(
-        self, host: Host, store: Store, address: str, accounts: Accounts, floor: Floor, dispatcher: Dispatcher
+        self,
+        host: Host,
+        store: Store,
+        address: str,
+        accounts: Accounts,
+        floor: Floor,
+        rivals: Rivals,
+        dispatcher: Dispatcher,
     ) -> None:
-        self.active = False
+        self.holding = False
+        self.active = False  # It holds the lease, and has caught up.
+        self._rivals = rivals
         self._host = host
         self._store = store
         self._accounts = accounts
         self._floor = floor
         self._dispatcher = dispatcher
-        self._publisher = Publisher(accounts.tally, accounts.judge, accounts.clock, floor, address)
+        self._publisher = Publisher(accounts, floor, address)
 
     async def serve(self, lease: Lease) -> None:
-        await self._succeed()
-        while self._floor.unwritten:
-            await lease.commit(writes := self._publisher.prepare_repair(self._accounts.reports.counted()))
-            self._publisher.committed(writes)
-        self._publisher.begin(lease.term)
-        self.active, self._accounts.on_change = True, self._publisher.note
+        self.holding = True
         try:
+            await self._succeed(lease.term)
+            self._publisher.begin(lease.term)
+            self._accounts.on_change = self._publisher.note
+            while self._floor.unwritten:
+                await lease.commit(writes := self._publisher.prepare_repair())
+                self._publisher.committed(writes)
+            self.active = True
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._dispatcher.run())
                 tasks.create_task(self._keep_noting_dispatch())
                 await self._keep_publishing(lease)
         finally:
-            self.active, self._accounts.on_change = False, None
+            self.holding, self.active, self._accounts.on_change = False, False, None
 
-    async def _succeed(self) -> None:
+    async def _succeed(self, term: int) -> None:
         """Wait until all that was published before is included here. The predecessor is fenced by now."""
-        accounts = self._accounts
-        entries = await self._store.scan(published.PREFIX, PROGRESS_KEY)
-        self._floor.hear(Update(dict(entries), whole=True))
-        progress = self._floor.progress
+        accounts, floor = self._accounts, self._floor
+        entries = await self._store.scan(epoch_map.PREFIX, published.PREFIX, PROGRESS_KEY)
+        charted = {key: entries.pop(key) for key in list(entries) if key.startswith(epoch_map.PREFIX)}
+        accounts.chart(accounts.map.apply(dict(charted), None))
+        floor.hear(stored := Update(dict(entries), whole=True))
+        # After a gap in the terms, the store may have forgotten commits. Then only the others and the logs know.
+        doubtful = PROGRESS_KEY not in entries or floor.progress.term != term - 1
+        if doubtful:
+            accounts.following.start_afresh()
+            await self._rivals.hear_floors()
+            floor.hear(stored)
+        progress = floor.progress
         accounts.following.vouch(progress.counted)
-        give_up_at = self._host.now() + GIVE_UP_OWED_S
+        give_up_at = self._host.now() + GIVE_UP_S
         while True:
             accounts.fold()
             owed, late = accounts.reports.owed(), self._host.now() > give_up_at
-            complete = not owed or (late and accounts.following.caught_up())
-            # A map read from the store may be behind the agent's, until the agent is heard.
-            complete &= late or accounts.map.heard_at is not None
-            if complete and self._publisher.covers_floor() and not accounts.tally.waits_for_pages():
+            read_all = accounts.following.caught_up()
+            complete = (not owed or (late and read_all)) and (read_all or not doubtful)
+            # A ledger that has just started needs a few beats to tell how old its counts are.
+            dated = late or accounts.age_s(len(accounts.tally.books) - 1) < UNKNOWN_AGE_S
+            if complete and dated and self._publisher.covers_floor() and not accounts.tally.waits_for_pages():
                 break
             await asyncio.sleep(RETRY_S)
         if owed:
@@ -79,7 +101,7 @@ class Tenure:
         while True:
             accounts.map.changed.clear()
             accounts.fold()
-            writes = self._publisher.prepare(accounts.reports.counted(), self._host.now())
+            writes = self._publisher.prepare()
             try:
                 await lease.commit(writes)
             except Unreachable as error:

@@ -1,0 +1,104 @@
+"""What ledgers ask each other: who is fitter to publish, and what was published before the store lost it.
+
+Safety never rests on an answer to the first. One that does not answer is simply left out.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from contextlib import closing, suppress
+from typing import TypeVar
+
+from beamloop.control.store import Update
+from beamloop.errors import BeamloopError
+from beamloop.ledger.floor import Floor
+from beamloop.net.calls import Caller, Router
+from beamloop.net.host import Host
+from beamloop.net.wire import Message
+
+M = TypeVar("M", bound=Message)
+
+LOOK_EVERY_S = 0.1
+PATIENCE_S = 0.5
+LAGGING_S = 0.55  # Results older than this are about to turn stale.
+CLEARLY_FRESHER_S = 0.25
+# A standby has less to do, so on an overloaded machine it always looks fitter. Handing over cannot help there.
+LEAST_BETWEEN_HANDOVERS_S = 30.0
+
+
+class AskFitness(Message, frozen=True):
+    pass
+
+
+class Fitness(Message, frozen=True):
+    sight: int  # The edge nodes that it is up to date with. 0 until it has first caught up.
+    age_s: float  # Of its newest counts.
+
+
+class AskFloor(Message, frozen=True):
+    pass
+
+
+class FloorEntries(Message, frozen=True):
+    entries: dict[str, bytes]
+
+
+class Rivals:
+    def __init__(
+        self,
+        host: Host,
+        addresses: Sequence[str],
+        edge_nodes: int,
+        floor: Floor,
+        fitness: Callable[[], Fitness],
+    ) -> None:
+        self._host = host
+        self._addresses = addresses
+        self._edge_nodes = edge_nodes
+        self._floor = floor
+        self._fitness = fitness
+        self._may_lag_until = host.now()
+
+    def register(self, router: Router) -> None:
+        async def fitness(_: AskFitness, __: memoryview) -> Fitness:
+            return self._fitness()
+
+        async def floor(_: AskFloor, __: memoryview) -> FloorEntries:
+            return FloorEntries(self._floor.entries())
+
+        router.call(AskFitness, fitness)
+        router.call(AskFloor, floor)
+
+    async def hear_floors(self) -> None:
+        for answer in await self._ask(AskFloor(), FloorEntries):
+            self._floor.hear(Update(dict(answer.entries), whole=False))
+
+    async def until_one_is_fitter(self, holding: Callable[[], bool]) -> str:
+        """Returns the reason, once another ledger has been fitter than this holder of the lease twice running."""
+        before = ""
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            reason = await self._compare() if holding() else ""
+            if reason and before:
+                self._may_lag_until = self._host.now() + LEAST_BETWEEN_HANDOVERS_S
+                return reason
+            before = reason
+
+    async def _compare(self) -> str:
+        own = self._fitness()
+        lagging = own.age_s > LAGGING_S and self._host.now() >= self._may_lag_until
+        if own.sight == self._edge_nodes and not lagging:
+            return ""
+        others, own = await self._ask(AskFitness(), Fitness), self._fitness()
+        if any(other.sight > own.sight and other.age_s < own.age_s + CLEARLY_FRESHER_S for other in others):
+            return "another ledger follows more edge nodes"
+        if lagging and any(o.sight >= own.sight and o.age_s < own.age_s - CLEARLY_FRESHER_S for o in others):
+            return "another ledger's counts are fresher"
+        return ""
+
+    async def _ask(self, request: Message, reply: type[M]) -> list[M]:
+        async def ask(address: str) -> M | None:
+            with closing(Caller(self._host, address)) as caller, suppress(BeamloopError):
+                return await caller.call(request, reply, timeout_s=PATIENCE_S)
+            return None
+
+        return [answer for answer in await asyncio.gather(*map(ask, self._addresses)) if answer is not None]
