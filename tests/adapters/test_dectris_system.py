@@ -22,6 +22,7 @@ from beamloop.errors import BeamloopError
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import EV_ANGSTROM, tiled_geometry
 from tests.adapters.stream2 import end, image, start
+from tests.refine.test_plugins import needs_indexamajig
 from tests.science import patterns
 
 pytestmark = pytest.mark.system
@@ -30,13 +31,16 @@ CELL = Cell.from_space_group((79.1, 79.1, 38.0, 90, 90, 90), "P43212")
 PHOTON_EV = EV_ANGSTROM / patterns.WAVELENGTH_A
 
 
-def run_with_gateway(folder, geometry, addresses, stream, feed, expected):
+def run_with_gateway(folder, geometry, addresses, stream, feed, expected, indexer="builtin"):
     """Calls `feed`, and waits until each run's (included, captured, indexed) are `expected`."""
     (folder / "a.geom").write_text(geometry.text())
     (folder / "a.cell").write_text(CELL.text())
     instrument = InstrumentConfig(next(addresses), counter_lag_s=0.25)
     cluster = Cluster(
-        DetectorConfig("a.geom", 10.0), instrument, IndexingConfig("a.cell"), local_nodes({}, addresses)
+        DetectorConfig("a.geom", 10.0),
+        instrument,
+        IndexingConfig("a.cell", indexer),
+        local_nodes({}, addresses),
     )
     write_cluster(cluster, path := folder / "cluster.toml")
 
@@ -65,7 +69,8 @@ def run_with_gateway(folder, geometry, addresses, stream, feed, expected):
     asyncio.run(story())
 
 
-def test_series_of_three_pixel_types_and_the_recorded_images_need_no_restart(tmp_path, shared):
+@pytest.mark.parametrize("indexer", ["builtin", pytest.param("indexamajig", marks=needs_indexamajig)])
+def test_series_of_three_pixel_types_and_the_recorded_images_need_no_restart(tmp_path, shared, indexer):
     # The file's photon energy is wrong on purpose: the crystals are indexed only with the one in `start`.
     geometry, random = tiled_geometry((514, 1030), 0.2, 100.0, 12000.0), np.random.default_rng(0)
     rows, columns = np.indices(geometry.shape)
@@ -92,7 +97,13 @@ def test_series_of_three_pixel_types_and_the_recorded_images_need_no_restart(tmp
         detector.bind(f"tcp://{(stream := next(addresses))}")
         expected = [[2, 2, 2]] * 3 + [[1, 1, 0]] * 2
         run_with_gateway(
-            tmp_path, geometry, addresses, stream, lambda: list(map(detector.send, messages)), expected
+            tmp_path,
+            geometry,
+            addresses,
+            stream,
+            lambda: list(map(detector.send, messages)),
+            expected,
+            indexer,
         )
 
 

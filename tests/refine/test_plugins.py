@@ -18,6 +18,9 @@ from beamloop.science.cell import Cell
 from tests.science import patterns
 
 pytestmark = pytest.mark.system
+needs_indexamajig = pytest.mark.skipif(
+    not shutil.which("indexamajig"), reason="indexamajig is not on the PATH"
+)
 
 CELL = Cell.from_space_group((79.1, 79.1, 38.0, 90, 90, 90), "P43212")
 MADE_UP = """
@@ -116,7 +119,7 @@ def test_a_plugin_that_cannot_start_fails_the_worker_and_no_hit(tmp_path, argume
         run(plugin, plugin.index(hit(10)))
 
 
-@pytest.mark.skipif(not shutil.which("indexamajig"), reason="CrystFEL's indexamajig is not on the PATH")
+@needs_indexamajig
 def test_the_real_indexamajig_indexes_hits_of_two_cells(tmp_path):
     plugin = engine(tmp_path, "indexamajig", "--xgandalf-fast-execution")
     random = np.random.default_rng(0)

@@ -124,6 +124,11 @@ def test_degenerate_lists_are_not_indexed(q):
     assert not Indexer(LYSOZYME).has_any_lattice(q)
 
 
+@pytest.mark.parametrize("cell", [Cell(2000, 2000, 2000), Cell(2, 3, 2000), Cell(2, 2, 2, 60, 60, 60)])
+def test_the_most_extreme_cells_take_bounded_work(cell):
+    assert Indexer(cell).index(patterns.scattered(np.random.default_rng(11), 30, 0.7)) == []
+
+
 def test_the_answer_ignores_order_padding_and_repeated_peaks():
     indexer, random = Indexer(LYSOZYME), np.random.default_rng(7)
     q, _ = patterns.crystal(random, LYSOZYME, 40)

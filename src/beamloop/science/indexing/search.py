@@ -9,7 +9,7 @@ import math
 import numpy as np
 
 from beamloop.science.indexing.algebra import Floats, cross, determinant, dot, normalise, product
-from beamloop.science.indexing.vectors import Singles, polish, scan_rings
+from beamloop.science.indexing.vectors import ARC, MAX_ARCS, Singles, polish, scan_rings
 from beamloop.science.jit import kernel
 
 MIN_PEAKS = 5
@@ -28,8 +28,9 @@ def propose(
         across += (q[peak, 0] ** 2 + q[peak, 1] ** 2) / (2 * len(q))
         along += q[peak, 2] ** 2 / len(q)
     # The Ewald sphere is shallow, so the peaks say less about a vector's component along the beam.
-    step_a = min(step_turns / math.sqrt(across), shapes[0, 0] / 8)
-    height_step_a = min(step_turns / math.sqrt(along), shapes[0, 0] / 8)
+    finest_a, coarsest_a = 2 * math.pi * shapes[-1, 0] / (ARC * MAX_ARCS), shapes[0, 0] / 8
+    step_a = min(max(step_turns / math.sqrt(across), finest_a), coarsest_a)
+    height_step_a = min(max(step_turns / math.sqrt(along), finest_a), coarsest_a)
     axes = np.zeros((3, 3))
     axes[0, 0] = axes[1, 1] = axes[2, 2] = 1
     rings = shell_rings(shapes[0, 0], shapes[-1, 0], step_a, height_step_a)

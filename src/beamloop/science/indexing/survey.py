@@ -14,7 +14,7 @@ _PEAKS = (16, 40)  # The fewest that can tell, and the most that are used.
 _LENGTHS_A = (25.0, 160.0)
 _LEAST_STEP_A = 0.8
 _CHANCE, _CHANCE_SPREAD = 0.21, 0.34  # The mean and deviation of a random peak's score in `polish`.
-_SIGMAS = 6.5
+_SIGMAS = 7.8
 
 
 def is_periodic(q: Floats) -> bool:

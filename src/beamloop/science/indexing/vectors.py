@@ -19,7 +19,6 @@ Shorts: TypeAlias = npt.NDArray[np.int16]
 
 ARC = 64  # Points of a ring are handled, and nominate one candidate, in arcs of this many.
 MAX_ARCS = 48
-MAX_PEAKS = 240  # So that a sum of penalties fits 16 bits.
 _RADIUS = 1024  # Of the circles below. Balances their rounding against that of `a` and `b`.
 
 # Cosines and sines for rings of 1, 2, ... MAX_ARCS arcs, back to back.
@@ -58,7 +57,10 @@ def _add_penalties(terms: Shorts, cos: Shorts, sin: Shorts, total: npt.NDArray[n
 
 @kernel()
 def scan_rings(q: Floats, axes: Floats, rings: Floats, step_a: float, keep: int) -> Singles:
-    """The `keep` most promising points, as (3, keep), on rings about `axes[2]`. A ring is (height, radius)."""
+    """The `keep` most promising points, as (3, keep), on rings about `axes[2]`. A ring is (height, radius).
+
+    The penalties of at most 255 peaks fit their 16 bits.
+    """
     n = len(q)
     along = np.empty((3, n), np.float32)
     for axis in range(3):
