@@ -52,7 +52,8 @@ def writes_for(result, ledger="ledger:1"):
 
 
 def make_cluster(nodes, folder="."):
-    instrument = InstrumentConfig("counter:1", "motors:1", knobs={"jet_um": KnobConfig((-200.0, 200.0))})
+    counter = next((node.address for node in nodes if node.role == "agent"), "127.0.0.1:2")
+    instrument = InstrumentConfig(counter, counter, knobs={"jet_um": KnobConfig((-200.0, 200.0))})
     return Cluster(
         DetectorConfig("detector.geom", 100.0),
         instrument,

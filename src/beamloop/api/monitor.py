@@ -6,8 +6,8 @@ from typing import NoReturn
 
 from beamloop.api.coalesce import Coalescer
 from beamloop.api.documents import NodeReport
-from beamloop.config.cluster import Cluster, Node
-from beamloop.errors import BeamloopError
+from beamloop.config.cluster import Cluster
+from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.net.host import Host
@@ -19,11 +19,12 @@ REUSE_FOR_S = 0.5
 class Monitor:
     def __init__(self, host: Host, cluster: Cluster) -> None:
         self._host = host
-        self._callers = {
-            node: Caller(host, node.second_address if node.role == "api" else node.address)
+        addresses: dict[tuple[str, str], str] = {
+            (node.name, node.role): node.second_address if node.role == "api" else node.address
             for node in cluster.node
-            if node.address
         }
+        addresses["detector", "gateway"] = cluster.instrument.counter
+        self._callers = {named: Caller(host, address) for named, address in addresses.items() if address}
         self._reports: list[NodeReport] = []
         self._asked_s = -math.inf
         self.reports = Coalescer(self._ask_all)
@@ -41,15 +42,13 @@ class Monitor:
             self._asked_s = self._host.now()
         return self._reports
 
-    async def _ask(self, node: Node) -> NodeReport:
+    async def _ask(self, named: tuple[str, str]) -> NodeReport:
         try:
-            health = await self._callers[node].call(HealthRequest(), Health, timeout_s=ANSWER_WITHIN_S)
+            health = await self._callers[named].call(HealthRequest(), Health, timeout_s=ANSWER_WITHIN_S)
+        except Refused:
+            health = Health()  # A facility's own frame counter need not report its health. It answers.
         except BeamloopError:
-            return NodeReport(node.name, node.role, "silent")
-        return NodeReport(
-            node.name,
-            node.role,
-            "standby" if not health.active else "ready" if health.ready else "starting",
-            health.gauges,
-            health.alarms,
-        )
+            return NodeReport(*named, "silent")
+        if not health.ready:
+            return NodeReport(*named, "starting", health.gauges, health.alarms)
+        return NodeReport(*named, "ready" if health.active else "standby", health.gauges, health.alarms)

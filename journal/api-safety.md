@@ -1,0 +1,38 @@
+# Who may steer
+
+## The problem
+
+A POST moves a motor. On a beamline workstation the API listens on loopback with no login, next to a browser that has
+other pages open. Off loopback it is on a facility's network, and wall displays should be able to look but not steer.
+
+## Options for loopback
+
+| Option | Why not, or why |
+|---|---|
+| A token on loopback too | The safest against other users of the machine, but `curl` and a first script stop working out of the box |
+| Require `application/json` only | Stops forms and simple `fetch` calls, since JSON needs a preflight. Does nothing against DNS rebinding, where the page is same-origin |
+| Check `Origin` against `Host` only | The same hole: under rebinding the two agree |
+| **Both, and accept only loopback names in `Host`** | A rebound page still sends its own name. Chosen |
+
+Any port is accepted in `Host`, so an SSH tunnel works. A reverse proxy that passes its public name on is refused, which
+is right: it would put an API without tokens on the network. `frame-ancestors 'none'` stops a page from laying its own
+buttons over the dashboard's.
+
+## Options off loopback
+
+A cookie would let the page use `EventSource` and plain `<img>` tags, but browsers attach cookies to other pages'
+requests. A token in the URL ends up in histories and logs. We use a bearer header, and paid for it with some
+twenty lines that read the stream through `fetch`. That reader was needed anyway, to see the `clock` field and keep-alives.
+
+The API decides by the socket that it really bound, and not by how the address is spelt. There is no switch to turn TLS
+or tokens off.
+
+## What we found on the way
+
+- uvicorn's httptools protocol has no limit on a request's head, in size or in time. We found that by reading it, and
+  added both in a subclass.
+- After a refusal uvicorn keeps reading the body, to reuse the connection. Refusals therefore close it.
+- Our first size check looked at `Content-Length` only once a part of the body had come. It now answers from the head.
+- One question from the dashboard ended the ledger's process, through a signature that had changed under it. A viewer's
+  GET reaches the ledger, so a system test now asks every question about open, closed, transition and absent epochs, with
+  the largest numbers allowed.
