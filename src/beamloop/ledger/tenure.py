@@ -106,12 +106,19 @@ class Tenure:
                 await lease.commit(writes)
             except Unreachable as error:
                 log.debug("results are not published: %s", error)
-                await asyncio.sleep(RETRY_S)
+                await self._outlast(lease)
                 continue
             self._publisher.committed(writes)
             with suppress(TimeoutError):
                 async with asyncio.timeout(COMMIT_WITHIN_S):
                     await accounts.map.changed.wait()
+
+    async def _outlast(self, lease: Lease) -> None:
+        """Wait until a commit whose fate is unknown has landed, or never can. Viewers' ages rest on that order."""
+        while True:
+            await asyncio.sleep(RETRY_S)
+            with suppress(Unreachable):
+                return await lease.commit({})
 
     async def _keep_noting_dispatch(self) -> NoReturn:
         while True:
