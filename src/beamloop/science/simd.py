@@ -199,6 +199,19 @@ def where(*call: Any) -> Any:
 
 
 @_operation(_FLOATS)
+def larger(*call: Any) -> Any:
+    """`larger(one, other)`. Where `one` is NaN, `other`."""
+    one, other = _lanes(*call)
+    return call[1].select(call[1].fcmp_ordered(">", one, other), one, other)
+
+
+@_operation(_FLOATS)
+def multiply_add(*call: Any) -> Any:
+    """`multiply_add(a, b, c)` is a * b + c. Its last bit depends on the machine."""
+    return _call(call[1], f"fmuladd.v{WIDTH}f32", _vector_of(ir.FloatType()), *_lanes(*call))
+
+
+@_operation(_FLOATS)
 def shifted(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """`shifted(before, lanes)`: the last lane of `before`, then all but the last of `lanes`."""
     return builder.shuffle_vector(

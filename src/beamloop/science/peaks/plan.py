@@ -15,9 +15,9 @@ from beamloop.science.simd import WIDTH
 SAMPLES_PER_BIN = 48
 TILE_ROWS = 8  # A tile, which is one vector wide, has one threshold in the scan.
 BAND_ROWS = 32
-MASKED_PEDESTAL = 0xFFFF
 
 _MAX_BINS = 8192
+_COARSEST_STEP_PHOTONS = 0.4
 _LINE = 32  # Pixels that share a cache line.
 _SAMPLES_PER_LINE_AND_BIN = 3
 _PROBES_PER_BLOCK = 5
@@ -32,7 +32,7 @@ class Plan(NamedTuple):
     sample_slot: Array
     slot_pixel: Array
     tile_bins: Array  # (down, across, 3): k, and the starts of two runs of 2**k bins that cover the tile's.
-    # Constants at a quarter of the size, good enough to pick candidates: a pedestal of 16 bits, and one scale for
+    # Constants at an eighth of the size, good enough to pick candidates: a pedestal of one byte, and one scale for
     # each column of a band. Their rows are padded with masked pixels to whole vectors.
     rough_pedestal: Array
     pedestal_origin: np.float32
@@ -77,13 +77,20 @@ def make_plan(geometry: Geometry, converter: Converter) -> Plan:
 
 
 def _rough_pedestal(converter: Converter) -> tuple[Array, float, float]:
-    usable = converter.usable
-    codes = np.full((len(usable), -(-usable.shape[1] // WIDTH) * WIDTH), MASKED_PEDESTAL, np.uint16)
-    known = converter.pedestal[0][usable.ravel()] if len(converter.pedestal) and usable.any() else np.zeros(1)
-    known = known.clip(-(2**17), 2**17)
-    origin, step = float(known.min()), max(float(np.ptp(known)) / (MASKED_PEDESTAL - 2), 1e-6)
-    codes[:, : usable.shape[1]][usable] = np.rint((known - origin) / step)
-    return codes, origin, step
+    """Codes, and the origin and step that make ADU of them. Code 0 hides a pixel from the scan."""
+    usable, known, photons_per_adu = converter.usable, np.zeros(1), 1.0
+    if len(converter.pedestal) and usable.any():
+        known = converter.pedestal[0][usable.ravel()]
+        photons_per_adu = np.median(np.abs(converter.scale[0][usable.ravel()][::7]))
+    low, high = np.quantile(known[::7], [0.0005, 0.9995])
+    low, high = low - (high - low) / 4, high + (high - low) / 4
+    dtype = np.uint8 if (high - low) / 254 * photons_per_adu < _COARSEST_STEP_PHOTONS else np.uint16
+    step = max((high - low) / (np.iinfo(dtype).max - 1), 1e-3)
+    steps = np.rint((known - low) / step) + 1
+    codes = np.zeros((len(usable), -(-usable.shape[1] // WIDTH) * WIDTH), dtype)
+    # The few pixels with a wild pedestal are hidden too. They still count when a peak is measured.
+    codes[:, : usable.shape[1]][usable] = np.where((steps > 0) & (steps <= np.iinfo(dtype).max), steps, 0)
+    return codes, low - step, step
 
 
 def _rough_scale(converter: Converter) -> Array:

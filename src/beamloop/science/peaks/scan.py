@@ -1,6 +1,6 @@
 """The one pass over every pixel: it lists the places where a 3 x 3 sum stands out from the radial background.
 
-The pass is bound by memory, so it reads only the frame and one word a pixel, and works on rows that stay in the
+The pass is bound by memory, so it reads only the frame and one byte a pixel, and works on rows that stay in the
 cache. Its photons are rough and its threshold is low: `measure` decides, from exact values.
 """
 
@@ -10,13 +10,15 @@ import numpy as np
 
 from beamloop.science.jit import step
 from beamloop.science.peaks.background import Background
-from beamloop.science.peaks.plan import BAND_ROWS, MASKED_PEDESTAL, TILE_ROWS, Plan
+from beamloop.science.peaks.plan import BAND_ROWS, TILE_ROWS, Plan
 from beamloop.science.photons import Array, Conversion, Raw, raw_lanes, to_photons
 from beamloop.science.simd import (
     WIDTH,
     Lanes,
     bits,
     filled,
+    larger,
+    multiply_add,
     load,
     load_clipped,
     lowest_bit,
@@ -29,7 +31,7 @@ from beamloop.science.simd import (
 ROW_SHIFT = 32  # A candidate's place is its row, shifted by this, plus its column.
 
 _APART = 2  # A candidate is the highest within this many pixels.
-_AHEAD = 2048  # Pixels.
+_AHEAD = 4096  # Pixels.
 
 
 class Scan(NamedTuple):
@@ -108,7 +110,7 @@ def _mark(
 
 @step()
 def _read_row(
-    raw: Array, lowest: np.float32, highest: np.float32, plan: Plan, row: int, scan: Scan
+    raw: Array, highest: np.float32, plan: Plan, row: int, scan: Scan
 ) -> tuple[int, bool]:
     """How many tiles are noted, and whether some usable pixel is over `highest`. Such pixels count as zero."""
     start, codes, scale = (
@@ -123,15 +125,14 @@ def _read_row(
         prefetch(raw, start + column + _AHEAD)
         prefetch(codes, column + _AHEAD)
         value, code = load_clipped(raw, start + column), load(codes, column)
-        usable = (code < MASKED_PEDESTAL) & (value >= lowest)
-        beyond = where(usable & (value > highest), 1, beyond)
-        adu = value - (code * plan.pedestal_step + plan.pedestal_origin)
-        photons = where(usable & (value <= highest), adu * load(scale, column), 0)
+        beyond = larger(where(code != 0, value, 0), beyond)
+        adu = multiply_add(code, -plan.pedestal_step, value - plan.pedestal_origin)
+        photons = where((code != 0) & (value <= highest), adu * load(scale, column), 0)
         down = load(above, column) + load(middle, column) + photons
         store(below, column, photons)
         pairs, count = _mark(down, before, pairs, tile, count, scan)
         before = down
-    return count, bool(bits(beyond > 0))
+    return count, bool(bits(beyond > highest))
 
 
 @step()
@@ -173,7 +174,7 @@ def _list_row(bins: Array, row: int, n_tiles: int, scan: Scan, count: int) -> in
 def _scan_rows(frame: Raw, conversion: Conversion, plan: Plan, scan: Scan) -> int:
     """List the candidates, or return -1 if they do not fit. Reading a row ends the sums centred on the one before."""
     rows, columns = plan.bins.shape
-    lowest, highest, count = conversion.lowest, conversion.highest, 0
+    highest, count = conversion.highest, 0
     for row in range(rows):
         if (row - 1) % TILE_ROWS == 0:
             tiles = plan.tile_bins[row // TILE_ROWS]
@@ -181,11 +182,11 @@ def _scan_rows(frame: Raw, conversion: Conversion, plan: Plan, scan: Scan) -> in
                 level = scan.thresholds[tiles[tile, 0]]
                 scan.limit[tile] = min(level[tiles[tile, 1]], level[tiles[tile, 2]])
         if len(frame.words):
-            n_tiles, beyond = _read_row(frame.words, lowest, highest, plan, row, scan)
+            n_tiles, beyond = _read_row(frame.words, highest, plan, row, scan)
         elif len(frame.wide):
-            n_tiles, beyond = _read_row(frame.wide, lowest, highest, plan, row, scan)
+            n_tiles, beyond = _read_row(frame.wide, highest, plan, row, scan)
         else:
-            n_tiles, beyond = _read_row(frame.real, lowest, highest, plan, row, scan)
+            n_tiles, beyond = _read_row(frame.real, highest, plan, row, scan)
         if beyond and len(conversion.scale) == 3:
             n_tiles = _mend_row(frame, conversion, row * columns, row, scan)
         if count + columns > len(scan.place):
