@@ -64,7 +64,10 @@ def run_om(python, settings, geometry, frames, good, **constants):
         subprocess.run([python, script, folder, json.dumps(settings)], check=True)
         answers = json.loads(Path(folder, "om.json").read_text())
     return [
-        (np.mean(answer["seconds"]), [np.array([(*p, 0) for p in zip(*xy, strict=True)], PEAK) for xy in answer["peaks"]])
+        (
+            np.mean(answer["seconds"]),
+            [np.array([(*p, 0) for p in zip(*xy, strict=True)], PEAK) for xy in answer["peaks"]],
+        )
         for answer in answers
     ]
 
@@ -78,7 +81,9 @@ def score(peaks, truth):
 
 def show(name, seconds, scores):
     times = "/".join(f"{1000 * value:.2f}" for value in np.atleast_1d(seconds))
-    print(f"  {name:28} {times:>16} ms  recall {scores[0]:.3f}  false {scores[1]:6.2f}  error {scores[2]:.2f} px")
+    print(
+        f"  {name:28} {times:>16} ms  recall {scores[0]:.3f}  false {scores[1]:6.2f}  error {scores[2]:.2f} px"
+    )
 
 
 def synthetic(name, rng, om):
@@ -116,7 +121,10 @@ def real(folder, om):
     if om:
         settings = [(False, 3.5, 4), (False, 3.5, 5), (False, 3.5, 6), (True, 3.5, 5)]
         answers = run_om(om, settings, geometry, frames, frames.min(0) >= 0)
-        finds |= {f"OM{' fast' * fast}, SNR {snr}": one for (fast, _, snr), one in zip(settings, answers, strict=True)}
+        finds |= {
+            f"OM{' fast' * fast}, SNR {snr}": one
+            for (fast, _, snr), one in zip(settings, answers, strict=True)
+        }
     print("thaumatin: peaks found (and those on the lattice) in two hits and a blank")
     for name, (mean_s, peaks) in finds.items():
         counts = []

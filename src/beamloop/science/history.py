@@ -1,16 +1,17 @@
 """The two things that no single frame can show: which pixels are stuck, and that the solvent ring has gone.
 
 Each reducer learns them from the frames it has seen, and writes its conclusions into the rows, so nothing later depends
-on this memory. A reducer that has just started errs towards keeping frames and counting them. Both classes are for one
-thread at a time.
+on this memory. A reducer that has just started errs towards keeping frames and counting them. The kernels keep the GIL,
+which is what lets threads share the memory.
 """
 
 import math
+from collections import deque
 
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.model.records import Table
+from beamloop.model.records import RowFlag, Table
 from beamloop.science.jit import kernel
 from beamloop.science.peaks.measure import Shape
 from beamloop.science.photons import Array
@@ -21,6 +22,7 @@ MEMORY_FRAMES = 2048  # A place's score falls by a factor of e over this many fr
 # its own needs long to count as stuck.
 _IN_A_HIT, _UNEXPLAINED, _AMONG_BLOCKS = 1 / 250, 1 / 12, 1 / 3.9
 _HIGHEST_SCORE = 2.0
+_FAINT_PHOTONS = 40
 _CELL = np.dtype([("score", "<f4"), ("frame", "<u4")])
 _MOST_LISTED = 256
 
@@ -30,44 +32,45 @@ class HotPixels:
 
     def __init__(self, shape: tuple[int, int]) -> None:
         self._cells = np.zeros((shape[0] // 2 + 2, shape[1] // 2 + 2), _CELL)
-        self._frames = 0
-        self._listed: dict[tuple[int, int], None] = {}
+        self._clock = np.zeros(1, np.uint32)  # Frames seen. It may wrap.
+        self._listed: deque[tuple[int, int]] = deque(maxlen=_MOST_LISTED)
 
     def recognise(self, found: Table, n_frames: int, min_peaks: int) -> npt.NDArray[np.bool_]:
         """Learn from a batch's FOUND, and say which of them are hot."""
-        hot, new = np.zeros((2, len(found)), bool)
-        self._frames = (self._frames + n_frames) & 0xFFFFFFFF
-        if _score(found, self._frames, min_peaks, self._cells, hot, new):
+        hot, new = np.zeros(len(found), bool), np.zeros(len(found), bool)
+        if _score(found, n_frames, self._clock, min_peaks, self._cells, hot, new):
             for fs, ss in found[new][["fs", "ss"]].tolist():
-                self._listed[_cell(fs, ss)] = None
-            self._listed = dict.fromkeys(list(self._listed)[-_MOST_LISTED:])
+                self._listed.append(_cell(fs, ss))
         return hot
 
     def places(self) -> list[tuple[int, int]]:
         """(column, row) within a pixel of each cluster that is hot now."""
         return sorted(
             (max(2 * column - 2, 0), max(2 * row - 2, 0))
-            for row, column in self._listed
-            if _score_now(self._cells, row, column, self._frames) >= 1
+            for row, column in set(self._listed.copy())
+            if _score_now(self._cells, row, column, int(self._clock[0])) >= 1
         )
 
 
-@kernel()
+@kernel(nogil=False)
 def _cell(fs: float, ss: float) -> tuple[int, int]:
     """Clusters are centred on whole or half pixels, and the borders of cells keep clear of both."""
     return int((ss + 2.75) / 2), int((fs + 2.75) / 2)
 
 
-@kernel()
+@kernel(nogil=False)
 def _score_now(cells: Array, row: int, column: int, now: int) -> float:
     cell = cells[min(row, cells.shape[0] - 1), min(column, cells.shape[1] - 1)]
     return float(cell["score"] * math.exp(-((now - cell["frame"]) & 0xFFFFFFFF) / MEMORY_FRAMES))
 
 
-@kernel()
-def _score(found: Table, now: int, min_peaks: int, cells: Array, hot: Array, new: Array) -> bool:
+@kernel(nogil=False)
+def _score(
+    found: Table, n_frames: int, clock: Array, min_peaks: int, cells: Array, hot: Array, new: Array
+) -> bool:
     """The whole batch is learnt before any of it is judged. True if a cell has turned hot."""
-    first, any_new = 0, False
+    clock[0] += n_frames
+    now, first, any_new = int(clock[0]), 0, False
     while first < len(found):
         last, spots, blocks = first, 0, 0
         while last < len(found) and found[last]["frame"] == found[first]["frame"]:
@@ -79,7 +82,8 @@ def _score(found: Table, now: int, min_peaks: int, cells: Array, hot: Array, new
                 spots, blocks = spots + 1, blocks + (peak["shape"] == Shape.BLOCK.value)
         for i in range(first, last):
             shape = found[i]["shape"]
-            weight = _UNEXPLAINED if spots < min_peaks else _IN_A_HIT
+            faint = shape == Shape.SPOT.value and found[i]["intensity"] < _FAINT_PHOTONS
+            weight = _UNEXPLAINED if spots < min_peaks and not faint else _IN_A_HIT
             if shape == Shape.BLOCK.value and blocks >= 0.7 * spots:
                 weight = _AMONG_BLOCKS
             row, column = _cell(found[i]["fs"], found[i]["ss"])
@@ -105,15 +109,13 @@ class SolventRing:
     def __init__(self) -> None:
         self._usual = np.zeros(4)
 
-    def absent(self, rows: Table, hit: Array) -> npt.NDArray[np.bool_]:
-        absent = np.zeros(len(rows), bool)
-        _follow_ring(rows, hit, self._usual, absent)
-        return absent
+    def flag_absent(self, rows: Table) -> None:
+        _follow_ring(rows, self._usual)
 
 
-@kernel()
-def _follow_ring(rows: Table, hit: Array, usual: Array, absent: Array) -> None:
-    for i, row in enumerate(rows):
+@kernel(nogil=False)
+def _follow_ring(rows: Table, usual: Array) -> None:
+    for row in rows:
         solvent, background = row["solvent"], row["background"]
         if row["monitor"] <= 0:
             continue
@@ -121,14 +123,15 @@ def _follow_ring(rows: Table, hit: Array, usual: Array, absent: Array) -> None:
         clear = usual[_FRAMES] >= _LEAST_FRAMES and usual[_SOLVENT] > 0.5 * math.sqrt(abs(usual[_BACKGROUND]))
         # A weak pulse lowers the ring and the background alike.
         dimmer = background / usual[_BACKGROUND]
-        absent[i] = (
+        absent = (
             clear
             and solvent < 0.3 * usual[_SOLVENT]
             and (solvent < 0.6 * dimmer * usual[_SOLVENT] or dimmer < 0.05)
         )
-        if absent[i]:
+        if absent:
+            row["flags"] |= RowFlag.NO_SOLVENT.value
             # Crystals show that the sample is still there, so now it comes without a ring.
-            usual[_HITS_WITHOUT] += hit[i]
+            usual[_HITS_WITHOUT] += row["n_peaks"] > 0
             if usual[_HITS_WITHOUT] >= _HITS_THAT_PROVE_SAMPLE:
                 usual[:] = 0
         else:

@@ -12,7 +12,10 @@ F = TypeVar("F", bound=Callable[..., Any])
 
 
 def kernel(**options: Any) -> Callable[[F], F]:
-    """`numba.njit` that keeps the function's annotations visible to the type checker."""
+    """`numba.njit` that keeps the function's annotations visible to the type checker.
+
+    `nogil=False` suits a kernel of a few microseconds, which would wait longer than that to get the GIL back.
+    """
 
     def compile_lazily(function: F) -> F:
         compiled = _njit(function, cache=True, **options)
@@ -37,7 +40,7 @@ def step(**options: Any) -> Callable[[F], F]:
 
 
 def _njit(function: Callable[..., Any], **options: Any) -> Any:
-    compiled = numba.njit(nogil=True, error_model="numpy", **options)(function)
+    compiled = numba.njit(**{"nogil": True, "error_model": "numpy"} | options)(function)
     # A constant argument would otherwise compile a copy of the function of its own.
     template = compiled.get_call_template
     compiled.get_call_template = lambda types, keywords: template(tuple(map(unliteral, types)), keywords)

@@ -49,9 +49,11 @@ def as_raw(frames: Array) -> Raw:
     else:
         place, flat = 1, np.where(frames == frames.astype(np.int32), frames, 2**31 - 1).astype(np.int32)
     arrays = [np.empty((len(frames), 0), dtype) for dtype in (np.uint16, np.int32, np.float32)]
-    arrays[place] = np.require(flat, requirements=["C", "A"]).reshape(len(frames), -1)
+    arrays[place] = (flat if flat.flags.aligned and flat.flags.c_contiguous else flat.copy()).reshape(
+        len(frames), -1
+    )
     for array in arrays:
-        array.flags.writeable = False  # Writable arrays would be another type to the compiler.
+        array.setflags(write=False)  # Writable arrays would be another type to the compiler.
     return Raw(*arrays)
 
 

@@ -6,13 +6,15 @@ and then their high halves. The largest symbol stands for the next escaped count
 """
 
 import struct
+from typing import Any
 
 import numpy as np
 import numpy.typing as npt
 import zstandard
 
 from beamloop.errors import Corrupt
-from beamloop.science.jit import kernel
+from beamloop.model.records import Table
+from beamloop.science.jit import kernel, step
 from beamloop.science.photons import Array, Conversion, Raw, frame_of, raw_lanes, to_photons
 from beamloop.science.simd import (
     WIDTH,
@@ -32,7 +34,8 @@ MASKED = -(2**31)
 
 _VERSION = 1
 _HEADER = struct.Struct("<BBxxII")  # Version, bits a symbol, pixels, escaped counts.
-_AHEAD = 1024  # Pixels.
+_AHEAD = 2048  # Pixels.
+_PACK_BYTES = 512 << 10
 _MOST_BACKGROUND_FOR_FOUR_BITS = 5.0
 # Photon noise has no repeats to find. These settings all but skip the search, and leave the entropy coder.
 _ZSTD = zstandard.ZstdCompressionParameters(
@@ -49,22 +52,29 @@ class Compressor:
 
     def __init__(self, n_pixels: int) -> None:
         self._n_pixels = n_pixels
-        self._packed = np.empty(_symbol_bytes(n_pixels, 8) + 4 * n_pixels, np.uint8)
+        # Room for the worst frame, after others that still fit the cache. Pages that stay unused cost nothing.
+        self._packed = np.empty((_PACK_BYTES + _symbol_bytes(n_pixels, 8)) // 4 + n_pixels, np.int32)
         self._zstd = zstandard.ZstdCompressor(compression_params=_ZSTD)
 
-    def compress(
-        self, frames: Raw, number: int, conversion: Conversion, background: float, offset: float
-    ) -> bytes:
-        """`offset` is taken from every pixel before rounding. `background` only picks the shorter encoding."""
-        depth = 4 if background < _MOST_BACKGROUND_FOR_FOUR_BITS else 8
-        split = _symbol_bytes(self._n_pixels, depth)
-        symbols, escapes = (
-            self._packed[:split],
-            self._packed[split : split + 4 * self._n_pixels].view(np.int32),
-        )
-        n_escapes = _pack(frames, number, conversion, offset, depth, symbols, escapes)
-        header = _HEADER.pack(_VERSION, depth, self._n_pixels, n_escapes)
-        return header + self._zstd.compress(self._packed[: split + 4 * n_escapes].data)
+    def compress(self, frames: Raw, conversion: Conversion, rows: Table, numbers: Array) -> list[bytes]:
+        """The frames at these places. Each row's `offset` is taken from its pixels before they are rounded.
+
+        Small frames are packed, and then compressed, in one call each: every call costs a wait for the GIL.
+        """
+        blobs: list[bytes] = []
+        data, layout = self._packed.view(np.uint8), np.empty((len(numbers), 4), np.int64)
+        while len(blobs) < len(numbers):
+            count = _pack_frames(frames, conversion, rows, numbers[len(blobs) :], data, self._packed, layout)
+            parts = layout[:count].tolist()
+            views: Any = [data[start:stop].data for start, stop, _, _ in parts]
+            bodies: Any = (
+                [self._zstd.compress(views[0])] if count == 1 else self._zstd.multi_compress_to_buffer(views)
+            )
+            for place, (_, _, depth, n_escapes) in enumerate(parts):
+                blobs.append(
+                    b"".join((_HEADER.pack(_VERSION, depth, self._n_pixels, n_escapes), bodies[place]))
+                )
+        return blobs
 
 
 def decompress(blob: bytes | memoryview, shape: tuple[int, int]) -> npt.NDArray[np.int32]:
@@ -98,16 +108,30 @@ def decompress(blob: bytes | memoryview, shape: tuple[int, int]) -> npt.NDArray[
 
 
 @kernel(_nrt=False)
-def _pack(
-    frames: Raw,
-    number: int,
-    conversion: Conversion,
-    offset: float,
-    depth: int,
-    symbols: Array,
-    escapes: Array,
+def _pack_frames(
+    frames: Raw, conversion: Conversion, rows: Table, numbers: Array, data: Array, words: Array, layout: Array
 ) -> int:
-    frame, n_pixels = frame_of(frames, number), conversion.scale.shape[1]
+    """`data` and `words` are the same memory. Each frame that fits gets (start, stop, depth, escapes) in `layout`."""
+    start, groups = 0, -(-conversion.scale.shape[1] // 32)
+    for place in range(len(numbers)):
+        if start > _PACK_BYTES:
+            return place
+        row = rows[numbers[place]]
+        depth = 4 if row["background"] < _MOST_BACKGROUND_FOR_FOUR_BITS else 8
+        split = start + 4 * depth * groups
+        frame = frame_of(frames, numbers[place])
+        n_escapes = _pack(frame, conversion, row["offset"], depth, data[start:split], words[split // 4 :])
+        layout[place, 0], layout[place, 1] = start, split + 4 * n_escapes
+        layout[place, 2], layout[place, 3] = depth, n_escapes
+        start = split + 4 * n_escapes
+    return len(numbers)
+
+
+@step()
+def _pack(
+    frame: Raw, conversion: Conversion, offset: float, depth: int, symbols: Array, escapes: Array
+) -> int:
+    n_pixels = conversion.scale.shape[1]
     escape, masked = (1 << depth) - 1, (1 << depth) - 2
     n_escapes, previous = 0, filled(0)
     for pixel in range(0, len(symbols) * 8 // depth, WIDTH):

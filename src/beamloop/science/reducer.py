@@ -5,11 +5,9 @@ looks at each frame alone; `reduce` also learns from earlier frames (see `histor
 """
 
 import threading
-from typing import Any
 
 import numpy as np
 import numpy.typing as npt
-import xxhash
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import Thresholds
@@ -18,16 +16,18 @@ from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag
 from beamloop.science.calibration import Calibration, read_calibration
 from beamloop.science.geometry import Geometry, geometry_for
 from beamloop.science.history import HotPixels, SolventRing
+from beamloop.science.jit import kernel
 from beamloop.science.masks import geometry_mask, read_mask
 from beamloop.science.peaks.finder import PeakFinder
 from beamloop.science.peaks.measure import Shape
-from beamloop.science.photons import Array, Converter, Raw, as_raw
+from beamloop.science.photons import Array, Converter, as_raw
 from beamloop.science.pixels import Compressor
 
 KEEP_ONE_BLANK_IN = 1000
 
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)
-_ROW_WEIGHTS = _GOLDEN ** np.arange(1, ROW.itemsize // 4 + 1, dtype=np.uint64)
+_AUDITED_BELOW = np.uint64(2**64 // KEEP_ONE_BLANK_IN)
+_ROW_HEAD = np.dtype({"names": ["info"], "formats": [FRAME_INFO], "itemsize": ROW.itemsize})
 _HOT_PIXELS_NAMED = 24
 
 
@@ -52,19 +52,19 @@ class Reducer:
         )
         self._thread = threading.local()
         self._hot_pixels, self._solvent_ring = HotPixels(geometry.shape), SolventRing()
-        self._history_lock = threading.Lock()
 
     def warm_up(self) -> None:
         """Compile the kernels, or load them, so that the first frame does not wait."""
-        frames = np.zeros((1, *self.geometry.shape), np.uint16)
-        found, _ = self._finder.find(as_raw(frames), frames.dtype)
-        self._compressor().compress(as_raw(frames), 0, self._finder.conversion(frames.dtype), 0.0, 0.0)
-        self._hot_pixels.recognise(found[:0], 0, 1)
-        self._solvent_ring.absent(np.zeros(0, ROW), np.zeros(0, bool))
+        frames, rows = np.zeros((1, *self.geometry.shape), np.uint16), np.zeros(1, ROW)
+        found = self._finder.find(as_raw(frames), frames.dtype, rows)
+        self._compressor().compress(
+            as_raw(frames), self._finder.conversion(frames.dtype), rows, np.zeros(1, np.int64)
+        )
+        self._judge(0, found[:0], rows[:0])
+        _seal(rows, np.zeros(0, PEAK))
 
     def alarms(self) -> list[str]:
-        with self._history_lock:
-            places = self._hot_pixels.places()
+        places = self._hot_pixels.places()
         listed = ", ".join(f"({column}, {row})" for column, row in places[:_HOT_PIXELS_NAMED])
         more = " and more" if len(places) > _HOT_PIXELS_NAMED else ""
         return [
@@ -76,9 +76,12 @@ class Reducer:
         frames = self._checked(frames)
         if not len(frames):
             return []
-        found, _ = self._finder.find(as_raw(frames), frames.dtype)
-        found = found[self._is_peak(found)]
-        return np.split(_as_peaks(found), np.searchsorted(found["frame"], np.arange(1, len(frames))))
+        found = self._finder.find(as_raw(frames), frames.dtype, np.zeros(len(frames), ROW))
+        found = found[(found["shape"] != Shape.LONE.value) | self.thresholds.lone_pixels]
+        return np.split(
+            found[["fs", "ss", "intensity"]].astype(PEAK),
+            np.searchsorted(found["frame"], np.arange(1, len(frames))),
+        )
 
     def reduce(self, run: int, frames: npt.ArrayLike, info: Table) -> Records:
         """One row for each frame and its FRAME_INFO. Hits keep peaks and pixels, and a few blanks their pixels."""
@@ -88,50 +91,25 @@ class Reducer:
         rows = np.zeros(len(frames), ROW)
         if not len(rows):
             return Records(Kind.FRAMES, run, rows, np.empty(0, PEAK))
+        rows.view(_ROW_HEAD)["info"] = info
+        rows["reduction"] = self.version
         raw = as_raw(frames)
-        found, signals = self._finder.find(raw, frames.dtype)
-        with self._history_lock:
-            hot = self._hot_pixels.recognise(found, len(rows), self.thresholds.min_peaks)
-        peaks = found[self._is_peak(found) & ~hot]
-        n_found = np.bincount(peaks["frame"], minlength=len(rows))
-        hit = n_found >= self.thresholds.min_peaks
+        details, kept = self._judge(run, self._finder.find(raw, frames.dtype, rows), rows)
+        blobs = self._compressor().compress(raw, self._finder.conversion(frames.dtype), rows, kept)
+        rows["pixel_bytes"][kept] = list(map(len, blobs))
+        _seal(rows, details)
+        return Records(Kind.FRAMES, run, rows, details, b"".join(blobs))
 
-        for name in FRAME_INFO.names or ():
-            rows[name] = info[name]
-        for name in ("background", "solvent", "offset", "n_dark_modules"):
-            rows[name] = signals[name]
-        rows["reduction"], rows["n_found"], rows["n_peaks"] = self.version, n_found, n_found * hit
-        rows["n_hot"] = np.bincount(found["frame"][hot], minlength=len(rows))
-        rows["signal"] = np.bincount(peaks["frame"], peaks["intensity"], len(rows))
-        with self._history_lock:
-            no_solvent = self._solvent_ring.absent(rows, hit)
-        # A few of a rich pattern's spots always look like parts of a line.
-        streak = signals["n_streak"] >= 4 + n_found // 16
-        rows["flags"] = (
-            hit * RowFlag.HIT.value + streak * RowFlag.STREAK.value + no_solvent * RowFlag.NO_SOLVENT.value
+    def _judge(self, run: int, found: Table, rows: Table) -> tuple[Table, Array]:
+        """Finish the rows. Returns the peaks of the hits, and the places of the frames whose pixels are kept."""
+        thresholds = self.thresholds
+        hot = self._hot_pixels.recognise(found, len(rows), thresholds.min_peaks)
+        details, kept = np.empty(len(found), PEAK), np.empty(len(rows), np.int64)
+        n_details, n_kept = _veto(
+            run, found, hot, thresholds.min_peaks, thresholds.lone_pixels, rows, details, kept
         )
-        details = _as_peaks(peaks[hit[peaks["frame"]]])
-        bulk = self._keep_pixels(raw, frames.dtype, rows, details, hit | is_audited(run, rows["frame"]))
-        rows["checksum"] = rows.view("<u4").reshape(len(rows), -1) @ _ROW_WEIGHTS >> np.uint64(32)
-        return Records(Kind.FRAMES, run, rows, details, bulk)
-
-    def _keep_pixels(self, raw: Raw, dtype: np.dtype[Any], rows: Table, details: Table, kept: Array) -> bytes:
-        """Compress the kept frames, and give their rows the length and a digest of what is stored."""
-        blobs, first_peak, conversion = [], 0, self._finder.conversion(dtype)
-        for number in np.flatnonzero(kept).tolist():
-            row = rows[number]
-            blob = self._compressor().compress(
-                raw, number, conversion, float(row["background"]), float(row["offset"])
-            )
-            peaks = details[first_peak : first_peak + int(row["n_peaks"])]
-            first_peak += len(peaks)
-            row["pixel_bytes"] = len(blob)
-            row["checksum"] = xxhash.xxh3_64_intdigest(blob, xxhash.xxh3_64_intdigest(peaks.tobytes())) >> 32
-            blobs.append(blob)
-        return b"".join(blobs)
-
-    def _is_peak(self, found: Table) -> Array:
-        return np.asarray((found["shape"] != Shape.LONE.value) | self.thresholds.lone_pixels)
+        self._solvent_ring.flag_absent(rows)
+        return details[:n_details], kept[:n_kept]
 
     def _compressor(self) -> Compressor:
         if not hasattr(self._thread, "compressor"):
@@ -153,14 +131,53 @@ class Reducer:
         return frames
 
 
-def _as_peaks(found: Table) -> Table:
-    return found[["fs", "ss", "intensity"]].astype(PEAK)
+@kernel(nogil=False)
+def _veto(
+    run: int,
+    found: Table,
+    hot: Array,
+    min_peaks: int,
+    lone_pixels: bool,
+    rows: Table,
+    details: Table,
+    kept: Array,
+) -> tuple[int, int]:
+    at, n_details, n_kept = 0, 0, 0
+    for number, row in enumerate(rows):
+        while at < len(found) and found[at]["frame"] == number:
+            peak = found[at]
+            row["n_hot"] += hot[at]
+            if not hot[at] and (lone_pixels or peak["shape"] != Shape.LONE.value):
+                stored = details[n_details + row["n_found"]]
+                stored["fs"], stored["ss"], stored["intensity"] = peak["fs"], peak["ss"], peak["intensity"]
+                row["n_found"] += 1
+                row["signal"] += peak["intensity"]
+            at += 1
+        if row["n_found"] >= min_peaks:
+            row["flags"] |= RowFlag.HIT.value
+            row["n_peaks"] = row["n_found"]
+            n_details += row["n_found"]
+        # Steps of the golden ratio spread the kept blanks evenly over lanes and pulse slots.
+        audited = np.uint64(row["frame"] + 7919 * run) * _GOLDEN < _AUDITED_BELOW
+        kept[n_kept] = number
+        n_kept += row["n_peaks"] > 0 or audited
+    return n_details, n_kept
 
 
-def is_audited(run: int, frames: Array) -> Array:
-    """Which frames keep their pixels even if blank. They are evenly spread over lanes and pulse slots."""
-    turns = (frames.astype(np.uint64) + np.uint64(run * 7919)) * _GOLDEN
-    return np.asarray(turns < np.uint64(2**64 // KEEP_ONE_BLANK_IN))
+def _seal(rows: Table, details: Table) -> None:
+    """The pixels enter the checksum through what the row says of them."""
+    _checksums(rows, rows.view(np.uint32).reshape(len(rows), -1), details.view(np.uint32))
+
+
+@kernel(nogil=False)
+def _checksums(rows: Table, row_words: Array, peak_words: Array) -> None:
+    first = 0
+    for number, row in enumerate(rows):
+        mixed, last = np.uint64(1), first + 3 * int(row["n_peaks"])
+        for words in (row_words[number], peak_words[first:last]):
+            for word in words:
+                mixed = ((mixed ^ mixed >> np.uint64(32)) + word) * _GOLDEN
+        row["checksum"], first = mixed >> np.uint64(32), last
 
 
 def reducer_for(cluster: Cluster, version: int = 0) -> Reducer:

@@ -102,8 +102,10 @@ def _screen(
             found |= Finding.STREAK.value if on_line else 0
             if on_rings:
                 found |= Finding.ICE.value if 3 * on_ice >= 2 * on_rings else Finding.SALT.value
-            # Some of a crystal's own peaks fall on the rings, so it may keep fewer than a hit needs.
-            if (on_line or on_rings) and 3 * (left - on_rings) < 2 * min_peaks:
+            # Some of a crystal's own peaks fall on the rings, so it may keep fewer than a hit needs. And by chance a
+            # weak pattern has half of its peaks there now and then, but not nearly all.
+            others, n_peaks = left - on_rings, last - first
+            if 3 * others < 2 * min_peaks and n_peaks > others + 5 and 5 * others <= n_peaks - 2:
                 found |= Finding.NOT_A_CRYSTAL.value
         if found & Finding.STREAK.value:  # Its own knots recur, and pass for stuck pixels.
             found &= ~Finding.HOT_PIXELS.value

@@ -46,6 +46,7 @@ async def write_epoch(
         geometry_text(geometry, bool(np.isfinite(rows["photon_ev"]).any())),
         folder / f"epoch_{epoch.number:04d}",
     )
+    min_peaks = int(epoch.setting.get("min_peaks", cluster.detector.min_peaks))
     with ExitStack() as stack:
         geom, stream = (
             stack.enter_context(whole_file(stem.with_suffix(end))) for end in (".geom", ".stream")
@@ -59,7 +60,7 @@ async def write_epoch(
                 closing(CxiWriter(path, epoch, geometry, int(rows["n_peaks"].max()), threads))
             )
         writer = StreamWriter(stack.enter_context(stream.open("w", encoding="utf-8")), text, cell)
-        files = _Files(f"{stem.name}.cxi", epoch, geometry, cluster.detector.min_peaks, writer, cxi)
+        files = _Files(f"{stem.name}.cxi", epoch, geometry, min_peaks, writer, cxi)
         waiting: list[Hit] = []
         async for hits in source.hits(epoch, pixels):
             waiting += hits

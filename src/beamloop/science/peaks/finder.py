@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from beamloop.model.records import PEAK, Table
+from beamloop.model.records import PEAK, RowFlag, Table
 from beamloop.science.geometry import Geometry
 from beamloop.science.jit import kernel
 from beamloop.science.peaks.background import (
@@ -28,16 +28,6 @@ MAX_PEAKS = 4096  # For each frame. Beyond it, the weakest are dropped.
 
 FOUND = np.dtype([*PEAK.descr, ("shape", "u1"), ("frame", "<u4")], align=True)
 """`shape` is a `Shape`; `frame` counts from the start of the batch."""
-
-SIGNALS = np.dtype(
-    [
-        ("background", "<f4"),
-        ("solvent", "<f4"),
-        ("offset", "<f4"),
-        ("n_dark_modules", "<u2"),
-        ("n_streak", "<u2"),
-    ]
-)
 
 _SCAN_MARGIN_SIGMAS = 1.3  # A sharp or a broad spot stands out less in the scan's 3 x 3 sum than in its own.
 
@@ -64,18 +54,18 @@ class PeakFinder:
             self._conversions[dtype] = conversion, sample_conversion(conversion, self._plan)
         return self._conversions[dtype][0]
 
-    def find(self, frames: Raw, dtype: np.dtype[Any]) -> tuple[Table, Table]:
-        """FOUND in the order of the frames, and SIGNALS for each. `dtype` is the one that the detector sent."""
+    def find(self, frames: Raw, dtype: np.dtype[Any], rows: Table) -> Table:
+        """FOUND in the order of the frames, whose rows get their signals. `dtype` is the one that was sent."""
         if (work := getattr(self._thread, "work", None)) is None:
             background = new_background(len(self._plan.bin_share))
             work = _Workspace(background, new_scan(self._plan), new_patch(), np.zeros(4 * MAX_PEAKS, FOUND))
             self._thread.work = work
         conversion, sample = self.conversion(dtype), self._conversions[dtype][1]
-        signals, parts, done = np.zeros(len(frames.words), SIGNALS), [], 0
-        while done < len(signals):
-            done, n_found = _find(frames, done, conversion, sample, self._plan, self._sigmas, work, signals)
+        parts, done = [], 0
+        while done < len(rows):
+            done, n_found = _find(frames, done, conversion, sample, self._plan, self._sigmas, work, rows)
             parts.append(work.found[:n_found].copy())
-        return parts[0] if len(parts) == 1 else np.concatenate(parts), signals
+        return parts[0] if len(parts) == 1 else np.concatenate(parts)
 
 
 @kernel(_nrt=False)
@@ -87,15 +77,15 @@ def _find(
     plan: Plan,
     sigmas: float,
     work: _Workspace,
-    signals: Array,
+    rows: Array,
 ) -> tuple[int, int]:
     """Work from frame `first` until `found` might overflow. Returns the next frame, and how many were found."""
     background, scan, patch, found = work
     count = 0
-    for number in range(first, len(signals)):
+    for number in range(first, len(rows)):
         if count + MAX_PEAKS > len(found):
             return number, count
-        frame, signal, begin = frame_of(frames, number), signals[number], count
+        frame, signal, begin, n_streak = frame_of(frames, number), rows[number], count, 0
         estimate_background(frame, sample, plan, background)
         signal["offset"] = pedestal_offset(background) if len(conversion.pedestal) else 0.0
         signal["background"] = mean_photons(plan, background) - signal["offset"]
@@ -110,7 +100,7 @@ def _find(
                 frame, conversion, plan, background, sigmas, row, column, patch
             )
             if shape == Shape.STREAK:
-                signal["n_streak"] = min(signal["n_streak"] + 1, 0xFFFF)
+                n_streak += 1
             elif shape != Shape.NOTHING:
                 place = count
                 if count - begin < MAX_PEAKS:
@@ -124,4 +114,6 @@ def _find(
                 peak = found[place]
                 peak["fs"], peak["ss"], peak["intensity"] = fs, ss, intensity
                 peak["shape"], peak["frame"] = shape.value, number
-    return len(signals), count
+        # A few of a rich pattern's spots always look like parts of a line.
+        signal["flags"] = RowFlag.STREAK.value * (n_streak >= 4 + (count - begin) // 16)
+    return len(rows), count

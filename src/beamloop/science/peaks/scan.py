@@ -18,10 +18,10 @@ from beamloop.science.simd import (
     bits,
     filled,
     larger,
-    multiply_add,
     load,
     load_clipped,
     lowest_bit,
+    multiply_add,
     prefetch,
     shifted,
     store,
@@ -109,9 +109,7 @@ def _mark(
 
 
 @step()
-def _read_row(
-    raw: Array, highest: np.float32, plan: Plan, row: int, scan: Scan
-) -> tuple[int, bool]:
+def _read_row(raw: Array, highest: np.float32, plan: Plan, row: int, scan: Scan) -> tuple[int, bool]:
     """How many tiles are noted, and whether some usable pixel is over `highest`. Such pixels count as zero."""
     start, codes, scale = (
         row * plan.bins.shape[1],
