@@ -1,0 +1,54 @@
+# Credit, leases and bad hits between the scheduler and the indexers
+
+## The problem
+
+A hit costs 0.1 ms with the built-in indexer and seconds with others. Slots must stay busy across a 40 ms link, yet a new
+epoch's hits must not queue behind the work that keeps them busy. Workers vanish, and some hits hang or kill their indexer.
+
+## Decisions
+
+**Credit is a window, worked out from seconds.** A taker offers its slots plus the hits that they finish in a round trip
+and a little more (20 ms at a worker, 150 ms at a broker). It is absolute and sent ten times a second, so it is also the
+heartbeat, and its echo measures the round trip. One window for all priorities would let backfill use it up. So each
+priority counts only what is outstanding at its own level or a more urgent one. In virtual time, ten urgent hits behind
+5,000 of backfill are answered within 60 ms.
+
+**The lease is the connection.** There is no timer for each hit, which would have to suit costs that span four orders of
+magnitude. Since the backlog is saved hits minus outcomes, dropping everything on a lost connection is always safe.
+
+**Only a reported hang or crash counts against a hit**, three times, and a retry goes to the worker that last gave a real
+answer. With four of five workers crashing on every hit, no hit of 500 fails.
+
+**The time limit is fixed, and a stuck try steps aside.** A limit that follows the usual cost was worked through and
+dropped: where failures take far longer than successes, it would list honest slow hits as hung, which is a wrong answer.
+But at a fixed 20 s, one hang in a thousand at 1,000 hits a second holds 60 slots. So a try that overruns eightfold stops
+counting as a slot, and keeps its full time.
+
+**Plug-ins run in child processes, and the built-in indexer on threads.** Its work is bounded, and a drill with 128 slots a
+worker should not need 128 processes.
+
+## What went wrong
+
+A test turned one of four workers 200 times slower. Hedging answered its hits, but every batch still took 0.7 s, for two
+reasons. The worker never learnt that it was slow, because each of its tries was abandoned before it ended; now a long
+abandoned try counts as a cost. And the broker still used it as a last resort whenever the others were full; now urgent
+hits never go to a slow worker. The batch then took under 0.3 s.
+
+`indexamajig` (80f24855) took 503 ms for every easy hit, where its xgandalf alone took 119. Its main process waits in turn
+on its workers' stream pipes and on their idle alignment pipes, so results come out about twice a second. More slots than
+cores make up the throughput; the delay stays.
+
+## A broker's load
+
+`python -m benchmarks.broker_load`: 1,000 workers on 8 brokers, 21,000 hits a second, one run of 6 s each. The workers and
+sockets are real; the indexer sleeps.
+
+| Workers | The busiest broker, in cores |
+|---|---|
+| 64 slots, 2 ms a hit | 0.24 |
+| 64 slots, 0.6 s a hit | 0.42 |
+| 1 slot, 2 ms a hit | 0.38 |
+
+A broker pays by the packet. Dealing in strictly even shares sent one hit a packet, and took 0.28 of a core for 2,000 hits a
+second. Giving a many-slot worker up to eight at once gave the first row, at 2,600 a broker, though on quieter cores. Slow
+hits end one by one, so their answers cannot share packets.

@@ -1,0 +1,46 @@
+# A stream as a frame counter
+
+## The problem
+
+The epoch map needs the detector's own count, with a declared lag. Stream V2 has no counter: there is only the highest
+`image_id` that has arrived. If the stream stalls while a motor moves, the count stands still, the new epoch starts at it,
+and frames of the old setting then arrive inside the new epoch.
+
+| Option | Outcome |
+|---|---|
+| Give no reading while the stream is silent | Safe, but silence is also a detector that waits for a trigger. A scan that moves, waits to settle and then triggers would never get past its first step |
+| Compare `series_date` with our clock | Needs two machines' wall clocks to agree |
+| Always answer, and mark late images afterwards | Chosen. Arrival less timestamp, less the smallest such offset, is an image's delay on one clock. The reading that first counts a late image also marks it, and the agent puts it in a transition |
+
+A backlog that was there before the gateway looks punctual by that measure. It gives itself away by arriving faster than
+it was taken, and the first images after a restart are taken to be late. A test stalls the stream for 2 s across a move,
+and checks that no earlier frame lands under the new setting.
+
+What remains: a delay that is the same from a series' very first image cannot be seen, and must be within `counter_lag_s`.
+
+## Full means stop reading
+
+A lane normally drops its oldest frames, because a detector cannot wait. This one has a buffer of its own and cannot
+resend, so the gateway never ages frames out, and stops reading when full. With saving impossible for 8 s, 1,200 of 1,200
+frames were saved in the end.
+
+## Expanding chunks
+
+DECTRIS's decoder has no wheel, so it would need a compiler at the beamline. A chunk holds thousands of small LZ4 blocks;
+with their lengths byte-swapped they are one LZ4 frame, which the `lz4` package takes in few calls. The bits are then
+transposed in numba. For a 2048 x 2048 frame of 0.5 photons a pixel:
+
+| | 16 bit | 32 bit |
+|---|---|---|
+| The whole frame in one call | 6.2 ms | 21 ms |
+| The same, with the allocator told to keep its memory | 1.2 ms | 2.6 ms |
+| In pieces of 512 KiB (kept) | 1.4 ms | 2.8 ms |
+
+So the cost was page faults on a second frame-sized buffer, and not the decoding.
+
+## Throughput
+
+`python -m benchmarks.dectris_gateway`, with such frames (1.1 MB each) and four edge nodes: 634, 609 and 720 frames a second,
+0.7 to 0.8 GB/s, with the gateway at 1.1 cores. On a heavily loaded machine it was 390 to 450. Its main thread is the limit,
+mostly in the CBOR decoder's copy of each chunk. Cutting the chunk out by hand would save little while frames are held
+(0.57 ms against 0.70), so it was not built. Faster detectors need further gateways.
