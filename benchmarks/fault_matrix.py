@@ -5,7 +5,7 @@ python -m benchmarks.fault_matrix --roles edge,ledger --kinds kill,pause --rate 
 
 A role's faults follow one another in one drill, and a setting is changed during each. Columns, all in seconds:
   fresh   from the fault until no local viewer is stale any more; 0 if none ever was
-  age     the oldest result that a local viewer held
+  age     the oldest result that a local viewer held, stale ones included
   ack     the longest time from capture to acknowledgement
   steer   from the moment that the change was due until the motor moved
   refine  the longest time without a new indexing outcome in the current result
@@ -98,7 +98,8 @@ def viewer_figures(lines, begin_s, end_s):
     for line, until_s in zip(lines, [line.t for line in lines[1:]] + [math.inf], strict=True):
         until_s, edge = min(until_s, end_s), line.result.edge
         if line.t < end_s and until_s > begin_s:
-            age = max(age, edge.age_s + until_s - line.t)
+            # An epoch with no frame counted yet has no age to speak of.
+            age = max(age, edge.age_s + until_s - line.t if edge.coverage.included else 0.0)
             fresh = until_s - begin_s if edge.stale else fresh
             if (line.result.epoch, line.result.remote.hits_refined) != refined:
                 refined, refined_s = (

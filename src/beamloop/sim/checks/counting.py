@@ -63,10 +63,10 @@ def _miscounts(scenario: Scenario, record: Record, result: Json) -> Iterator[str
     truth, stored = record.truth[span], record.stored[span]
     twice, once = stored[stored["copies"] >= 2], stored[stored["copies"] >= 1]
     beyond = any(fault.beyond_promise for fault in scenario.fault)
-    # Ice and salt are kept as hits, but must not be counted as such.
+    # Frames that only ice, salt, a streak or hot pixels lit up may be kept as hits. The count must be of crystals.
     screened = len(truth) and any(
         event.at_s <= truth["t"][-1] and truth["t"][0] < event.until_s
-        for event in scenario.events("ice", "salt")
+        for event in scenario.events("ice", "salt", "streak", "hot_pixels")
     )
 
     def between(column: str, value: int) -> tuple[float, float]:

@@ -6,6 +6,7 @@ outside. Starting a machine again keeps its disks.
 
 import asyncio
 import itertools
+import os
 import re
 from collections.abc import Sequence
 from pathlib import Path
@@ -93,7 +94,9 @@ def write_shared_site(
     stand_ins = (f"127.0.0.1:{2 * number}" for number in itertools.count(1))
     nodes = placement.place(scenario_nodes(scenario, stand_ins, store), port)
     keys = str(credentials.resolve()) if credentials else None
-    return write_site(site, Secrets(scenario), nodes, f"{placement.director}:{port}", store, keys)
+    cluster_file = write_site(site, Secrets(scenario), nodes, f"{placement.director}:{port}", store, keys)
+    os.sync()  # The machine may be about to lose its power.
+    return cluster_file
 
 
 async def serve_machine(cluster_file: Path, machine: str) -> None:

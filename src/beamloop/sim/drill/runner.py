@@ -107,12 +107,17 @@ async def _wait_for_end(
     scenario, instrument, historian = cue.scenario, cue.instrument, audience.historian
     captured = sum(series.end_tick - series.first_tick for series in instrument.truth.timing.series)
     may_end_early = all(fault.kind != "corrupt" for fault in scenario.fault)
+    lanes_give_up_s = (
+        scenario.duration_s + scenario.traffic.late_max_s + scenario.detector.resend_window_s + 1
+    )
     idle_since_s = math.inf
     while cue.now_s() < scenario.duration_s + scenario.drain_s:
         progress(_status(cue, audience.steady.held))
         await asyncio.sleep(0.1)
         settled = not (faults and scenario.fault) or cue.now_s() > faults.quiet_from_s + SETTLE_AFTER_FAULT_S
-        idle = may_end_early and settled and instrument.finished and not watch.copying
+        # A lane that died with its machine never says that it has finished.
+        sent_all = instrument.finished or cue.now_s() > lanes_give_up_s
+        idle = may_end_early and settled and sent_all and not watch.copying
         idle_since_s = min(idle_since_s, cue.now_s()) if idle else math.inf
         if historian.polled_s > idle_since_s + 0.5 and _all_done(historian.epochs, captured):
             return
