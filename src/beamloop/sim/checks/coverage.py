@@ -15,7 +15,7 @@ def check_coverage(record: Record) -> Iterator[Check]:
         yield not_run("Promise 3: coverage never decreases", "no viewer held a result")
         return
     seen = f"{len(record.results)} results, {len(record.by_viewer)} viewers"
-    every = [line["result"] for line in record.results] + record.final
+    every = [line["result"] for line in record.results + record.history] + record.final
     yield breaches(
         "Promise 3: every result's coverage adds up", filter(None, map(_inconsistency, every)), seen
     )

@@ -2,7 +2,7 @@
 
 import json
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 from typing import Any, Self
@@ -30,6 +30,9 @@ class Record:
     actuations: list[Json]
     faults: list[Json]
     final: list[Json]
+    history: list[Json] = field(
+        default_factory=list
+    )  # Results of any epoch, beyond those that viewers followed.
 
     def __post_init__(self) -> None:
         self.truth = self.truth[np.argsort(identity(self.truth["run"], self.truth["frame"]), kind="stable")]
@@ -51,6 +54,7 @@ class Record:
             lines("actuations"),
             lines("faults"),
             json.loads((folder / "final.json").read_bytes()),
+            lines("history") if (folder / "history.jsonl").exists() else [],
         )
 
     @cached_property

@@ -1,6 +1,7 @@
 """One drill, from starting the cluster to the last file of its record."""
 
 import asyncio
+import gc
 import math
 import shutil
 import time
@@ -84,6 +85,7 @@ async def _perform(stage: Stage, out: Path, progress: Progress, with_faults: boo
         cue = Cue(instrument, journal)
         audience, watch = Audience(cue, rig), Watch(cue, rig)
         faults = Faults(cue, rig, watch, lambda: audience.steady.address) if with_faults else None
+        gc.freeze()  # A full collection would stall the instrument and the viewers.
         instrument.begin()
         (out / "clock.json").write_bytes(
             msgspec.json.encode({"first_frame_unix_s": time.time() - cue.now_s()})
