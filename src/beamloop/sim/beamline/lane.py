@@ -25,8 +25,9 @@ from beamloop.sim.physics.truth import Truth, frame_info
 
 Render: TypeAlias = Callable[[Table], Image]
 
-TICK_S = 0.004
-BLOCK_BYTES = 2 << 20
+# Each block costs both ends about a millisecond, whatever its size. An edge node saves only every 15 ms anyway.
+TICK_S = 0.012
+BLOCK_BYTES = 8 << 20
 _ASKS_A_LOOKAHEAD = 6
 
 
@@ -64,7 +65,7 @@ class SimulatedLane:
                 while True:
                     self._offer(self._dispatch.take(self._now_s(), len(self._runs)))
                     await asyncio.sleep(
-                        max(TICK_S, min(self._dispatch.next_due_s - self._now_s(), 5 * TICK_S))
+                        max(TICK_S, min(self._dispatch.next_due_s - self._now_s(), 2 * TICK_S))
                     )
         finally:
             self._instrument.close()
