@@ -57,6 +57,7 @@ FAULTS = {
     "link": LINK_FAULTS,
 }
 FIRST_S, FAULT_S, STEER_AFTER_S = 6.0, 3.0, 0.5
+EDGE_DISK_GIB = 4.0  # Small enough that archived pixels are trimmed during a drill.
 FRESH_WITHIN_S = {"edge": 0.0, "ledger": 2.0, "store": 2.0}
 COLUMNS = ("fresh", "age", "ack", "steer", "refine", "whole")
 
@@ -77,7 +78,7 @@ def scenario(options, role, kinds):
             "gain_spread": 0.03,
             "masked_frac": 0.003,
         },
-        "nodes": {"edge": 4, "remote": options.workers},
+        "nodes": {"edge": 4, "remote": options.workers, "edge_disk_gib": EDGE_DISK_GIB},
         "traffic": {"lane_weights": [4, 3, 2, 1]},
         "sample": {"hit_prob": options.hits, "wander_sigma": 0.1},
         "viewers": {"subscribers": 8, "pollers": 4},
@@ -185,7 +186,7 @@ def main():
     parser.add_argument("--drain-s", type=float, default=60.0)
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     parser.add_argument("--shard", default="0/1", help="I/N: run every Nth role, from the Ith")
-    parser.add_argument("--data", help="a folder for the nodes' disks: about 250 MB a second at the defaults")
+    parser.add_argument("--data", help="a folder for the nodes' disks: up to 50 GB at the defaults")
     parser.add_argument("--keep", action="store_true", help="keep the records of drills that pass, too")
     options = parser.parse_args()
     shard, shards = map(int, options.shard.split("/"))

@@ -43,6 +43,10 @@ took a pattern from 95 to 59 microseconds. Drawing a spot's photons by the Corni
 distribution, took them from 53 to 17. A hit now costs 63. The background stays exactly Poisson, because its tail decides the
 false peaks.
 
+Lanes first sent what was due every 4 ms, about ten small frames a block. A profile of an edge node at 4,000 frames a second
+put 30% of its time in the interpreter and 17% in switching threads, against 31% in the kernels. With a block every 12 ms, that
+node fell from 89% to 68% of a core, and its lane from 55% to 40% (one run each, 4% hits, on a busy machine).
+
 A test with a small centred cell then found spots 0.0031 per angstrom from their lattice points. Asked for 150 spots, the
 search had widened its shell around the sphere until it had them. The shell now stops at 0.002, and such a crystal shows
 fewer spots.
