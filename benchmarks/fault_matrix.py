@@ -58,6 +58,7 @@ FAULTS = {
 }
 FIRST_S, FAULT_S, STEER_AFTER_S = 6.0, 3.0, 0.5
 EDGE_DISK_GIB = 4.0  # Small enough that archived pixels are trimmed during a drill.
+REPAIR_S = 15.0  # More beam time after a wipe, so that its repair is timed under load.
 FRESH_WITHIN_S = {"edge": 0.0, "ledger": 2.0, "store": 2.0}
 COLUMNS = ("fresh", "age", "ack", "steer", "refine", "whole")
 
@@ -68,7 +69,7 @@ def scenario(options, role, kinds):
     return {
         "name": role,
         "seed": options.seed,
-        "duration_s": starts[-1] + options.gap_s,
+        "duration_s": starts[-1] + options.gap_s + REPAIR_S * (kinds[-1] == "wipe"),
         "drain_s": options.drain_s,
         "detector": {
             "rate_hz": options.rate,
