@@ -252,3 +252,21 @@ def test_slow_disks_delay_a_move_without_giving_settled_frames_to_its_transition
         assert motion.began - first + last - motion.ended < 0.05
 
     bench.run(story)
+
+
+def test_frames_that_a_restarted_counter_finds_already_taken_go_to_a_transition():
+    bench = Bench()
+    instrument = bench.instrument
+
+    async def story():
+        await asyncio.sleep(1)
+        instrument.end()
+        await asyncio.sleep(0.1)
+        series, instrument.series = instrument.series, list
+        instrument.restart()
+        await bench.change(set={"jet_um": 5.0})
+        instrument.series = lambda: series()[1:]
+        await asyncio.sleep(2)
+        assert [epoch.kind for epoch in bench.map.epochs if epoch.run == 2] == ["transition", "steady"]
+
+    bench.run(story)

@@ -8,6 +8,7 @@ import urllib.request
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from beamloop.control.store.protocol import SEAL_KEY
 from beamloop.deploy.layout import free_addresses
@@ -159,3 +160,20 @@ def test_an_existing_cluster_is_used_over_tls_and_sealed_when_it_comes_back_empt
         for process in started:
             process.kill()
             process.wait()
+
+
+def test_a_member_moves_to_another_address_by_a_change_of_the_cluster_file(tmp_path):
+    stores = RealStores("etcd", tmp_path)
+
+    async def story(store):
+        await put(store, value=b"kept")
+        await stores.stop("store2")
+        shutil.rmtree(folder(stores, "store2"))
+        *kept, moved = stores.cluster.node
+        stores.cluster = replace(stores.cluster, node=(*kept, replace(moved, address=next(free_addresses()))))
+        await stores.restart_all()
+        await stores.all_serving()
+        await stores.stop("store0")
+        assert await patiently(partial(stores.client().get, "value")) == b"kept"
+
+    stores.run(story)

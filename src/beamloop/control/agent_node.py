@@ -17,7 +17,7 @@ from beamloop.control.steering import CommandDecided, SubmitCommand
 from beamloop.control.store import open_store
 from beamloop.control.store.protocol import SEAL_KEY
 from beamloop.errors import BeamloopError, Refused
-from beamloop.net.calls import Router
+from beamloop.net.calls import Router, keep_trying
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
 
@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 
 LEASE = "agent"
 SEAL_POLL_S = 0.1
+READ_AHEAD_EVERY_S = 60.0
 
 
 async def run(host: Host, cluster: Cluster, node: Node) -> None:
@@ -53,6 +54,7 @@ class Agent:
             asyncio.TaskGroup() as tasks,
         ):
             tasks.create_task(self._keep_restoring())
+            tasks.create_task(keep_trying(self._read_ahead, READ_AHEAD_EVERY_S))
             await lead(self._host, self._store, LEASE, self._serve)
 
     async def _serve(self, lease: Lease) -> None:
@@ -64,6 +66,10 @@ class Agent:
             await self._tenure.run(Mover(host, cluster, lease, self._devices, sequencer, committer))
         finally:
             self._tenure = None
+
+    async def _read_ahead(self) -> None:
+        """So that a restore has only the last minute of the witness left to read."""
+        await self._witness.gather()
 
     async def _keep_restoring(self) -> NoReturn:
         while True:

@@ -51,9 +51,8 @@ class Sequencer:
         # Which knobs' lags the transition must wait for. A successor cannot know what was touched before it came.
         self._touched = set() if self.steady and not head.move else set(config.knobs)
         self._write(now)  # The witness must know of this term before any of its watermarks is seen.
-        self._accepted_in = (
-            self.changes.newest
-        )  # The change that must be committed before the knobs are told.
+        # The change that must be committed before the knobs are told.
+        self._accepted_in = self.changes.newest
         self.end_outdated_epoch(now)
 
     @property
@@ -193,7 +192,16 @@ class Sequencer:
             self._interrupt("restart")
         timeline.enter_run(run, series.first_frame)
         self.head.runs = dict([*self.head.runs.items(), (series.id, run)][-MAX_SERIES:])
-        if epoch is not None:
+        if (
+            epoch is not None
+            and not count_final
+            and epoch.kind == "steady"
+            and series.captured > series.first_frame
+        ):
+            # The counter has lost its memory, so these frames may be of any age.
+            self._interrupt("restart")
+            self._write(span.received)
+        elif epoch is not None:
             # The new series began after the last counter reading, so the next readback vouches for all of it.
             timeline.begin(replace(epoch, cause="restart" if epoch.kind == "steady" else epoch.cause))
             self._write(span.received)

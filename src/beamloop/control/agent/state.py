@@ -54,9 +54,11 @@ class Changes:
         return self.committed + len(self.uncommitted)
 
     def add(self, writes: dict[str, bytes]) -> None:
-        if len(self.uncommitted) >= MAX_UNCOMMITTED:
-            raise Unreachable(f"{MAX_UNCOMMITTED} changes are waiting for the control store.")
         self.uncommitted.append(writes)
+
+    def check_bound(self) -> None:
+        if len(self.uncommitted) > MAX_UNCOMMITTED:
+            raise Unreachable(f"More than {MAX_UNCOMMITTED} changes are waiting to be committed.")
 
     def mark_committed(self, count: int) -> None:
         for _ in range(count):

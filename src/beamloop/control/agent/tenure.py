@@ -99,6 +99,7 @@ class Tenure:
     async def _keep_reading(self) -> NoReturn:
         beat_at = 0.0
         while True:
+            self.sequencer.changes.check_bound()
             began = self._host.now()
             counted = await self._read_counter()
             await self._read_knobs()

@@ -90,7 +90,10 @@ class Gateway:
         if not response.ok:
             self._leave(url)
             raise Unreachable(f"etcd answered {response.status}: {body[:200].decode(errors='replace')}")
-        return msgspec.json.decode(body, type=reply, strict=False)
+        try:
+            return msgspec.json.decode(body, type=reply, strict=False)
+        except msgspec.DecodeError:
+            raise Unreachable(f"{url} does not answer like etcd. Check `endpoints`.") from None
 
     async def watch(self, request: dict[str, Any]) -> AsyncGenerator[list[Event], None]:
         """The events of whole revisions. Ends when etcd ends the watch."""
