@@ -3,7 +3,7 @@ from contextlib import suppress
 
 import pytest
 
-from beamloop.control.lease import acquire, lead
+from beamloop.control.lease import Deposed, acquire, lead
 from beamloop.control.store import open_store
 from beamloop.errors import Unreachable
 from beamloop.sim.store import run_store
@@ -81,3 +81,20 @@ def test_a_commit_that_timed_out_cannot_land_after_a_later_one():
         assert await bench.store.get("value") == b"new"
 
     bench.world.run(whole())
+
+
+def test_a_released_lease_is_taken_without_waiting_for_it_to_expire():
+    bench = Bench(agents=0)
+    world = bench.world
+
+    async def whole():
+        bench.start()
+        first = await acquire(world.host("first"), bench.store, "job")
+        await first.release()
+        released_at = world.now()
+        with pytest.raises(Deposed):
+            await first.commit({})
+        assert (await acquire(world.host("second"), bench.store, "job")).term == first.term + 1
+        assert world.now() - released_at < 0.1
+
+    world.run(whole())

@@ -26,6 +26,7 @@ POLL_S = 0.05
 
 # A restored store may have forgotten terms, so it starts them again this far above the highest that is known.
 _TERMS_SKIPPED = 10_000
+_NOBODY = ""
 _FLOOR_KEY = PREFIX + "/floor"
 
 
@@ -75,10 +76,19 @@ class Lease:
         After `Unreachable` the writes may or may not have been made, but never later than the next commit
         that succeeds. So it is safe to send them again, or newer ones.
         """
+        await self._advance(writes, self._host.name)
+
+    async def release(self) -> None:
+        """Let a standby take over at once. Raises like `commit`, and later commits raise `Deposed`."""
+        await self._advance({}, _NOBODY)
+
+    async def _advance(self, writes: Writes, node: str) -> None:
         async with self._turn:
             while True:
+                if self._holder.node == _NOBODY:
+                    raise Deposed(f"{self._host.name} has released {self._key}.")
                 self._beat, sent_at = self._beat + 1, self._host.now()
-                renewed = msgspec.structs.replace(self._holder, beat=self._beat)
+                renewed = msgspec.structs.replace(self._holder, node=node, beat=self._beat)
                 expected = {self._key: msgspec.json.encode(self._holder)}
                 if await self._store.commit(expected, {**writes, self._key: msgspec.json.encode(renewed)}):
                     self._holder, self._renewed_at = renewed, sent_at
@@ -110,7 +120,7 @@ async def acquire(host: Host, store: Store, name: str) -> Lease:
             silent_s = silent_s + POLL_S if entry == seen else 0.0
             seen = entry
             holder = holder_in(entry) if entry else None
-            if holder is None or holder.node == host.name or silent_s >= EXPIRY_S:
+            if holder is None or holder.node in (host.name, _NOBODY) or silent_s >= EXPIRY_S:
                 mine = Holder(host.name, (holder.term if holder else int(floor or 0)) + 1, token, 0)
                 if await store.commit({key: entry, _FLOOR_KEY: floor}, {key: msgspec.json.encode(mine)}):
                     return Lease(host, store, name, mine)

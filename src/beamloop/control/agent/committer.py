@@ -8,6 +8,7 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from beamloop.control.agent.sequencer import Sequencer
+from beamloop.control.agent.state import Change
 from beamloop.control.agent.witness import SEQUENCE_KEY, Entry, Witness
 from beamloop.control.epoch_map import map_writes
 from beamloop.control.lease import Lease
@@ -49,12 +50,12 @@ class Committer:
                 await self._due.wait()
             self._due.clear()
             taken = list(itertools.islice(changes.uncommitted, CHANGES_PER_COMMIT))
-            writes = {key: value for change in taken for key, value in change.items()}
+            writes = {key: value for change in taken for key, value in change.writes.items()}
             if writes:
                 writes[SEQUENCE_KEY] = b"%d" % self._next
                 await self._witnessed(Entry(self._lease.term, self._first, self._next, writes))
                 self._next += 1
-            await self._commit(writes, len(taken))
+            await self._commit(writes, taken)
             changes.mark_committed(len(taken))
             self._committed.set()
             self._committed = asyncio.Event()
@@ -69,22 +70,28 @@ class Committer:
                 self.trouble = f"Epochs and commands wait until two edge nodes can save them: {error}"
             await asyncio.sleep(RETRY_S)
 
-    async def _commit(self, writes: dict[str, bytes], changes: int) -> None:
+    async def _commit(self, writes: dict[str, bytes], taken: list[Change]) -> None:
+        """A watermark is dated only once the one before has landed or never will. Followers' ages rest on that."""
+        unsettled = False
         while True:
-            # The present watermark may lie beyond a boundary that is not part of this commit.
-            all_taken = changes == len(self._sequencer.changes.uncommitted)
-            mark = self._sequencer.watermark(self._host.now()) if all_taken else None
             with suppress(Unreachable):
-                await self._lease.commit(writes | map_writes([], mark and await self._kept(mark)))
+                if unsettled:
+                    await self._lease.commit({})
+                mark = await self._watermark(taken)
+                unsettled = True
+                await self._lease.commit(writes | map_writes([], mark))
                 return
             await asyncio.sleep(RETRY_S)
 
-    async def _kept(self, mark: Watermark) -> Watermark:
-        began = self._host.now()
-        try:
-            await self._witness.keepers.keep(mark)
-        except Unreachable as error:
-            self.trouble = f"The watermark waits. {error}"
-            raise
-        self.trouble = None
-        return replace(mark, lag_s=mark.lag_s + self._host.now() - began)
+    async def _watermark(self, taken: list[Change]) -> Watermark | None:
+        """The present one, unless it may lie beyond a boundary that is not part of this commit."""
+        if len(taken) < len(self._sequencer.changes.uncommitted):
+            mark, made_at = (taken[-1].watermark, taken[-1].made_at) if taken else (None, 0.0)
+        elif mark := self._sequencer.watermark(made_at := self._host.now()):
+            try:
+                await self._witness.keepers.keep(mark)
+            except Unreachable as error:
+                self.trouble = f"The watermark waits. {error}"
+                raise
+            self.trouble = None
+        return mark and replace(mark, lag_s=mark.lag_s + self._host.now() - made_at)

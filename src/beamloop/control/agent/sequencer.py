@@ -17,7 +17,7 @@ from beamloop.control import reduction
 from beamloop.control.agent.command_log import CommandLog
 from beamloop.control.agent.evidence import Span, differing
 from beamloop.control.agent.settling import settle, show
-from beamloop.control.agent.state import HEAD_KEY, Changes, Head, Order
+from beamloop.control.agent.state import HEAD_KEY, Change, Changes, Head, Order
 from beamloop.control.agent.timeline import Timeline
 from beamloop.control.epoch_map import map_writes
 from beamloop.control.instrument import MAX_SERIES, KnobReading, Series, Setting
@@ -265,5 +265,6 @@ class Sequencer:
         )
 
     def _write(self, now: float, more: dict[str, bytes] | None = None) -> None:
-        writes = map_writes(self.timeline.take_unwritten(), self.watermark(now)) | self._log.take_writes()
-        self.changes.add(writes | (more or {}) | {HEAD_KEY: msgspec.json.encode(self.head)})
+        mark = self.watermark(now)
+        writes = map_writes(self.timeline.take_unwritten(), mark) | self._log.take_writes() | (more or {})
+        self.changes.add(Change(writes | {HEAD_KEY: msgspec.json.encode(self.head)}, mark, now))

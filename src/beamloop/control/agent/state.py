@@ -13,6 +13,7 @@ from beamloop.control.instrument import Setting
 from beamloop.control.reduction import Reduction
 from beamloop.errors import Unreachable
 from beamloop.model.commands import Decision
+from beamloop.model.epochs import Watermark
 
 HEAD_KEY = "agent/head"
 MAX_UNCOMMITTED = 1000  # Beyond it the agent resigns, and its successor starts from what the store has.
@@ -42,19 +43,25 @@ class Head(msgspec.Struct):
     move: Decision | None = None  # The command that the open transition waits for.
 
 
+class Change(NamedTuple):
+    writes: dict[str, bytes]  # They leave the store consistent.
+    watermark: Watermark | None  # Among the writes.
+    made_at: float
+
+
 class Changes:
-    """Each change is a set of writes that leaves the store consistent. They are numbered from 1."""
+    """Numbered from 1."""
 
     def __init__(self) -> None:
-        self.uncommitted: deque[dict[str, bytes]] = deque()
+        self.uncommitted: deque[Change] = deque()
         self.committed = 0
 
     @property
     def newest(self) -> int:
         return self.committed + len(self.uncommitted)
 
-    def add(self, writes: dict[str, bytes]) -> None:
-        self.uncommitted.append(writes)
+    def add(self, change: Change) -> None:
+        self.uncommitted.append(change)
 
     def check_bound(self) -> None:
         if len(self.uncommitted) > MAX_UNCOMMITTED:
