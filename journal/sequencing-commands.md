@@ -13,12 +13,12 @@ Only the second was built.
    hears of it by a watch, and closes the epoch in a second commit. Steering then works during an agent failover. But
    the map has two kinds of writer, there is a state in which an epoch is outdated and still current, and the agent's
    commit of a change by hand races with acceptance.
-2. **The active agent decides.** The API forwards. One commit, fenced by the agent's lease, holds the decision, the
-   closed epoch and the new transition. All rules live in one pure class, and the control state has a single writer.
+2. **The active agent decides.** The API forwards. One commit, fenced by the agent's lease, holds the decision and
+   makes the epoch outdated. All rules live in one pure class, and the control state has a single writer.
 
 The second gives up steering for the 0.7 s of an agent failover, in which nothing could have moved anyway; the API
 retries for 3 s, so a client sees only a slower reply. A command is answered in a median of 4.1 ms, worst 7.0
-(`benchmarks/control_plane.py`, 60 changes, SQLite).
+(`benchmarks/control_plane.py`, 60 changes, SQLite, before the witness).
 
 ## Details that mattered
 
@@ -35,3 +35,16 @@ retries for 3 s, so a client sees only a slower reply. A command is answered in 
   afterwards would repeat it. Where the instrument keeps the highest order number, neither happens.
 - **SQLite sits behind a server process.** A client that is paused inside a transaction would hold the file's lock and
   stop everyone else.
+
+## Where nothing can be fenced
+
+An EPICS motor record takes any write. A gateway process in front of it could fence agents, but would be a single point
+of failure with the same problem when it is replaced. So each agent talks to the records itself, a successor never sends
+an accepted move, and motion stays blocked until the old agent says that it stands by, or a person vouches for it. The
+price is a lost move and a blocked motor when an agent dies in the moment between committing and sending.
+
+## Masks and thresholds are knobs
+
+They reuse ids, epoch checks, the log and transitions. Loading and using are two steps, so that a file that one machine
+lacks changes nothing anywhere. A first version cached each load by its content; a test that mended the file and steered
+again got the stale load. Loads are now kept by the command's order number.

@@ -30,8 +30,8 @@ would take frames back.
 The instrument therefore gives a stamp that changes with every motion. A successor that finds the same stamp carries on
 with the same epoch, so an agent failover costs no epoch and no verdict.
 
-**Confirm rest afterwards, and date the epoch back.** A motor that is on target has settled. One that rests elsewhere
-(a stall, a stop, a change by hand) may only be pausing, so it must rest for 250 ms. Starting the epoch after that wait
+**Confirm rest afterwards, and date the epoch back.** A motor that is on target has settled. One that rests short of its
+target may only be pausing, so it must rest for 250 ms. Starting the epoch after that wait
 would give away 250 ms of settled frames, and the design allows 150. Instead the watermark waits at the first counter
 reading after the motor came to rest, and the epoch starts there once the rest is confirmed. Under virtual time a
 stalled move's epoch starts within 20 ms of the stall.
@@ -58,3 +58,19 @@ second, for 2.5 times the synced commits, each of which also makes the ledger pu
 The first version had no way for a series to end except by the next one starting. So the last epoch of a run stayed
 open for ever and could never become final. A series can now say that its count is final. Knobs must still move between
 series, which is why an epoch may hold no frames.
+
+The same 250 ms was first demanded after a stop or a change by hand. Two of 2,240 simulation seeds had a transition with
+0.38 s of settled frames and no fault. In the one that was traced, a second motion began during that wait, so the rest
+between the two was never confirmed. Without a target to miss, the wait is now 100 ms.
+
+**Closing the epoch in the commit that accepts a command looked obviously right, and gave frames away.** The motor is
+told only after that commit. With idle disks that is 10 ms. In drills on a busy disk it was 0.14 to 0.38 s, all of it
+settled frames in the transition, and the 150 ms check failed. The commit now holds only the decision, which already makes
+the epoch outdated, and the epoch goes on growing meanwhile. The boundary is put in memory just before the move, and is
+committed while the motor runs. That is safe for the reason that a change by hand is safe: no watermark can pass a motion,
+so a successor that never saw the boundary puts one at or before it. With syncs of 100 ms the transition now takes in under
+50 ms (`tests/control/test_epochs.py`).
+
+A counter that sees frames only as they arrive has no fixed lag: a stalled stream looks like an idle detector, and old
+frames would leak into the next epoch. Such a counter now says afterwards which frames it counted late and by how much.
+They end the epoch only if it is younger than they may be, so a stall in a long epoch costs nothing.

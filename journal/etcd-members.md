@@ -1,0 +1,47 @@
+# Running etcd
+
+## Clients go through the store nodes
+
+Every node could talk to etcd itself. Instead it speaks beamloop's own protocol to a store node, which keeps one watch and
+a copy of the entries. Both stores then share one client, one server and one set of tests; the seal has one place to live;
+and etcd's client port can be a Unix socket, which matters because its JSON gateway would take a POST from any web page in
+the operator's browser. Against SQLite it adds about 2 ms to the watermark's age and 5 ms to a command.
+
+The gateway needs only an HTTP client. httpx was a dependency already, but took 1.2 ms of CPU a request against 0.27 ms
+for aiohttp (three runs of 500 reads). At a few hundred requests a second that is the difference between a twentieth and a
+quarter of a core.
+
+## Timers
+
+Oldest watermark after harming the leader, `benchmarks/control_plane.py`, median and worst in ms:
+
+| Heartbeat, election | Killed | Wiped | Paused | Trials each |
+|---|---|---|---|---|
+| 100, 1000 (etcd's defaults) | 1380, 1688 | 1172, 1695 | 1646, 2155 | 4 |
+| 30, 300; clients try the nodes in turn | 581, 607 | 510, 568 | 562, 757 | 4 |
+| **30, 300; clients ask all nodes and take the first with a quorum** | 515, 560 | 475, 523 | 491, 515 | 12 |
+
+Trying nodes in turn can cost two time-outs, one on a follower that forwarded to the dead leader and one on the leader
+itself. One further run of the chosen design, with a wipe, took 804 ms.
+
+## A returning member
+
+A member cannot know that its disk is old, so it never uses it while the others have a quorum: it is removed, added as a
+learner, and promoted when current. That is done at every start, orderly or not. Only when nobody has a quorum do members
+start from their disks, and then the store is sealed and the witness decides.
+
+Founding a new cluster from the best disk at every cold start would have saved one path. But `--force-new-cluster` drops
+entries that a member does not yet know to be committed, and results are not in the witness. It is the last resort.
+
+## What went wrong
+
+- **A killed etcd leaves its socket file behind**, and the next one refuses to start. The fallback took that for damage, and
+  wiped the disks one after another. The file is now removed, and a wiped disk is kept until the next wipe.
+- **An etcd that came back empty within 2 s was not noticed.** The broken watch reloaded the copy before any read compared
+  revisions. A falling revision is now caught where the copy is changed.
+- **A member that catches up by snapshot votes after 0.2 s, but takes clients only after 5.7 s** (5 of 6 trials with 12,000
+  commits). Our reading is that its announcement of itself comes back inside the snapshot, so it waits for a time-out.
+  Restarting it once from its new disk brought the worst of 6 trials to 1.4 s.
+- **That delay exposed a worse fault in a drill.** A member that had served nobody for 10 s took itself for stuck, and stopped
+  in order to join again. By then a second member had failed, and its vote was needed: 9 s of stale results. A node now asks
+  to be replaced before it stops anything, and is refused if it is one of the last two voters.

@@ -1,0 +1,48 @@
+# A store that may have forgotten
+
+## Problem
+
+A store restored from an old disk looks healthy. It could accept a command a second time, move an epoch boundary, or
+revive a lease. `tests/control/test_etcd.py` shows it on real etcd: a write that two members confirmed is gone after one of
+them returns from a copy and forms a majority with the third, and etcd reports nothing.
+
+## Options
+
+1. **Clients refuse anything older than they have seen.** Followers do this anyway. It does not help a client that has
+   just started, and it detects the loss without mending it.
+2. **Commit, then witness.** A command can then be in the store, and acted on, while the witness lacks it.
+3. **Witness, then commit** (chosen). The witness then holds entries that were never committed, but only one at the end of
+   each term, and the next term's first entry replaces it. Applying such a last entry is harmless: its client was told
+   `unknown`.
+
+Nothing tries to tell an old disk from a good one. The store seals itself at every start, and an agent opens it. One path
+serves a restart, a rollback, a wipe and a damaged file, and since every start takes it, it cannot rot. The price on one
+machine is that steering and results need the edge nodes to be up, which they must be for frames anyway. Witnessing took a
+command's reply from a median of 4.1 ms to 8.8 ms.
+
+## The watermark: the guess that was wrong
+
+Commands and boundaries are rare, but the watermark comes 40 times a second: 1.7 million records in a shift, all to be read
+back. The first design witnessed one every 2 s, and let living agents supply the newest from memory. The argument was that
+losing it takes three faults at once: the store's disk, every agent, and a knob moved meanwhile.
+
+The seeded simulation produced that in 2 of 2,240 seeds. An epoch was closed below frames that had been published in it
+(284 included fell to 232). And it is not three faults: with SQLite and the agent on one control machine, it is one.
+
+| Option | Cost |
+|---|---|
+| Sync every watermark to the log | A sync on the path of every result, and a restore that reads 1.7 million records |
+| Witness an upper bound in advance | Useless: the boundary must lie between what was published and the real motion |
+| **Two edge nodes hold it in memory, and sync it when the beats stop** | One round trip a beat |
+
+Three nodes are asked and the first two answers count, so a lost edge node does not delay a single beat. The median age of
+the watermark was 16.2 ms before the witness and 17.0 ms with it (one run each, under different background loads). The agents'
+own memory of watermarks, and the delay that let the right agent restore first, could then be deleted.
+
+What is left: the store's disk, every agent and both holders lost within about 0.1 s, and a motion before they return.
+
+## Terms
+
+A rebuilt store does not know the ledger's last term. Terms start again at the next multiple of 10,000 above the highest
+that is known. A restorer does not witness that floor: one that lost the race to open the store would leave an entry with a
+high term, which would replace real ones.
