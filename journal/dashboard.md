@@ -8,7 +8,7 @@ is not. Fifty of them may be open for a twelve-hour shift.
 ## Decisions
 
 **Plain ES modules, and plotly.js from the `plotly` wheel.** It is one file of 4.7 MB in a maintained package with few
-dependencies, and has heat maps and error bars. We considered Bokeh, whose wheel brings pandas and Tornado, and pictures
+dependencies, and has heat maps and error bars. We considered Bokeh, which brings more dependencies, and pictures
 drawn on the server, which would put drawing on the process that serves the stream. Neither was built.
 
 **The answer does not depend on the charts.** The verdict, metrics, coverage counts and stale banner are plain DOM, fed by the

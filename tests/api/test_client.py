@@ -38,7 +38,9 @@ def test_a_command_whose_reply_is_lost_keeps_its_id_and_moves_once(beamline, cli
     assert client.steer(step={"jet_um": 1}, timeout_s=0).status == "unknown"
     beamline.replies_to_lose = 0
     assert client.retry().status == "accepted"
-    assert len(beamline.received) > 1
+    assert client.steer(step={"jet_um": 1}, id=beamline.received[0].command.id).status == "accepted"
+    assert len(beamline.received) > 2
+    assert all(request.command == beamline.received[0].command for request in beamline.received)
     assert len(beamline.replies) == 1
 
 

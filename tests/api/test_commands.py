@@ -57,6 +57,16 @@ def test_status_shows_alarms_silent_nodes_and_staleness(beamline, client, run):
     assert "ledger0: disk: nearly full" in text
 
 
+def test_status_without_a_result_says_which_node_is_silent(beamline, run):
+    for name in ("ledger0", "api0"):
+        beamline.stop(name)
+    beamline.start("api0")
+    code, text = wait_until(lambda: (ran := run("status")) and "nodes are well" in ran[1] and ran)
+    assert code == 1
+    assert "silent: ledger0" in text
+    assert "waiting for results from the ledger" in text
+
+
 def test_names_stay_text(beamline, client, run):
     beamline.shown = {"epoch": 0, "setting": {"sample": "[/bold]\x1b[2J"}}
     wait_until(lambda: "sample" in client.current().setting)

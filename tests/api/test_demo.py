@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from bluesky import RunEngine
 from bluesky.plan_stubs import mv
+from bluesky.plans import scan
 from bluesky.utils import FailedStatus
 from playwright.sync_api import expect
 
@@ -71,11 +72,14 @@ def test_a_real_run_engine_finds_the_jet_by_verdicts(demo_url):
         jet = verdicts.knobs["jet_um"]
         assert engine(find_best(verdicts, jet, np.array([-5, BEAM_UM, 30]))).plan_result == BEAM_UM
         assert jet.position == BEAM_UM
+        verdicts.against = -1  # The epoch before this scan is too short to be judged against.
+        engine(scan([verdicts], jet, 0, BEAM_UM, 2))
         with pytest.raises(FailedStatus, match="limits"):
             engine(mv(jet, 500))
-    _, middle, last = (event["data"] for event in documents["event"])
+    _, middle, last, *scanned = (event["data"] for event in documents["event"])
     assert (middle["jet_um"], middle["beamloop_yield_verdict"]) == (BEAM_UM, "better")
     assert (last["beamloop_against"], last["beamloop_yield_verdict"]) == (middle["beamloop_epoch"], "worse")
+    assert [point["jet_um"] for point in scanned] == [0, BEAM_UM]
     assert documents["stop"][0]["exit_status"] == "success"
 
 

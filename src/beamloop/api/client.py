@@ -4,7 +4,6 @@ Whichever API process answers, a client never returns an older current result th
 results on its own timer. A command keeps its id through every retry, so it applies at most once.
 """
 
-import getpass
 import math
 import os
 import secrets
@@ -50,11 +49,11 @@ def connect(
         token or os.environ.get("BEAMLOOP_TOKEN"),
         certificate or os.environ.get("BEAMLOOP_CERTIFICATE"),
     )
-    return Client(transport, name)
+    return Client(transport, name or os.environ.get("USER", ""))
 
 
 class Client:
-    def __init__(self, transport: Transport, name: str | None) -> None:
+    def __init__(self, transport: Transport, name: str) -> None:
         self._transport = transport
         self._name = name
         self._held = Held()
@@ -63,7 +62,6 @@ class Client:
         self._seen_epoch: int | None = None  # The newest that the caller was shown since its last move.
         self._moved_from = -1  # The epoch that the last accepted command ended.
         self._previous: Command | None = None
-        self._previous_decided = True
 
     def __enter__(self) -> Self:
         return self
@@ -140,11 +138,13 @@ class Client:
         `timeout_s`; then `retry()` asks again.
         """
         with self._steering:
-            deadline_s = time.monotonic() + timeout_s
+            previous = self._previous
+            after = previous.id if previous and not stop else None
+            if previous and previous.id == id:
+                after, epoch = previous.after, previous.epoch if epoch is None else epoch
             if epoch is None:
-                epoch = (
-                    self.current().epoch if self._seen_epoch is None or stop or confirm else self._seen_epoch
-                )
+                looks_again = self._seen_epoch is None or stop or confirm
+                epoch = self.current().epoch if looks_again else self._seen_epoch
             fields = {
                 "id": id or secrets.token_hex(8),
                 "epoch": epoch,
@@ -153,15 +153,10 @@ class Client:
                 "stop": stop,
                 "confirm": confirm,
                 "cell": cell,
-                "by": self._name or getpass.getuser(),
+                "after": after,
+                "by": self._name,
             }
-            if self._previous and not stop and self._previous.id != id:
-                fields["after"] = self._previous.id
-                if not self._previous_decided:
-                    self._send(self._previous, deadline_s)
-            elif self._previous and self._previous.id == id:
-                fields["after"] = self._previous.after
-            return self._send(_command(fields), deadline_s)
+            return self._send(_command(fields), time.monotonic() + timeout_s)
 
     def retry(self, timeout_s: float = 10.0) -> Reply:
         """Send the last command again, unchanged. It still applies at most once."""
@@ -262,8 +257,7 @@ class Client:
                 return
 
     def _send(self, command: Command, deadline_s: float) -> Reply:
-        before = self._previous, self._previous_decided
-        self._previous, self._previous_decided = command, False
+        before, self._previous = self._previous, command
         while True:
             try:
                 answer = self._transport.request("/api/v1/commands", msgspec.json.encode(command))
@@ -273,10 +267,9 @@ class Client:
                     return Reply("unknown", command.id, reason=str(error))
                 time.sleep(RETRY_PAUSE_S)
         if answer.status not in (200, 409):  # It never reached the log, so nothing may come `after` it.
-            self._previous, self._previous_decided = before
+            self._previous = before
             raise refusal(answer)
         reply = msgspec.json.decode(answer.body, type=Reply)
-        self._previous_decided = True
         if reply.status == "accepted" and command.epoch > self._moved_from:
             self._moved_from, self._seen_epoch = command.epoch, None
         return reply

@@ -8,13 +8,17 @@ def status(url: Url = None, as_json: Json = False) -> None:
     from beamloop.api.client import connect
 
     with connect(url) as client:
-        result = client.current()
         if as_json:
-            print_json(result)
+            print_json(client.current())
             return
         from beamloop.api.documents import NodeReport
         from beamloop.cli._render import node_view, result_view, show
 
-        against = None if result.verdict.against is None else client.epoch(result.verdict.against)
-        show(result_view(result, against))
-        show(node_view(client.get("nodes", list[NodeReport])))
+        # The nodes are shown even if there is no result: they say why.
+        nodes = node_view(client.get("nodes", list[NodeReport]))
+        try:
+            result = client.current()
+            against = None if result.verdict.against is None else client.epoch(result.verdict.against)
+            show(result_view(result, against))
+        finally:
+            show(nodes)

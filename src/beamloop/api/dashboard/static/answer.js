@@ -13,15 +13,14 @@ export const METRICS = [
   { key: "index_rate", name: "Indexing rate", of: (result) => result.remote.index_rate, text: percent, span: 6 },
 ];
 
-export function showFreshness(held, ageS, connected) {
+export function showFreshness(held, ageS, connected, trouble) {
   const stale = !held || held.result.edge.stale || ageS > STALE_AFTER_S;
-  let words = held ? `● LIVE · ${ageS.toFixed(1)} s old` : "NOT CONNECTED";
+  let words = held ? `● LIVE · ${ageS.toFixed(1)} s old` : `NO RESULTS: ${trouble}`;
   if (held && stale) {
     const why = held.result.edge.coverage.included ? `newest data is ${duration(ageS)} old` : "no frames have arrived";
     words = `⚠ ${connected ? "STALE" : "DISCONNECTED"}: ${why}`;
   }
   document.body.classList.toggle("stale", stale);
-  document.body.classList.toggle("disconnected", stale && !connected);
   setText("freshness", words);
   document.title = `${stale ? "STALE" : `${SYMBOLS[held.headline.tone]} ${held.headline.title}`} · beamloop`;
 }

@@ -16,13 +16,14 @@ const TARGET_INDEXED = +new URLSearchParams(location.search).get("target") || 10
 const cards = new Map();
 let held = null;
 let connected = false;
+let trouble = "connecting";
 let drawn = null;
 let cardsVersion = 0;
 let instrument = null;
 let best = null;
 
 function redraw() {
-  showFreshness(held, held && held.result.edge.age_s + now() - held.sentAt, connected);
+  showFreshness(held, held && held.result.edge.age_s + now() - held.sentAt, connected, trouble);
   if (!held || held === drawn) return;
   showAnswer(held, cards.get(held.result.verdict.against)?.result);
   showSetting(held.result);
@@ -35,6 +36,8 @@ async function follow() {
       connected = true;
       if (!held || event.result.version > held.result.version) held = event;
     }
+  } catch (error) {
+    trouble = error.name === "Error" ? error.message : "the API does not answer";
   } finally {
     connected = false;
   }
@@ -66,6 +69,12 @@ async function refreshSummary() {
   showSummary(summary);
 }
 
+async function refreshNodes() {
+  const nodes = await get("nodes").catch(() => null);
+  document.body.classList.toggle("disconnected", !nodes);
+  if (nodes) showNodes(nodes);
+}
+
 function whileInView(id, refresh) {
   every(1, async () => held && inView(byId(id)) && refresh());
 }
@@ -75,7 +84,7 @@ document.addEventListener("visibilitychange", redraw);
 every(0.3, follow);
 every(1, refreshEpochs);
 every(1, refreshSummary);
-every(2, async () => showNodes(await get("nodes")));
+every(2, refreshNodes);
 whileInView("timeline", refreshTimeline);
 whileInView("comparison", setUpComparison(cards));
 whileInView("detector", setUpDiffraction(() => [...cards.keys()].at(-1)));
