@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import math
+import os
 import shutil
 import time
 from collections.abc import Sequence
@@ -19,11 +20,13 @@ from beamloop.sim.drill.cue import Cue
 from beamloop.sim.drill.faults import Faults
 from beamloop.sim.drill.tables import Tables
 from beamloop.sim.drill.watch import Watch
+from beamloop.sim.physics.camera import POOL_BYTES
 from beamloop.sim.record import Crash, Journal
 from beamloop.sim.scenario import Scenario
 from beamloop.sim.site import Secrets, StoreKind, is_site, scenario_nodes, write_site
 from beamloop.sim.stage import Progress, Stage, staged
 
+PROCESS_BYTES = 150 << 20
 SETTLE_AFTER_FAULT_S = (
     5.0  # For a node to come back and find out what it lacks, before the drain may end early.
 )
@@ -38,8 +41,9 @@ async def run_drill(
 ) -> None:
     """All on this machine. The record goes to `out`, and the cluster's files to `site`, by default out/cluster."""
     site, addresses = site or out / "cluster", free_addresses()
-    make_room(out, site)
     nodes = scenario_nodes(scenario, addresses, store)
+    _check_memory(len(nodes), scenario.nodes.edge)
+    _make_room(out, site)
     cluster_file = write_site(site, Secrets(scenario), nodes, next(addresses), store)
     async with staged(cluster_file, addresses, progress) as stage:
         tables = await _perform(stage, out, progress, with_faults=True)
@@ -50,7 +54,7 @@ async def run_drill(
 
 async def direct_drill(cluster_file: Path, machine: str, out: Path, progress: Progress) -> None:
     """Run the instrument and the clients here, for nodes that `serve_machine` runs on their own machines."""
-    make_room(out)
+    _make_room(out)
     async with staged(cluster_file, iter(()), progress, machine=machine) as stage:
         if stage.instrument.runs != [1]:
             raise InputError("The nodes hold an earlier drill. Stop them, and empty --data on every machine.")
@@ -61,7 +65,16 @@ async def direct_drill(cluster_file: Path, machine: str, out: Path, progress: Pr
     tables.write(out, holdings)
 
 
-def make_room(out: Path, site: Path | None = None) -> None:
+def _check_memory(nodes: int, lanes: int) -> None:
+    needed = (nodes + lanes) * PROCESS_BYTES + lanes * POOL_BYTES
+    if needed > (present := os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")):
+        raise InputError(
+            f"This drill's {nodes + lanes} processes need about {needed / 1e9:.0f} GB of memory, and this machine has "
+            f"{present / 1e9:.0f}. Lower the counts under [nodes], or spread it over machines with --on."
+        )
+
+
+def _make_room(out: Path, site: Path | None = None) -> None:
     """An earlier drill's files are replaced. Nothing else is."""
     try:
         if site is not None and is_site(site):

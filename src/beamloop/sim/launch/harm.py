@@ -66,6 +66,7 @@ class Harm:
                 shutil.copy2(source, target)
 
         with self._paused(name):
+            await asyncio.sleep(0.005)  # For its calls that are under way to finish.
             await asyncio.to_thread(
                 shutil.copytree, folder_of(self._rig.cluster, name), copy, copy_function=keep
             )
