@@ -20,6 +20,7 @@ from beamloop.storage.client import LogClient
 log = logging.getLogger(__name__)
 
 CHECKPOINT_EVERY_S = 5.0
+MOST_TIME_COPYING = 0.005  # An epoch of many hours takes long to copy, and results wait meanwhile.
 EVICT_EVERY_S = 3.0
 LOOK_EVERY_S = 0.1
 PAGES_A_LOAD = 16
@@ -29,6 +30,7 @@ class Keeper:
     def __init__(self, host: Host, shelf: Shelf, accounts: Accounts) -> None:
         self.trouble = ""
         self._host = host
+        self._copying_s = 0.0
         self._shelf = shelf
         self._accounts = accounts
         self._pages = accounts.tally.pages
@@ -70,7 +72,7 @@ class Keeper:
 
     async def _keep_saving(self) -> NoReturn:
         while True:
-            due_at = self._host.now() + CHECKPOINT_EVERY_S
+            due_at = self._host.now() + max(CHECKPOINT_EVERY_S, self._copying_s / MOST_TIME_COPYING)
             while self._host.now() < due_at and (self.trouble or self._pages.unsaved_bytes < SAVE_AT_BYTES):
                 await asyncio.sleep(LOOK_EVERY_S)
             await self._save()
@@ -78,9 +80,10 @@ class Keeper:
     async def _save(self) -> None:
         accounts = self._accounts
         accounts.fold()
-        changed, accounts.unsaved = accounts.unsaved, set()
+        changed, accounts.unsaved, began = accounts.unsaved, set(), self._host.now()
         progress = Progress(accounts.reports.accepted - accounts.tally.unfolded(), accounts.tally.expired)
         books = {n: (accounts.tally.books[n].saved(), accounts.judge.saved(n)) for n in sorted(changed)}
+        self._copying_s = min(self._host.now() - began, 60 * MOST_TIME_COPYING)
         stamp = f"{self._host.random.getrandbits(64):016x}"
         try:
             await self._host.offload(

@@ -15,7 +15,7 @@ import numpy as np
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.epoch_map import WATERMARK_KEY
-from beamloop.control.lease import EXPIRY_S, lead
+from beamloop.control.lease import lead
 from beamloop.control.store import Store, open_store
 from beamloop.errors import Corrupt, Unreachable
 from beamloop.ledger import published
@@ -132,15 +132,10 @@ class Ledger:
                 self._keep_reading_beat(),
             ):
                 tasks.create_task(work)
-            while True:
-                while not accounts.following.caught_up():
-                    await asyncio.sleep(FOLD_EVERY_S)
-                self._ready = True
-                leading = tasks.create_task(lead(host, self._store, LEASE, self._tenure.serve))
-                reason = await self._rivals.until_one_is_fitter(lambda: self._tenure.holding)
-                log.warning("standing down, since %s", reason)
-                leading.cancel()
-                await asyncio.sleep(2 * EXPIRY_S)
+            while not accounts.following.caught_up():
+                await asyncio.sleep(FOLD_EVERY_S)
+            self._ready = True
+            await lead(host, self._store, LEASE, self._tenure.serve)
 
     async def _keep_folding(self) -> NoReturn:
         while True:

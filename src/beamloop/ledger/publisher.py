@@ -30,6 +30,7 @@ from beamloop.refine.sample import RIPE_SLICES
 MAX_EPOCHS_A_COMMIT = 6
 MAX_PAGES_A_COMMIT = 24
 MAX_KEYS_A_COMMIT = 100
+LONG_EPOCH_WINDOWS = 600
 # Versions follow on from the floor. A lost store takes the floor with it, but terms then jump by thousands.
 VERSIONS_A_TERM = 10**6
 
@@ -42,6 +43,7 @@ class Publisher:
         self._floor = floor
         self._address = address
         self._version = self._term = 0
+        self._warned: tuple[object, tuple[str, ...]] = None, ()
         self._due: dict[int, set[int]] = {}  # Epochs to look at again, with their pages of windows.
 
     def begin(self, term: int) -> None:
@@ -148,8 +150,16 @@ class Publisher:
             ),
             remote=remote,
             verdict=verdict,
-            warnings=warnings_of(book),
+            warnings=self._warnings(book),
         )
+
+    def _warnings(self, book: Book) -> tuple[str, ...]:
+        """They take a pass over the whole epoch, so a long open one gets them once a window."""
+        if book.epoch.end_frame is not None or len(book.notes) < LONG_EPOCH_WINDOWS:
+            return warnings_of(book)
+        if self._warned[0] != (key := (book.epoch, len(book.notes))):
+            self._warned = key, warnings_of(book)
+        return self._warned[1]
 
     def _windows(self, book: Book, page: int) -> list[Window]:
         grid = book.grid

@@ -43,10 +43,8 @@ class Reader:
         return self.geometry.q(peaks["fs"], peaks["ss"], distance_of(epoch), photon_ev)
 
     def marks(self, records: Records, epoch: Epoch) -> Marks:
-        rows = records.rows
-        findings = self._screener.screen(
-            rows, self.vectors(records, epoch), distance_of(epoch), self._min_peaks
-        )
+        rows, min_peaks = records.rows, int(epoch.setting.get("min_peaks", self._min_peaks))
+        findings = self._screener.screen(rows, self.vectors(records, epoch), distance_of(epoch), min_peaks)
         no_beam = rows["monitor"] <= 0
         # A dark frame has no solvent ring either, and says nothing about the jet or the detector.
         findings[no_beam] &= Finding.NOT_A_CRYSTAL.value

@@ -72,12 +72,12 @@ class Rivals:
         for answer in await self._ask(AskFloor(), FloorEntries):
             self._floor.hear(Update(dict(answer.entries), whole=False))
 
-    async def until_one_is_fitter(self, holding: Callable[[], bool]) -> str:
-        """Returns the reason, once another ledger has been fitter than this holder of the lease twice running."""
+    async def until_one_is_fitter(self) -> str:
+        """Returns the reason, once another ledger has been fitter than this one twice running."""
         before = ""
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
-            reason = await self._compare() if holding() else ""
+            reason = await self._compare()
             if reason and before:
                 self._may_lag_until = self._host.now() + LEAST_BETWEEN_HANDOVERS_S
                 return reason

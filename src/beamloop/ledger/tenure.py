@@ -9,7 +9,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from beamloop.control import epoch_map
-from beamloop.control.lease import Lease
+from beamloop.control.lease import EXPIRY_S, Lease
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
 from beamloop.ledger import published
@@ -39,7 +39,6 @@ class Tenure:
         rivals: Rivals,
         dispatcher: Dispatcher,
     ) -> None:
-        self.holding = False
         self.active = False  # It holds the lease, and has caught up.
         self._rivals = rivals
         self._host = host
@@ -50,7 +49,15 @@ class Tenure:
         self._publisher = Publisher(accounts, floor, address)
 
     async def serve(self, lease: Lease) -> None:
-        self.holding = True
+        """Returns only after handing the lease to a fitter ledger."""
+        async with asyncio.TaskGroup() as tasks:
+            working = tasks.create_task(self._work(lease))
+            log.warning("standing down, since %s", await self._rivals.until_one_is_fitter())
+            working.cancel()
+        await lease.release()
+        await asyncio.sleep(EXPIRY_S)
+
+    async def _work(self, lease: Lease) -> None:
         try:
             await self._succeed(lease.term)
             self._publisher.begin(lease.term)
@@ -64,7 +71,7 @@ class Tenure:
                 tasks.create_task(self._keep_noting_dispatch())
                 await self._keep_publishing(lease)
         finally:
-            self.holding, self.active, self._accounts.on_change = False, False, None
+            self.active, self._accounts.on_change = False, None
 
     async def _succeed(self, term: int) -> None:
         """Wait until all that was published before is included here. The predecessor is fenced by now."""
