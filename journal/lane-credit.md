@@ -30,3 +30,27 @@ behind it, so there are two queues.
 In virtual time, each of eight faults on one of three nodes (kill, power loss, pause, two partitions, a failing, full
 or slow disk) delays the slowest frame by less than 0.4 s. With every sync taking 0.3 s, frames are stored fewer than
 three times on average. `tests/edge/test_saving.py` holds both.
+
+## Three collapses that those rules did not prevent
+
+**Overload.** Offered 4,500 frames/s of 2048 x 2048 on a machine that could not take them, lanes got 330 to 470 a
+second acknowledged. Oldest first meant that every frame was sent just before it aged out. Each connection also queued
+16 MiB in the lane and more in its sockets, and a queued frame counted as sent. Queues are now 2 MiB and 512 KiB.
+
+**A backlog that never clears.** With capacity just above the rate, oldest first kept results 5 s stale for minutes.
+Newest first was proposed, but it lets frames age out that oldest first would save, and no loss comes before freshness.
+`edge/backlog.py` sends new frames first only while the oldest is within half of the window, or while frames are being
+lost whatever the order.
+
+**A slow path to the other nodes.** On 16 machines that pass only about 100 MB/s to each other, with each lane beside its
+edge node, one hiccup cut the rate to a quarter for good, with a third of the CPU idle. Lateness was judged for each
+connection, so every connection to every other node took frames of 8 MiB. They filled the network, second copies
+starved, and that made home look late. We had assumed that all nodes are equally near. Now:
+
+- lateness is judged for each node;
+- one window covers all nodes but home. It starts at one block and grows only with timely answers;
+- a late home still gets new blocks whenever that window is full;
+- a node's patience with its partner follows the time that copies have lately taken, and doubles with each hedge.
+
+The virtual-time test of this lost frames before the change. After it, none is lost, and delays are back under 0.1 s
+within two seconds of the hiccup.

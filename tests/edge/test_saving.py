@@ -178,3 +178,54 @@ def test_a_full_buffer_drops_the_oldest_and_closing_reports_the_rest():
 
     site.world.run(story())
     assert [info["frame"][0] for _, info, _ in lost] == [0, 1, 2]
+
+
+def narrow_between_machines(network, bytes_per_s):
+    """Each lane shares a machine with its edge node, and all that a machine sends to others waits in one queue."""
+    arrival, busy_until = network.arrival, {}
+
+    def through_the_queue(source, target, size):
+        at = arrival(source, target, size)
+        if source[-1] != target[-1]:
+            at = busy_until[source[-1]] = max(at, busy_until.get(source[-1], 0)) + size / bytes_per_s
+        return at
+
+    network.arrival = through_the_queue
+
+
+@pytest.mark.parametrize("stalled", [["edge1"], ["edge0", "edge1", "edge2"]])
+def test_a_hiccup_passes_when_other_nodes_are_much_slower_to_reach_than_the_preferred_one(stalled):
+    site = Site(edges=4, hit_bytes=30_000, threads=4, shape=(512, 512))
+    narrow_between_machines(site.world.network, bytes_per_s=6e6)
+
+    async def story():
+        await site.start(lane_hosts=[f"lane{n}" for n in range(4)])
+        beam = asyncio.create_task(site.beam(6, blocks_per_s=160, frames=1))
+        await asyncio.sleep(0.5)
+        for name in stalled:
+            site.world.pause(name)
+        await asyncio.sleep(0.7)
+        for name in stalled:
+            site.world.resume(name)
+        await beam
+        await site.flush()
+
+    site.world.run(story())
+    assert site.saved_at.keys() == site.offered_at.keys()
+    assert max(site.saved_at[frame] - site.offered_at[frame] for frame in range(3 * 160, 6 * 160)) < 0.1
+
+
+def test_the_window_to_other_nodes_opens_within_a_moment_when_the_path_is_fast():
+    site = Site(threads=4, shape=(512, 512))
+
+    async def story():
+        for node in site.edges:
+            site.world.disks[node.name].sync_s = 0.008
+        await site.start(lanes=1)
+        site.world.power_loss("edge0")
+        await site.beam(1.5, blocks_per_s=600, frames=1)
+        await site.flush()
+
+    site.world.run(story())
+    assert site.saved_at.keys() == site.offered_at.keys()
+    assert site.slowest_s() < 0.6

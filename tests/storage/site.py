@@ -32,12 +32,12 @@ def pixels_of(frame, size_bytes=200):
 
 
 class EveryThirdHits:
-    def __init__(self, hit_bytes=200):
-        self.hit_bytes = hit_bytes
+    def __init__(self, hit_bytes=200, shape=SHAPE):
+        self.hit_bytes, self.shape = hit_bytes, shape
 
     def reduce(self, run, frames, info):
-        if frames.shape[1:] != SHAPE:
-            raise InputError(f"The frames are {frames.shape[1:]}, but the geometry has {SHAPE}.")
+        if frames.shape[1:] != self.shape:
+            raise InputError(f"The frames are {frames.shape[1:]}, but the geometry has {self.shape}.")
         rows = np.zeros(len(info), ROW)
         rows["frame"] = info["frame"]
         hit = rows["frame"] % 3 == 0
@@ -61,38 +61,43 @@ def cluster_of(nodes):
 
 
 class Site:
-    def __init__(self, seed=0, edges=3, racks=None, disk_gib=None, hit_bytes=200, archives=0):
+    def __init__(
+        self, seed=0, edges=3, racks=None, disk_gib=None, hit_bytes=200, archives=0, threads=1, shape=SHAPE
+    ):
         self.world = World(seed)
         self.edges = [
-            Node(f"edge{n}", "edge", f"edge{n}:1", rack=racks and racks[n], threads=1, disk_gib=disk_gib)
+            Node(
+                f"edge{n}", "edge", f"edge{n}:1", rack=racks and racks[n], threads=threads, disk_gib=disk_gib
+            )
             for n in range(edges)
         ]
         self.archives = [Node(f"archive{n}", "archive", f"archive{n}:1") for n in range(archives)]
         self.world.link.remote = {node.name for node in self.archives} | {"broker"}
         self.cluster = cluster_of(self.edges + self.archives)
-        self.hit_bytes = hit_bytes
+        self.hit_bytes, self.shape = hit_bytes, shape
         self.lanes = []
         self.offered_at, self.saved_at, self.lost = {}, {}, {}
 
-    async def start(self, lanes=None, window_s=5.0):
+    async def start(self, lanes=None, window_s=5.0, lane_hosts=None):
         for node in self.edges:
-            reducer = EveryThirdHits(self.hit_bytes)
+            reducer = EveryThirdHits(self.hit_bytes, self.shape)
             self.world.start(node.name, partial(edge.run, cluster=self.cluster, node=node, reducer=reducer))
         for node in self.archives:
             self.world.start(node.name, partial(archive.run, cluster=self.cluster, node=node))
-        host = self.world.host("detector")
         for number in range(len(self.edges) if lanes is None else lanes):
+            host = self.world.host(lane_hosts[number] if lane_hosts else "detector")
             lane = Lane(host, self.edges, number, window_s, on_saved=self._saved, on_lost=self._lost)
             self.lanes.append(lane)
             host.spawn(lane.run())
         await asyncio.sleep(1)
 
-    async def beam(self, seconds, blocks_per_s=50):
+    async def beam(self, seconds, blocks_per_s=50, frames=4):
+        pixels = np.zeros((frames, *self.shape), np.uint16)
         for _ in range(round(seconds * blocks_per_s)):
             first = len(self.offered_at)
-            self.offered_at.update(dict.fromkeys(range(first, first + 4), self.world.now()))
-            lane = self.lanes[first // 4 % len(self.lanes)]
-            lane.offer(1, info_for(first, 4), np.zeros((4, *SHAPE), np.uint16))
+            self.offered_at.update(dict.fromkeys(range(first, first + frames), self.world.now()))
+            lane = self.lanes[first // frames % len(self.lanes)]
+            lane.offer(1, info_for(first, frames), pixels)
             await asyncio.sleep(1 / blocks_per_s)
 
     async def flush(self):

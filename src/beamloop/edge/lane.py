@@ -172,7 +172,7 @@ class Lane:
             except InputError as error:
                 self._reject(channel, block.ticket, str(error))
                 continue
-            channel.sent_bytes += sum(part.nbytes for part in payload)
+            self._outbox.sent(channel, sum(part.nbytes for part in payload))
             connection.send(message, *payload)
 
     def _hand_out(self) -> None:

@@ -1,6 +1,6 @@
 """A lane's decisions: which block goes to which node, and when it goes again. No I/O.
 
-A block stays here until it is acknowledged, rejected or too old. It is on each connection at most once at a
+A block stays here until it is acknowledged, rejected or too old. It is on its way to each node at most once at a
 time, and one that is late gets nothing that another could take. So slow nodes cannot cause a storm of copies,
 and an acknowledgement that comes late still counts.
 """
@@ -13,6 +13,8 @@ from beamloop.edge.backlog import Backlog
 from beamloop.edge.packing import Pixels
 from beamloop.model.records import Table
 
+HOME = 0  # The first in the lane's order of preference.
+LEAST_AWAY_BYTES = 512 << 10  # And at least one block.
 LEAST_PATIENCE_S = 0.2
 MOST_PATIENCE_S = 1.0
 SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice may go to any healthy node.
@@ -47,6 +49,29 @@ class Channel:
         return not self.troubled and now >= self.paused_until
 
 
+class AwayWindow:
+    """How many blocks may be unanswered at all other nodes together.
+
+    The path to them may be far slower than the one home, and second copies share it. So it gets only what it has shown
+    that it can carry in time.
+    """
+
+    def __init__(self) -> None:
+        self.block_bytes = LEAST_AWAY_BYTES  # Of the newest block.
+        self._size_bytes = LEAST_AWAY_BYTES
+        self._limited = False
+
+    def admits(self, unanswered_blocks: int) -> bool:
+        self._limited = unanswered_blocks >= max(1, self._size_bytes // self.block_bytes)
+        return not self._limited
+
+    def answered(self, *, timely: bool) -> None:
+        if not timely:
+            self._size_bytes = max(self._size_bytes - self.block_bytes // 2, LEAST_AWAY_BYTES)
+        elif self._limited:
+            self._size_bytes += self.block_bytes
+
+
 class Outbox:
     def __init__(self, window_s: float, max_bytes: int) -> None:
         self.blocks: OrderedDict[int, Block] = OrderedDict()  # By ticket, oldest first.
@@ -58,6 +83,7 @@ class Outbox:
         self._fresh: OrderedDict[int, Block] = OrderedDict()  # Never sent.
         self._again: OrderedDict[int, Block] = OrderedDict()  # To be sent again. These go first.
         self._latency_s = 0.0
+        self._away = AwayWindow()
         self._backlog = Backlog(window_s)
 
     @property
@@ -80,17 +106,23 @@ class Outbox:
             or channel.sent_bytes >= channel.credit_bytes
         ):
             return None
-        # When every node is late, the first choice still gets new blocks, so that it is busy once its disk
-        # wakes.
-        best = min((bool(other.overdue), other.node) for other in self.channels if other.open(now))
-        rank = (bool(channel.overdue), channel.node)
-        if channel.overdue and rank > best:
+        late = {other.node for other in self.channels if other.overdue}
+        timely = [other.node for other in self.channels if other.open(now) and other.node not in late]
+        away = sum(len(other.unanswered) for other in self.channels if other.node != HOME)
+        if channel.node not in late:
+            queue = self._again or self._fresh
+            best = channel.node == min(timely)
+        elif channel.node == HOME and (not timely or not self._away.admits(away)):
+            # Nobody can do better, so it keeps getting new blocks, and is busy once its disk wakes.
+            queue, best = self._fresh, True
+        else:
             return None
-        queue = self._again if self._again and not channel.overdue else self._fresh
         if not queue:
             return None
         block, newest = next(iter(queue.values())), next(reversed(queue.values()))
-        if rank > best and now - block.offered_at < SPILL_AFTER_S:
+        if not best and now - block.offered_at < SPILL_AFTER_S:
+            return None
+        if channel.node != HOME and not self._away.admits(away):
             return None
         if queue is self._fresh and self._backlog.newest_first(
             now - block.offered_at, now - newest.offered_at, now
@@ -100,11 +132,17 @@ class Outbox:
         channel.unanswered[block.ticket] = now
         return block
 
+    def sent(self, channel: Channel, size_bytes: int) -> None:
+        channel.sent_bytes += size_bytes
+        self._away.block_bytes = size_bytes
+
     def saved(self, channel: Channel, ticket: int, now: float) -> Block | None:
         """The block, the first time that it is acknowledged."""
         sent_at = channel.unanswered.pop(ticket, None)
+        waited_s = self.patience_s if sent_at is None else now - sent_at
+        if channel.node != HOME:
+            self._away.answered(timely=waited_s < self.patience_s / 2)
         if ticket in self.blocks:
-            waited_s = self.patience_s if sent_at is None else now - sent_at
             self._latency_s += 0.05 * (waited_s - self._latency_s)
         channel.overdue.discard(ticket)
         self._backlog.saved(now)

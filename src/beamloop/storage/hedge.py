@@ -12,8 +12,9 @@ T = TypeVar("T")
 async def first_success(
     names: Sequence[str], attempt: Callable[[str], Coroutine[Any, Any, T]], patience_s: float, failure: str
 ) -> tuple[str, T]:
-    """Try each name in turn: the next starts when one fails or `patience_s` has passed, and slow ones keep
-    running.
+    """Try each name in turn: the next starts when one fails or `patience_s` has passed, and slow ones keep running.
+
+    The patience doubles for each that is still running, since the delay is then more likely to be the caller's own.
 
     Raises `Unreachable` with `failure` and every node's reason once all have failed.
     """
@@ -25,8 +26,9 @@ async def first_success(
             if untried:
                 name = untried.pop()
                 running[asyncio.create_task(attempt(name))] = name
+            wait_s = patience_s * 2 ** (len(running) - 1)
             await asyncio.wait(
-                running, timeout=patience_s if untried else None, return_when=asyncio.FIRST_COMPLETED
+                running, timeout=wait_s if untried else None, return_when=asyncio.FIRST_COMPLETED
             )
             for task in [task for task in running if task.done()]:
                 name = running.pop(task)

@@ -20,7 +20,8 @@ from beamloop.storage.streams import new_stream
 
 # Counted from this node's own sync, so that a stall of storage that all nodes share does not multiply the
 # writes.
-PARTNER_PATIENCE_S = 0.1
+LEAST_PATIENCE_S = 0.1
+MOST_PATIENCE_S = 2.0
 COPY_TIMEOUT_S = 5.0
 MAX_PARTNERS_TRIED = 12
 HASH_IN_PLACE_BYTES = 1 << 20
@@ -31,6 +32,7 @@ class Writer:
         """`place` is the node's, among those of its tier."""
         self._log = log
         self._peers = peers
+        self._copy_s = 0.0  # How much longer than this node's own sync a second copy has lately taken.
         self._streams = {kind: new_stream(log.host.random, kind, place) for kind in Kind}
         self._sequences = {kind: itertools.count() for kind in Kind}
 
@@ -60,10 +62,12 @@ class Writer:
             raise Refused(self.trouble)
 
         async def copy_to(name: str) -> None:
+            began = self._log.host.now()
             with self._peers.shunned_on_failure(name):
                 await self._peers.by_name[name].copies.call(
                     CopyBatches(), Done, *parts, timeout_s=COPY_TIMEOUT_S
                 )
+            self._copy_s += 0.2 * (self._log.host.now() - began - self._log.sync_s - self._copy_s)
 
         async def next_partner(name: str) -> None:
             if name == partners[0]:
@@ -75,6 +79,8 @@ class Writer:
         first_copy = asyncio.create_task(copy_to(partners[0]))
         try:
             await self._log.append(batches)
-            await first_success(partners, next_partner, PARTNER_PATIENCE_S, "No node took a second copy")
+            # When every copy is slow, the network is full, and more copies would only make that last.
+            patience_s = min(max(3 * self._copy_s, LEAST_PATIENCE_S), MOST_PATIENCE_S)
+            await first_success(partners, next_partner, patience_s, "No node took a second copy")
         finally:
             abandon(first_copy)
