@@ -160,7 +160,7 @@ def _veto(
         # Steps of the golden ratio spread the kept blanks evenly over lanes and pulse slots.
         audited = np.uint64(row["frame"] + 7919 * run) * _GOLDEN < _AUDITED_BELOW
         kept[n_kept] = number
-        n_kept += row["n_peaks"] > 0 or audited
+        n_kept += bool(row["n_peaks"] > 0 or audited)
     return n_details, n_kept
 
 

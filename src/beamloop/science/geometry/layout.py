@@ -88,7 +88,7 @@ class Geometry:
 
     def xy_mm(self, fs: npt.ArrayLike, ss: npt.ArrayLike, panel: npt.ArrayLike | None = None) -> Floats:
         """(n, 2) positions across the beam. They do not depend on the distance."""
-        return self._lab_mm(fs, ss, panel)[..., :2]
+        return np.stack(self._lab_mm(fs, ss, panel)[:2], -1)
 
     def q(
         self,
@@ -99,12 +99,11 @@ class Geometry:
         panel: npt.ArrayLike | None = None,
     ) -> Floats:
         """(n, 3) scattering vectors. Distance and energy are one value or one a peak; None or NaN: the geometry's."""
-        ray = self._lab_mm(fs, ss, panel)
-        ray[..., 2] += self._value("distance_mm", distance_mm)
-        ray /= np.sqrt(np.einsum("...i,...i", ray, ray))[..., None]
-        ray[..., 2] -= 1
-        ray *= (self._value("photon_ev", photon_ev) / EV_ANGSTROM)[..., None]
-        return ray
+        x, y, z = self._lab_mm(fs, ss, panel)
+        z = z + self._value("distance_mm", distance_mm)
+        per_angstrom = self._value("photon_ev", photon_ev) / EV_ANGSTROM
+        scale = per_angstrom / np.sqrt(x * x + y * y + z * z)
+        return np.stack([x * scale, y * scale, z * scale - per_angstrom], -1)
 
     def pixels(
         self, q: npt.ArrayLike, distance_mm: float | None = None, photon_ev: float | None = None
@@ -182,13 +181,13 @@ class Geometry:
             matrix *= 1000 / panel.pixels_per_m
         return axes
 
-    def _lab_mm(self, fs: npt.ArrayLike, ss: npt.ArrayLike, panel: npt.ArrayLike | None) -> Floats:
+    def _lab_mm(self, fs: npt.ArrayLike, ss: npt.ArrayLike, panel: npt.ArrayLike | None) -> list[Floats]:
         if panel is None:
             panel = self.panel_of(fs, ss) if len(self.panels) > 1 else 0
-        axes = self._axes_mm[np.asarray(panel)]
-        column, row = (np.asarray(index, np.float64)[..., None] for index in (fs, ss))
-        position: Floats = column * axes[..., 0, :] + row * axes[..., 1, :] + axes[..., 2, :]
-        return position
+        column, row = np.asarray(fs, np.float64), np.asarray(ss, np.float64)
+        # One coordinate at a time: numpy is slow along an axis of length three.
+        steps = self._axes_mm.T.take(np.asarray(panel), axis=2)
+        return [column * across + row * down + origin for across, down, origin in steps]
 
     def _value(self, name: str, given: npt.ArrayLike | None) -> Floats:
         values = np.asarray(np.nan if given is None else given, np.float64)

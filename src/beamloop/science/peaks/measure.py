@@ -79,7 +79,7 @@ def measure(
         significant = significant or _exceeds(
             *_box(patch, top_y - corner // 2, top_x - corner % 2, 2), sigmas
         )
-    if not significant:
+    if not significant or _on_a_slope(patch, centre, top_y, top_x):
         return Shape.NOTHING, 0.0, 0.0, 0.0
 
     top, top_variance = _box(patch, top_y, top_x, 1)
@@ -206,6 +206,20 @@ def _brightest(patch: Patch) -> tuple[int, int]:
             if patch.excess[y, x] > patch.excess[top_y, top_x]:
                 top_y, top_x = y, x
     return top_y, top_x
+
+
+@step()
+def _on_a_slope(patch: Patch, centre: float, top_y: int, top_x: int) -> bool:
+    """The scan compares only the summits of rows, so the flank of a broad spot or a slanted line can pass it.
+
+    A weak spot beside a strong one also has a higher sum next to it, but it has a brightest pixel of its own.
+    """
+    higher_sum = higher_pixel = False
+    for place in range(9):
+        y, x = place // 3 - 1, place % 3 - 1
+        higher_sum |= _box(patch, _FAR - 1 + y, _FAR - 1 + x, 3)[0] > 1.15 * centre + 2
+        higher_pixel |= patch.excess[top_y + y, top_x + x] > patch.excess[top_y, top_x]
+    return higher_sum and higher_pixel
 
 
 @step()

@@ -1,0 +1,228 @@
+"""Rows, stored pixels, and what fools a hit rate, from pixels to findings."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from beamloop.errors import Corrupt, InputError
+from beamloop.model.records import ROW, RowFlag
+from beamloop.science.calibration import Calibration, Jungfrau, read_calibration
+from beamloop.science.darks import pedestals_from_darks
+from beamloop.science.geometry import tiled_geometry
+from beamloop.science.pixels import MASKED, decompress
+from beamloop.science.reducer import Reducer
+from beamloop.science.screening import Finding, Screener, warnings_for
+from tests.science.frames import (
+    PHOTON_EV,
+    add_spots,
+    detector,
+    jungfrau,
+    jungfrau_words,
+    numbered,
+    scattered,
+    water,
+)
+
+GEOMETRY = detector(modules=(2, 2))
+WATER = water(GEOMETRY)
+
+
+@pytest.fixture
+def rng():
+    return np.random.default_rng(3)
+
+
+def hit(rng, n_peaks=30, mean=WATER, photons=200):
+    return rng.poisson(add_spots(mean, scattered(rng, mean.shape, n_peaks), photons))
+
+
+def findings(records):
+    q = GEOMETRY.q(records.details["fs"], records.details["ss"])
+    return [Finding(int(bits)) for bits in Screener(GEOMETRY).screen(records.rows, q, None, 12)]
+
+
+def on_rings(rng, rings_a, count):
+    radius = 250 * np.tan(2 * np.arcsin(12398.42 / PHOTON_EV / 2 / np.resize(rings_a, count)))
+    azimuth = np.linspace(0, 2 * np.pi, count, endpoint=False) + rng.uniform(0, 0.05, count)
+    return 127.5 + radius[:, None] * np.stack([np.cos(azimuth), np.sin(azimuth)], 1)
+
+
+def test_hits_keep_peaks_and_exact_photons_and_blanks_do_not(rng):
+    calibration, mask = jungfrau(rng, GEOMETRY.shape), rng.random(GEOMETRY.shape) < 0.003
+    photons = np.array([hit(rng, 12, photons=5000), hit(rng, 11), hit(rng, 40, 12 * WATER, 900)])
+    words = jungfrau_words(rng, photons, calibration)
+    words[0, 5, 5] = 0x8123
+    records = Reducer(GEOMETRY, calibration, mask, version=4).reduce(1, words, numbered(3, first=10))
+    rows = records.rows
+    assert rows[["frame", "flags", "reduction", "n_found", "n_peaks"]].tolist() == [
+        (10, RowFlag.HIT, 4, 12, 12),
+        (11, 0, 4, 11, 0),
+        (12, RowFlag.HIT, 4, 40, 40),
+    ]
+    assert (len(records.details), len(records.bulk)) == (52, rows["pixel_bytes"].sum())
+    assert (rows["background"][1], rows["solvent"][1]) == pytest.approx((WATER.mean(), 2), rel=0.15)
+    expected = np.where(mask, MASKED, photons)
+    expected[0, 5, 5] = MASKED
+    split = rows["pixel_bytes"][0]
+    assert (decompress(records.bulk[:split], GEOMETRY.shape) == expected[0]).all()
+    assert (decompress(records.bulk[split:], GEOMETRY.shape) == expected[2]).all()
+    assert split < words[0].nbytes / 6
+
+
+def test_negative_and_huge_counts_are_stored_whatever_the_shape(rng):
+    shape = (61, 67)
+    frame = add_spots(np.zeros(shape), scattered(rng, shape, 12, 15), 3e6).round() + rng.integers(
+        -2, 3, shape
+    )
+    unit = Calibration(np.zeros(shape), np.full(shape, 1000 / 8000), 8000)
+    records = Reducer(tiled_geometry(shape, 0.1, 100, 8000), unit).reduce(
+        1, [frame.astype("i4")], numbered(1)
+    )
+    assert (decompress(records.bulk, shape) == frame).all()
+
+
+@pytest.fixture(scope="module")
+def blob():
+    return Reducer(GEOMETRY).reduce(1, [hit(np.random.default_rng(0))], numbered(1)).bulk
+
+
+@settings(deadline=None)
+@given(st.integers(0, 60), st.integers(1, 255), st.integers(0, 30_000))
+def test_damaged_pixels_never_crash(blob, place, flip, length):
+    damaged = bytearray(blob)
+    damaged[place] ^= flip
+    try:
+        assert decompress(bytes(damaged[:length]), GEOMETRY.shape).shape == GEOMETRY.shape
+    except Corrupt as error:
+        assert "frame" in str(error) or "format" in str(error)
+
+
+def test_one_blank_in_a_thousand_keeps_its_pixels_in_every_pulse_slot():
+    reducer = Reducer(tiled_geometry((16, 16), 0.1, 100, 9000))
+    rows = reducer.reduce(3, np.zeros((60_000, 16, 16), np.uint16), numbered(60_000)).rows
+    kept = rows["frame"][rows["pixel_bytes"] > 0]
+    assert len(kept) == pytest.approx(60, abs=2) and len(set(kept % 10)) == 10
+
+
+def test_the_checksum_follows_the_record_and_not_the_batch(rng):
+    frames = np.array([hit(rng), hit(rng, 0), hit(rng, 0)])
+    together = Reducer(GEOMETRY).reduce(1, frames[:2], numbered(2)).rows["checksum"]
+    alone = [
+        Reducer(GEOMETRY).reduce(1, [frames[i]], numbered(1, min(i, 1))).rows["checksum"][0] for i in range(3)
+    ]
+    assert list(together) == alone[:2] and alone[1] != alone[2]
+
+
+def test_one_reducer_takes_16_then_32_then_8_bits(rng):
+    reducer, frame = Reducer(GEOMETRY), hit(rng)
+    assert len({reducer.reduce(1, [frame.astype(t)], numbered(1)).bulk for t in ("u2", "u4", "u1")}) == 1
+
+
+def test_twenty_stuck_clusters_half_lit_on_odd_frames_give_no_hits_and_are_reported(rng):
+    frames = rng.poisson(WATER, (48, 256, 256))
+    places = scattered(rng, GEOMETRY.shape, 20).astype(int)
+    for number, (column, row) in enumerate(places):
+        frames[number % 2 :: 1 + number % 2, row : row + 2, column : column + 2 + number % 3 // 2] = 300
+    frames[40] += hit(rng, 15, 0 * WATER)
+    reducer = Reducer(GEOMETRY)
+    batches = [reducer.reduce(1, frames[i : i + 16], numbered(16, i)) for i in (0, 16, 32)]
+    rows = np.concatenate([batch.rows for batch in batches])
+    assert np.flatnonzero(rows["n_peaks"]).tolist() == [40]
+    assert rows["n_hot"][:4].tolist() == [10, 20, 10, 20]
+    assert set(findings(batches[0])) == {Finding.HOT_PIXELS}
+    assert reducer.alarms()[0].startswith("hot pixels: 20 ")
+
+
+def test_a_crystal_that_stays_for_a_hundred_frames_is_not_taken_for_stuck_pixels(rng):
+    frames = rng.poisson(add_spots(WATER, scattered(rng, GEOMETRY.shape, 12), 300), (100, 256, 256))
+    assert (Reducer(GEOMETRY).reduce(1, frames, numbered(100)).rows["n_peaks"] >= 12).all()
+
+
+@pytest.mark.parametrize(
+    ("rings_a", "finding"), [((3.90, 3.67, 3.44), Finding.ICE), ((4.6, 3.26, 2.9), Finding.SALT)]
+)
+def test_rings_are_kept_out_of_the_hit_count_but_a_crystal_among_them_is_not(rng, rings_a, finding):
+    rings = add_spots(WATER, on_rings(rng, rings_a, 24), 200)
+    frames = [rng.poisson(rings), hit(rng, 14, rings), hit(rng, 14), hit(rng, 0)]
+    records = Reducer(GEOMETRY).reduce(1, frames, numbered(4))
+    assert findings(records) == [finding | Finding.NOT_A_CRYSTAL, finding, 0, 0]
+    assert records.rows["pixel_bytes"][0] > 0
+
+
+def test_weak_patterns_are_never_screened_out_by_chance(rng):
+    rows = np.zeros(200_000, ROW)
+    rows["n_peaks"] = 12
+    q = GEOMETRY.q(*np.clip(rng.normal(127.5, 60, (2, 12 * len(rows))), 0, 255))
+    assert not (Screener(GEOMETRY).screen(rows, q, None, 12) & Finding.NOT_A_CRYSTAL.value).any()
+
+
+def test_the_knots_of_a_streak_are_no_crystal(rng):
+    knots = [(127.5 + step, 127.5 + 0.4 * step) for step in range(-110, 110, 11)]
+    records = Reducer(GEOMETRY).reduce(1, [rng.poisson(add_spots(WATER, knots, 200))], numbered(1))
+    assert findings(records) == [Finding.STREAK | Finding.NOT_A_CRYSTAL]
+
+
+@pytest.mark.parametrize("drift", [0.4, 2.7, -1.3])
+def test_pedestal_drift_is_reported_and_taken_off_the_stored_pixels(rng, drift):
+    calibration = Calibration(
+        np.full(GEOMETRY.shape, 1000), np.full(GEOMETRY.shape, 30_000 / PHOTON_EV), PHOTON_EV
+    )
+    photons = hit(rng)
+    words = np.rint(1000 + 30 * (photons + drift) + rng.normal(0, 2.5, photons.shape)).astype(np.uint16)
+    records = Reducer(GEOMETRY, calibration).reduce(1, [words], numbered(1))
+    assert records.rows[["n_peaks", "offset"]].item() == pytest.approx((30, drift), abs=0.03)
+    assert findings(records) == [Finding.PEDESTAL_DRIFT]
+    assert (decompress(records.bulk, GEOMETRY.shape) == photons).all()
+
+
+@pytest.mark.parametrize("word", [0, 65535])
+def test_a_missing_module_is_reported(rng, word):
+    frames = rng.poisson(WATER, (2, 256, 256)).astype(np.uint16)
+    frames[1][GEOMETRY.panels[2].area] = word
+    records = Reducer(GEOMETRY).reduce(1, frames, numbered(2))
+    assert findings(records) == [0, Finding.DARK_MODULE] and records.rows["n_found"].max() <= 1
+
+
+def test_the_jet_is_off_when_its_ring_goes_but_not_for_a_weak_pulse_or_a_sample_without_one(rng):
+    dry = water(GEOMETRY, ring=0)
+    frames = rng.poisson([WATER] * 10 + [dry, 0.2 * WATER, WATER])
+    reducer = Reducer(GEOMETRY)
+    records = reducer.reduce(1, frames, numbered(13))
+    assert findings(records) == [0] * 10 + [Finding.NO_JET, 0, 0]
+    assert not Screener(GEOMETRY).screen(records.rows, np.empty((0, 3)), 300.0, 12).any()
+    assert not any(findings(Reducer(GEOMETRY).reduce(1, rng.poisson([dry] * 20), numbered(20))))
+    assert findings(reducer.reduce(1, [hit(rng, mean=dry) for _ in range(12)], numbered(12)))[-1] == 0
+
+
+def test_warnings_need_more_than_a_stray_frame():
+    assert warnings_for({Finding.ICE: 2, Finding.NO_JET: 50}, 10_000, 200) == []
+    warnings = warnings_for({Finding.ICE: 60, Finding.DARK_MODULE: 10_000}, 10_000, 200)
+    assert [warning.split()[:2] for warning in warnings] == [["ice:", "30%"], ["detector:", "a"]]
+    assert len(warnings_for({Finding.ICE: 1}, 1, 1)) == 1
+
+
+def test_pedestals_come_from_darks_in_any_order_and_bad_pixels_are_masked(rng):
+    truth = jungfrau(rng, (16, 16)).pedestal
+    bits = np.array([0, 0x4000, 0xC000])
+    darks = [
+        (np.rint(rng.normal(truth[s], 10)) + bits[s]).astype(np.uint16) for s in rng.permutation(300) % 3
+    ]
+    for dark in darks:
+        dark[3, 4] = 777
+    pedestal = pedestals_from_darks(darks, 3)
+    assert np.argwhere(np.isnan(pedestal).any(0)).tolist() == [[3, 4]]
+    assert np.nanmax(np.abs(pedestal - truth)) < 5
+    with pytest.raises(InputError, match="0 dark frames in gain stage G1"):
+        pedestals_from_darks([dark for dark in darks if dark[0, 0] < 0x4000], 3)
+
+
+def test_pedestals_of_whole_words_mean_the_same_and_files_are_checked(rng, tmp_path):
+    plain = jungfrau(rng, (8, 8))
+    Jungfrau(plain.pedestal + np.array([0, 0x4000, 0xC000])[:, None, None], plain.gain, 9000).save(
+        tmp_path / "c"
+    )
+    assert read_calibration(tmp_path / "c").pedestal == pytest.approx(plain.pedestal, abs=0.01)
+    np.savez(tmp_path / "d.npz", pedestal=plain.pedestal)
+    with pytest.raises(InputError, match="gain"):
+        read_calibration(tmp_path / "d.npz")
