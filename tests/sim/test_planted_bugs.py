@@ -130,7 +130,7 @@ def no_fencing(patch):
     [
         (
             acknowledge_before_sync,
-            Focus(("blackout", "disk_slow"), ("edge",)),
+            Focus(("blackout",), ("edge",), sync_s=0.03),
             "Promise 1: every acknowledged",
         ),
         (one_copy, Focus(("wipe",), ("edge",)), "Promise 1: every acknowledged"),

@@ -32,6 +32,7 @@ class Focus(NamedTuple):
 
     kinds: tuple[str, ...] = ()
     roles: tuple[Role, ...] = ()
+    sync_s: float | None = None  # For those roles. Slow syncs leave more unsynced when the power goes.
 
 
 class Faults:
@@ -43,6 +44,8 @@ class Faults:
         # Each run allows a part of the kinds, so that rare combinations are not drowned by the others.
         self._kinds = focus.kinds or self._random.sample(_STOPPING + _OTHERS, self._random.randint(2, 10))
         self._targets = [node for node in cluster.node if node.role in focus.roles or not focus.roles]
+        for node in self._targets:
+            world.disks[node.name].sync_s = focus.sync_s or world.disks[node.name].sync_s
 
     async def run(self, for_s: float) -> None:
         async with asyncio.TaskGroup() as faults:
