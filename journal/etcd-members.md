@@ -36,7 +36,7 @@ entries that a member does not yet know to be committed, and results are not in 
 ## What went wrong
 
 - **A killed etcd leaves its socket file behind**, and the next one refuses to start. The fallback took that for damage, and
-  wiped the disks one after another. The file is now removed, and a wiped disk is kept until the next wipe.
+  went on to wipe a good disk. The file is now removed, and a wiped disk is kept until the next wipe.
 - **An etcd that came back empty within 2 s was not noticed.** The broken watch reloaded the copy before any read compared
   revisions. A falling revision is now caught where the copy is changed.
 - **A member that catches up by snapshot votes after 0.2 s, but takes clients only after 5.7 s** (5 of 6 trials with 12,000

@@ -26,7 +26,7 @@ Commands and boundaries are rare, but the watermark comes 40 times a second: 1.7
 back. The first design witnessed one every 2 s, and let living agents supply the newest from memory. The argument was that
 losing it takes three faults at once: the store's disk, every agent, and a knob moved meanwhile.
 
-The seeded simulation produced that in 2 of 2,240 seeds. An epoch was closed below frames that had been published in it
+Two of 2,240 simulation seeds failed after losing the store and every agent. In one, an epoch was closed below frames that had been published in it
 (284 included fell to 232). And it is not three faults: with SQLite and the agent on one control machine, it is one.
 
 | Option | Cost |
