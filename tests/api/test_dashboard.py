@@ -16,7 +16,7 @@ def test_it_answers_first_keeps_names_as_text_and_turns_stale_on_its_own_timer(b
     beamline.shown = {"epoch": 2, "setting": setting, "verdict": verdict, "warnings": (f"ice: {MARKUP}",)}
     page.goto(beamline.urls[0])
     expect(page.locator("#headline")).to_have_text("▼Worsemore hits, but fewer indexed")
-    expect(page.locator("#change")).to_have_text(f"jet_um 0 → 5 · sample none → {MARKUP}")
+    expect(page.locator("#change")).to_have_text(f"jet_um 0 → 5 · sample default → {MARKUP}")
     expect(page.locator("#warnings")).to_contain_text(MARKUP)
     expect(page.locator("#epochs tbody tr")).to_have_count(2)
     expect(page.locator("#machines")).to_contain_text("nearly full")

@@ -48,7 +48,7 @@ def headline(result: Result) -> Headline:
 
 
 def knob_value(value: float | str | None) -> str:
-    return "none" if value is None else value if isinstance(value, str) else f"{value:.6g}"
+    return "default" if value is None else value if isinstance(value, str) else f"{value:.6g}"
 
 
 def setting_text(setting: Mapping[str, float | str]) -> str:

@@ -17,7 +17,7 @@ export function showEpochs(cards, knobs, best) {
     const { epoch, version } = card.result;
     if (!rows.has(epoch)) body.prepend(rows.set(epoch, newRow(card.result)).get(epoch));
     const row = rows.get(epoch);
-    const signature = `${version} ${epoch === best}`;
+    const signature = `${version} ${epoch === best} ${knobs.length}`;
     if (row.dataset.signature === signature) continue;
     row.dataset.signature = signature;
     while (row.children.length > 1) row.firstChild.remove();

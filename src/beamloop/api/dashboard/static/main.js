@@ -50,7 +50,9 @@ async function refreshEpochs() {
     cardsVersion = Math.max(cardsVersion, card.result.version);
   }
   drawn = null;
-  const knobs = Object.keys(instrument.knobs);
+  // Masks and thresholds join the setting once somebody has changed them.
+  const settings = [instrument.knobs, ...[...cards.values()].map(({ result }) => result.setting)];
+  const knobs = [...new Set(settings.flatMap(Object.keys))];
   showEpochs([...cards.values()], knobs, best);
   showBest(cards.get(best)?.result, held?.result);
   if (held && inView(byId("knob-charts"))) drawKnobs([...cards.values()], knobs, held.result);

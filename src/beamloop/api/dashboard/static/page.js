@@ -44,7 +44,7 @@ export function inView(target) {
 export const count = (number) => number.toLocaleString("en");
 export const percent = (share) => `${(100 * share).toFixed(share < 0.1 ? 2 : 1)}%`;
 export const angstrom = (length) => `${length.toFixed(2)} Å`;
-export const knobValue = (value) => (typeof value === "number" ? `${+value.toPrecision(6)}` : (value ?? "none"));
+export const knobValue = (value) => (typeof value === "number" ? `${+value.toPrecision(6)}` : (value ?? "default"));
 
 export function duration(seconds) {
   if (seconds < 90) return `${seconds.toFixed(0)} s`;
