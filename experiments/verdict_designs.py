@@ -87,6 +87,7 @@ DESIGNS = {
     "no drift": Learned(drifts={0.0: 1}),
     "roughening 0": Learned(roughening=0.0),
     "roughening 0.05": Learned(roughening=0.05),
+    "roughening 0.2": Learned(roughening=0.2),
     "roughening 0.5": Learned(roughening=0.5),
     "odds 10": Learned(odds=10),
     "odds 60": Learned(odds=60),

@@ -101,7 +101,7 @@ JET = WanderModel(
     times_s=dict.fromkeys([0.02, 0.06, 0.2, 0.5, 1.0, 2.0, 4.0], 1),
     drifts={0.0: 6, 0.008: 2, 0.02: 1, 0.05: 1},
     fresh_start=0.005,
-    roughening=0.2,
+    roughening=0.35,
 )
 # The quality of the crystals mostly holds still.
 CRYSTALS = WanderModel(
