@@ -41,6 +41,12 @@ own memory of watermarks, and the delay that let the right agent restore first, 
 
 What is left: the store's disk, every agent and both holders lost within about 0.1 s, and a motion before they return.
 
+## Results
+
+They are not witnessed, since the ledger can make them again. But between the opening of a rolled-back store and the
+ledger's first commit, an API process that had been behind served the old ones, and a viewer that came over from another
+stepped back (2 of 5,200 seeds). Opening the store now removes the results' head, without which nothing is shown.
+
 ## Terms
 
 A rebuilt store does not know the ledger's last term. Terms start again at the next multiple of 10,000 above the highest

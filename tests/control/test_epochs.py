@@ -270,3 +270,15 @@ def test_frames_that_a_restarted_counter_finds_already_taken_go_to_a_transition(
         assert [epoch.kind for epoch in bench.map.epochs if epoch.run == 2] == ["transition", "steady"]
 
     bench.run(story)
+
+
+def test_a_stop_that_finds_the_knobs_at_rest_does_not_start_their_lag_again():
+    bench = Bench()
+
+    async def story():
+        await bench.send(set={"sample": "thaumatin"})
+        await asyncio.sleep(0.7)
+        epoch = await bench.change(stop=True)
+        assert bench.times(epoch)[0] - bench.instrument.effective_at(bench.instrument.motions[0]) < 0.02
+
+    bench.run(story)

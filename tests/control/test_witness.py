@@ -8,6 +8,7 @@ from beamloop.control.agent import witness
 from beamloop.control.agent.witness import Entry
 from beamloop.control.epoch_map import EpochMap
 from beamloop.control.lease import Deposed, acquire
+from beamloop.control.store.protocol import RESULTS_HEAD_KEY
 from beamloop.control.store.sqlite import SqliteFile
 from beamloop.errors import Corrupt, Unreachable
 from tests.control.bench import Bench
@@ -151,3 +152,15 @@ def test_a_damaged_sqlite_file_is_set_aside_and_never_believed(tmp_path, damaged
     assert file.load() == {}
     assert (tmp_path / "control.sqlite.damaged").exists()
     file.close()
+
+
+def test_results_that_may_be_old_are_hidden_when_the_store_opens():
+    bench = Bench()
+
+    async def story():
+        await bench.store.commit({}, {RESULTS_HEAD_KEY: b"old", "results/epoch/0": b"old"})
+        bench.world.kill("store0")
+        bench.world.start("store0")
+        assert list(await patiently(lambda: bench.store.scan("results/"))) == ["results/epoch/0"]
+
+    bench.run(story)

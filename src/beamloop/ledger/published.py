@@ -9,10 +9,11 @@ from collections import defaultdict
 
 import msgspec
 
+from beamloop.control.store.protocol import RESULTS_HEAD_KEY
 from beamloop.model.results import Result, Window
 
 PREFIX = "results/"
-HEAD_KEY = PREFIX + "head"
+HEAD_KEY = RESULTS_HEAD_KEY
 WINDOWS_A_KEY = 16
 
 RESULTS_PREFIX = PREFIX + "epoch/"

@@ -1,7 +1,8 @@
 """Brings a sealed store up to date from the witness, and opens it.
 
 A store seals itself whenever it cannot vouch for its own past. Every step here is conditional on that very seal, so
-any number of agents may try at once, or die half-way. Opening the store ends all leases.
+any number of agents may try at once, or die half-way. Opening the store ends all leases, and hides its
+results, which may be old, until a ledger has published again.
 """
 
 import logging
@@ -13,7 +14,7 @@ from beamloop.control.agent.witness import SEQUENCE_KEY, Entry, Witness
 from beamloop.control.epoch_map import WATERMARK_KEY, map_writes
 from beamloop.control.keeping import newest
 from beamloop.control.store import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Store
-from beamloop.control.store.protocol import SEAL_KEY, size_bytes
+from beamloop.control.store.protocol import RESULTS_HEAD_KEY, SEAL_KEY, size_bytes
 from beamloop.model.epochs import Watermark
 
 log = logging.getLogger(__name__)
@@ -34,6 +35,7 @@ async def restore(store: Store, witness: Witness, seal: bytes) -> None:
     stored = [source.get(WATERMARK_KEY) for source in (held, *(entry.writes for entry in lacking))]
     mark = newest(testimony.watermark, *(msgspec.json.decode(it, type=Watermark) for it in stored if it))
     opening = {**lease.ending_all(held, testimony.highest_term), **map_writes([], mark), SEAL_KEY: None}
+    opening[RESULTS_HEAD_KEY] = None
     if await store.commit({SEAL_KEY: seal, SEQUENCE_KEY: sequence}, opening):
         log.info("opened the control store, which lacked %d witnessed changes", len(lacking))
 

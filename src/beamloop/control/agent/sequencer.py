@@ -47,6 +47,7 @@ class Sequencer:
         # Readings asked for before this may still show the knobs as they were before the latest order.
         self._trusted_from = now + config.readback_lag_s
         self._rest: Rest | None = None
+        self._last_rest: Rest | None = None  # Of this transition.
         self._series_ended = self._counted = False
         # Which knobs' lags the transition must wait for. A successor cannot know what was touched before it came.
         self._touched = set() if self.steady and not head.move else set(config.knobs)
@@ -104,12 +105,14 @@ class Sequencer:
         move = self.head.move
         if reading.moving or (move and (move.state == "accepted" or span.sent < self._trusted_from)):
             self._rest = None
-        elif self._rest is None or not self._unmoved(
-            reading, self._rest.reading.values, self._rest.reading.stamp
-        ):
-            self._rest = Rest(reading, span.received)
         else:
-            self._rest = Rest(replace(self._rest.reading, tentative=reading.tentative), self._rest.since)
+            # A stop that finds everything at rest changes nothing, so the lags do not start again.
+            last = self._rest if move and move.targets else self._last_rest
+            if last and self._unmoved(reading, last.reading.values, last.reading.stamp):
+                self._rest = Rest(replace(last.reading, tentative=reading.tentative), last.since)
+            else:
+                self._rest = Rest(reading, span.received)
+            self._last_rest = self._rest
         self._cross(span)
 
     def on_knobs_silent(self, now: float) -> None:
@@ -236,7 +239,7 @@ class Sequencer:
         self._log.conclude(settlement.failure)
         cause = self.timeline.epoch.cause if self.timeline.epoch else "start"
         self._begin("steady", cause, head.setting, *settlement.warnings)
-        self._rest, self._touched = None, set()
+        self._rest, self._last_rest, self._touched = None, None, set()
 
     def _unmoved(self, reading: KnobReading, values: Setting, stamp: str) -> bool:
         same_knobs = reading.stamp == stamp and values.keys() == reading.values.keys()

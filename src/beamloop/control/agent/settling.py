@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from beamloop.config.instrument import InstrumentConfig
+from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig
 from beamloop.control.agent.evidence import differing
 from beamloop.control.agent.state import Head
 from beamloop.control.instrument import KnobReading, Setting
@@ -37,8 +37,9 @@ def settle(config: InstrumentConfig, head: Head, reading: KnobReading) -> Settle
     setting = {name: value if name in moved else wanted.get(name, value) for name, value in values.items()}
     announced = head.cell_asked if move and "sample" not in missed else None
     mounted = reading.cell if head.readback.get("sample") != values.get("sample") else ""
+    subject = "reduction" if targets.keys() & REDUCTION_KNOBS else "readback"
     return Settlement(
-        setting, announced or mounted or head.cell, failure, [f"readback: {note}" for note in notes]
+        setting, announced or mounted or head.cell, failure, [f"{subject}: {note}" for note in notes]
     )
 
 
