@@ -51,8 +51,8 @@ def no_deduplication(patch):
             )
         take(self, batch, records)
 
-    def with_repeats(self, book, now):
-        true = result(self, book, now)
+    def with_repeats(self, *arguments):
+        true = result(self, *arguments)
         frames = range(true.first_frame, true.first_frame + true.edge.coverage.captured)
         repeats = sum(
             max(0, vars(self._tally).get("rows", Counter())[true.run, frame] - 1) for frame in frames
