@@ -14,7 +14,8 @@ takes 0.3 to 0.5 s without pixels, so trials under virtual time use the same cod
 
 **Backgrounds come from a pool, and spots are fresh.** A lane's pool is 256 MB, eight times the processor's cache. A move of
 the detector shifts the solvent ring and so needs a new pool, in the middle of a run. The number of entries in use grows with
-the time since the change, at 20 million pixels a second. That bounds the cost, and a frame is still a function of its tick.
+the time since the change, at 5 million pixels a second. That bounds the cost, and a frame is still a function of its tick. The first
+rate, 20 million, took a third of a core in each lane for eight seconds after a move.
 
 **Reflections are solved for, not enumerated.** Lysozyme has about 120,000 reflections to 2 angstrom. For each (h, k), a
 quadratic gives the l that meets the Ewald sphere, which leaves about 2,800 columns to look at. The geometry is written

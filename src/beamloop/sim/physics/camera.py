@@ -23,7 +23,7 @@ from beamloop.sim.physics.truth import Phase, Truth
 POOL_BYTES = 256 << 20
 MIN_POOL_FRAMES = 24
 # After the background changes, its new pool fills at this rate, so that drawing it never holds a lane up.
-POOL_GROWTH_PIXELS_S = 20e6
+POOL_GROWTH_PIXELS_S = 5e6
 _POOLS_KEPT = 4
 _Form = tuple[int, bool, tuple[int, ...]]  # Phase, whether it is the second cell, and the missing modules.
 _NO_PATTERN = Pattern(np.empty((0, 3)), np.empty((0, 3, 3)))
