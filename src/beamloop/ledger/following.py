@@ -42,8 +42,8 @@ class Following:
         return [name for name, heard_at in self._heard_at.items() if now - heard_at > DOWN_AFTER_S]
 
     def sight(self) -> int:
-        """How many nodes this ledger is up to date with."""
-        return 0 if self._full() else len(self._current.difference(self.down()))
+        """How many nodes this ledger is reading."""
+        return 0 if self._full() else len(self._nodes) - len(self.down())
 
     def caught_up(self) -> bool:
         """Whether most nodes answer, and all that do have sent all they held. Silence never means complete."""

@@ -6,7 +6,7 @@ is fitter. One whose checkpoint proves wrong starts again from the logs.
 
 import asyncio
 import logging
-from contextlib import aclosing, closing, suppress
+from contextlib import AsyncExitStack, aclosing, closing, suppress
 from functools import cache
 from typing import NoReturn
 
@@ -119,7 +119,10 @@ class Ledger:
         self._desk.register(router)
         self._rivals.register(router)
         router.session(OfferSlots, self._dispatcher.serve)
-        async with host.listen(self._address, router), asyncio.TaskGroup() as tasks:
+        async with AsyncExitStack() as stack:
+            stack.callback(self._rivals.close)
+            await stack.enter_async_context(host.listen(self._address, router))
+            tasks = await stack.enter_async_context(asyncio.TaskGroup())
             await self._keeper.restore(self._edge_log)
             for work in (
                 accounts.following.run(),

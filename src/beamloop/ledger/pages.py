@@ -16,7 +16,7 @@ from beamloop.model.entries import ENTRY, Grid
 from beamloop.model.records import Table
 
 MAX_CLEAN_BYTES = 128 << 20  # When full, no page is loaded until others have gone unused.
-SAVE_AT_BYTES = 64 << 20  # This much unsaved brings the next checkpoint forward.
+SAVE_AT_BYTES = 24 << 20  # This much unsaved brings the next checkpoint forward.
 MAX_UNSAVED_BYTES = 768 << 20  # When full, the logs are not read.
 
 PLOTS_PAGE = -1

@@ -5,7 +5,7 @@ Safety never rests on an answer to the first. One that does not answer is simply
 
 import asyncio
 from collections.abc import Callable, Sequence
-from contextlib import closing, suppress
+from contextlib import suppress
 from typing import TypeVar
 
 from beamloop.control.store import Update
@@ -19,8 +19,8 @@ M = TypeVar("M", bound=Message)
 
 LOOK_EVERY_S = 0.1
 PATIENCE_S = 0.5
-LAGGING_S = 0.55  # Results older than this are about to turn stale.
-CLEARLY_FRESHER_S = 0.25
+LAGGING_S = 0.3  # About twice the usual age. A slow ledger is slow to hand over too, so it starts early.
+CLEARLY_FRESHER_S = 0.15
 # A standby has less to do, so on an overloaded machine it always looks fitter. Handing over cannot help there.
 LEAST_BETWEEN_HANDOVERS_S = 30.0
 
@@ -30,7 +30,7 @@ class AskFitness(Message, frozen=True):
 
 
 class Fitness(Message, frozen=True):
-    sight: int  # The edge nodes that it is up to date with. 0 until it has first caught up.
+    sight: int  # The edge nodes that it is reading. 0 until it has first caught up.
     age_s: float  # Of its newest counts.
 
 
@@ -52,7 +52,7 @@ class Rivals:
         fitness: Callable[[], Fitness],
     ) -> None:
         self._host = host
-        self._addresses = addresses
+        self._callers = [Caller(host, address) for address in addresses]
         self._edge_nodes = edge_nodes
         self._floor = floor
         self._fitness = fitness
@@ -67,6 +67,10 @@ class Rivals:
 
         router.call(AskFitness, fitness)
         router.call(AskFloor, floor)
+
+    def close(self) -> None:
+        for caller in self._callers:
+            caller.close()
 
     async def hear_floors(self) -> None:
         for answer in await self._ask(AskFloor(), FloorEntries):
@@ -96,9 +100,9 @@ class Rivals:
         return ""
 
     async def _ask(self, request: Message, reply: type[M]) -> list[M]:
-        async def ask(address: str) -> M | None:
-            with closing(Caller(self._host, address)) as caller, suppress(BeamloopError):
+        async def ask(caller: Caller) -> M | None:
+            with suppress(BeamloopError):
                 return await caller.call(request, reply, timeout_s=PATIENCE_S)
             return None
 
-        return [answer for answer in await asyncio.gather(*map(ask, self._addresses)) if answer is not None]
+        return [answer for answer in await asyncio.gather(*map(ask, self._callers)) if answer is not None]
