@@ -67,6 +67,13 @@ def test_most_spots_of_forty_photons_are_found(rng, counting):
     assert np.mean(distance < 2) > 0.75 and false <= 1
 
 
+@pytest.mark.parametrize("neighbours", [[(97.5, 103.7)], [(95.6, 96.0), (104.4, 104.0)]])
+def test_a_weak_spot_is_found_beside_a_strong_one_and_between_two(rng, counting, neighbours):
+    at = np.array([(100, 100), *neighbours])
+    frames = rng.poisson(add_spots(WATER, at, [170] + [400] * len(neighbours), 0.7), (20, 256, 256))
+    assert max(match(peaks, at)[0].max() for peaks in counting.find_peaks(frames)) < 1
+
+
 def test_the_background_is_each_frame_s_own(rng, counting):
     at = scattered(rng, GEOMETRY.shape, 20)
     frames = [rng.poisson(add_spots(level * WATER, at, 150 * level**0.5)) for level in (0.2, 30, 1)]

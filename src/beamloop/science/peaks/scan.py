@@ -75,7 +75,8 @@ def find_candidates(
         _set_thresholds(background, sigmas, scan.thresholds)
         count = _scan_rows(frame, conversion, plan, scan)
         if count >= 0:
-            return _keep_summits(scan, count)
+            # Flanks go first, so that a strong spot's flank does not hide a weak spot beside it.
+            return _keep_summits(scan, _keep_summits(scan, count, 1), _APART)
         sigmas *= 2
 
 
@@ -195,14 +196,14 @@ def _scan_rows(frame: Raw, conversion: Conversion, plan: Plan, scan: Scan) -> in
 
 
 @step()
-def _keep_summits(scan: Scan, count: int) -> int:
+def _keep_summits(scan: Scan, count: int, rows_apart: int) -> int:
     """Keep each candidate that no near one exceeds. Of equals, the first stays."""
     place, height, cursors = scan.place, scan.height, scan.cursors
     cursors[:] = 0
     for i in range(count):
         summit = True
-        for down in range(len(cursors)):
-            level, other = place[i] + ((down - _APART) << ROW_SHIFT), cursors[down]
+        for down in range(2 * rows_apart + 1):
+            level, other = place[i] + ((down - rows_apart) << ROW_SHIFT), cursors[down]
             while other < count and place[other] < level - _APART:
                 other += 1
             cursors[down] = other
@@ -212,6 +213,6 @@ def _keep_summits(scan: Scan, count: int) -> int:
         scan.summit[i] = summit
     kept = 0
     for i in range(count):
-        place[kept] = place[i]
+        place[kept], height[kept] = place[i], height[i]
         kept += scan.summit[i]
     return kept
