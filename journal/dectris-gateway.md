@@ -18,6 +18,15 @@ and checks that no earlier frame lands under the new setting.
 
 What remains: a delay that is the same from a series' very first image cannot be seen, and must be within `counter_lag_s`.
 
+## When a series is over
+
+Telling the agent of a new series makes the count of the one before it final. The first rule waited for 30 ms without an
+image of the old series. Then the test on real sockets, which sends five series at once, once never reached its counts on
+a loaded machine. The logs were lost. In virtual time, a receiver that lags behind the others got two series listed in
+the wrong order, and it could as well have had a series' last images saved and never counted. No timer is long enough for
+that. So a new series now waits until every receiver has reached it or has found its socket empty, and series that wait
+together are put in the order of the detector's own numbers.
+
 ## Full means stop reading
 
 A lane normally drops its oldest frames, because a detector cannot wait. This one has a buffer of its own and cannot

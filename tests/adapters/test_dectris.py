@@ -40,7 +40,7 @@ class Beamline:
         self.world, self.seen = World(), Published()
         self.queue, self.stalled = deque(), False
         self.jet_um, self.number, self.began = 0.0, 0, None
-        self.photon_evs = {}
+        self.photon_evs, self.sources = {}, [self._fetch] * 2
         self._buffer_bytes = buffer_bytes
         names = ["store", "agent", "ledger", "edge0", "edge1"]
         nodes = tuple(Node(name, name.rstrip("01"), f"{name}:1", threads=1) for name in names)
@@ -69,7 +69,7 @@ class Beamline:
 
     def start_gateway(self, name, first_lane):
         options = {"first_lane": first_lane, "buffer_bytes": self._buffer_bytes}
-        self.world.start(name, lambda host: gateway.run(host, self.cluster, [self._fetch] * 2, **options))
+        self.world.start(name, lambda host: gateway.run(host, self.cluster, self.sources, **options))
 
     async def expose(self, count, wanted=lambda number: True, series=1):
         for _ in range(count):
@@ -168,6 +168,26 @@ def test_every_image_counts_once_however_the_messages_come(messages, counts):
 
     beamline.run(story)
     assert set(beamline.photon_evs.values()) == {9500}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_backlog_of_several_series_is_counted_whole_though_one_receiver_lags(seed):
+    beamline, random = Beamline(), np.random.default_rng(seed)
+    sockets = [deque(), deque()]
+
+    async def fetch(socket, seconds):
+        await asyncio.sleep(seconds if socket else 0.02)
+        return [socket.popleft()] if socket else []
+
+    beamline.sources = [partial(fetch, sockets[0], 0.001), partial(fetch, sockets[1], 0.1)]
+
+    async def story():
+        for series in 1, 2, 3:
+            for message in start(series), *frames(*range(series + 1), series=series), end(series):
+                sockets[int(random.random() < 0.6)].append(message)
+        assert await beamline.counts_when_final() == [[2, 2], [3, 3], [4, 4]]
+
+    beamline.run(story)
 
 
 def test_after_three_images_and_silence_the_epoch_is_stale_and_can_be_closed():

@@ -61,10 +61,11 @@ def run_with_gateway(folder, geometry, addresses, stream, feed, expected, indexe
             supervisor.start_all()
             supervisor.start("gateway", [sys.executable, "-m", "beamloop", "gateway", stream, str(path)])
             await asyncio.to_thread(feed)
-            while (seen := await asyncio.to_thread(counts)) is None or len(seen) < len(expected):
+            # While the edge nodes are compiling, an epoch can turn final with its frames missing. They are added later.
+            while (seen := await asyncio.to_thread(counts)) != expected:
                 assert not supervisor.crashes
-                await asyncio.sleep(0.2)
-            assert seen == expected
+                print(seen)
+                await asyncio.sleep(0.5)
 
     asyncio.run(story())
 
@@ -84,18 +85,18 @@ def test_series_of_three_pixel_types_and_the_recorded_images_need_no_restart(tmp
         )
         return random.poisson(0.5 + spots).astype(dtype)
 
-    messages = []
+    # Series numbers rise, as a detector's do. The recorded ones are 1.
+    recorded = ["lz4_8bit_000001", "bslz4_16bit_000001", "bslz4_16bit_000011"]
+    messages = [(shared / f"data/stream2/{name}.cbor").read_bytes() for name in recorded]
     for series, (dtype, encoding) in enumerate([("u2", "bslz4"), ("u4", "bslz4"), ("u1", None)], 5):
         messages.append(start(series, incident_energy=PHOTON_EV))
         messages += [image(number, crystal(dtype), series=series, encoding=encoding) for number in range(2)]
         messages.append(end(series))
-    recorded = ["lz4_8bit_000001", "bslz4_16bit_000001", "bslz4_16bit_000011"]
-    messages += [(shared / f"data/stream2/{name}.cbor").read_bytes() for name in recorded]
     addresses = free_addresses()
     with zmq.Context() as context, context.socket(zmq.PUSH) as detector:
         detector.linger = 0
         detector.bind(f"tcp://{(stream := next(addresses))}")
-        expected = [[2, 2, 2]] * 3 + [[1, 1, 0]] * 2
+        expected = [[1, 1, 0]] * 2 + [[2, 2, 2]] * 3
         run_with_gateway(
             tmp_path,
             geometry,

@@ -77,6 +77,6 @@ class Backlog:
         return job
 
     def _move(self, job: Job, priority: Priority) -> None:
-        if priority != job.priority and self.waiting[job.priority].pop(job.key, None):
+        if priority != job.priority and self.waiting[job.priority].pop(job.key, None) is not None:
             self.waiting[priority][job.key] = job
         job.priority = priority

@@ -103,7 +103,7 @@ class _Counter:
         answer_health(self.router, self._health)
 
     async def report(self, report: ReportSightings) -> SeriesKnown:
-        known = self._book.note(report.sightings, self._host.now())
+        known = self._book.note(report, self._host.now())
         async with self._writing:
             if (newest := msgspec.msgpack.encode(self._book.newest)) != self._written:
                 self._written = newest

@@ -34,7 +34,7 @@ Seconds = tuple[Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)], Positive]  # Tic
 
 
 class _Message(msgspec.Struct, tag_field="type"):
-    series_id: int
+    series_id: Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
     series_unique_id: Annotated[str, msgspec.Meta(max_length=200)]
 
     @property

@@ -88,17 +88,19 @@ class Receiver:
 
     async def run(self) -> NoReturn:
         async with self._lane:
+            await self._take([], drained=False)
             while True:
                 if self.full:
                     await asyncio.sleep(_PAUSE_S)
-                await self._take([] if self.full else await self._fetch())
+                    await self._take([], drained=False)
+                else:
+                    batch = await self._fetch()
+                    await self._take(batch, drained=not batch)
 
-    async def _take(self, batch: list[bytes]) -> None:
+    async def _take(self, batch: list[bytes], drained: bool) -> None:
         groups = [list(group) for _, group in groupby(self._parsed(batch), _kind)]
         self.unsaved_bytes += sum(_size(it) for group in groups for it in group if isinstance(it, Image))
-        if not groups and not self._held:
-            return
-        known = await self._tell(ReportSightings([self._sighting(group) for group in groups]))
+        known = await self._tell(ReportSightings(self._number, list(map(self._sighting, groups)), drained))
         for series_id, group in zip(known.ids, groups, strict=True):
             self._hold(series_id, [it for it in group if isinstance(it, Image)])
         for _ in range(len(self._held)):

@@ -3,11 +3,15 @@
 The stream deals its messages out among the receivers, so `start`, images and `end` come in any order. The count is one
 more than the highest image id seen, whatever `start` announced. The stream is the only counter there is, and it can
 fall behind: images that were counted later than `counter_lag_s` allows are found by their timestamps, and marked.
+
+Listing a series makes the count of the one before it final. So it waits until every receiver has reached that series or
+has found its socket empty.
 """
 
 import math
 from dataclasses import dataclass, field
 from random import Random
+from typing import Annotated
 
 import msgspec
 
@@ -19,7 +23,8 @@ _UNSEEN_LAG_S = 0.03  # What the promptest image is taken to need from its expos
 _CLOCK_DRIFT = 2e-4  # The most that the detector's clock is taken to lose against ours.
 _AWAIT_START_S = 0.5  # Then frames go on with the geometry's photon energy.
 _AWAIT_STRAGGLERS_S = 1.0  # After `end`.
-_AWAIT_PREVIOUS_S = 0.03  # Listing a series makes the count of the one before it final.
+_IN_FLIGHT_S = 0.03  # A socket that is still empty after this holds nothing older.
+_RECEIVER_SILENCE_S = 5.0  # Then no series waits for it.
 _MID_SERIES = 256  # A series that is first seen at a later image was joined midway.
 _REVIEW_S, _REVIEW_FRAMES, _LEAST_SHARE = 1.0, 8, 0.8
 _UNKNOWN_DELAY_S = 3600.0
@@ -39,7 +44,9 @@ _STRAGGLERS = (
 class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
     """Some messages of one series, as one receiver saw them. Telling it twice is harmless."""
 
-    key: str
+    key: Annotated[
+        str, msgspec.Meta(pattern=r"/-?[0-9]{1,20}\Z")
+    ]  # Ends in the detector's own series number.
     start: int = 0  # For a `start`: a random number, which tells a repeated report from a new arming.
     photon_ev: float = math.nan
     unmasked: bool = False
@@ -50,7 +57,9 @@ class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class ReportSightings(Message, frozen=True):
+    lane: int
     sightings: list[Sighting]
+    drained: bool  # It has just found its socket empty.
 
 
 class SeriesKnown(Message, frozen=True):
@@ -93,10 +102,13 @@ class Lateness:
         # Images that come faster than they were taken are a backlog of unknown depth.
         if self._believed_offset_s - self._offset_s > self._allowed_s / 4:
             delay_s, self._believed_offset_s = max(delay_s, _UNKNOWN_DELAY_S), self._offset_s
+        self.judge(captured, delay_s, now)
+        self._newest_s, self._seen_at = times_s[1], now
+
+    def judge(self, captured: int, delay_s: float, now: float) -> None:
         if delay_s > self._allowed_s:
             recent_s = self.worst_s if now < self._late_at + _LATENESS_KEPT_S else 0.0
             self.below, self.worst_s, self._late_at = captured, max(recent_s, delay_s), now
-        self._newest_s, self._seen_at = times_s[1], now
 
 
 @dataclass(eq=False)
@@ -113,21 +125,38 @@ class _Entry:
     warnings: dict[str, str] = field(default_factory=dict)
 
 
+@dataclass
+class _Progress:
+    """Of one receiver."""
+
+    heard_at: float
+    drained_at: float = -math.inf
+    reached: _Entry | None = None
+
+
 class SeriesBook:
     def __init__(self, counter_lag_s: float, random: Random, resumed: Arming | None = None) -> None:
         self._allowed_s = counter_lag_s - _UNSEEN_LAG_S
         self._random = random
         self._entries: list[_Entry] = []
         self._listed = 0  # How many of the entries a reading has shown.
+        self._receivers: dict[int, _Progress] = {}
         if resumed:
             self._add(resumed, -math.inf)
+            self._listed = 1
 
     @property
     def newest(self) -> Arming | None:
         return self._entries[-1].arming if self._entries else None
 
-    def note(self, sightings: list[Sighting], now: float) -> SeriesKnown:
-        ids = [self._note(sighting, now).arming.id for sighting in sightings]
+    def note(self, report: ReportSightings, now: float) -> SeriesKnown:
+        progress, ids = self._receivers.setdefault(report.lane, _Progress(now)), []
+        progress.heard_at = now
+        if report.drained:
+            progress.drained_at = now
+        for sighting in report.sightings:
+            progress.reached = self._note(sighting, now)
+            ids.append(progress.reached.arming.id)
         ready = {
             entry.arming.id: (entry.run, entry.arming.photon_ev)
             for entry in self._entries
@@ -141,9 +170,13 @@ class SeriesBook:
                 entry.run = run
 
     def read(self, now: float) -> list[Series]:
-        while self._listed < len(self._entries) and (
-            not self._listed or now >= self._entries[self._listed - 1].active_at + _AWAIT_PREVIOUS_S
+        while (unlisted := self._entries[self._listed :]) and all(
+            it.reached in unlisted
+            or it.drained_at > unlisted[0].known_at + _IN_FLIGHT_S
+            or it.heard_at < now - _RECEIVER_SILENCE_S
+            for it in self._receivers.values()
         ):
+            unlisted[0].lateness.judge(unlisted[0].captured, now - unlisted[0].known_at, now)
             self._listed += 1
         return [self._series(entry, now) for entry in self._entries[: self._listed]]
 
@@ -186,11 +219,15 @@ class SeriesBook:
 
     def _add(self, arming: Arming, now: float) -> _Entry:
         lateness = Lateness(self._allowed_s, midway=math.isinf(now) or arming.first_frame > 0)
-        self._entries.append(_Entry(arming, lateness, now, now, arming.first_frame))
+        self._entries.append(entry := _Entry(arming, lateness, now, now, arming.first_frame))
+        # A quick receiver may have seen a later series first.
+        self._entries[self._listed :] = sorted(
+            self._entries[self._listed :], key=lambda it: int(it.arming.key.rpartition("/")[2])
+        )
         if len(self._entries) > MAX_SERIES:
             del self._entries[0]
             self._listed = max(self._listed - 1, 0)
-        return self._entries[-1]
+        return entry
 
     def _review(self, entry: _Entry, now: float) -> None:
         if entry.reviewed is None:
