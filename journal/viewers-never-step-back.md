@@ -45,7 +45,7 @@ that this process started gives a true lower bound on when something happened el
 
 The price is a third fewer answers under these faults, since a process that cannot confirm says 503, and ages that
 read about 60 ms too high. Two things soften the first. A cluster with a single API process skips the confirmation,
-because nobody can be ahead of it. And an open stream needs none, so it goes on and turns stale.
+because nobody can be ahead of it. And an open stream needs none, so its viewer is told when it turns stale.
 
 The bound needs two commits after the first read, so a new process shows nothing until a live ledger has published
 twice. That also covers a store restored from an old disk, whose head would otherwise be served as if it were new.
@@ -53,3 +53,11 @@ twice. That also covers a store restored from an old disk, whose head would othe
 The same gap lies between the API and a viewer: one that stops reading for a minute then finds a minute-old event
 that says `"age_s": 0.1`. Each event therefore carries the server's monotonic clock. The client pins the first event
 to the moment when it sent the request, and later ones by differences, with 0.1% allowed for drift.
+
+## What we got wrong
+
+- The bound rests on "each result is computed after the previous one landed". Reading the ledger after a fault drill had
+  shown falsely fresh results, we found that it broke this after a commit whose outcome was unknown: it computed the next
+  result while the last might still be in flight. It now commits nothing until an empty commit has gone through.
+- Letting an open stream "go on and turn stale" was honest but useless when only that process was cut off: its keep-alives
+  held viewers away from the healthy process. It now ends the stream once it has said stale.
