@@ -66,6 +66,7 @@ class RowFlag(IntFlag):
     HIT = 1
     STREAK = 2
     NO_SOLVENT = 4  # The solvent ring, which earlier frames had, is gone.
+    ARTEFACTS = 8  # Other recent hits, too, had nearly all their peaks on rings or on a line.
 
 
 class Status(IntEnum):

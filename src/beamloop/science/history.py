@@ -1,8 +1,8 @@
-"""The two things that no single frame can show: which pixels are stuck, and that the solvent ring has gone.
+"""What no single frame can show: stuck pixels, that the solvent ring has gone, and that salt or a streak recurs.
 
-Each reducer learns them from the frames it has seen, and writes its conclusions into the rows, so nothing later depends
-on this memory. A reducer that has just started errs towards keeping frames and counting them. The kernels keep the GIL,
-which is what lets threads share the memory.
+Each reducer learns these from the frames it has seen, and writes its conclusions into the rows, so nothing later
+depends on this memory. One that has just started errs towards keeping frames and counting them. The kernels keep the
+GIL, which is what lets threads share the memory.
 """
 
 import math
@@ -12,9 +12,11 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.model.records import RowFlag, Table
+from beamloop.science.geometry import Geometry
 from beamloop.science.jit import kernel
 from beamloop.science.peaks.measure import Shape
 from beamloop.science.photons import Array
+from beamloop.science.screening import Finding, Screener
 
 MEMORY_FRAMES = 2048  # A place's score falls by a factor of e over this many frames. At 1 it is hot.
 
@@ -138,3 +140,34 @@ def _follow_ring(rows: Table, usual: Array) -> None:
             usual[_FRAMES], usual[_HITS_WITHOUT] = min(usual[_FRAMES] + 1, 64), 0
             usual[_SOLVENT] += (solvent - usual[_SOLVENT]) / usual[_FRAMES]
             usual[_BACKGROUND] += (background - usual[_BACKGROUND]) / usual[_FRAMES]
+
+
+_ARTEFACT_MEMORY_HITS = 400
+_ENOUGH_ARTEFACTS, _MOST_ARTEFACTS = 1.5, 4.0
+
+
+class Artefacts:
+    """Notices when different hits keep having nearly all their peaks on rings, or on a line."""
+
+    def __init__(self, geometry: Geometry) -> None:
+        # Rings and lines stay rings and lines at any distance, so one that suits the detector's size will do.
+        distance_mm = 1.4 * float(geometry.radius_mm().max()) - 1000 * geometry.panels[0].offset_m
+        self._geometry = geometry.supplied(distance_mm, 9500.0)
+        self._screener = Screener(self._geometry)
+        self._score = 0.0
+        self._last_suspect = np.zeros(0, complex)
+
+    def flag_recurring(self, rows: Table, peaks: Table, min_peaks: int) -> None:
+        trial = rows[rows["n_peaks"] > 0]
+        trial["flags"] = RowFlag.ARTEFACTS.value
+        findings = self._screener.screen(trial, self._geometry.q(peaks["fs"], peaks["ss"]), None, min_peaks)
+        score = self._score * math.exp(-len(trial) / _ARTEFACT_MEMORY_HITS)
+        for suspect in np.flatnonzero(findings & Finding.NOT_A_CRYSTAL.value)[:4]:
+            own = peaks[trial["n_peaks"][:suspect].sum(dtype=int) :][: min(trial["n_peaks"][suspect], 64)]
+            places = own["fs"] + 1j * own["ss"]
+            # A crystal that stays in the beam does not vouch for itself.
+            seen_before = (np.abs(places[:, None] - self._last_suspect) < 1).any(1).mean() > 0.7
+            score, self._last_suspect = score + (not seen_before), places
+        self._score = min(score, _MOST_ARTEFACTS)
+        if score > _ENOUGH_ARTEFACTS:
+            rows["flags"] |= RowFlag.ARTEFACTS.value

@@ -15,7 +15,7 @@ from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag, Table
 from beamloop.science.calibration import Calibration, read_calibration
 from beamloop.science.geometry import Geometry, geometry_for
-from beamloop.science.history import HotPixels, SolventRing
+from beamloop.science.history import Artefacts, HotPixels, SolventRing
 from beamloop.science.jit import kernel
 from beamloop.science.masks import geometry_mask, read_mask
 from beamloop.science.peaks.finder import PeakFinder
@@ -51,6 +51,7 @@ class Reducer:
             geometry, Converter(geometry, calibration, bad), self.thresholds.false_peaks
         )
         self._thread = threading.local()
+        self._artefacts = Artefacts(geometry)
         self._hot_pixels, self._solvent_ring = HotPixels(geometry.shape), SolventRing()
 
     def warm_up(self) -> None:
@@ -61,6 +62,7 @@ class Reducer:
             as_raw(frames), self._finder.conversion(frames.dtype), rows, np.zeros(1, np.int64)
         )
         self._judge(0, found[:0], rows[:0])
+        self._artefacts.flag_recurring(rows[:0], np.zeros(0, PEAK), 1)
         _seal(rows, np.zeros(0, PEAK))
 
     def alarms(self) -> list[str]:
@@ -109,6 +111,8 @@ class Reducer:
             run, found, hot, thresholds.min_peaks, thresholds.lone_pixels, rows, details, kept
         )
         self._solvent_ring.flag_absent(rows)
+        if n_details:
+            self._artefacts.flag_recurring(rows, details[:n_details], thresholds.min_peaks)
         return details[:n_details], kept[:n_kept]
 
     def _compressor(self) -> Compressor:

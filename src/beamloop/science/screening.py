@@ -2,7 +2,8 @@
 
 A frame's findings are a pure function of its row, its peaks and its epoch, so a recount agrees. Screening only changes
 what is counted: the frame's peaks and pixels stay stored. Peaks are set aside only in a frame that has far more of
-them on rings, or on one line through the beam, than a crystal would put there.
+them on rings, or on one line through the beam, than a crystal would put there. A crystal that lies along an axis
+can mimic one ring or a line, so those discount a hit only if its row says that other frames showed the like.
 """
 
 import math
@@ -33,6 +34,7 @@ ICE_RINGS_A = (3.897, 3.669, 3.441, 2.671, 2.249, 2.072, 1.948, 1.918, 1.883)
 SOLVENT_RING_A = 3.2
 DRIFT_PHOTONS = 0.15
 
+_CORROBORATED = (RowFlag.ARTEFACTS | RowFlag.STREAK).value
 _ICE_Q = 1 / np.array(ICE_RINGS_A)
 _NEIGHBOURHOOD_Q = (
     0.04  # Either side of a peak, in 1/angstrom: how far to look for the density that is normal there.
@@ -81,7 +83,7 @@ class Screener:
         return self._views[distance_mm]
 
 
-@kernel()
+@kernel(nogil=False)
 def _screen(
     rows: Table, q: Array, pixel_q: float, sees_solvent: bool, min_peaks: int, findings: Array
 ) -> None:
@@ -98,14 +100,17 @@ def _screen(
         if last > first:
             on_line = _on_a_line(q[first:last], pixel_q, aside[first:last], found & Finding.STREAK.value != 0)
             left = _sorted_radii(q[first:last], aside[first:last], radii[first:last])
-            on_rings, on_ice = _on_rings(radii[first : first + left], pixel_q)
+            on_rings, on_ice, fullest = _on_rings(radii[first : first + left], pixel_q)
             found |= Finding.STREAK.value if on_line else 0
             if on_rings:
                 found |= Finding.ICE.value if 3 * on_ice >= 2 * on_rings else Finding.SALT.value
             # Some of a crystal's own peaks fall on the rings, so it may keep fewer than a hit needs. And by chance a
             # weak pattern has half of its peaks there now and then, but not nearly all.
             others, n_peaks = left - on_rings, last - first
-            if 3 * others < 2 * min_peaks and n_peaks > others + 5 and 5 * others <= n_peaks - 2:
+            nearly_all = 3 * others < 2 * min_peaks and n_peaks > others + 5 and 5 * others <= n_peaks - 2
+            # No crystal puts that many on the rings of ice, unless a circle of its own falls on one of them.
+            plainly_ice = on_ice >= 9 and 5 * on_ice >= 4 * n_peaks and 3 * fullest <= 2 * on_ice
+            if nearly_all and (plainly_ice or row["flags"] & _CORROBORATED):
                 found |= Finding.NOT_A_CRYSTAL.value
         if found & Finding.STREAK.value:  # Its own knots recur, and pass for stuck pixels.
             found &= ~Finding.HOT_PIXELS.value
@@ -150,9 +155,9 @@ def _sorted_radii(q: Array, aside: Array, radii: Array) -> int:
 
 
 @step()
-def _on_rings(radii: Array, pixel_q: float) -> tuple[int, int]:
-    """How many peaks lie on powder rings, and how many of those on the rings of ice. Zeros if that may be chance."""
-    crowded = crowded_ice = icy = 0
+def _on_rings(radii: Array, pixel_q: float) -> tuple[int, int, int]:
+    """How many peaks lie on powder rings, on those of ice, and on the fullest. Zeros if that may be chance."""
+    crowded = crowded_ice = icy = fullest = 0
     near_low = near_high = wide_low = wide_high = 0
     icy_by_chance = 0.0
     for radius in radii:
@@ -160,7 +165,7 @@ def _on_rings(radii: Array, pixel_q: float) -> tuple[int, int]:
         width = 0.4 * pixel_q + 0.003 * radius
         near_low, near_high = _within(radii, radius, width, near_low, near_high)
         wide_low, wide_high = _within(radii, radius, _NEIGHBOURHOOD_Q, wide_low, wide_high)
-        companions = near_high - near_low - 1
+        companions, fullest = near_high - near_low - 1, max(fullest, near_high - near_low)
         others = max(wide_high - wide_low - 1 - companions, 0.15 * len(radii))
         expected = others * width / max(_NEIGHBOURHOOD_Q - width, width)
         on_ice = False
@@ -171,8 +176,8 @@ def _on_rings(radii: Array, pixel_q: float) -> tuple[int, int]:
         icy, crowded, crowded_ice = icy + on_ice, crowded + on_a_ring, crowded_ice + (on_a_ring and on_ice)
     if icy >= 6 and icy > icy_by_chance + 3.5 * math.sqrt(icy_by_chance) + 1:
         others = crowded - crowded_ice
-        return icy + (others if others >= 6 else 0), icy
-    return (crowded, crowded_ice) if crowded >= 6 and 2 * crowded >= len(radii) else (0, 0)
+        return icy + (others if others >= 6 else 0), icy, fullest
+    return (crowded, crowded_ice, fullest) if crowded >= 6 and 2 * crowded >= len(radii) else (0, 0, 0)
 
 
 @step(forceinline=True)

@@ -214,15 +214,14 @@ def _brightest(patch: Patch) -> tuple[int, int]:
 def _on_a_slope(patch: Patch, centre: float, top_y: int, top_x: int) -> bool:
     """The scan compares only the summits of rows, so the flank of a broad spot or a slanted line can pass it.
 
-    A weak spot beside a strong one also has a higher sum next to it, but it has a sharp top of its own.
+    A weak spot beside a strong one also has a higher sum next to it, but it has a brightest pixel of its own.
     """
     higher_sum = higher_pixel = False
     for place in range(9):
         y, x = place // 3 - 1, place % 3 - 1
         higher_sum |= _box(patch, _FAR - 1 + y, _FAR - 1 + x, 3)[0] > 1.15 * centre + 2
         higher_pixel |= patch.excess[top_y + y, top_x + x] > patch.excess[top_y, top_x]
-    flat = _box(patch, top_y - 1, top_x - 1, 3)[0] > 6.5 * patch.excess[top_y, top_x]
-    return higher_sum and (higher_pixel or flat)
+    return higher_sum and higher_pixel
 
 
 @step()
