@@ -1,0 +1,36 @@
+# Every fault on every role, one after another
+
+## Problem
+
+There are 99 pairs of fault and role. A drill for each would spend most of its time starting processes, and every one
+would begin with a healthy, empty cluster, which is the easiest case.
+
+## Decision
+
+`benchmarks/fault_matrix.py` runs one drill for each role. Its faults last 3 s and start 9 s apart, and a setting is changed
+half a second into each. The choice was made to save time. It turned out to matter more that a fault meets whatever the one
+before has left behind: three of the findings below need two faults.
+
+When a later fault arrived before the recovery from an earlier one, the gap was kept and the recovery was made quicker.
+
+## What the first run found
+
+3,000 frames a second of 256 x 256, 60% hits, each role on its own machine of 8 cores, with both stores. The etcd finding
+came from a run at 1,000 frames a second.
+
+| Finding | Cause | Change |
+|---|---|---|
+| 24 and 31 acknowledged hits with no copy left | Bits flipped on one archive node were still unnoticed 45 s later, when the other was wiped. The edge had trimmed its own | The scrub is far faster, and the edge keeps archived pixels while it has room |
+| Viewers held as fresh a result 3.1 s old | A commit that waited in a paused store was delivered afterwards with its old age | The ledger settles a commit of unknown fate before it computes the next |
+| 9 s stale after a disk error on the etcd leader | The member harmed 9 s earlier had not got its vote back | A member votes again sooner, and is never stopped while its vote is needed |
+| 2.9 s stale after wiping the active ledger | The standby, rolled back 9 s earlier, was not yet ready | |
+| Stale for as long as the active ledger was slowed | It kept its lease, though its standby was healthy | A ledger that lags hands over |
+| Stale for as long as one API process was cut off | It kept its streams alive, so viewers never tried the other | It ends its streams |
+| One hit too few in about one epoch in five, in nearly every drill | The screen for ice took a weak, clean pattern for rings | The screen asks for more evidence |
+
+The last had nothing to do with faults. The short drills had too few hits to show it.
+
+Running three-failures on a busy machine found two more. Once the edge had fallen behind, lanes served their oldest frames
+first, so viewers stayed 5 s stale for two minutes after the surge had passed; lanes now send fresh frames first. And
+the agent closed an epoch before it committed the command, so a slow edge put up to 0.4 s of settled frames into the
+transition; it now closes the epoch just before the move.
