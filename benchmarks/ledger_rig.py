@@ -20,19 +20,10 @@ from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.ledger.published import PREFIX, Published
 from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, Kind, Reason, Records, RowFlag, Status
 from beamloop.net.access import host_in
+from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
 
-CELL = """CrystFEL unit cell file version 1.0
-lattice_type = tetragonal
-centering = P
-unique_axis = c
-a = 79.1 A
-b = 79.1 A
-c = 38.0 A
-al = 90 deg
-be = 90 deg
-ga = 90 deg
-"""
+CELL = Cell.from_space_group((79.1, 79.1, 38.0, 90, 90, 90), "P43212").text()
 
 
 def make_cluster(folder, rate_hz, edges):

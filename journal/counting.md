@@ -35,9 +35,32 @@ matter. A slice's summary is recounted from its entries whenever one of them cha
 again. Keeping first reports would halve the traffic, but a ledger that rebuilds from two logs at different speeds would
 have to hold the whole difference between them.
 
-**Age comes from the counter.** Each watermark says "the counter read N no more than `lag_s` ago". The ledger notes when
-it arrived, on its own monotonic clock, and dates frames from that. No time stamp crosses machines. A watermark that
-arrives after a gap is dated back to the start of the gap, since it may have spent that time in a paused store.
+**Age comes from the counter,** and from reads that the ledger starts itself. See below.
+
+## Age: a wrong first answer
+
+The first version dated each watermark by its arrival, less its declared lag, and dated a frame from the next reading by
+the nominal frame rate. A watermark that came after a gap was dated back to the start of the gap. It passed its unit tests
+and the quick drill. The seeded simulation then failed about 3% of seeds with "held as fresh a result that grew 2 to 3 s
+old". Reading the code against those seeds showed two holes:
+
+- If the detector stops while the agent is away, the next reading is recent but its newest frame is not. The rate says
+  nothing about that.
+- Watermarks that were held up arrive together. Only the first was dated back; the second came "promptly" after it.
+
+| Option | Why not, or why |
+|---|---|
+| Treat readings that arrive in a burst as old | Not built. It needs a threshold for "burst", and a slow store would then never look fresh |
+| Put the agent's clock in the watermark, and estimate the offset | Not built. Every new agent starts with an unknown offset, just when it matters |
+| Poll the watermark, and bound each beat by the last poll that had not seen the beat before it | Chosen. It is the rule that the API already used for results, and it assumes nothing about delays |
+
+A frame is now dated by the last reading that had *not* reached it. Seeds 100 to 159 went from 3 failures to none. The
+price is 25 small reads a second, and ages that are too high by about two beats: viewers in a 1.5 kHz drill saw a median
+of 0.14 s.
+
+The bound needs each commit to be computed after the one before has landed. A commit that timed out broke that, since the
+next was prepared while it might still be in flight. The ledger now commits nothing new until an empty commit has gone
+through.
 
 ## Online aggregation
 
@@ -67,3 +90,10 @@ larger of its own count and its predecessor's.
 
 We expected the fold to dominate. It was 8% of the samples. Most of the rest was waking up for some 8,000 small packets
 a second.
+Asking each edge node to pause between deliveries, so that all of them together send about 1,000 packets a
+second, and not decoding first reports, brought it to 0.36 to 0.38 cores in three runs, although screening and plots had
+been added meanwhile. The pause is the number of nodes in milliseconds, so a small cluster pays almost nothing for it.
+
+At 60% hits the same cluster took 0.58 to 0.68 cores, over the target of half a core. That is 21,000 hits a second, each
+screened and sent for indexing. The cost is then per peak: scattering vectors are worked out twice, once to screen and
+once to send. Keeping them would double the peak cache, and we have not tried it.

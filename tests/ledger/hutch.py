@@ -27,6 +27,7 @@ from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import CRYSTAL, PEAK, ROW, Kind, Reason, Records, RowFlag
 from beamloop.net.calls import Caller, keep_trying, receive_within, session
 from beamloop.refine import protocol
+from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
 from beamloop.sim.store import run_store
 from beamloop.sim.virtual import World
@@ -35,17 +36,7 @@ from beamloop.storage.client import LogClient
 RATE_HZ = 400
 BLOCK = 20
 GEOMETRY = tiled_geometry((256, 256), 0.4, 100.0, 9537.0)
-CELL = """CrystFEL unit cell file version 1.0
-lattice_type = tetragonal
-centering = P
-unique_axis = c
-a = 79.1 A
-b = 79.1 A
-c = 38.0 A
-al = 90 deg
-be = 90 deg
-ga = 90 deg
-"""
+CELL = Cell.from_space_group((79.1, 79.1, 38.0, 90, 90, 90), "P43212").text()
 READER = Reader(GEOMETRY, CELL, DetectorConfig("", RATE_HZ))
 
 

@@ -11,6 +11,7 @@ from typing import TypeVar
 from beamloop.control.store import Update
 from beamloop.errors import BeamloopError
 from beamloop.ledger.floor import Floor
+from beamloop.model.results import STALE_AFTER_S
 from beamloop.net.calls import Caller, Router
 from beamloop.net.host import Host
 from beamloop.net.wire import Message
@@ -21,8 +22,9 @@ LOOK_EVERY_S = 0.1
 PATIENCE_S = 0.5
 LAGGING_S = 0.3  # About twice the usual age. A slow ledger is slow to hand over too, so it starts early.
 CLEARLY_FRESHER_S = 0.15
-# A standby has less to do, so on an overloaded machine it always looks fitter. Handing over cannot help there.
-LEAST_BETWEEN_HANDOVERS_S = 30.0
+# A standby has less to do, so on an overloaded machine it always looks fitter. After a handover,
+# a ledger therefore holds on for this long unless it is about to turn stale.
+PATIENT_FOR_S = 30.0
 
 
 class AskFitness(Message, frozen=True):
@@ -77,19 +79,20 @@ class Rivals:
             self._floor.hear(Update(dict(answer.entries), whole=False))
 
     async def until_one_is_fitter(self) -> str:
-        """Returns the reason, once another ledger has been fitter than this one twice running."""
+        """Returns the reason, once another ledger is fitter than this one: twice running, unless time is short."""
         before = ""
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
             reason = await self._compare()
-            if reason and before:
-                self._may_lag_until = self._host.now() + LEAST_BETWEEN_HANDOVERS_S
+            if reason and (before or self._fitness().age_s > 1.5 * LAGGING_S):
+                self._may_lag_until = self._host.now() + PATIENT_FOR_S
                 return reason
             before = reason
 
     async def _compare(self) -> str:
         own = self._fitness()
-        lagging = own.age_s > LAGGING_S and self._host.now() >= self._may_lag_until
+        patient = self._host.now() < self._may_lag_until
+        lagging = own.age_s > (STALE_AFTER_S - LAGGING_S if patient else LAGGING_S)
         if own.sight == self._edge_nodes and not lagging:
             return ""
         others, own = await self._ask(AskFitness(), Fitness), self._fitness()

@@ -1,0 +1,53 @@
+# Ledger failover without a step backwards
+
+## Problem
+
+A successor must publish no less than its predecessor did, within 2 s, although it may have heard other edge nodes, lost
+its disk, or found the control store rolled back.
+
+## Decision
+
+Standbys count everything themselves, so no state is shipped between ledgers. Each commit carries the set of batches
+behind it, which is a few ranges a stream. A successor accepts those batches on one report, because two were heard
+before, and publishes once it has them all. We chose that over waiting until its counts pass the published ones: equal
+counts can be different frames, and a closed epoch whose last batch has one live copy would wait for repair.
+
+Under that sits a floor, the most that is known to have been published, which every ledger keeps in memory. It covers
+what the batch set cannot: the order-dependent remote sample, records that are gone for good, and a store that forgets.
+
+## What the tests found
+
+| Found by | What went wrong | Change |
+|---|---|---|
+| A rolled-back store, in virtual time | The first new head landed while older epochs still had their rolled-back results | Whatever the store lacks is written back first, in commits without a head |
+| Seeded simulation | A standby that had been cut off took the lease of a wiped store, and published its old map and counts. The store had no batch set to hold it back | A gap in the lease's terms means that the store may have forgotten. The successor then asks the other ledgers for their floors, and reads every edge log again |
+| Fault matrix, a ledger at a fifth of its CPU | It renewed its lease on time, and viewers stayed stale for the whole fault beside a healthy standby | Ledgers compare the age of their counts, and the laggard hands over |
+
+A lease shows that a process is alive, not that it is useful. We had foreseen one form of that, a ledger that reaches the
+store but not the edge, and not the slow one. The handover then took several tries, at 1 kHz and 60% hits on a busy machine:
+
+| Version | Viewers were last stale, after the fault began |
+|---|---|
+| Stop renewing at an age of 0.55 s | 2.30 s. The standby waited 0.68 s for the lease to lapse |
+| Release the lease | 2.44 s. The gap fell to 0.28 s, but the age crept up slowly, and the slow ledger was slow to notice |
+| Release it, from an age of 0.3 s | Never stale in two runs, and 2.26 s in a third |
+| Also skip the second look once the age passes 0.45 s | Never stale in three runs, and 3.07 s in a fourth, with 54 processes ready to run on 32 cores. We did not find out why |
+
+A standby sends no work to the indexers, so on an overloaded machine it always looks fresher. For 30 s after a handover,
+a ledger therefore holds on up to an age of 0.7 s. At first it held on whatever its age, which may explain the last miss.
+
+## Versions
+
+A version is the floor's plus one, and at least a million times the lease's term. We first used a thousand million. A
+restored store makes terms jump by 10,000, so some 900 restarts would have passed 2^53, where a browser's numbers stop
+being exact.
+
+## Loss beyond the promise
+
+Lowering `included` would be truthful about the data and break the promise about coverage. Keeping it silently would hide
+the loss. So lost frames stay included, and get a warning and a list. Their unanswered hits have to end somehow: left
+pending, they would hold the epoch open for ever and pile up in the dispatcher. They end as failures that stay out of
+the verdicts.
+
+An entry remembers only the batch that won. If a frame was also stored in another batch that survives, it is reported
+lost although it is not. `beamloop audit` counts it as stored.
