@@ -41,6 +41,14 @@ own memory of watermarks, and the delay that let the right agent restore first, 
 
 What is left: the store's disk, every agent and both holders lost within about 0.1 s, and a motion before they return.
 
+## How many edge nodes must answer
+
+All but one, at first: that reads one of any two copies. A seed then wiped the store and one edge node while the other
+holder was off. The empty node answered, and the store opened with no history. Waiting for every node always would let one
+dead machine block a cold start. So the store waits for all only when it is empty, or when the witness or a kept watermark
+shows that it is behind. A rolled-back store goes unnoticed only if the agents, both holders and every keeper have lost or
+hide all that came after.
+
 ## Results
 
 They are not witnessed, since the ledger can make them again. But between the opening of a rolled-back store and the

@@ -1,6 +1,7 @@
 """A store that is lost or rolled back cannot undo a command or move a boundary."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -54,7 +55,7 @@ def test_the_store_is_rebuilt_with_every_epoch_and_decision(fault, agents_too):
             world.kill(name)
         epochs, began = list(bench.map.epochs), world.now()
         world.rollback("store0", old)
-        for name in ["store0", *names[2:]]:
+        for name in names:
             world.start(name)
         stored = EpochMap()
         stored.apply(await patiently(lambda: bench.store.scan("map/")), None)
@@ -162,5 +163,45 @@ def test_results_that_may_be_old_are_hidden_when_the_store_opens():
         bench.world.kill("store0")
         bench.world.start("store0")
         assert list(await patiently(lambda: bench.store.scan("results/"))) == ["results/epoch/0"]
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("fault", ["wipe", "rollback"])
+@pytest.mark.parametrize(("emptied", "down"), list(itertools.permutations(["edge0", "edge1", "edge2"], 2)))
+def test_a_lost_store_does_not_take_an_emptied_edge_nodes_word_while_another_is_down(fault, emptied, down):
+    bench = Bench()
+    world = bench.world
+
+    async def story():
+        old = world.disks["store0"].snapshot() if fault == "rollback" else {}
+        await bench.change(set={"jet_um": 1.0})
+        await asyncio.sleep(0.5)
+        for name in ("agent0", "agent1", emptied):
+            world.wipe(name)
+        world.power_loss(down)
+        world.rollback("store0", old)
+        for name in ("agent0", "store0", emptied):
+            world.start(name)
+        await asyncio.sleep(5)
+        with pytest.raises(Unreachable, match="stays closed"):
+            await bench.store.get("map/watermark")
+        world.start(down)
+        assert (await patiently(lambda: bench.decision("c1"))).state == "settled"
+
+    bench.run(story)
+
+
+def test_a_store_that_has_lost_nothing_opens_without_one_edge_node():
+    bench = Bench()
+
+    async def story():
+        await bench.change(set={"jet_um": 1.0})
+        for name in ("edge1", "store0", "agent0", "agent1"):
+            bench.world.power_loss(name)
+        began = bench.world.now()
+        for name in ("store0", "agent0"):
+            bench.world.start(name)
+        await bench.until(lambda: bench.times(bench.map.current)[1] > began + 0.1, within_s=2)
 
     bench.run(story)

@@ -77,8 +77,8 @@ class Committer:
             with suppress(Unreachable):
                 if unsettled:
                     await self._lease.commit({})
-                mark = await self._watermark(taken)
                 unsettled = True
+                mark = await self._watermark(taken)
                 await self._lease.commit(writes | map_writes([], mark))
                 return
             await asyncio.sleep(RETRY_S)

@@ -3,6 +3,9 @@
 A store seals itself whenever it cannot vouch for its own past. Every step here is conditional on that very seal, so
 any number of agents may try at once, or die half-way. Opening the store ends all leases, and hides its
 results, which may be old, until a ledger has published again.
+
+A store that shows no loss can do without one edge node. One that does cannot: the node that holds the other copy may
+have lost its disk too, and would not know.
 """
 
 import logging
@@ -15,16 +18,25 @@ from beamloop.control.epoch_map import WATERMARK_KEY, map_writes
 from beamloop.control.keeping import newest
 from beamloop.control.store import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Store
 from beamloop.control.store.protocol import RESULTS_HEAD_KEY, SEAL_KEY, size_bytes
+from beamloop.errors import Unreachable
 from beamloop.model.epochs import Watermark
 
 log = logging.getLogger(__name__)
 
+UNCOMMITTED_BEATS = 8  # A store that has lost nothing may lack those that were on their way.
+
 
 async def restore(store: Store, witness: Witness, seal: bytes) -> None:
-    testimony = await witness.gather()
+    testimony, silent = await witness.gather()
     held = await store.read(keys=[SEQUENCE_KEY, WATERMARK_KEY], prefixes=[lease.PREFIX])
     sequence = held.get(SEQUENCE_KEY)
     lacking = testimony.after(int(sequence or 0))
+    if silent and (
+        sequence is None or len(lacking) > 1 or _behind(held.get(WATERMARK_KEY), testimony.watermark)
+    ):
+        raise Unreachable(
+            f"It is empty or old, so it waits for every edge node, and {silent} does not answer."
+        )
     if lacking:
         # Only the last can be one whose saving was never finished. Later entries will rest on it.
         await witness.save(lacking[-1])
@@ -38,6 +50,11 @@ async def restore(store: Store, witness: Witness, seal: bytes) -> None:
     opening[RESULTS_HEAD_KEY] = None
     if await store.commit({SEAL_KEY: seal, SEQUENCE_KEY: sequence}, opening):
         log.info("opened the control store, which lacked %d witnessed changes", len(lacking))
+
+
+def _behind(stored: bytes | None, witnessed: Watermark | None) -> bool:
+    beat = msgspec.json.decode(stored, type=Watermark).beat if stored else 0
+    return witnessed is not None and witnessed.beat > beat + UNCOMMITTED_BEATS
 
 
 def _commits(entries: list[Entry]) -> list[dict[str, bytes]]:

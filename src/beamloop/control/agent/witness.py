@@ -105,9 +105,10 @@ class Witness:
         """Returns once it is on two disks. Raises `Unreachable` otherwise."""
         if self._edges:
             await self._log.save(as_records(entry))
+            self._testimony.add(entry)
 
-    async def gather(self) -> Testimony:
-        """All that was saved before this call. Enough nodes must answer that one of any two copies is read."""
+    async def gather(self) -> tuple[Testimony, str | None]:
+        """Reads all edge nodes but at most one, so one of any two copies. Also returns the name of that one."""
         silent = {node.name: node for node in self._edges}
         began = self._host.now()
 
@@ -126,7 +127,7 @@ class Witness:
                 task.cancel()
         if len(silent) > 1:
             raise Unreachable(f"It waits for all but one of the edge nodes {', '.join(silent)}.")
-        return self._testimony
+        return self._testimony, next(iter(silent), None)
 
     def close(self) -> None:
         self._log.close()

@@ -88,7 +88,9 @@ class Store:
 
         A slow reader gets several commits in one update. Use it within `contextlib.aclosing`.
         """
-        patience = self._patience[StoreWatch]
+        patience = _Patience(
+            PATIENCE_S
+        )  # Heartbeats need no disk, and a dead connection shows only as silence.
         while True:
             address, whole, began = None, True, self._host.now()
             try:
