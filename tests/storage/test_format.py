@@ -1,5 +1,7 @@
 """Whatever happens to a segment's bytes, a reader gives batches as they were written or not at all."""
 
+from pathlib import Path
+
 import pytest
 import xxhash
 from hypothesis import given, settings
@@ -7,9 +9,11 @@ from hypothesis import strategies as st
 
 from beamloop.errors import Corrupt, InputError
 from beamloop.model.records import BatchId
+from beamloop.net.disk import FolderDisk
+from beamloop.science.pixels import decompress
 from beamloop.storage.batch import HEADER_BYTES, MAGIC, Batch, OtherVersion, parse_all, select_rows
 from beamloop.storage.offline import read_folder
-from beamloop.storage.segment import intact_batches, segment_name
+from beamloop.storage.segment import intact_batches, read_index, segment_name
 from tests.storage.site import pixels_of, records_for
 
 BATCHES = [Batch.of(BatchId(7, n), [records_for(4 * n, 1), records_for(4 * n + 1, 3)]) for n in range(3)]
@@ -84,3 +88,19 @@ def test_a_folder_gives_each_batch_once_and_says_which_lack_pixels(tmp_path):
     assert [(one.id.sequence, one.whole) for one in read_folder(tmp_path)] == [(0, False), (1, True)]
     with pytest.raises(InputError, match="not a folder"):
         list(read_folder(tmp_path / "absent"))
+
+
+def test_a_folder_written_by_the_first_release_still_opens():
+    """Never write this folder again. If this fails, raise the format's version and keep reading the old one."""
+    folder = Path(__file__).with_name("format1")
+    frames, outcomes, trimmed = read_folder(folder)
+    rows, peaks = frames.records.rows, frames.records.details
+    assert (frames.records.run, trimmed.whole) == (7, False)
+    assert rows[["frame", "time_s", "lane", "n_peaks"]].tolist() == [(10, 1.0, 3, 0), (11, 1.1, 3, 16)]
+    assert (round(peaks["fs"].min()), round(peaks["ss"].max())) == (8, 50)
+    photons = decompress(select_rows(frames.records, [1]).bulk, (64, 64))
+    assert photons[8, 7:10].tolist() == [20, 60, 20]
+    assert outcomes.records.rows[["frame", "status", "resolution_a"]].tolist() == [(11, 1, 2.5)]
+    assert outcomes.records.details["basis"][0].diagonal().tolist() == [79, 79, 38]
+    index = read_index(FolderDisk(folder), segment_name(0, 1))
+    assert index[["stream", "whole"]].tolist() == [(1025, True), (1026, True), (2049, False)]
