@@ -35,6 +35,7 @@ store but not the edge, and not the slow one. The handover then took several tri
 
 A standby sends no work to the indexers, so on an overloaded machine it always looks fresher. For 30 s after a handover,
 a ledger therefore holds on up to an age of 0.7 s. At first it held on whatever its age, which may explain the last miss.
+With that change, three runs under the same load were never stale; the oldest result was 0.98 s old.
 
 ## Versions
 
