@@ -143,10 +143,10 @@ def test_a_crystal_that_stays_for_a_hundred_frames_is_not_taken_for_stuck_pixels
     ("rings_a", "finding"), [((3.90, 3.67, 3.44), Finding.ICE), ((4.6, 3.26, 2.9), Finding.SALT)]
 )
 def test_rings_are_kept_out_of_the_hit_count_but_a_crystal_among_them_is_not(rng, rings_a, finding):
-    rings, others = (add_spots(WATER, on_rings(rng, rings_a, count), 200) for count in (24, 17))
-    frames = [rng.poisson(rings), rng.poisson(others), hit(rng, 14, rings), hit(rng, 14), hit(rng, 0)]
-    records = Reducer(GEOMETRY).reduce(1, frames, numbered(5))
-    assert findings(records) == [finding | Finding.NOT_A_CRYSTAL] * 2 + [finding, 0, 0]
+    rings, *others = (add_spots(WATER, on_rings(rng, rings_a, count), 200) for count in (24, 17, 19))
+    frames = [rng.poisson(rings), *rng.poisson(others), hit(rng, 14, rings), hit(rng, 14), hit(rng, 0)]
+    records = Reducer(GEOMETRY).reduce(1, frames, numbered(6))
+    assert findings(records) == [finding | Finding.NOT_A_CRYSTAL] * 3 + [finding, 0, 0]
     assert records.rows["pixel_bytes"][0] > 0
 
 
@@ -165,11 +165,13 @@ def test_weak_patterns_are_never_screened_out_by_chance(rng):
 
 
 def test_the_knots_of_a_streak_are_no_crystal(rng):
-    lines = [[(127.5 + step, 127.5 + 0.4 * step) for step in range(first, 110, 11)] for first in (-110, -105)]
+    lines = [
+        [(127.5 + step, 127.5 + 0.4 * step) for step in range(first, 110, 11)] for first in (-110, -106, -103)
+    ]
     records = Reducer(GEOMETRY).reduce(
-        1, [rng.poisson(add_spots(WATER, at, 200)) for at in lines], numbered(2)
+        1, [rng.poisson(add_spots(WATER, at, 200)) for at in lines], numbered(3)
     )
-    assert findings(records) == [Finding.STREAK | Finding.NOT_A_CRYSTAL] * 2
+    assert findings(records) == [Finding.STREAK | Finding.NOT_A_CRYSTAL] * 3
 
 
 @pytest.mark.parametrize("drift", [0.4, 2.7, -1.3])

@@ -143,7 +143,8 @@ def _follow_ring(rows: Table, usual: Array) -> None:
 
 
 _ARTEFACT_MEMORY_HITS = 400
-_ENOUGH_ARTEFACTS, _MOST_ARTEFACTS = 1.5, 4.0
+# With the beam along one of its axes, a crystal has all its spots on circles: one hit in 200,000. So it takes three.
+_ENOUGH_ARTEFACTS, _MOST_ARTEFACTS = 2.2, 5.0
 
 
 class Artefacts:
