@@ -25,7 +25,7 @@ def up(
             print(f"Starting {', '.join(node.name for node in nodes)}. Logs: {supervisor.logs}", flush=True)
             supervisor.start_all(nodes)
             # Other machines may come up much later, and these nodes wait for them.
-            await supervisor.wait_ready(timeout_s=float("inf"), progress=say_waiting)
+            await supervisor.wait_ready(timeout_s=float("inf"), progress=say_waiting, with_results=False)
             print("Ready. Ctrl-C stops every node.", flush=True)
             await asyncio.Future()
 

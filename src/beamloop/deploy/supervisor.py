@@ -39,6 +39,7 @@ class Supervisor:
         self.crashes: list[
             tuple[str, str]
         ] = []  # The newest ends that nobody asked for: name and last words.
+        self._gave_up = ""  # Why the latest process that was not killed ended.
         self._commands: dict[str, Sequence[str]] = {}
         self._keepers: dict[str, asyncio.Task[None]] = {}
         self._host = host_in(self.cluster, "supervisor")
@@ -103,19 +104,28 @@ class Supervisor:
         return None
 
     async def wait_ready(
-        self, timeout_s: float = 240.0, progress: Callable[[list[str]], None] = lambda _: None
+        self,
+        timeout_s: float = 240.0,
+        progress: Callable[[list[str]], None] = lambda _: None,
+        *,
+        with_results: bool = True,
     ) -> None:
-        """Wait for the nodes started here that have a port. If any process ends meanwhile, raise with its reason."""
+        """Wait for the nodes started here that have a port. If any gives up meanwhile, raise with its reason.
+
+        An API node has no results until the detector is first armed. Without `with_results`, it only has to answer.
+        """
         waiting = [node for node in self.cluster.node if node.name in self.processes and node.address]
-        deadline, earlier_crashes = time.monotonic() + timeout_s, len(self.crashes)
+        deadline, self._gave_up = time.monotonic() + timeout_s, ""
         while waiting:
             progress([node.name for node in waiting])
             await asyncio.sleep(0.2)
-            answers = await asyncio.gather(*map(self.health, waiting))
-            for name, last_words in self.crashes[earlier_crashes:]:
-                raise BeamloopError(f"{name} could not start: {last_words} (Its log is {self.log_of(name)}.)")
+            answers = dict(zip(waiting, await asyncio.gather(*map(self.health, waiting)), strict=True))
+            if self._gave_up:
+                raise BeamloopError(self._gave_up)
             waiting = [
-                node for node, health in zip(waiting, answers, strict=True) if not (health and health.ready)
+                node
+                for node, health in answers.items()
+                if not (health and (health.ready or (node.role == "api" and not with_results)))
             ]
             if waiting and time.monotonic() > deadline:
                 names = ", ".join(node.name for node in waiting)
@@ -144,6 +154,8 @@ class Supervisor:
                 await asyncio.sleep(_POLL_S)
             self.signal(name, signal.SIGKILL)
             last_words = self._last_words(name) if code > 0 else f"it ended with status {code}."
+            if code > 0:
+                self._gave_up = f"{name} could not start: {last_words} (Its log is {self.log_of(name)}.)"
             self.crashes = [*self.crashes[-999:], (name, last_words)]
             pause_s = RESTART_PAUSE_S[0] if time.monotonic() > began + 30 else min(2 * pause_s, longest_s)
             log.info("%s ended, and starts again in %.1f s: %s", name, pause_s, last_words)
