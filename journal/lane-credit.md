@@ -54,3 +54,8 @@ starved, and that made home look late. We had assumed that all nodes are equally
 
 The virtual-time test of this lost frames before the change. After it, none is lost, and delays are back under 0.1 s
 within two seconds of the hiccup.
+
+That fix made the next run on real machines worse still: 1% was saved. The choice for each idle connection now looked at
+every other connection, on every heartbeat, and lanes that had started before their edge nodes held all 128. Each lane
+spent a whole core on it. Virtual time charges nothing for CPU, so no test saw it. The survey is now made once for all
+idle connections, a plain heartbeat starts none, and spare connections are closed (`edge/dialling.py`).

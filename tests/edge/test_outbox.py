@@ -20,7 +20,7 @@ def run(speed, seconds):
                 delays_s[block.offered_at] = now - block.offered_at
         lost += outbox.age_out(now)
         sends, allowance = divmod(allowance + speed(now), 1)
-        under_way.append([block for _ in range(int(sends)) if (block := outbox.take(channel, now))])
+        under_way.append([block for _, block in outbox.assign([channel] * int(sends), now)])
     return delays_s, lost
 
 

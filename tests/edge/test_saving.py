@@ -5,6 +5,7 @@ import asyncio
 import numpy as np
 import pytest
 
+from beamloop.edge.dialling import LINGER_S
 from beamloop.edge.lane import Lane
 from beamloop.errors import InputError
 from beamloop.net.calls import Caller
@@ -229,3 +230,25 @@ def test_the_window_to_other_nodes_opens_within_a_moment_when_the_path_is_fast()
     site.world.run(story())
     assert site.saved_at.keys() == site.offered_at.keys()
     assert site.slowest_s() < 0.6
+
+
+def test_a_lane_keeps_few_connections_but_finds_the_last_nodes_standing():
+    site = Site(edges=8, threads=8)
+
+    async def story():
+        await site.start(lanes=1)
+        await asyncio.sleep(LINGER_S)
+        connections = site.world.host("detector").connections
+        assert len(connections) == 8 + 1 + 1
+        for node in site.edges[:6]:
+            site.world.kill(node.name)
+        await site.beam(1)
+        assert len(connections) == 8 + 1
+        for node in site.edges[:6]:
+            site.world.start(node.name)
+        await site.beam(5, blocks_per_s=10)
+        assert len(connections) == 8 + 1 + 1
+
+    site.world.run(story())
+    assert site.saved_at.keys() == site.offered_at.keys()
+    assert site.slowest_s() < 0.4

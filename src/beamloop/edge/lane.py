@@ -13,9 +13,10 @@ import logging
 from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack, closing
 from functools import partial
-from typing import Any, Self
+from typing import Any, NoReturn, Self
 
 from beamloop.config.cluster import Node
+from beamloop.edge.dialling import Dialling
 from beamloop.edge.outbox import Block, Channel, Outbox
 from beamloop.edge.packing import Pixels, pack
 from beamloop.edge.protocol import MAX_FRAMES_A_BLOCK, BlockAnswers
@@ -29,7 +30,6 @@ log = logging.getLogger(__name__)
 
 TICK_S = 0.025
 SILENCE_S = 2.0
-NODES_KEPT_READY = 3
 
 
 def _log_loss(run: int, info: Table, reason: str) -> None:
@@ -62,6 +62,9 @@ class Lane:
         self._host = host
         self._on_saved, self._on_lost = on_saved, on_lost
         self._outbox = Outbox(window_s, max_bytes)
+        self._dialling = Dialling([node.threads for node in self._nodes])
+        self._conversations: list[list[asyncio.Task[NoReturn]]] = [[] for _ in self._nodes]
+        self._used: set[int] = set()  # The nodes that were given a block since the last tick.
         self._tickets = itertools.count()
         self._idle: dict[Channel, asyncio.Future[Block]] = {}
         self._settled = asyncio.Event()
@@ -97,7 +100,7 @@ class Lane:
 
     async def ready(self) -> None:
         """Wait until some edge node takes frames."""
-        while not self._outbox.healthy_nodes_before(len(self._nodes), self._host.now()):
+        while not self._outbox.healthy_nodes(self._host.now()):
             await asyncio.sleep(TICK_S)
 
     async def flush(self, unsettled_blocks: int = 0) -> None:
@@ -112,9 +115,8 @@ class Lane:
         """Send until cancelled. `async with` does this in the background."""
         try:
             async with asyncio.TaskGroup() as tasks:
-                for place, node in enumerate(self._nodes):
-                    tasks.create_task(self._use_when_needed(place, node))
                 while True:
+                    self._dial(tasks)
                     await asyncio.sleep(TICK_S)
                     self._outbox.find_overdue(self._host.now())
                     self._age_out()
@@ -131,17 +133,17 @@ class Lane:
     async def __aexit__(self, *_: Any) -> None:
         await self._stack.aclose()
 
-    async def _use_when_needed(self, place: int, node: Node) -> None:
-        # At the start no node is healthy yet. The first few get a moment to answer before all the others are
-        # dialled.
-        while place >= NODES_KEPT_READY:
-            await asyncio.sleep(0.25)
-            if self._outbox.healthy_nodes_before(place, self._host.now()) < NODES_KEPT_READY:
-                break
-        # The node reduces each connection's frames on one thread.
-        await asyncio.gather(
-            *(keep_trying(partial(self._converse, place, node)) for _ in range(node.threads))
-        )
+    def _dial(self, tasks: asyncio.TaskGroup) -> None:
+        now, in_use = self._host.now(), self._outbox.nodes_in_use() | self._used
+        self._used.clear()
+        for place, count in enumerate(self._dialling.wanted(self._outbox.healthy_nodes(now), in_use, now)):
+            running = self._conversations[place]
+            while len(running) < count:
+                running.append(
+                    tasks.create_task(keep_trying(partial(self._converse, place, self._nodes[place])))
+                )
+            while len(running) > count:
+                running.pop().cancel()
 
     async def _converse(self, place: int, node: Node) -> None:
         async with asyncio.timeout(SILENCE_S):
@@ -162,10 +164,9 @@ class Lane:
     async def _send(self, channel: Channel, connection: Connection) -> None:
         while True:
             await connection.drain()
-            block = self._outbox.take(channel, self._host.now())
-            if block is None:
-                self._idle[channel] = asyncio.get_running_loop().create_future()
-                block = await self._idle[channel]
+            self._idle[channel] = waiting = asyncio.get_running_loop().create_future()
+            self._hand_out()
+            block = await waiting
             pixels = await self._host.offload(block.pixels) if callable(block.pixels) else block.pixels
             try:
                 message, payload = pack(block.ticket, block.run, block.info, pixels)
@@ -176,10 +177,10 @@ class Lane:
             connection.send(message, *payload)
 
     def _hand_out(self) -> None:
-        now = self._host.now()
-        for channel in sorted(self._idle, key=lambda channel: channel.node):
-            if not self._idle[channel].done() and (block := self._outbox.take(channel, now)):
-                self._idle.pop(channel).set_result(block)
+        idle = (channel for channel, waiting in self._idle.items() if not waiting.done())
+        for channel, block in self._outbox.assign(idle, self._host.now()):
+            self._idle.pop(channel).set_result(block)
+            self._used.add(channel.node)
 
     def _hear(self, channel: Channel, answers: BlockAnswers) -> None:
         now = self._host.now()
@@ -193,7 +194,9 @@ class Lane:
             self._outbox.refused(channel, ticket, now)
         for ticket, reason in answers.rejected:
             self._reject(channel, ticket, reason)
-        self._hand_out()
+        # What a mere heartbeat changes can wait for the next tick.
+        if answers.saved or answers.refused or answers.rejected:
+            self._hand_out()
 
     def _reject(self, channel: Channel, ticket: int, reason: str) -> None:
         if block := self._outbox.rejected(channel, ticket):

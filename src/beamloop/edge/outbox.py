@@ -6,8 +6,9 @@ and an acknowledgement that comes late still counts.
 """
 
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 from beamloop.edge.backlog import Backlog
 from beamloop.edge.packing import Pixels
@@ -98,39 +99,33 @@ class Outbox:
         self._held_bytes += block.size_bytes
         self._fresh[block.ticket] = block
 
-    def take(self, channel: Channel, now: float) -> Block | None:
-        """The block that this channel should send now, which from here on counts as sent."""
-        if (
-            not (self._fresh or self._again)
-            or not channel.open(now)
-            or channel.sent_bytes >= channel.credit_bytes
-        ):
-            return None
-        late = {other.node for other in self.channels if other.overdue}
-        timely = [other.node for other in self.channels if other.open(now) and other.node not in late]
-        away = sum(len(other.unanswered) for other in self.channels if other.node != HOME)
-        if channel.node not in late:
-            queue = self._again or self._fresh
-            best = channel.node == min(timely)
-        elif channel.node == HOME and (not timely or not self._away.admits(away)):
-            # Nobody can do better, so it keeps getting new blocks, and is busy once its disk wakes.
-            queue, best = self._fresh, True
-        else:
-            return None
-        if not queue:
-            return None
-        block, newest = next(iter(queue.values())), next(reversed(queue.values()))
-        if not best and now - block.offered_at < SPILL_AFTER_S:
-            return None
-        if channel.node != HOME and not self._away.admits(away):
-            return None
-        if queue is self._fresh and self._backlog.newest_first(
-            now - block.offered_at, now - newest.offered_at, now
-        ):
-            block = newest
-        del queue[block.ticket]
-        channel.unanswered[block.ticket] = now
-        return block
+    def assign(self, idle: Iterable[Channel], now: float) -> list[tuple[Channel, Block]]:
+        """A block for each of these channels that should send one now. From here on those count as sent."""
+        if not (self._fresh or self._again):
+            return []
+        healthy = self.healthy_nodes(now)
+        best = min(healthy, default=HOME)
+        away = sum(len(channel.unanswered) for channel in self.channels if channel.node != HOME)
+        assigned = []
+        for channel in sorted(idle, key=attrgetter("node")):
+            if not channel.open(now) or channel.sent_bytes >= channel.credit_bytes:
+                continue
+            if channel.node != HOME and not self._away.admits(away):
+                break
+            if channel.node in healthy:
+                block = self._take(
+                    self._again or self._fresh, 0 if channel.node == best else SPILL_AFTER_S, now
+                )
+            elif channel.node == HOME and (not healthy or not self._away.admits(away)):
+                # Nobody can do better, so it keeps getting new blocks, and is busy once its disk wakes.
+                block = self._take(self._fresh, 0, now)
+            else:
+                continue
+            if block:
+                channel.unanswered[block.ticket] = now
+                away += channel.node != HOME
+                assigned.append((channel, block))
+        return assigned
 
     def sent(self, channel: Channel, size_bytes: int) -> None:
         channel.sent_bytes += size_bytes
@@ -186,9 +181,23 @@ class Outbox:
             dropped.append(oldest)
         return dropped
 
-    def healthy_nodes_before(self, node: int, now: float) -> int:
-        healthy = {channel.node for channel in self.channels if channel.open(now) and not channel.overdue}
-        return sum(other < node for other in healthy)
+    def healthy_nodes(self, now: float) -> set[int]:
+        late = {channel.node for channel in self.channels if channel.overdue}
+        return {channel.node for channel in self.channels if channel.open(now)} - late
+
+    def nodes_in_use(self) -> set[int]:
+        return {channel.node for channel in self.channels if channel.unanswered or channel.overdue}
+
+    def _take(self, queue: OrderedDict[int, Block], least_wait_s: float, now: float) -> Block | None:
+        if not queue:
+            return None
+        oldest_s = now - next(iter(queue.values())).offered_at
+        newest_s = now - next(reversed(queue.values())).offered_at
+        if oldest_s < least_wait_s:
+            return None
+        return queue.popitem(
+            last=queue is self._fresh and self._backlog.newest_first(oldest_s, newest_s, now)
+        )[1]
 
     def _try_again(self, channel: Channel, ticket: int) -> None:
         channel.unanswered.pop(ticket, None)
