@@ -11,8 +11,11 @@ way would look lost. And a silent peer is believed for 5 s, or every restart wou
 costs the ledger nothing: batches newer than the peer's last report are not covered by it, and those are the ones that
 it may not have counted yet.
 
-One 8 MiB chunk is under way at a time, with no other throttle. On the first run of `benchmarks/storage_repair.py`,
-3.6 GB were back to two copies in 7.2 s, while saving kept a p99 of 34 ms. So no rate limit was added.
+At first one 8 MiB chunk was under way at a time, with no other throttle. On the first run of `benchmarks/storage_repair.py`,
+3.6 GB were back to two copies in 7.2 s, while saving kept a p99 of 34 ms. So no rate limit was added. On an
+overloaded machine, though, the same loop made only 5 batches a second, and a second disk, wiped 10 s after the first was
+rolled back, took 353 acknowledged frames with it (they were reported). Four chunks of 4 MiB are now under way at once.
+Turning new frames away during a repair was rejected: after a lost disk both neighbours would do so together.
 
 A test with a disk that could write but not read stayed at one copy: its peers repaired the lost batches onto
 that same disk. A failed read now takes the node out of service until a test file can be read back.

@@ -21,6 +21,7 @@ def test_it_behaves_like_a_set(left, right):
     assert one.overlaps(other) == bool({*left} & {*right})
     assert (set(one), len(one)) == ({*left}, len({*left}))
     assert [batch in one for batch in right] == [batch in left for batch in right]
+    assert sorted(batch for part in one.split(3) for batch in part) == sorted(one)
     for batch in right:
         one.discard(batch)
     assert one == BatchSet.of({*left} - {*right})

@@ -69,6 +69,15 @@ class BatchSet(msgspec.Struct):
             for first, end in zip(bounds[::2], bounds[1::2], strict=True):
                 yield stream, first, end
 
+    def split(self, n_parts: int) -> list["BatchSet"]:
+        """Each part gets a stretch of every range."""
+        parts = [BatchSet() for _ in range(n_parts)]
+        for turn, (stream, first, end) in enumerate(self.ranges()):
+            cuts = [first + (end - first) * place // n_parts for place in range(n_parts + 1)]
+            for place, (low, high) in enumerate(pairwise(cuts)):
+                parts[(place + turn) % n_parts].add_range(stream, low, high)
+        return parts
+
     def overlaps(self, other: "BatchSet") -> bool:
         """Quick when the two lie apart, which is the usual case in a search through segments."""
         for stream, mine in self.bounds.items():

@@ -17,7 +17,9 @@ from beamloop.storage.upkeep import Upkeep
 
 SETTLE_S = 0.25  # Longer than a second copy is normally under way.
 ROUND_S = 2.0  # Then it looks again, so that new batches do not wait behind a whole disk.
-CHUNK_BYTES = 8 << 20  # One at a time. Frames that share a sync with it wait about this long.
+# On a node that is short of CPU, each step of a copy waits its turn. Several at once get a larger share.
+COPIES_AT_ONCE = 4
+CHUNK_BYTES = 4 << 20  # Frames that share a sync with these wait until they are written.
 COPY_TIMEOUT_S = 5.0
 
 
@@ -44,19 +46,23 @@ class Repair:
             (peer for peer in keepers if peer.accepting), key=lambda peer: now < peer.shunned_until
         )
         if self.alone and takers:
-            await self._copy_to(takers[0], until=now + ROUND_S)
+            async with asyncio.TaskGroup() as tasks:
+                for part in self.alone.split(COPIES_AT_ONCE):
+                    tasks.create_task(self._copy(part, takers[0], until=now + ROUND_S))
 
-    async def _copy_to(self, peer: Peer, until: float) -> None:
+    async def _copy(self, part: BatchSet, peer: Peer, until: float) -> None:
         with closing(Caller(self._host, peer.node.address)) as caller:
             while self._host.now() < until:
-                with_pixels = (self.alone & self._log.whole) - self._upkeep.archived
+                with_pixels = (part & self._log.whole) - self._upkeep.archived
                 batches = await self._log.read(
-                    with_pixels or self.alone, pixels=bool(with_pixels), max_bytes=CHUNK_BYTES
+                    with_pixels or part, pixels=bool(with_pixels), max_bytes=CHUNK_BYTES
                 )
                 if not batches:
                     return
-                parts = [part for batch in batches for part in batch.parts()]
+                payload = [piece for batch in batches for piece in batch.parts()]
                 with self._peers.shunned_on_failure(peer.node.name):
-                    await caller.call(CopyBatches(), Done, *parts, timeout_s=COPY_TIMEOUT_S)
-                self.alone -= BatchSet.of(batch.header.id for batch in batches)
+                    await caller.call(CopyBatches(), Done, *payload, timeout_s=COPY_TIMEOUT_S)
+                copied = BatchSet.of(batch.header.id for batch in batches)
+                part -= copied
+                self.alone -= copied
                 self.repaired_batches += len(batches)
