@@ -5,6 +5,7 @@ python -m benchmarks.fault_matrix --roles edge,ledger --kinds kill,pause --rate 
 
 A role's faults follow one another in one drill, and a setting is changed during each. Columns, all in seconds:
   fresh   from the fault until no local viewer is stale any more; 0 if none ever was
+  stale   how long a local viewer was stale in all
   age     the oldest result that a local viewer held, stale ones included
   ack     the longest time from capture to acknowledgement
   steer   from the moment that the change was due until the motor moved
@@ -60,7 +61,7 @@ FIRST_S, FAULT_S, STEER_AFTER_S = 6.0, 3.0, 0.5
 EDGE_DISK_GIB = 4.0  # Small enough that archived pixels are trimmed during a drill.
 REPAIR_S = 15.0  # More beam time after a wipe, so that its repair is timed under load.
 FRESH_WITHIN_S = {"edge": 0.0, "ledger": 2.0, "store": 2.0}
-COLUMNS = ("fresh", "age", "ack", "steer", "refine", "whole")
+COLUMNS = ("fresh", "stale", "age", "ack", "steer", "refine", "whole")
 
 
 def scenario(options, role, kinds):
@@ -95,7 +96,7 @@ def scenario(options, role, kinds):
 
 
 def viewer_figures(lines, begin_s, end_s):
-    fresh = age = refine = 0.0
+    fresh = stale = age = refine = 0.0
     refined, refined_s = None, begin_s
     for line, until_s in zip(lines, [line.t for line in lines[1:]] + [math.inf], strict=True):
         until_s, edge = min(until_s, end_s), line.result.edge
@@ -103,13 +104,14 @@ def viewer_figures(lines, begin_s, end_s):
             # An epoch with no frame counted yet has no age to speak of.
             age = max(age, edge.age_s + until_s - line.t if edge.coverage.included else 0.0)
             fresh = until_s - begin_s if edge.stale else fresh
+            stale += (until_s - max(line.t, begin_s)) * edge.stale
             if (line.result.epoch, line.result.remote.hits_refined) != refined:
                 refined, refined_s = (
                     (line.result.epoch, line.result.remote.hits_refined),
                     max(line.t, begin_s),
                 )
             refine = max(refine, until_s - refined_s)
-    return fresh, age, refine
+    return fresh, stale, age, refine
 
 
 def whole_s(health, fault, end_s):
@@ -135,7 +137,7 @@ def measure(out, table, kinds):
     for fault in sorted(read_lines(out, "faults", Faulted), key=lambda fault: fault.t):
         end_s = ends[fault.fault]
         frames = truth[(fault.t - 0.1 <= truth["t"]) & (truth["t"] < end_s - 0.1)]
-        fresh, age, refine = np.max(
+        fresh, stale, age, refine = np.max(
             [
                 viewer_figures([line for line in seen if line.viewer == viewer], fault.t, end_s)
                 for viewer in ("steady", "reconnecting")
@@ -144,7 +146,7 @@ def measure(out, table, kinds):
         )
         steer = moved_s.get(fault.fault + 1, math.nan) - table["setting"][fault.fault]["at_s"]
         ack = np.fmax.reduce(frames["acked_t"] - frames["t"], initial=0.0)
-        figures = fresh, age, ack, steer, refine, whole_s(health, fault, end_s)
+        figures = fresh, stale, age, ack, steer, refine, whole_s(health, fault, end_s)
         yield kinds[fault.fault], figures, int(np.isnan(frames["acked_t"]).sum())
 
 

@@ -69,10 +69,9 @@ def _decreases(results: list[Json]) -> Iterator[str]:
 
 
 def _steps_back(record: Record) -> Iterator[str]:
+    """Viewers follow the current epoch, so neither its number nor the version may fall."""
     for viewer, lines in record.by_viewer.items():
-        held: dict[int, int] = {}
-        for line in lines:
-            epoch, version = line["result"]["epoch"], line["result"]["version"]
-            if version < held.get(epoch, version):
-                yield f"at {line['t']:.2f} s, {viewer} went from version {held[epoch]} to {version} of epoch {epoch}"
-            held[epoch] = version
+        for before, after in pairwise(lines):
+            for name in ("epoch", "version"):
+                if (new := after["result"][name]) < (old := before["result"][name]):
+                    yield f"at {after['t']:.2f} s, {viewer} went from {name} {old} to {new}"

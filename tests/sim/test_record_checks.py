@@ -1,11 +1,13 @@
-"""The checks of sampled hits and of command outcomes pass a true record, and catch each kind of false one."""
+"""Checks pass a true record, and catch each kind of false one."""
 
 import numpy as np
 import pytest
 
+from beamloop.sim.checks import Record
+from beamloop.sim.checks.coverage import check_coverage
 from beamloop.sim.checks.outcomes import check_outcomes
 from beamloop.sim.checks.samples import check_samples
-from beamloop.sim.record import Copy, Moved, SampledHit, Tried, read_samples, write_samples
+from beamloop.sim.record import SAVED, TRUTH, Copy, Moved, SampledHit, Tried, read_samples, write_samples
 from beamloop.sim.scenario import parse_scenario
 
 BASIS = np.diag([79.0, 79.0, 38.0])
@@ -61,3 +63,16 @@ def test_an_extra_command_must_get_its_outcome(kind, name, reply, passes):
     ]
     assert (not failed(check_outcomes(scenario, tries, [Moved(1, 2, 1, "S1", {})]))) == passes
     assert "Every setting was carried out" in failed(check_outcomes(scenario, tries, []))
+
+
+def test_a_viewer_that_returns_to_an_earlier_epoch_has_stepped_backwards():
+    def held(t, epoch, version):
+        tier = {"coverage": {"included": 0, "captured": 0, "fraction": None}, "hits": 0}
+        tier |= dict.fromkeys(("hits_refined", "hits_pending", "hits_shed"), 0)
+        result = {"epoch": epoch, "version": version, "state": "open", "edge": tier, "remote": tier}
+        return {"viewer": "a", "t": t, "result": result}
+
+    lines = [held(1, 0, 5), held(2, 1, 7), held(3, 0, 6)]
+    for count, wrong in ((2, []), (3, ["Promise 3: no viewer steps backwards"])):
+        record = Record(np.zeros(0, TRUTH), np.zeros(0, SAVED), lines[:count], [], [], [], [])
+        assert failed(check_coverage(record)) == wrong
