@@ -98,6 +98,16 @@ async def change(instrument, epochs, steering, figures):
         figures["age of the watermark"].append(time.monotonic() - instrument.time_of(epochs.watermark.frame))
 
 
+async def stall(supervisor, name):
+    """Like a disk whose every sync takes this long."""
+    for_s = random.uniform(0.2, 0.6)
+    while True:
+        supervisor.signal(name, signal.SIGSTOP)
+        await asyncio.sleep(for_s)
+        supervisor.signal(name, signal.SIGCONT)
+        await asyncio.sleep(0.005)
+
+
 async def lose(supervisor, role, how, instrument, epochs):
     """Harm the active node of a role. Returns the greatest age that the watermark then reached."""
     nodes = supervisor.cluster.nodes(role)
@@ -105,16 +115,20 @@ async def lose(supervisor, role, how, instrument, epochs):
     name = next(node.name for node, health in zip(nodes, healths, strict=True) if health.active)
     if how == "pause":
         supervisor.signal(name, signal.SIGSTOP)
+    elif how == "stall":
+        stalling = asyncio.create_task(stall(supervisor, name))
     else:
         await supervisor.stop(name, kill=True)
     if how == "wipe":
         shutil.rmtree(folder_of(supervisor.cluster, name))
-    if how != "pause" and len(nodes) == 1:
+    if how in ("kill", "wipe") and len(nodes) == 1:
         supervisor.start(name)
     ages_s, began = [], time.monotonic()
-    while time.monotonic() < began + 2 or ages_s[-1] > 0.1:
+    while time.monotonic() < began + (4 if how == "stall" else 2) or ages_s[-1] > 0.1:
         await asyncio.sleep(0.005)
         ages_s.append(time.monotonic() - instrument.time_of(epochs.watermark.frame))
+    if how == "stall":
+        stalling.cancel()
     if name not in supervisor.processes:
         supervisor.start(name)
     supervisor.signal(name, signal.SIGCONT)
@@ -169,7 +183,7 @@ async def measure(folder, options):
                 for name, it in cpu_s(supervisor).items()
             }
             print("cores:", ", ".join(f"{name} {share:.2f}" for name, share in cores.items()))
-            store_faults = ("kill", "wipe", "pause") if options.store == "etcd" else ("kill", "wipe")
+            store_faults = ("stall", "kill", "wipe", "pause") if options.store == "etcd" else ("kill", "wipe")
             for role, how in [
                 *(("store", how) for how in store_faults),
                 ("agent", "kill"),

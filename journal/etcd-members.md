@@ -45,3 +45,11 @@ entries that a member does not yet know to be committed, and results are not in 
 - **That delay exposed a worse fault in a drill.** A member that had served nobody for 10 s took itself for stuck, and stopped
   in order to join again. By then a second member had failed, and its vote was needed: 9 s of stale results. A node now asks
   to be replaced before it stops anything, and is refused if it is one of the last two voters.
+
+## A slow leader
+
+Short timers do not remove a leader whose stalls are a little shorter than an election time-out, and every commit then
+waits for it. A drill with a slow disk on the leader left viewers stale for 5.6 s. Each store node now times a small synced
+write ten times a second, and one that is slow while another is fast transfers the leadership and refuses clients. With the
+leader stalled again and again for 0.2 to 0.6 s (8 trials each), the oldest watermark fell from a median of 649 ms and a worst of
+11.2 s to 520 ms and 1.3 s.

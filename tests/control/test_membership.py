@@ -1,7 +1,7 @@
 import pytest
 
 from beamloop.control.store.etcd.database import DOUBT_S
-from beamloop.control.store.etcd.membership import Membership, Standing, Step
+from beamloop.control.store.etcd.membership import Membership, Standing, Step, faster_than
 
 
 def first_step(own, *others):
@@ -53,3 +53,11 @@ def test_a_member_that_caught_up_by_snapshot_and_takes_no_clients_is_restarted_o
     assert membership.next_step(own, sponsor, 1.1) is Step.RESTART
     membership.took(Step.RESTART, 1.1)
     assert membership.next_step(own, sponsor, 3.0) is None
+
+
+@pytest.mark.parametrize(
+    ("own_s", "other_s", "gives_way"), [(0.5, 0.01, True), (0.5, 0.3, False), (0.1, 0.001, False)]
+)
+def test_a_slow_node_gives_way_only_to_one_that_is_much_faster(own_s, other_s, gives_way):
+    other = Standing("b", voters=3, stall_s=other_s)
+    assert faster_than(Standing("a", voters=3, stall_s=own_s), [other, Standing("c")]) == [other] * gives_way

@@ -29,6 +29,7 @@ class EtcdDatabase:
         self.revision = 0  # Of the newest commit in the table.
         self.leads = False  # Whether the member that it talks to is etcd's leader.
         self.usable = True  # Cleared while the member could form a quorum alone.
+        self.slow = False  # Set while other nodes would serve clients much faster.
         self._vouched_for = vouched_for
         self.trouble = "etcd has not answered yet."
         self._host = host
@@ -102,6 +103,8 @@ class EtcdDatabase:
     def _check_usable(self) -> None:
         if not self.usable:
             raise Refused("This store node waits for a second etcd member.")
+        if self.slow:
+            raise Refused("This store node's disk is slow.")
 
     async def _catch_up(self, timeout_s: float) -> None:
         began, known = self._host.now(), self.revision if self._loaded else 0

@@ -2,13 +2,21 @@
 
 import asyncio
 import logging
+from collections import deque
 from contextlib import suppress
 from typing import NoReturn
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.store.etcd.database import EtcdDatabase
 from beamloop.control.store.etcd.gateway import Gateway, Member, Members
-from beamloop.control.store.etcd.membership import JOIN_PATIENCE_S, Membership, Standing, Step, sponsor_among
+from beamloop.control.store.etcd.membership import (
+    JOIN_PATIENCE_S,
+    Membership,
+    Standing,
+    Step,
+    faster_than,
+    sponsor_among,
+)
 from beamloop.control.store.etcd.peers import Peers
 from beamloop.control.store.etcd.process import EtcdProcess
 from beamloop.errors import BeamloopError, Refused
@@ -55,6 +63,8 @@ class OwnMember:
         self._admitting = asyncio.Lock()
         self._admitted_at = float("-inf")
         self._founded_from_disk = False
+        self._stalls_s = deque([0.0], maxlen=2)
+        self._others: list[Standing] = []
         database.usable = False
 
     def standing(self) -> Standing:
@@ -69,12 +79,14 @@ class OwnMember:
             process.has_disk,
             database.revision,
             process.has_snapshot,
+            min(self._stalls_s),
         )
 
     async def keep_running(self) -> NoReturn:
         membership = Membership(self._host.now())
         while True:
             others = await self._peers.standings()
+            self._others = others or self._others
             if step := membership.next_step(self.standing(), others, self._host.now()):
                 try:
                     await self._take(step, others)
@@ -83,6 +95,25 @@ class OwnMember:
                 except (BeamloopError, OSError) as error:
                     self._database.trouble = f"etcd cannot start yet: {error}"
             await asyncio.sleep(LOOK_EVERY_S * (3 if self._database.usable else 1))
+
+    async def keep_giving_way(self) -> NoReturn:
+        """etcd keeps a leader whose disk is slow, as long as its heartbeats arrive. Every commit then waits for it."""
+        while True:
+            began = self._host.now()
+            await asyncio.sleep(LOOK_EVERY_S)
+            with suppress(OSError):
+                await self._host.offload(self._process.check_disk)
+            self._stalls_s.append(self._host.now() - began - LOOK_EVERY_S)
+            faster = faster_than(self.standing(), self._others)
+            self._database.slow = bool(faster)
+            for member in self._members if faster else ():
+                if self._urls[faster[0].name] in member.peer_urls and not member.learner:
+                    # Only the leader obeys this.
+                    with suppress(BeamloopError):
+                        request = {"targetID": str(member.id)}
+                        await self._gateway.call(
+                            "maintenance/transfer-leadership", request, object, LOOK_EVERY_S
+                        )
 
     async def keep_promoting(self) -> NoReturn:
         """etcd refuses to promote a member that is not current, so it is simply asked again and again."""

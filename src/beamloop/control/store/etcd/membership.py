@@ -19,6 +19,7 @@ MEMBERS = 3
 RESUME_AFTER_S = DOUBT_S + 0.5
 FOUND_AFTER_S = 12.0
 JOIN_PATIENCE_S = 10.0
+SLOW_S = 0.15
 LEAST_PAUSE_S = 1.0  # Between two steps, in case etcd ends as soon as it starts.
 
 
@@ -34,6 +35,7 @@ class Standing(Message, frozen=True):
     has_disk: bool = False
     revision: int = 0  # The newest that this process has seen.
     has_snapshot: bool = False
+    stall_s: float = 0.0  # What its disk and its process have lately taken for one small synced write.
 
 
 class Step(Enum):
@@ -46,6 +48,15 @@ class Step(Enum):
 def sponsor_among(standings: list[Standing]) -> Standing | None:
     """The node through which others join. Of two founders that did not see each other, one gives way."""
     return min((it for it in standings if it.voters), key=lambda it: (it.voters < 2, it.name), default=None)
+
+
+def faster_than(own: Standing, others: list[Standing]) -> list[Standing]:
+    """The nodes that should do this one's work, because it is slow and they are not. The fastest is first."""
+    if own.stall_s < SLOW_S:
+        return []
+    return sorted(
+        (it for it in others if it.voters >= 2 and 4 * it.stall_s < own.stall_s), key=lambda it: it.stall_s
+    )
 
 
 class Membership:

@@ -48,6 +48,7 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) ->
             if member:
                 tasks.create_task(member.keep_running())
                 tasks.create_task(member.keep_promoting())
+                tasks.create_task(member.keep_giving_way())
             await database.run()
 
 
