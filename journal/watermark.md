@@ -74,3 +74,7 @@ so a successor that never saw the boundary puts one at or before it. With syncs 
 A counter that sees frames only as they arrive has no fixed lag: a stalled stream looks like an idle detector, and old
 frames would leak into the next epoch. Such a counter now says afterwards which frames it counted late and by how much.
 They end the epoch only if it is younger than they may be, so a stall in a long epoch costs nothing.
+
+Readbacks whose lag varies arrive out of order. One that still showed the move, just after it had settled, was taken for a
+change by hand, and cost a second epoch. No check failed, since no frame was misplaced; it showed only in the trace of another
+seed. A reading that may be older than the rest can vouch for nothing either, so it is now ignored.

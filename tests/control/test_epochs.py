@@ -282,3 +282,16 @@ def test_a_stop_that_finds_the_knobs_at_rest_does_not_start_their_lag_again():
         assert bench.times(epoch)[0] - bench.instrument.effective_at(bench.instrument.motions[0]) < 0.02
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_late_readback_that_still_shows_the_move_is_not_taken_for_a_new_one(seed):
+    bench = Bench(seed, readback_lag_s=0.2)
+
+    async def story():
+        for position in range(1, 6):
+            await bench.change(set={"jet_um": float(position)})
+            await asyncio.sleep(0.5)
+        assert [epoch.cause for epoch in bench.map.epochs if epoch.cause == "hand"] == []
+
+    bench.run(story)

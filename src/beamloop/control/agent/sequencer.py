@@ -44,7 +44,7 @@ class Sequencer:
         self._config = config = cluster.instrument
         self._log = CommandLog(cluster, head, agent, now)
         self._counted_at = self._read_at = self._steady_since = now
-        # Readings asked for before this may still show the knobs as they were before the latest order.
+        # Readings asked for before this may still show the knobs as they were before the latest order or rest.
         self._trusted_from = now + config.readback_lag_s
         self._rest: Rest | None = None
         self._last_rest: Rest | None = None  # Of this transition.
@@ -98,6 +98,8 @@ class Sequencer:
                 ):
                     self.timeline.end()
                     self._write(span.received)
+                return
+            if span.sent < self._trusted_from:
                 return
             self._interrupt("hand")
             self._write(span.received)
@@ -227,7 +229,7 @@ class Sequencer:
         quiet_s = STALL_QUIET_S if move and move.targets else QUIET_S
         arrived = move and move.targets and not differing(self._config, move.targets, rest.reading.values)
         if (arrived or not knobs or span.sent - rest.since >= quiet_s) and not rest.reading.tentative:
-            self._steady_since = span.received
+            self._steady_since, self._trusted_from = span.received, rest.since + self._config.readback_lag_s
             self._settle(rest.reading)
             self._vouch(span)
             self._write(span.received)
