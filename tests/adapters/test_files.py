@@ -213,6 +213,7 @@ def test_a_replayed_cxi_is_exported_with_its_pixels_masks_and_half_pixel_convent
         tmp_path / "run",
     )
     beamloop("export", tmp_path / "run" / "cluster.toml", "--out", tmp_path)
+    assert json.loads(beamloop("audit", tmp_path / "run" / "cluster.toml", "--json"))["agrees"]
 
     geometry = read_geometry(tmp_path / "epoch_0000.geom")
     assert geometry.bad_pixels()[1030:1032, 4:8].all() and geometry.panels[0].adu_per_photon == 1
