@@ -15,6 +15,7 @@ At first one 8 MiB chunk was under way at a time, with no other throttle. On the
 3.6 GB were back to two copies in 7.2 s, while saving kept a p99 of 34 ms. So no rate limit was added. On an
 overloaded machine, though, the same loop made only 5 batches a second, and a second disk, wiped 10 s after the first was
 rolled back, took 353 acknowledged frames with it (they were reported). Four chunks of 4 MiB are now under way at once.
+On a machine with CPU to spare that gains little (6.1 and 6.8 s) and raises the p99 of saving to about 100 ms.
 Turning new frames away during a repair was rejected: after a lost disk both neighbours would do so together.
 
 A test with a disk that could write but not read stayed at one copy: its peers repaired the lost batches onto
@@ -57,5 +58,5 @@ would have had one range for each. Giving each kind its own stream, with the kin
 ## Seeds
 
 `run_seed` in `tests/storage/test_repair.py` gives every edge and archive node two overlapping faults while trimming
-runs, then damages or wipes one disk. The first 300 seeds all ended with every acknowledged frame on two edge and two
+runs, then damages or wipes one disk. The first 300 seeds, and 300 more on later code, all ended with every acknowledged frame on two edge and two
 archive nodes.
