@@ -34,3 +34,23 @@ Running three-failures on a busy machine found two more. Once the edge had falle
 first, so viewers stayed 5 s stale for two minutes after the surge had passed; lanes now send fresh frames first. And
 the agent closed an epoch before it committed the command, so a slow edge put up to 0.4 s of settled frames into the
 transition; it now closes the epoch just before the move.
+
+## The second run, and full rate
+
+With those changes, a second run at 3,000 frames a second lost nothing and never showed an old result as fresh. Its archive
+drill with etcd did not start, because a port was taken. Three misses were left: the screen still dropped a hit now and then, a
+slowed ledger cost 2.1 to 2.2 s, and a slow disk under the etcd leader cost 5.6 s.
+
+The edge role was then run at 10,000 frames a second, twice, on one machine of 32 cores.
+
+| Conditions | Result |
+|---|---|
+| 14 cores, with other work on the rest | Saturated from the first fault on: 19% of the frames aged out, and viewers were mostly stale. A rollback, and a wipe of the partner 10 s later, lost 353 acknowledged frames, which were reported. Repair had managed 5 batches a second against the live frames |
+| The whole machine | No acknowledged frame was lost. Ten of the 15 faults cost no stale moment, and the partitions and the slow processor 0.04 to 0.6 s. After the wipe, repair took 24 s, viewers were stale for 5.2 s, and 13,929 frames aged out |
+
+An edge process levels off near 3,300 frames a second at 60% hits. Four of them carry the detector, and three barely do, so
+there is no room for a repair as well. Which of the two should give way is a real trade: the first run lost old frames to a
+second fault, and the second lost new ones.
+
+"Fresh again" alone misled once. An API process that comes back from a partition cannot bound the age of its first result, and
+shows it as stale for one beat. That read as 3.1 s. The table now also gives the time spent stale.
