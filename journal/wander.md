@@ -57,13 +57,21 @@ show, while its first swing looks just like a change. No test can have both; the
 | 0 | 25 | 16.9% | 14.7% | 0.53 | 1.08 |
 | 0.05 | 25 | 12.6% | 15.0% | 0.68 | 1.23 |
 | 0.2 | 10 | 15.2% | 21.4% | 0.73 | 0.93 |
-| **0.2** | **25** | 7.8% | 13.9% | 1.08 | 1.73 |
+| 0.2 | 25 | 7.8% | 13.9% | 1.08 | 1.73 |
 | 0.2 | 60 | 4.1% | 9.0% | 1.43 | 3.13 |
 | 0.5 | 25 | 4.4% | 12.9% | 1.53 | 2.18 |
 
-Both ways to get under 5% miss a deadline, so we took the last row that meets them. It doubles the p99 on an ordinary
-jet, and we chose the fewer wrong answers. The slow jet stays open: a swing of 30% that lasts 3 s *is* a change for as
-long as the deadline allows us to look.
+Both ways to get under 5% miss a deadline. We first took 0.2 and 25, and every other table here was measured with that.
+The full benchmark, with the real ledger and all four metrics, then showed room, and we went to **0.35**:
+
+| Chance of roughening | False, fast jet | False, slow jet | p99 for hit rate / yield, 10% over 0.5 s | over 3 s |
+|---|---|---|---|---|
+| 0.2, two runs | 8.3%, 9.2% | 16.5%, 15.1% | 0.93 / 0.98, 0.98 / 1.08 | 1.28 / 1.38, 1.18 / 1.38 |
+| **0.35**, one run | 6.0% | 14.2% | 1.38 / 1.58 | 1.58 / 1.58 |
+
+That is as far as the deadline of 1.5 s allows. Without any allowance the p99 would be about 0.5 s, so this one case costs
+more than half of the headline figure; we chose the fewer wrong answers. The slow jet stays open: a swing of 30% that lasts
+3 s *is* a change for as long as the deadline lets us look.
 
 ## Wrong guesses
 
