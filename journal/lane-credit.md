@@ -59,3 +59,10 @@ That fix made the next run on real machines worse still: 1% was saved. The choic
 every other connection, on every heartbeat, and lanes that had started before their edge nodes held all 128. Each lane
 spent a whole core on it. Virtual time charges nothing for CPU, so no test saw it. The survey is now made once for all
 idle connections, a plain heartbeat starts none, and spare connections are closed (`edge/dialling.py`).
+
+The third run saved 75%. Even a window of one block sends ten 8 MiB frames a second, which is all that such a machine can
+pass, and takes under 2% off its home node. Now that path rests for 10 s when one block takes over 80 ms on it while home
+saves 16, and wakes as soon as home falls silent. That gave 90% with 7 connections a lane, and 95% with 12. What is
+left is on machines whose hosts took up to a quarter of their CPU time; on that network their lanes have nowhere to go.
+A faster checksum was the next guess, and wrong: ISA-L's and zlib-ng's CRC-32 took 0.14 ms for a cached frame and
+0.25 to 0.27 ms for a cold one, against 0.11 and 0.27 ms for XXH3.

@@ -2,7 +2,7 @@
 
 from collections import deque
 
-from beamloop.edge.outbox import Block, Channel, Outbox
+from beamloop.edge.outbox import AwayWindow, Block, Channel, Outbox
 
 STEP_S, WINDOW_S, LATENCY_STEPS = 0.01, 5.0, 3
 
@@ -43,3 +43,25 @@ def test_an_edge_that_is_too_slow_saves_all_that_it_can_and_saves_it_fresh():
     late = [delay_s for offered_at, delay_s in delays_s.items() if offered_at >= 20]
     assert len(late) * STEP_S > 0.95 * 0.6 * 10
     assert max(late) < 0.1
+
+
+def test_a_path_away_that_is_full_and_futile_rests_but_only_while_home_saves():
+    away = AwayWindow()
+    away.block_bytes = 8 << 20
+    assert away.admits(0, now=0.0)
+    assert not away.admits(1, now=0.0)
+    for step in range(60):
+        away.saved_at_home(now=step / 600)
+    away.answered(0.1, now=0.1, timely=True)
+    assert not away.admits(0, now=0.2)
+    assert away.admits(0, now=1.2)
+
+
+def test_a_path_away_that_keeps_up_with_a_slow_home_does_not_rest():
+    away = AwayWindow()
+    away.block_bytes = 8 << 20
+    for step in range(60):
+        away.saved_at_home(now=step / 60)
+    assert not away.admits(1, now=1.0)
+    away.answered(0.1, now=1.0, timely=True)
+    assert away.admits(1, now=1.0)

@@ -35,7 +35,7 @@ def drill(
         Path | None,
         typer.Option(help="A copy of the folder from `beamloop init`.", rich_help_panel=_MACHINES),
     ] = None,
-    port: Annotated[int, typer.Option(help="The first port to use.", rich_help_panel=_MACHINES)] = 17400,
+    port: Annotated[int, typer.Option(help="The first port to use.", rich_help_panel=_MACHINES)] = 7400,
 ) -> None:
     """Run a scenario on real processes, write its record and check it. Exits 1 on any breach."""
     import uvloop

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Node, Role
 
-# Below Linux's range for outgoing connections, so that nothing takes the port of a node while it is down.
-_PORTS = range(10000, 21000, 2)
+# Below the usual ranges for outgoing connections, so that nothing takes the port of a node while it is down.
+_PORTS = range(9000, 16384, 2)
 WORKERS_PER_BROKER = 128
 
 

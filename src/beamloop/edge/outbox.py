@@ -5,7 +5,8 @@ time, and one that is late gets nothing that another could take. So slow nodes c
 and an acknowledgement that comes late still counts.
 """
 
-from collections import OrderedDict
+import math
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from operator import attrgetter
@@ -16,6 +17,10 @@ from beamloop.model.records import Table
 
 HOME = 0  # The first in the lane's order of preference.
 LEAST_AWAY_BYTES = 512 << 10  # And at least one block.
+# The path away rests when one block alone takes this long on it, and the home node saves this many meanwhile.
+SLOW_PATH_S = 0.08
+FUTILE_RATIO = 16
+REST_S = 10.0
 LEAST_PATIENCE_S = 0.2
 MOST_PATIENCE_S = 1.0
 SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice may go to any healthy node.
@@ -54,20 +59,36 @@ class AwayWindow:
     """How many blocks may be unanswered at all other nodes together.
 
     The path to them may be far slower than the one home, and second copies share it. So it gets only what it has shown
-    that it can carry in time.
+    that it can carry in time. A path that is full, and still takes next to nothing off the home node, only starves the
+    second copies. It then rests for as long as the home node keeps saving.
     """
 
     def __init__(self) -> None:
         self.block_bytes = LEAST_AWAY_BYTES  # Of the newest block.
         self._size_bytes = LEAST_AWAY_BYTES
         self._limited = False
+        self._saved_at_home: deque[float] = deque(maxlen=FUTILE_RATIO)  # When the newest few were.
+        self._rest_until = -math.inf
 
-    def admits(self, unanswered_blocks: int) -> bool:
+    def admits(self, unanswered_blocks: int, now: float) -> bool:
         self._limited = unanswered_blocks >= max(1, self._size_bytes // self.block_bytes)
-        return not self._limited
+        resting = now < self._rest_until and now - self._saved_at_home[-1] < MOST_PATIENCE_S
+        return not (self._limited or resting)
 
-    def answered(self, *, timely: bool) -> None:
-        if not timely:
+    def saved_at_home(self, now: float) -> None:
+        self._saved_at_home.append(now)
+
+    def answered(self, waited_s: float, now: float, *, timely: bool) -> None:
+        home = self._saved_at_home
+        one_at_a_time = self._limited and self._size_bytes < 2 * self.block_bytes
+        if (
+            one_at_a_time
+            and len(home) == FUTILE_RATIO
+            and home[0] > now - waited_s
+            and waited_s > SLOW_PATH_S
+        ):
+            self._rest_until = now + REST_S
+        elif not timely:
             self._size_bytes = max(self._size_bytes - self.block_bytes // 2, LEAST_AWAY_BYTES)
         elif self._limited:
             self._size_bytes += self.block_bytes
@@ -110,13 +131,13 @@ class Outbox:
         for channel in sorted(idle, key=attrgetter("node")):
             if not channel.open(now) or channel.sent_bytes >= channel.credit_bytes:
                 continue
-            if channel.node != HOME and not self._away.admits(away):
+            if channel.node != HOME and not self._away.admits(away, now):
                 break
             if channel.node in healthy:
                 block = self._take(
                     self._again or self._fresh, 0 if channel.node == best else SPILL_AFTER_S, now
                 )
-            elif channel.node == HOME and (not healthy or not self._away.admits(away)):
+            elif channel.node == HOME and (not healthy or not self._away.admits(away, now)):
                 # Nobody can do better, so it keeps getting new blocks, and is busy once its disk wakes.
                 block = self._take(self._fresh, 0, now)
             else:
@@ -135,8 +156,10 @@ class Outbox:
         """The block, the first time that it is acknowledged."""
         sent_at = channel.unanswered.pop(ticket, None)
         waited_s = self.patience_s if sent_at is None else now - sent_at
-        if channel.node != HOME:
-            self._away.answered(timely=waited_s < self.patience_s / 2)
+        if channel.node == HOME:
+            self._away.saved_at_home(now)
+        else:
+            self._away.answered(waited_s, now, timely=waited_s < self.patience_s / 2)
         if ticket in self.blocks:
             self._latency_s += 0.05 * (waited_s - self._latency_s)
         channel.overdue.discard(ticket)
