@@ -42,6 +42,11 @@ def darken_lane(setting: Setting, _: np.random.Generator) -> Setting:
     return replace(setting, dark_share=0.4 - setting.dark_share)
 
 
+def twofold_as_lanes_fail(setting: Setting, random: np.random.Generator) -> Setting:
+    """Two lanes of sixteen go dark at one move, and come back at the next."""
+    return replace(twofold_hits(setting, random), dark_share=0.125 - setting.dark_share)
+
+
 @dataclass(frozen=True)
 class Case:
     name: str
@@ -76,6 +81,9 @@ SPEED = [
     Case("hits up, yield down, expensive", _USUAL, clumps, EXPENSIVE, _BELOW_HALF),
     Case("a small, expensive centre", _USUAL, twofold_hits, replace(EXPENSIVE, slots=128)),
     Case("brown-out, expensive", _USUAL, twofold_hits, _BROWN_OUT, targets_s=(2.5, 5)),
+    Case("dark lanes, blocks of 4", _jet(block_frames=4), twofold_as_lanes_fail),
+    Case("dark lanes, frames in turn", _jet(block_frames=1, lanes_in_turn=16), twofold_as_lanes_fail),
+    Case("dark lanes, frames at random", _jet(block_frames=1), twofold_as_lanes_fail),
     Case("edge crash", replace(_USUAL, late_share=0.4), twofold_hits, targets_s=(2.5, 3)),
     Case("ledger failover, expensive", replace(_USUAL, failover=True), twofold_hits, EXPENSIVE),
 ]

@@ -26,7 +26,9 @@ class Setting:
     slot_factors: tuple[float, ...] = (1.0,)
     lost_hits: float = 0.0  # Chance that a hit never arrives.
     lost_blanks: float = 0.0
-    dark_share: float = 0.0  # Of blocks of 16 frames that never arrive.
+    block_frames: int = 16
+    dark_share: float = 0.0  # Of the blocks, which never arrive.
+    lanes_in_turn: int = 0  # Blocks go to this many lanes in turn. 0: at random.
     late_share: float = 0.0  # Of the blocks in the first `late_s`, which arrive only when that has passed.
     late_s: float = 0.6
     failover: bool = False  # The ledger dies in the first two seconds.
@@ -58,7 +60,9 @@ class Jet:
         begins = random.random(count) < 1 / setting.repeat_frames
         crystal = np.maximum.accumulate(np.where(begins, np.arange(count), 0))
         hit = (random.random(count) < np.minimum(chance, MAX_HIT_PROB))[crystal] & runs[steps]
-        block = random.random(count // 16 + 1).repeat(16)[:count]
+        lots = random.permutation(np.linspace(0.01, 0.99, setting.lanes_in_turn))
+        lots = np.resize(lots, count) if setting.lanes_in_turn else random.random(count)
+        block = lots[np.arange(count) // setting.block_frames]
         ready_s = np.where(block < setting.late_share, np.maximum(ready_s, setting.late_s), ready_s)
         lost = random.random(count) < np.where(hit, setting.lost_hits, setting.lost_blanks)
         return Frames(

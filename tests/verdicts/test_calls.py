@@ -4,13 +4,16 @@ from itertools import groupby
 
 import numpy as np
 import pytest
+from numba.core.dispatcher import Dispatcher
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import InputError
 from beamloop.model.entries import Mark
 from beamloop.model.results import Verdict
+from beamloop.refine import hash_order, sample
 from beamloop.refine import review as review_module
 from beamloop.refine.review import Review
+from beamloop.verdicts import estimate, outcomes, wander
 from tests.refine.books import GRID, Hand, finished, flags
 
 
@@ -247,3 +250,51 @@ def test_a_long_epoch_is_weighed_less_often_but_always_at_its_end(monkeypatch):
     hits, frames = hand.book.totals["hits"], hand.book.totals["included"]
     ratio = review.verdict(0, 1).change["hit_rate"].value
     assert ratio * review.report(1).hit_rate.value == pytest.approx(hits / frames)
+
+
+@pytest.mark.parametrize(
+    "arrived",
+    [
+        flags(0.9, 4, 9).repeat(4),
+        flags(0.9, 8, 9).repeat(2),
+        flags(0.9, 16, 9),
+        ~np.isin(np.arange(160_000) % 16, [2, 7]),
+    ],
+    ids=["blocks of 4", "blocks of 2", "single frames at random", "two of sixteen lanes in turn"],
+)
+@pytest.mark.parametrize("dark_epoch", [0, 1])
+def test_lanes_that_go_dark_or_come_back_at_the_move_leave_a_twofold_change_visible(arrived, dark_epoch):
+    review = Review(GRID)
+    for number, share in enumerate([0.02, 0.01] if dark_epoch else [0.01, 0.02]):
+        hand = finished(review, number, share, seconds=16, arrived=arrived if number == dark_epoch else True)
+    verdict = hand.report().verdict
+    assert verdict.hit_rate == verdict.yield_ == ("worse" if dark_epoch else "better")
+
+
+def test_losing_nearly_every_hit_is_not_taken_for_a_dark_lane():
+    review = Review(GRID)
+    finished(review, 0, 0.02, seconds=16)
+    lost = flags(0.02, 16, 1) & flags(0.97, 16, 7)
+    assert "worse" not in calls(finished(review, 1, 0.02, seconds=16, arrived=~lost).report().verdict)
+
+
+@pytest.mark.parametrize(("sharp_share", "best"), [(0.2, 0), (0.1, 1)])
+def test_a_blurred_setting_is_the_best_only_if_it_yields_more(sharp_share, best):
+    review = Review(GRID)
+    finished(review, 0, sharp_share, resolution_a=2.5, seconds=4)
+    finished(review, 1, 0.2, resolution_a=3.7, seconds=20)
+    assert review.best(range(2)) == best
+
+
+def test_no_kernel_is_compiled_after_the_warm_up():
+    review_module.warm_up()
+    review = Review(GRID)
+    finished(review, 0, 0.05)
+    hand = Hand(review, 1, 900_000)
+    hand.capture(flags(0.2, 1))
+    hand.answer(hand.sample.take(0, 60)[1:])
+    assert hand.report().verdict.hit_rate == "better"
+    for module in (estimate, hash_order, outcomes, sample, wander):
+        for name, kernel in vars(module).items():
+            if isinstance(kernel, Dispatcher) and name != "resolution_code":
+                assert len(kernel.signatures) <= 1, name

@@ -4,6 +4,7 @@ An epoch that still has work keeps a `Sample`. A retired one keeps only its `Evi
 be compared at once.
 """
 
+import math
 from bisect import bisect_left, insort
 from collections import Counter
 from collections.abc import Iterable
@@ -57,7 +58,7 @@ class Review:
         self._evidence: dict[int, Evidence] = {}
         self._outdated: set[int] = set()  # Evidence is weighed when it is next asked for.
         self._unweighed: Counter[int] = Counter()  # Updates of long epochs that were put off.
-        self._sure_yields: dict[int, float] = {}
+        self._merits: dict[int, tuple[Interval | None, Interval | None]] = {}  # Yield and resolution.
         self._restored: dict[int, _Checkpoint] = {}
         self._verdicts: dict[int, Verdict] = {}
 
@@ -112,15 +113,26 @@ class Review:
         return self._verdicts.get(number, Verdict())
 
     def best(self, among: Iterable[int]) -> int | None:
-        """The steady epoch with the highest yield that can be vouched for: a lucky second does not win."""
-        numbers = list(filter(self._is_steady, among))
+        """The steady epoch with the highest yield that can be vouched for: a lucky second does not win.
+
+        Nor does one that is surely less sharp than another with about the same yield.
+        """
         self._weighed(self.newest)
-        for number in set(numbers) - self._sure_yields.keys():
-            interval = self._weighed(number).interval("yield")
-            self._sure_yields[number] = interval.low if interval else 0.0
-        return max(
-            (n for n in numbers if self._sure_yields[n]), key=self._sure_yields.__getitem__, default=None
-        )
+        yields, resolutions = {}, {}
+        for number in filter(self._is_steady, among):
+            if number not in self._merits:
+                evidence = self._weighed(number)
+                self._merits[number] = evidence.interval("yield"), evidence.interval("resolution")
+            yield_, resolution = self._merits[number]
+            if yield_ and yield_.low:
+                yields[number], resolutions[number] = yield_, resolution or Interval(math.inf, 0.0, math.inf)
+        if not yields:
+            return None
+        bar = max(each.low for each in yields.values())
+        near = 1 - self._config.rate_margin
+        rivals = [n for n, each in yields.items() if each.value >= near * bar and each.low >= bar / 2]
+        blurred = min(resolutions[n].high for n in rivals) * (1 + self._config.resolution_margin)
+        return max((n for n in rivals if resolutions[n].low <= blurred), key=lambda n: yields[n].low)
 
     def steady_before(self, number: int) -> int | None:
         place = bisect_left(self._steady, number)
@@ -169,7 +181,7 @@ class Review:
         for outdated in sorted(n for n in self._outdated if n <= number):
             self._outdated.remove(outdated)
             self._unweighed.pop(outdated, None)
-            self._sure_yields.pop(outdated, None)
+            self._merits.pop(outdated, None)
             sample = self.samples[outdated]
             if sample.is_current or outdated not in self._evidence:
                 before = self.steady_before(outdated)

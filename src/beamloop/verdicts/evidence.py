@@ -4,6 +4,7 @@ Evidence is a pure function of the epoch's tallies, its unanswered hits and what
 So a verdict is withdrawn as soon as the data stop supporting it, and any ledger that holds the same records agrees.
 """
 
+import math
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -16,16 +17,18 @@ from beamloop.model.results import Call, Interval, Verdict
 from beamloop.verdicts.estimate import Estimate, Standard
 from beamloop.verdicts.headline import headline
 from beamloop.verdicts.outcomes import Outcomes
-from beamloop.verdicts.rates import study_jet
+from beamloop.verdicts.rates import BLOCK_LOSS_FACTOR, study_jet
 from beamloop.verdicts.wander import CRYSTALS, JET, Floats
 
 # The four metrics share one allowance of 5% false verdicts. Most of it goes to the two that people wait for.
 STANDARDS = {
-    "hit_rate": Standard(odds=25, effect=0.7),
-    "index_rate": Standard(odds=100, effect=0.7),
-    "yield": Standard(odds=25, effect=0.7),
-    "resolution": Standard(odds=100, effect=0.15, higher_is_better=False),
+    "hit_rate": Standard(odds=25.0, effect=0.7),
+    "index_rate": Standard(odds=100.0, effect=0.7),
+    "yield": Standard(odds=25.0, effect=0.7),
+    "resolution": Standard(odds=100.0, effect=0.15, higher_is_better=False),
 }
+
+BLIND_LOSS = 2.0  # Times the hit rate. See `_suspect_shares`.
 
 _MODELS = {"hit_rate": JET, "index_rate": CRYSTALS, "resolution": CRYSTALS}
 _FIRST_BELIEFS = {metric: model.first_belief for metric, model in _MODELS.items()}
@@ -81,16 +84,31 @@ def weigh(tallies: Table, sent: Table, earlier: Evidence, slice_s: float) -> Evi
     return Evidence(estimates, beliefs, jet.repeat, jet.scattered)
 
 
+def _suspect_shares(evidence: Evidence, reference: Evidence) -> tuple[float, float]:
+    """How much of each epoch's scattered loss could fake a change, by having picked hits.
+
+    Loss that both suffer alike cannot. Nor can an excess far beyond all the hits that either has: that is mostly
+    blanks, so it is a lane's, and counts like a loss in blocks.
+    """
+    pair = evidence, reference
+    if not all(each.estimates for each in pair):
+        return 0.0, 0.0
+    common = min(each.scattered for each in pair)
+    rates = [math.exp(each.estimates["hit_rate"].log_value) for each in pair]
+    shares = []
+    for each, rate in zip(pair, rates, strict=True):
+        excess = each.scattered - common
+        suspect = excess * (BLOCK_LOSS_FACTOR - 1) * rate if excess > BLIND_LOSS * max(rates) else excess
+        shares.append(suspect / each.scattered if excess else 0.0)
+    return shares[0], shares[1]
+
+
 def judge(evidence: Evidence, reference: Evidence, standing: Verdict, config: VerdictConfig) -> Verdict:
     """Is the epoch of `evidence` better than epoch `standing.against`, whose evidence is `reference`?
 
     `standing` is the last verdict on the same pair. Its calls are kept while the evidence still leans their way.
     """
-    # Loss that both epochs suffer alike cannot fake a change. Only the excess of one over the other can.
-    common = min(evidence.scattered, reference.scattered)
-    excess, reference_excess = (
-        1 - common / each.scattered if each.scattered else 0.0 for each in (evidence, reference)
-    )
+    excess, reference_excess = _suspect_shares(evidence, reference)
     calls: dict[str, Call] = dict.fromkeys(STANDARDS, "undecided")
     change = {}
     for metric, standard in STANDARDS.items():

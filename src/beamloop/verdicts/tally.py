@@ -12,6 +12,7 @@ from beamloop.science.jit import kernel
 
 KEPT_RESOLUTIONS = 32
 SHORT_GAP_FRAMES = 3
+LONGEST_PERIOD = 128  # Of a pattern of loss, in frames. Dealing frames to lanes in turn gives one.
 
 TALLY = np.dtype(
     [
@@ -84,20 +85,35 @@ def count_slice(tallies: Table, index: int, entries: Table, sampled: npt.NDArray
 
 @kernel()
 def _missing_shares(entries: Table) -> tuple[float, float]:
-    """Crystals arrive at random, so loss that picks hits leaves short gaps at irregular distances. Lanes do not."""
-    missing = scattered = gaps = regular = gap = last_end = last_distance = 0
+    """Crystals arrive at random, so loss that picks hits leaves single frames missing, in no pattern."""
+    absent = np.zeros(len(entries), np.bool_)
+    missing = scattered = gaps = singles = gap = 0
     for row in range(len(entries)):
-        if entries[row]["marks"] & _INCLUDED == 0:
+        absent[row] = entries[row]["marks"] & _INCLUDED == 0
+        if absent[row]:
             missing += 1
             gap += 1
         elif gap:
             if gap <= SHORT_GAP_FRAMES and gap < row:
                 scattered += gap
                 gaps += 1
-                regular += row - last_end == last_distance
-                last_distance, last_end = row - last_end, row
+                singles += gap == 1
             gap = 0
-    if gaps >= 6 and regular >= 0.9 * gaps - 2:
+    if gaps >= 6 and (singles == 0 or _is_periodic(absent, missing)):
         scattered = 0
     size = max(len(entries), 1)
     return (missing - scattered) / size, scattered / size
+
+
+@kernel()
+def _is_periodic(absent: npt.NDArray[np.bool_], missing: int) -> bool:
+    """A few misfits are let pass, for lanes that stop or start within the slice."""
+    allowed = min(missing, len(absent) - missing) // 4
+    for period in range(2, min(LONGEST_PERIOD, len(absent) // 3) + 1):
+        misfits, row = 0, period
+        while row < len(absent) and misfits <= allowed:
+            misfits += absent[row] != absent[row - period]
+            row += 1
+        if misfits <= allowed:
+            return True
+    return False
