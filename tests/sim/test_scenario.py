@@ -7,7 +7,7 @@ from beamloop.errors import InputError
 from beamloop.sim.scenario import Scenario, parse_scenario, read_scenario
 
 
-def test_an_empty_file_is_a_drill_with_one_setting():
+def test_the_defaults_make_a_drill_with_one_setting():
     scenario = parse_scenario("")
     gc.collect()  # The collector is where msgspec crashes on some annotations.
     assert [setting.id for setting in scenario.setting] == ["S0"]
@@ -52,3 +52,6 @@ def test_a_file_from_a_windows_editor_reads_the_same(tmp_path):
     assert read_scenario(path) == parse_scenario("seed = 3\nnodes.edge = 3")
     with pytest.raises(InputError, match="Cannot read"):
         read_scenario(tmp_path / "absent.toml")
+    path.write_text("\n")
+    with pytest.raises(InputError, match="is empty"):
+        read_scenario(path)

@@ -427,6 +427,8 @@ def parse_scenario(text: str, source: str = "The drill") -> Scenario:
 
 def read_scenario(path: Path) -> Scenario:
     try:
-        return parse_scenario(path.read_text(encoding="utf-8-sig"), str(path))
+        text = path.read_text(encoding="utf-8-sig")
     except (OSError, UnicodeDecodeError) as error:
         raise InputError(f"Cannot read the drill {path}: {error}. Give a TOML file in UTF-8.") from None
+    _require(text.strip(), f"{path} is empty. Start from one of the drills in scenarios/.")
+    return parse_scenario(text, str(path))
