@@ -1,0 +1,237 @@
+"""Promises 2 to 4, as viewers saw them. Each check yields one sentence for each breach."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+
+import numpy as np
+
+from audit.detector import hit_chance
+from audit.instrument import Arming, Move
+
+SLICE_S = 0.05
+
+
+def armings_by_run(record):
+    return {arming["run"]: Arming(**arming) for arming in record["armings"]}
+
+
+def _end(result):
+    return result["first_frame"] + result["edge"]["coverage"]["captured"]
+
+
+def _distinct(record):
+    """The earliest view of each version of each epoch."""
+    views = sorted(record["views"], key=lambda view: -view["got_t"])
+    return list({(view["result"]["epoch"], view["result"]["version"]): view for view in views}.values())
+
+
+def _coverages(edge, remote):
+    return {
+        f"{tier}.{name}": coverage[name] or 0
+        for tier, coverage in (("edge", edge), ("remote", remote))
+        for name in ("included", "captured", "fraction")
+    }
+
+
+def _steps_back(observations):
+    """From (asked, got, counts): each count below one that had been received before it was asked for."""
+    received = sorted(observations, key=lambda each: each[1], reverse=True)
+    highest = {}
+    for asked_t, _, counts in sorted(observations, key=lambda each: each[0]):
+        while received and received[-1][1] < asked_t:
+            for name, count in received.pop()[2].items():
+                highest[name] = max(count, highest.get(name, count))
+        for name, count in highest.items():
+            if counts.get(name, -1) < count:
+                yield f"{name} fell from {count} to {counts.get(name)} at t={asked_t:.2f}"
+
+
+def never_backwards(record):
+    groups = defaultdict(list)
+    for view in record["views"]:
+        result, route, times = view["result"], view["route"], (view["asked_t"], view["got_t"])
+        counts = _coverages(result["edge"]["coverage"], result["remote"]["coverage"]) | {
+            "version": result["version"]
+        }
+        groups[f"epoch {result['epoch']}"].append((*times, counts))
+        place = {"version": result["version"], "epoch": result["epoch"]}
+        if route not in ("list", "epoch"):
+            groups["the current result"].append((*times, place))
+        if route.startswith("stream"):
+            groups[route].append((view["got_t"], view["got_t"], place))
+    for view in record["windows"]:
+        counts = {
+            f"second {window['second']} {name}": count
+            for window in view["windows"]
+            for name, count in _coverages(window["edge"], window["remote"]).items()
+        }
+        groups[f"windows of epoch {view['epoch']}"].append((view["asked_t"], view["got_t"], counts))
+    for group, observations in groups.items():
+        yield from (f"{group}: {breach}" for breach in _steps_back(observations))
+
+
+def history_is_fixed(record):
+    shown, content = {}, {}
+    for view in record["views"]:
+        result = view["result"]
+        epoch = result["epoch"]
+        facts = {name: result[name] for name in ("run", "kind", "first_frame", "end_frame")}
+        facts["setting"] = result["setting"] if result["kind"] == "steady" else None
+        for name, value in facts.items():
+            if value is not None and shown.setdefault((epoch, name), value) != value:
+                yield f"epoch {epoch}: {name} was {shown[epoch, name]}, then {value} at t={view['got_t']:.2f}"
+        counts = (result["edge"]["coverage"], result["edge"]["hits"], result["remote"], result["state"])
+        if content.setdefault((epoch, result["version"]), counts) != counts:
+            yield f"epoch {epoch}: version {result['version']} had two contents"
+
+
+def epochs_hold_one_setting(record):
+    armings, moves = armings_by_run(record), [Move(**move) for move in record["moves"]]
+    widest = {}
+    for view in sorted(record["views"], key=lambda view: _end(view["result"])):
+        widest[view["result"]["epoch"], str(view["result"]["setting"]), view["result"]["kind"]] = view[
+            "result"
+        ]
+    for result in widest.values():
+        if result["kind"] != "steady" or _end(result) == result["first_frame"]:
+            continue
+        arming = armings[result["run"]]
+        first_t, last_t = arming.time_of(result["first_frame"]), arming.time_of(_end(result) - 1)
+        for move in moves:
+            if move.began < last_t and first_t < move.ended + move.lag_s:
+                yield f"steady epoch {result['epoch']} spans t={first_t:.3f} to {last_t:.3f}, but there was {move}"
+        truth = [move for move in moves if move.began <= first_t][-1].after
+        if any(abs(result["setting"][knob] - value) > 0.0011 for knob, value in truth.items()):
+            yield f"epoch {result['epoch']} shows {result['setting']}, but its frames were taken at {truth}"
+
+
+def runs_are_minted_once(record):
+    pairs = {tuple(pair) for pair in record["assignments"]}
+    if not len(pairs) == len({series for series, _ in pairs}) == len({run for _, run in pairs}):
+        yield f"series and runs are not one to one: {sorted(pairs)}"
+
+
+def _first_offers(record):
+    """For each run: frames in order, when each was first offered, and when first as a hit."""
+    times = defaultdict(dict)
+    for block in record["blocks"]:
+        for frame, hit in zip(block["frames"], block["hits"], strict=True):
+            entry = times[block["run"]].setdefault(frame, [frame, block["offered_t"], math.inf])
+            if hit:
+                entry[2] = min(entry[2], block["offered_t"])
+    return defaultdict(
+        lambda: np.zeros((3, 0)), {run: np.array(sorted(each.values())).T for run, each in times.items()}
+    )
+
+
+def counts_are_possible(record):
+    armings, offers = armings_by_run(record), _first_offers(record)
+    for view in _distinct(record):
+        result, got_t = view["result"], view["got_t"]
+        edge, remote = result["edge"], result["remote"]
+        included, captured, fraction = (
+            edge["coverage"][name] for name in ("included", "captured", "fraction")
+        )
+        frames, offered_t, hit_t = offers[result["run"]]
+        span = slice(*np.searchsorted(frames, [result["first_frame"], _end(result)]))
+        closed = result["state"] != "open"
+        rules = {
+            "includes only frames that were sent": included <= (offered_t[span] < got_t).sum(),
+            "counts only hits that were sent": edge["hits"] <= min(included, (hit_t[span] < got_t).sum()),
+            "captured is within the counter": not captured
+            or _end(result) <= armings[result["run"]].captured(got_t),
+            "included and missing are within captured": included + edge["missing"] <= captured,
+            "remote coverage is within the edge's": remote["coverage"]["included"] <= included,
+            "hits add up": sum(remote[f"hits_{name}"] for name in ("refined", "pending", "shed"))
+            == edge["hits"],
+            "indexed is within refined": remote["indexed"] <= remote["hits_refined"],
+            "a closed epoch has its whole range": not closed or result["end_frame"] == _end(result),
+            "the fraction is set once closed": not captured or (fraction is not None) == closed,
+            "the fraction is the ratio": not captured
+            or fraction is None
+            or abs(fraction - included / captured) < 1e-3,
+            "final means done": result["state"] != "final"
+            or (included + edge["missing"] == captured and remote["hits_refined"] == edge["hits"]),
+        }
+        for rule in (rule for rule, holds in rules.items() if not holds):
+            yield f"not so: {rule}, in epoch {result['epoch']} version {result['version']} at t={got_t:.2f}"
+
+
+def age_is_an_upper_bound(record):
+    """The true age is at least that of the newest frame that had been both sent and given an epoch."""
+    armings, offers = armings_by_run(record), _first_offers(record)
+    sent = sorted(
+        (offered_t, armings[run].time_of(frame))
+        for run, (frames, times, _) in offers.items()
+        for frame, offered_t in zip(frames, times, strict=True)
+    )
+    sent_t, newest_t = [each[0] for each in sent], list(itertools.accumulate((each[1] for each in sent), max))
+    for view in record["views"]:
+        result, edge = view["result"], view["result"]["edge"]
+        if view["route"] in ("list", "epoch"):
+            continue
+        where = f"epoch {result['epoch']} version {result['version']} at t={view['got_t']:.2f}"
+        if edge["age_s"] > 1.001 and not edge["stale"]:
+            yield f"{where} is {edge['age_s']} s old but not stale"
+        place = bisect.bisect(sent_t, view["got_t"])
+        if place and result["run"] in armings:
+            least_s = view["asked_t"] - min(newest_t[place - 1], armings[result["run"]].time_of(_end(result)))
+            if edge["age_s"] + SLICE_S < least_s:
+                yield f"{where} claims {edge['age_s']:.3f} s, but is at least {least_s:.3f} s old"
+
+
+def hit_rate_verdicts(record):
+    """For each pair of epochs that was compared: the true answer, and every answer that was shown."""
+    settings = {result["epoch"]: result["setting"] for result in record["final"]}
+    shown = defaultdict(set)
+    for result in (view["result"] for view in record["views"]):
+        against = result["verdict"]["against"]
+        if result["kind"] == "steady" and against in settings:
+            change = hit_chance(result["setting"]) - hit_chance(settings[against])
+            truth = "same" if change == 0 else "better" if change > 0 else "worse"
+            shown[result["epoch"], against, truth].add(result["verdict"]["hit_rate"])
+    return shown
+
+
+def verdicts_point_the_right_way(record):
+    for (epoch, against, truth), answers in hit_rate_verdicts(record).items():
+        if truth != "same" and answers - {truth, "undecided"}:
+            yield f"the hit rate of epoch {epoch} is three times {truth} than that of {against}, but was {answers}"
+    kinds = {result["epoch"]: result["kind"] for result in record["final"]}
+    for result in (view["result"] for view in _distinct(record)):
+        verdict = result["verdict"]
+        decided = any(
+            verdict[metric] != "undecided" for metric in ("hit_rate", "index_rate", "yield", "resolution")
+        )
+        if decided and "transition" in (result["kind"], kinds.get(verdict["against"])):
+            yield f"a transition is part of the verdict of epoch {result['epoch']}"
+
+
+def service_returns(record):
+    if not record["recovered"]:
+        yield "results did not become fresh, with all nodes ready, after the last fault"
+    if not record["settled"]:
+        states = {
+            result["epoch"]: result["state"] for result in record["final"] if result["state"] != "final"
+        }
+        yield f"backfill, repair or the archive did not finish. Epochs not final: {states}"
+    for error in record["errors"]:
+        if error["status"] != 404 or error["path"].startswith("/epochs"):
+            yield f"{error['path']} answered {error['status']} at t={error['t']:.2f}"
+    for verb, (code, output) in record["commands"].items():
+        if code:
+            yield f"beamloop {verb} exited with {code}: {output}"
+
+
+CHECKS = [
+    never_backwards,
+    history_is_fixed,
+    epochs_hold_one_setting,
+    runs_are_minted_once,
+    counts_are_possible,
+    age_is_an_upper_bound,
+    verdicts_point_the_right_way,
+    service_returns,
+]

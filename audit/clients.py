@@ -1,0 +1,138 @@
+"""Viewers and steering clients over raw HTTP. Every answer is recorded with the times that bracket it."""
+
+import asyncio
+import contextlib
+import itertools
+import json
+import time
+
+import aiohttp
+
+from audit.cluster import KNOB_LAG_S, LIMIT
+
+NO_ANSWER = (aiohttp.ClientError, TimeoutError)
+
+
+class Clients:
+    def __init__(self, rng, session, urls):
+        self._rng, self._session, self._urls = rng, session, urls
+        self._ids = (f"c{number}" for number in itertools.count())
+        self.views, self.windows, self.tries, self.errors = [], [], [], []
+        self.newest = None
+        self.steering = True
+
+    async def get(self, path, timeout_s=1.5):
+        """The body from any API process, or None."""
+        with contextlib.suppress(*NO_ANSWER):
+            async with (
+                asyncio.timeout(timeout_s),
+                self._session.get(self._rng.choice(self._urls) + path) as reply,
+            ):
+                if reply.status == 200:
+                    return await reply.json()
+                if reply.status != 503:
+                    self.errors.append({"t": time.monotonic(), "path": path, "status": reply.status})
+        return None
+
+    def _saw(self, route, asked_t, result):
+        self.views.append({"route": route, "asked_t": asked_t, "got_t": time.monotonic(), "result": result})
+        if self.newest is None or result["epoch"] >= self.newest["epoch"]:
+            self.newest = result
+
+    async def poll_current(self):
+        while True:
+            asked_t = time.monotonic()
+            if result := await self.get("/epochs/current"):
+                self._saw("current", asked_t, result)
+            await asyncio.sleep(self._rng.uniform(0, 0.06))
+
+    async def list_epochs(self):
+        asked_t = time.monotonic()
+        results = await self.get("/epochs")
+        for result in results or []:
+            self._saw("list", asked_t, result)
+        return results
+
+    async def poll_past(self):
+        for turn in itertools.count():
+            await asyncio.sleep(0.05)
+            if turn % 10 == 0:
+                await self.list_epochs()
+            if self.newest:
+                epoch = max(0, self.newest["epoch"] - int(self._rng.expovariate(0.3)))
+                asked_t = time.monotonic()
+                if result := await self.get(f"/epochs/{epoch}"):
+                    self._saw("epoch", asked_t, result)
+                await self.read_windows(epoch)
+
+    async def read_windows(self, epoch):
+        asked_t = time.monotonic()
+        windows = await self.get(f"/epochs/{epoch}/windows")
+        if windows is not None:
+            self.windows.append(
+                {"epoch": epoch, "asked_t": asked_t, "got_t": time.monotonic(), "windows": windows}
+            )
+        return windows
+
+    async def stream(self):
+        """Hops to a random process every second or so."""
+        for number in itertools.count():
+            asked_t = time.monotonic()
+            with contextlib.suppress(*NO_ANSWER):
+                url = self._rng.choice(self._urls) + "/stream"
+                async with asyncio.timeout(self._rng.uniform(0.2, 2.5)), self._session.get(url) as reply:
+                    async for line in reply.content:
+                        if line.startswith(b"data:") and line.endswith(b"\n"):
+                            self._saw(f"stream{number}", asked_t, json.loads(line[5:]))
+            await asyncio.sleep(0.02)
+
+    async def post(self, command, timeout_s=4.0):
+        attempt = {"command": command, "sent_t": time.monotonic(), "reply": {"status": "unknown"}}
+        self.tries.append(attempt)
+        with contextlib.suppress(*NO_ANSWER):
+            url = self._rng.choice(self._urls) + "/commands"
+            async with asyncio.timeout(timeout_s), self._session.post(url, json=command) as reply:
+                body = await reply.json()
+                if "status" in body:
+                    attempt |= {"reply": body, "reply_t": time.monotonic()}
+                elif reply.status != 503:
+                    self.errors.append({"t": time.monotonic(), "path": "/commands", "status": reply.status})
+        return attempt["reply"]["status"]
+
+    async def _insist(self, command):
+        """Impatient: it gives some tries up after milliseconds, and sends some twice at once."""
+        while self.steering:
+            copies = [
+                self.post(command, self._rng.choice([0.005, 0.3, 4.0]))
+                for _ in range(self._rng.randint(1, 2))
+            ]
+            if set(await asyncio.gather(*copies)) != {"unknown"}:
+                return
+            await asyncio.sleep(0.05)
+
+    def _draw(self):
+        rng = self._rng
+        command = {"id": next(self._ids), "epoch": self.newest["epoch"]}
+        knob, fate = rng.choice(list(KNOB_LAG_S)), rng.random()
+        if fate < 0.1:
+            command["epoch"] = max(0, command["epoch"] + rng.choice([-2, -1, 50]))
+        elif fate < 0.15:
+            command["after"] = "never-sent"
+        elif fate < 0.2:
+            return command | {"set": {knob: LIMIT + 1}}
+        elif fate < 0.3:
+            return command | {"stop": True}
+        return command | {rng.choice(["set", "step"]): {knob: round(rng.uniform(-60, 60), 2)}}
+
+    async def steer(self):
+        """Races up to three commands, and follows some with a chained one or with other content under a used id."""
+        rng = self._rng
+        while self.steering:
+            await asyncio.sleep(rng.choice([0.1, 0.5, 3.0, 6.0]))
+            if self.newest:
+                commands = [self._draw() for _ in range(rng.randint(1, 3))]
+                if rng.random() < 0.3:
+                    commands.append({"after": commands[0]["id"]} | self._draw())
+                await asyncio.gather(*map(self._insist, commands))
+                if rng.random() < 0.2:
+                    await self.post(self._draw() | {"id": commands[0]["id"], "by": "impostor"})

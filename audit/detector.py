@@ -1,0 +1,88 @@
+"""Uneven lanes that drop, delay, repeat and contradict frames, and record what was offered and acknowledged."""
+
+import asyncio
+import time
+
+import numpy as np
+
+from beamloop.model.records import FRAME_INFO
+
+LANE_SHARES = (0.7, 0.25, 0.05)
+
+
+def hit_chance(setting):
+    """The only real effect: a negative `jet_um` gives a third of the hits."""
+    return 0.1 if setting["jet_um"] < 0 else 0.3
+
+
+class Detector:
+    def __init__(self, rng, patterns, counter, motors):
+        self._rng, self._patterns, self._counter, self._motors = rng, patterns, counter, motors
+        self._next_frame = {}
+        self._tickets = {}
+        self._silent_until = 0.0
+        self.lanes = []
+        self.blocks = []
+        self.delayed = 0
+
+    def fall_silent(self, seconds):
+        """The counter runs on, and the frames come late."""
+        self._silent_until = time.monotonic() + seconds
+
+    def on_saved(self, run, info):
+        self._settle(run, info)["acked_t"] = time.monotonic()
+
+    def on_lost(self, run, info, reason):
+        self._settle(run, info)["lost"] = str(reason)
+
+    def _settle(self, run, info):
+        # Repeats of a frame differ in `slot`, so this names one offer.
+        block = self._tickets[run, int(info["frame"][0]), int(info["slot"][0])]
+        block["callbacks"] += 1
+        return block
+
+    async def run(self):
+        while True:
+            await asyncio.sleep(self._rng.choice([0.004, 0.01, 0.03]))
+            for arming in self._counter.armings:
+                if arming.run is not None:
+                    first, end = (
+                        self._next_frame.get(arming.id, arming.first_frame),
+                        arming.captured(time.monotonic()),
+                    )
+                    self._next_frame[arming.id] = end
+                    for start in range(first, end, 48):
+                        self._deal(arming, list(range(start, min(start + 48, end))))
+
+    def _deal(self, arming, frames):
+        rng = self._rng
+        for part in filter(None, [frames[::2], frames[1::2]] if rng.random() < 0.3 else [frames]):
+            hits = [rng.random() < hit_chance(self._motors.values(arming.time_of(frame))) for frame in part]
+            fate = rng.random()
+            if fate < 0.01:
+                continue
+            delay_s = rng.choice([0.3, 2.0, 9.0]) if fate < 0.03 else 0.0
+            self._later(delay_s, arming, part, hits, 0)
+            if fate > 0.95:
+                self._later(rng.choice([0.0, 1.0, 8.0]), arming, part, hits, 1)
+            elif fate > 0.945:
+                self._later(rng.choice([0.0, 1.0, 8.0]), arming, part[:1], [not hits[0]], 1)
+
+    def _later(self, delay_s, *offer):
+        delay_s = max(delay_s, self._silent_until - time.monotonic())
+        self.delayed += 1
+        asyncio.get_running_loop().call_later(delay_s, self._offer, *offer)
+
+    def _offer(self, arming, frames, hits, repeat):
+        self.delayed -= 1
+        run = arming.run
+        info = np.zeros(len(frames), FRAME_INFO)
+        info["frame"], info["time_s"] = frames, arming.time_of(np.array(frames)) - arming.began
+        info["monitor"], info["photon_ev"], info["slot"] = 1.0, np.nan, repeat
+        block = {"run": run, "frames": frames, "hits": hits, "offered_t": time.monotonic(), "callbacks": 0}
+        self.blocks.append(block)
+        self._tickets[run, frames[0], repeat] = block
+        lane = self._rng.choices(self.lanes, LANE_SHARES)[0]
+        lane.offer(
+            run, info, lambda: [self._patterns.pixels(run, *each) for each in zip(frames, hits, strict=True)]
+        )

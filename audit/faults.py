@@ -1,0 +1,148 @@
+"""Overlapping faults. At most one edge or archive disk is harmed between repairs, since no more is promised."""
+
+import asyncio
+import shutil
+import signal
+import time
+from pathlib import Path
+
+DISK_FAULTS = ("wipe", "rollback", "rot")
+KINDS = ("kill", "kill", "pause", "pause", "wipe", "rollback", "rot")
+ROLES = (
+    "edge",
+    "edge",
+    "edge",
+    "store",
+    "store",
+    "agent",
+    "agent",
+    "ledger",
+    "ledger",
+    "api",
+    "archive",
+    "broker",
+)
+
+
+def _sockets(folder, names):
+    return [name for name in names if Path(folder, name).is_socket()]
+
+
+class Faults:
+    def __init__(self, rng, cluster, clients):
+        self._rng, self._cluster, self._clients = rng, cluster, clients
+        self._busy = set()
+        self._repairing = False
+        self.log = []
+
+    def _old(self, name):
+        return self._cluster.folder / "old" / name
+
+    def _keep_copy(self, name):
+        shutil.rmtree(self._old(name), ignore_errors=True)
+        if self._cluster.data(name).exists():
+            shutil.copytree(self._cluster.data(name), self._old(name), ignore=_sockets)
+
+    async def keep_copies(self):
+        """Takes the disk images that a rollback goes back to, each while its node stands still."""
+        for name in self._cluster.named("edge", "archive", "store", "ledger", "agent"):
+            self._cluster.signal(name, signal.SIGSTOP)
+            await asyncio.sleep(0.01)
+            await asyncio.to_thread(self._keep_copy, name)
+            self._cluster.signal(name, signal.SIGCONT)
+
+    def _harm_disk(self, kind, name):
+        folder = self._cluster.data(name)
+        if kind == "kill":
+            self._keep_copy(name)
+        elif kind == "rot":
+            for path in [path for path in folder.rglob("*") if path.is_file() and path.stat().st_size]:
+                with path.open("r+b") as file:
+                    file.seek(self._rng.randrange(path.stat().st_size))
+                    file.write(self._rng.randbytes(8))
+        else:
+            shutil.rmtree(folder, ignore_errors=True)
+            if kind == "rollback" and self._old(name).exists():
+                shutil.copytree(self._old(name), folder)
+
+    async def inflict(self, kind, names, seconds):
+        cluster = self._cluster
+        self._busy.update(names)
+        for name in names:
+            cluster.signal(name, signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
+        entry = {"kind": kind, "names": names, "t": time.monotonic()}
+        self.log.append(entry)
+        if kind != "pause":
+            for name in names:
+                await asyncio.to_thread(cluster.kill, name)
+            await asyncio.sleep(0.1)
+            for name in names:
+                await asyncio.to_thread(self._harm_disk, kind, name)
+        await asyncio.sleep(seconds)
+        entry["until_t"] = time.monotonic()
+        for name in names:
+            cluster.signal(name, signal.SIGCONT) if kind == "pause" else cluster.start(name)
+        self._busy.difference_update(names)
+
+    async def repaired(self):
+        """What the manual tells an operator to wait for before taking the next disk away."""
+        nodes = [
+            node for node in await self._clients.get("/nodes", 3) or [] if node["role"] in ("edge", "archive")
+        ]
+        return bool(nodes) and all(node["gauges"].get("single_copy_batches") == 0 for node in nodes)
+
+    async def _lose_disk(self, kind, names, seconds):
+        await self.inflict(kind, names, seconds)
+        # Rot is found only by the scrub, and no gauge says when that has been round, so it is a run's last disk fault.
+        while kind != "rot" and self._repairing:
+            await asyncio.sleep(0.5)
+            self._repairing = not await self.repaired()
+
+    def _draw(self):
+        rng, cluster = self._rng, self._cluster
+        kind, fate = rng.choice(KINDS), rng.random()
+        if fate < 0.03:
+            return "kill", list(cluster.roles)
+        if fate < 0.1:
+            return kind, cluster.named("store", *rng.sample(["ledger", "agent", "api"], rng.randint(0, 3)))
+        role = rng.choice([*ROLES, "worker"])
+        if role in ("edge", "archive") and kind in DISK_FAULTS:
+            return "kill" if self._repairing else kind, [rng.choice(cluster.named(role))]
+        return kind, rng.sample(cluster.named(role), min(len(cluster.named(role)), rng.choice([1, 1, 1, 2])))
+
+    async def at_random(self, seconds, gap_s):
+        end, tasks = time.monotonic() + seconds, []
+        while time.monotonic() < end:
+            await asyncio.sleep(self._rng.expovariate(1 / gap_s))
+            kind, names = self._draw()
+            if names := [name for name in names if name not in self._busy]:
+                self._busy.update(names)
+                loses = kind in DISK_FAULTS and self._cluster.roles[names[0]] in ("edge", "archive")
+                self._repairing |= loses
+                action = self._lose_disk if loses else self.inflict
+                tasks.append(
+                    asyncio.create_task(action(kind, names, self._rng.choice([0.1, 0.7, 1.5, 3.0, 7.0])))
+                )
+        while self._busy:
+            await asyncio.sleep(0.1)
+        self._repairing = False
+        await asyncio.gather(*tasks)
+
+    async def as_planned(self, seconds, plan):
+        async def step(text):
+            at_s, kind, names, lasting_s = text.split(":")
+            await asyncio.sleep(float(at_s))
+            await self.inflict(kind, names.split("+"), float(lasting_s))
+
+        await asyncio.gather(asyncio.sleep(seconds), *map(step, filter(None, plan.split(","))))
+
+    async def supervise(self):
+        """Starts again, as `beamloop up` would, a node that ended by itself."""
+        while True:
+            await asyncio.sleep(0.5)
+            for name, process in list(self._cluster.processes.items()):
+                if name not in self._busy and process.poll() is not None:
+                    now = time.monotonic()
+                    self.log.append({"kind": "ended", "names": [name], "t": now, "until_t": now})
+                    self._cluster.kill(name)
+                    self._cluster.start(name)

@@ -1,0 +1,71 @@
+"""The audit's frames. Each is a pure function of the seed, its identity and whether it is a hit."""
+
+import numpy as np
+from scipy.spatial.transform import Rotation
+
+SIDE = 256
+SHAPE = (SIDE, SIDE)
+PIXEL_MM, DISTANCE_MM, PHOTON_EV = 0.4, 80.0, 9500.0
+EDGES_A = (34.0, 41.0, 47.0)
+POOL = 509
+
+GEOMETRY = f"""\
+clen = {DISTANCE_MM / 1000}
+photon_energy = {PHOTON_EV}
+res = {1000 / PIXEL_MM}
+adu_per_photon = 1
+p/min_fs = 0
+p/max_fs = {SIDE - 1}
+p/min_ss = 0
+p/max_ss = {SIDE - 1}
+p/corner_x = {-SIDE / 2}
+p/corner_y = {-SIDE / 2}
+p/fs = +1.0x
+p/ss = +1.0y
+"""
+CELL = "lattice_type = orthorhombic\ncentering = P\nal = 90 deg\nbe = 90 deg\nga = 90 deg\n" + "".join(
+    f"{name} = {edge} A\n" for name, edge in zip("abc", EDGES_A, strict=True)
+)
+
+
+def _crystal_spots(rng):
+    """Columns and rows of the 40 reflections nearest to the Ewald sphere, for a random orientation."""
+    wavenumber = PHOTON_EV / 12398.42
+    q = Rotation.random(random_state=rng).apply(np.mgrid[-15:16, -18:19, -20:21].reshape(3, -1).T / EDGES_A)
+    ray = q + np.array([0, 0, wavenumber])
+    offset = ray[:, :2] / ray[:, 2:] * DISTANCE_MM / PIXEL_MM
+    visible = (np.abs(offset).max(axis=1) < SIDE / 2 - 10) & (np.hypot(*offset.T) > 15)
+    error = np.abs(np.linalg.norm(ray, axis=1) - wavenumber)[visible]
+    return offset[visible][np.argsort(error)[:40]] + SIDE / 2 - 0.5
+
+
+class Patterns:
+    """A solvent ring with photon noise, spots for a hit, and the frame's identity written into one row."""
+
+    def __init__(self, seed):
+        rng = np.random.default_rng(seed)
+        radius = np.hypot(*(np.mgrid[:SIDE, :SIDE] - SIDE / 2 + 0.5))
+        mean = 1 + 2 * np.exp(-(((radius - 85) / 20) ** 2))
+        self._backgrounds = rng.poisson(mean, (251, SIDE, SIDE)).astype(np.uint16)
+        # One hit in four has no lattice, so that failures are exercised too.
+        self._spots = [
+            _crystal_spots(rng) if index % 4 else rng.uniform(10, SIDE - 10, (30, 2)) for index in range(POOL)
+        ]
+        self._light = np.zeros((POOL, SIDE, SIDE), np.uint16)
+        for light, spots in zip(self._light, self._spots, strict=True):
+            for column, row in spots:
+                rows, columns = np.mgrid[
+                    round(row) - 2 : round(row) + 3, round(column) - 2 : round(column) + 3
+                ]
+                spot = 90 * np.exp(-((rows - row) ** 2 + (columns - column) ** 2) / 1.3)
+                light[rows, columns] += spot.astype(np.uint16)
+
+    def spots(self, run, frame):
+        return self._spots[(frame + 97 * run) % POOL]
+
+    def pixels(self, run, frame, hit):
+        image = self._backgrounds[(frame + run) % len(self._backgrounds)].copy()
+        image[2, 8:56] = (((run << 32) | frame) >> np.arange(48)) & 1
+        if hit:
+            image += self._light[(frame + 97 * run) % POOL]
+        return image

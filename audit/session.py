@@ -1,0 +1,195 @@
+"""One run: load and faults, then calm until the cluster has settled. It gives the record that the checks read."""
+
+import asyncio
+import contextlib
+import dataclasses
+import random
+import time
+
+import aiohttp
+
+from audit.clients import Clients
+from audit.cluster import WINDOW_S
+from audit.detector import LANE_SHARES, Detector
+from audit.faults import Faults
+from audit.instrument import Counter, Motors
+from beamloop.config.file import read_cluster
+from beamloop.control.instrument import serve_counter, serve_knobs
+from beamloop.edge.lane import Lane
+from beamloop.net.access import host_in
+from beamloop.net.calls import Router
+
+START_S, SETTLE_S = 150, 60
+
+
+async def _until(condition, timeout_s):
+    end = time.monotonic() + timeout_s
+    while time.monotonic() < end:
+        if await condition():
+            return True
+        await asyncio.sleep(0.3)
+    return False
+
+
+class Session:
+    def __init__(self, cluster, patterns, options, http):
+        def rng(purpose):
+            return random.Random(f"{options.seed} {purpose}")
+
+        self.cluster, self.options, self.rng = cluster, options, rng("mischief")
+        self.counter, self.motors = Counter(rng("counter"), options.rate_hz), Motors(rng("motors"))
+        self.detector = Detector(rng("detector"), patterns, self.counter, self.motors)
+        self.clients = Clients(rng("clients"), http, cluster.urls)
+        self.faults = Faults(rng("faults"), cluster, self.clients)
+
+    async def connect(self, stack):
+        settings, router, detector = read_cluster(self.cluster.file), Router(), self.detector
+        serve_counter(router, self.counter.series, self.counter.assign)
+        serve_knobs(router, self.motors)
+        await stack.enter_async_context(
+            host_in(settings, "gateway").listen(settings.instrument.counter, router)
+        )
+        for number in range(len(LANE_SHARES)):
+            host, edges = host_in(settings, f"lane{number}"), settings.nodes("edge")
+            lane = Lane(host, edges, number, WINDOW_S, on_saved=detector.on_saved, on_lost=detector.on_lost)
+            detector.lanes.append(await stack.enter_async_context(lane))
+
+    async def _all_ready(self):
+        nodes = await self.clients.get("/nodes", 3)
+        ours = [node for node in nodes or [] if node["name"] in self.cluster.roles]
+        return ours and all(node["state"] in ("ready", "standby") for node in ours)
+
+    async def _mischief(self):
+        while True:
+            await asyncio.sleep(self.rng.expovariate(1 / 5))
+            turn = self.motors.turn_by_hand
+            self.rng.choice([turn, turn, turn, self.counter.arm, lambda: self.detector.fall_silent(2.0)])()
+
+    async def _settled(self):
+        results = await self.clients.list_epochs()
+        arming = self.counter.armings[-1]
+        ends = {(result["run"], result["end_frame"]) for result in results or []}
+        return (
+            (arming.run, arming.captured(arming.ended)) in ends
+            and all(result["state"] == "final" for result in results[:-1])
+            and (results[-1]["state"] == "final" or not results[-1]["edge"]["coverage"]["captured"])
+            and all(
+                node["gauges"].get("backlog_batches", 0) == 0
+                for node in await self.clients.get("/nodes", 3) or []
+            )
+            and await self.faults.repaired()
+        )
+
+    async def load(self, group):
+        clients, options = self.clients, self.options
+        if not await _until(self._all_ready, START_S):
+            raise TimeoutError(
+                f"The cluster was not ready within {START_S} s. See {self.cluster.folder / 'logs'}."
+            )
+        self.counter.arm()
+        loops = [
+            self.detector.run,
+            clients.poll_current,
+            clients.poll_current,
+            clients.poll_past,
+            clients.stream,
+        ]
+        tasks = [group.create_task(loop()) for loop in loops]
+        steering = [group.create_task(clients.steer()) for _ in range(2)]
+        mischief = group.create_task(self._mischief())
+        await asyncio.sleep(3)
+        await self.faults.keep_copies()
+        if options.plan is None:
+            await self.faults.at_random(options.seconds, options.gap_s)
+        else:
+            await self.faults.as_planned(options.seconds, options.plan)
+        mischief.cancel()
+        recovered = await _until(self._fresh, SETTLE_S)
+        clients.steering = False
+        self.counter.end()
+        await asyncio.gather(*steering)
+        await _until(self._all_offered, SETTLE_S)
+        await asyncio.gather(*(lane.flush() for lane in self.detector.lanes))
+        await asyncio.sleep(2)
+        settled = await _until(self._settled, SETTLE_S)
+        for task in tasks:
+            task.cancel()
+        return {"recovered": recovered, "settled": settled}
+
+    async def _fresh(self):
+        result = await self.clients.get("/epochs/current")
+        return result and not result["edge"]["stale"] and await self._all_ready()
+
+    async def _all_offered(self):
+        return not self.detector.delayed and all(arming.run is not None for arming in self.counter.armings)
+
+    async def _frame_list(self, epoch, which):
+        ranges, start = [], 0
+        while start is not None:
+            page = await self.clients.get(f"/epochs/{epoch}/frames/{which}?from_frame={start}", 5)
+            if page is None:
+                return None
+            ranges, start = ranges + page["ranges"], page["next_frame"]
+        return ranges
+
+    async def closing_questions(self):
+        clients = self.clients
+        final = await clients.list_epochs() or []
+        lists = [
+            {which: await self._frame_list(result["epoch"], which) for which in ("missing", "shed", "lost")}
+            | {"windows": await clients.read_windows(result["epoch"])}
+            for result in final
+        ]
+        decisions = {}
+        for attempt in list(clients.tries):
+            command = attempt["command"]
+            if (
+                attempt["reply"]["status"] != "unknown"
+                and command["id"] not in decisions
+                and "by" not in command
+            ):
+                decisions[command["id"]] = None
+                await clients.post(command)
+        for command_id in {attempt["command"]["id"] for attempt in clients.tries}:
+            decisions[command_id] = await clients.get(f"/commands/{command_id}", 5)
+        return {
+            "final": final,
+            "lists": lists,
+            "decisions": decisions,
+            "nodes": await clients.get("/nodes", 5),
+        }
+
+    def observed(self):
+        return {
+            "armings": [dataclasses.asdict(arming) for arming in self.counter.armings],
+            "assignments": self.counter.assignments,
+            "moves": [dataclasses.asdict(move) for move in self.motors.moves],
+            "told": self.motors.told,
+            "blocks": self.detector.blocks,
+            "faults": self.faults.log,
+            "edges": self.cluster.named("edge"),
+        } | {name: getattr(self.clients, name) for name in ("views", "windows", "tries", "errors")}
+
+
+async def record_run(cluster, patterns, options):
+    for name in cluster.roles:
+        cluster.start(name)
+    async with contextlib.AsyncExitStack() as stack:
+        session = Session(
+            cluster, patterns, options, await stack.enter_async_context(aiohttp.ClientSession())
+        )
+        await session.connect(stack)
+        async with asyncio.TaskGroup() as group:
+            supervisor = group.create_task(session.faults.supervise())
+            record = await session.load(group)
+            record |= await session.closing_questions()
+            recount = await asyncio.to_thread(cluster.command, "audit")
+            export = await asyncio.to_thread(
+                cluster.command, "export", "--out", str(cluster.folder / "export")
+            )
+            supervisor.cancel()
+    commands = {"audit": recount, "export": export}
+    record["commands"] = {
+        verb: [done.returncode, (done.stdout + done.stderr)[-1500:]] for verb, done in commands.items()
+    }
+    return record | session.observed()
