@@ -82,6 +82,10 @@ class Session:
 
     async def load(self, group):
         clients, options = self.clients, self.options
+        async with asyncio.timeout(START_S):
+            await self.detector.lanes[0].ready()
+        self.counter.arm()
+        sending = group.create_task(self.detector.run())
         if not await _until(self._all_ready, START_S):
             raise TimeoutError(
                 f"The cluster was not ready within {START_S} s. See {self.cluster.folder / 'logs'}."
@@ -94,7 +98,7 @@ class Session:
             clients.poll_past,
             clients.stream,
         ]
-        tasks = [group.create_task(loop()) for loop in loops]
+        tasks = [sending, *(group.create_task(loop()) for loop in loops)]
         steering = [group.create_task(clients.steer()) for _ in range(2)]
         mischief = group.create_task(self._mischief())
         await asyncio.sleep(3)
