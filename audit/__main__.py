@@ -26,6 +26,7 @@ def parse_options():
     parser.add_argument("--edges", type=int, default=3)
     parser.add_argument("--port", type=int, default=29000, help="the first of 60 ports on loopback")
     parser.add_argument("--scratch", type=Path, help="where the run's folder is made")
+    parser.add_argument("--keep", action="store_true", help="keep the folder even without a breach")
     parser.add_argument("--recheck", type=Path, metavar="FOLDER", help="check a kept run again")
     return parser.parse_args()
 
@@ -81,9 +82,9 @@ def main():
         print(f"BREACH {check.__name__}: {len(breaches)}" if breaches else f"ok     {check.__name__}")
         for breach in breaches[:4]:
             print(f"         {breach}")
-    if breached:
+    if breached or options.keep or options.recheck:
         print(f"The record, logs and disks are in {folder}")
-    elif not options.recheck:
+    else:
         shutil.rmtree(folder)
     return int(breached)
 
