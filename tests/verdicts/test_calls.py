@@ -298,3 +298,10 @@ def test_no_kernel_is_compiled_after_the_warm_up():
         for name, kernel in vars(module).items():
             if isinstance(kernel, Dispatcher) and name != "resolution_code":
                 assert len(kernel.signatures) <= 1, name
+
+
+def test_slow_lanes_that_lose_more_in_one_epoch_leave_a_twofold_change_visible():
+    review = Review(GRID)
+    finished(review, 0, 0.02, seconds=16, arrived=flags(0.91, 16, 8))
+    verdict = finished(review, 1, 0.01, seconds=3, arrived=flags(0.89, 3, 9)).report().verdict
+    assert verdict.hit_rate == verdict.yield_ == "worse"

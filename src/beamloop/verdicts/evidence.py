@@ -87,7 +87,7 @@ def weigh(tallies: Table, sent: Table, earlier: Evidence, slice_s: float) -> Evi
 def _suspect_shares(evidence: Evidence, reference: Evidence) -> tuple[float, float]:
     """How much of each epoch's scattered loss could fake a change, by having picked hits.
 
-    Loss that both suffer alike cannot. Nor can an excess far beyond all the hits that either has: that is mostly
+    Loss that both suffer alike cannot. Nor can a loss far beyond all the hits that either has: that is mostly
     blanks, so it is a lane's, and counts like a loss in blocks.
     """
     pair = evidence, reference
@@ -98,7 +98,9 @@ def _suspect_shares(evidence: Evidence, reference: Evidence) -> tuple[float, flo
     shares = []
     for each, rate in zip(pair, rates, strict=True):
         excess = each.scattered - common
-        suspect = excess * (BLOCK_LOSS_FACTOR - 1) * rate if excess > BLIND_LOSS * max(rates) else excess
+        suspect = (
+            excess * (BLOCK_LOSS_FACTOR - 1) * rate if each.scattered > BLIND_LOSS * max(rates) else excess
+        )
         shares.append(suspect / each.scattered if excess else 0.0)
     return shares[0], shares[1]
 
