@@ -52,5 +52,10 @@ An edge process levels off near 3,300 frames a second at 60% hits. Four of them 
 there is no room for a repair as well. Which of the two should give way is a real trade: the first run lost old frames to a
 second fault, and the second lost new ones.
 
+Five faults each on the ledger and on etcd were run once at full rate, on 14 cores beside another drill, with 30 s to drain.
+Losing the active ledger cost at most 0.7 s. Three of the five on the etcd leader cost under 0.6 s. The kill cost 4.9 s, while the
+edge itself was 3.5 s behind, and the pause that followed cost 3.9 s, since the killed member was not back yet. Neither drill
+finished its backfill in that time. The other roles have not been run at full rate.
+
 "Fresh again" alone misled once. An API process that comes back from a partition cannot bound the age of its first result, and
 shows it as stale for one beat. That read as 3.1 s. The table now also gives the time spent stale.
