@@ -11,6 +11,7 @@ from beamloop.edge.lane import Lane
 from beamloop.model.records import FRAME_INFO, Kind
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
+from beamloop.science.calibration import Calibration
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import follow
 from tests.control.bench import Bench
@@ -35,13 +36,19 @@ class Hutch(Bench):
 
     def __init__(self, folder):
         super().__init__()
-        self.folder, self.frames = folder, 0
+        self.folder, self.frames, self.edits = folder, 0, {}
         for node in self.cluster.nodes("edge"):
             (folder / node.name).mkdir()
             (folder / node.name / "g").write_text(GEOMETRY)
 
     async def edge(self, host, cluster, node):
-        await edge.run(host, replace(cluster, folder=str(self.folder / node.name)), node)
+        detector = replace(cluster.detector, **self.edits)
+        await edge.run(host, replace(cluster, detector=detector, folder=str(self.folder / node.name)), node)
+
+    async def restart(self, name):
+        self.world.kill(name)
+        self.world.start(name)
+        await asyncio.sleep(1)
 
     def write_mask(self, bad_rows, names=("edge0", "edge1", "edge2")):
         mask = np.zeros((128, 128), bool)
@@ -49,13 +56,13 @@ class Hutch(Bench):
         for name in names:
             np.save(self.folder / name / "mask.npy", mask)
 
-    async def reduced_by(self, number):
-        """The version and the stored peaks of a frame with 16 spots, four in each quarter of the rows."""
+    async def reduced_by(self, number, photons=200):
+        """Whether a frame with four spots in each quarter of its rows gets the epoch's version, and its peaks."""
         nodes, host = self.cluster.nodes("edge"), self.world.host("client")
         pixels, info = np.zeros((1, 128, 128), np.uint16), np.zeros(1, FRAME_INFO)
         for row in range(16, 128, 32):
             for column in range(12, 128, 32):
-                pixels[0, row : row + 2, column : column + 2] = 200
+                pixels[0, row : row + 2, column : column + 2] = photons
         self.frames += 1
         info["frame"] = self.frames
         lane = Lane(host, [nodes[number]], 0, 5.0)
@@ -65,7 +72,8 @@ class Hutch(Bench):
             for _, records in delivery.batches:
                 if records.rows["frame"][0] == self.frames:
                     sending.cancel()
-                    return records.rows[["reduction", "n_peaks"]][0].tolist()
+                    version, n_peaks = records.rows[["reduction", "n_peaks"]][0].tolist()
+                    return version == self.map.current.reduction, n_peaks
         return None
 
     async def alarms(self, name):
@@ -78,21 +86,22 @@ def test_a_change_opens_an_epoch_once_every_live_node_uses_it_and_a_node_that_wa
     hutch.write_mask(64)
 
     async def story():
-        assert await hutch.reduced_by(0) == (0, 16)
+        assert await hutch.reduced_by(0) == (True, 16)
         hutch.world.kill("edge2")
-        epoch = await hutch.change(set={"mask": "mask.npy"})
-        assert (epoch.reduction, epoch.setting["mask"]) == (1, "mask.npy")
-        assert [await hutch.reduced_by(0), await hutch.reduced_by(1)] == [(1, 0), (1, 0)]
-        assert (await hutch.change(step={"min_peaks": -6})).reduction == 2
+        assert (await hutch.change(set={"mask": "mask.npy"})).setting["mask"] == "mask.npy"
+        assert [await hutch.reduced_by(0), await hutch.reduced_by(1)] == [(True, 0), (True, 0)]
+        await hutch.change(step={"min_peaks": -6})
         hutch.world.start("edge2")
         await asyncio.sleep(0.5)
-        assert [await hutch.reduced_by(2), await hutch.reduced_by(0)] == [(2, 8), (2, 8)]
-        assert (await hutch.change(set={"jet_um": 1.0})).reduction == 2
+        assert [await hutch.reduced_by(2), await hutch.reduced_by(0)] == [(True, 8), (True, 8)]
+        await hutch.change(set={"jet_um": 1.0})
         hutch.write_mask(32)
         await hutch.change(set={"mask": "mask.npy"})
-        assert await hutch.reduced_by(1) == (3, 12)
+        assert await hutch.reduced_by(1) == (True, 12)
         await hutch.change(set={"mask": "none"})
-        assert await hutch.reduced_by(1) == (4, 16)
+        assert await hutch.reduced_by(1) == (True, 16)
+        versions = [epoch.reduction for epoch in hutch.map.epochs if epoch.kind == "steady"]
+        assert [versions.index(version) for version in versions] == [0, 1, 2, 2, 4, 5]
 
     hutch.run(story)
 
@@ -110,14 +119,15 @@ def test_a_file_that_one_node_cannot_match_changes_nothing_anywhere(tmp_path, od
         (tmp_path / "edge1/mask.npy").write_text("no mask")
 
     async def story():
+        before = hutch.map.current.reduction
         epoch = await hutch.change(id="bad", set={"mask": "mask.npy"})
-        assert epoch.reduction == 0 and "mask" not in epoch.setting
+        assert epoch.reduction == before and "mask" not in epoch.setting
         assert complaint in epoch.warnings[0]
         assert (await hutch.decision("bad")).state == "failed"
-        assert await hutch.reduced_by(0) == (0, 16)
+        assert await hutch.reduced_by(0) == (True, 16)
         hutch.write_mask(32)
-        assert (await hutch.change(set={"mask": "mask.npy"})).reduction == 1
-        assert await hutch.reduced_by(0) == (1, 12)
+        assert (await hutch.change(set={"mask": "mask.npy"})).reduction != before
+        assert await hutch.reduced_by(0) == (True, 12)
 
     hutch.run(story)
 
@@ -132,11 +142,79 @@ def test_a_node_whose_file_was_replaced_never_uses_it_under_the_old_version(tmp_
         hutch.write_mask(10, ["edge1"])
         hutch.world.start("edge1")
         await asyncio.sleep(0.5)
-        assert await hutch.reduced_by(1) == (0, 16)
-        assert "has changed since it was chosen" in await hutch.alarms("edge1")
+        assert await hutch.reduced_by(1) == (False, 16)
+        assert "differ from the epoch's" in await hutch.alarms("edge1")
         hutch.write_mask(32, ["edge1"])
         await asyncio.sleep(3)
-        assert await hutch.reduced_by(1) == (1, 12)
+        assert await hutch.reduced_by(1) == (True, 12)
+        assert "reduction" not in await hutch.alarms("edge1")
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("edit", ["threshold", "mask file", "steered mask file"])
+def test_settings_that_are_edited_between_restarts_never_share_an_epoch_with_the_old(tmp_path, edit):
+    hutch = Hutch(tmp_path)
+    hutch.write_mask(0)
+    hutch.edits = {"mask": "mask.npy"} if edit == "mask file" else {}
+
+    async def story():
+        if edit == "steered mask file":
+            await hutch.change(set={"mask": "mask.npy"})
+        old, n_peaks = hutch.map.current, 0 if edit == "threshold" else 12
+        await hutch.restart("edge0")
+        assert await hutch.reduced_by(0) == (True, 16)
+        hutch.edits |= {"min_peaks": 20} if edit == "threshold" else {}
+        hutch.write_mask(32)
+        await hutch.restart("edge0")
+        assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(False, n_peaks), (True, 16)]
+        assert hutch.map.current == old
+        await hutch.restart("edge1")
+        new = hutch.map.current
+        assert (new.number, new.kind, new.setting) == (old.number + 1, "steady", old.setting)
+        assert new.warnings[0].startswith("reduction: ")
+        assert await hutch.reduced_by(0) == (True, n_peaks)
+        # A node that is left behind reads the files again, but not the cluster file.
+        assert await hutch.reduced_by(2) == ((False, 16) if edit == "threshold" else (True, 12))
+        await hutch.restart("edge2")
+        assert await hutch.reduced_by(2) == (True, n_peaks)
+        assert hutch.map.current == new
+
+    hutch.run(story)
+
+
+def test_nodes_that_start_without_the_store_catch_up_and_open_no_epoch(tmp_path):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        epoch = await hutch.change(set={"min_peaks": 20.0})
+        hutch.world.partition(["store0"], ["edge0", "edge1", "edge2"])
+        await asyncio.gather(*map(hutch.restart, ["edge0", "edge1", "edge2"]))
+        assert [await hutch.reduced_by(number) for number in range(3)] == [(True, 0)] * 3
+        assert hutch.map.current == epoch
+
+    hutch.run(story)
+
+
+def test_a_calibration_is_changed_live(tmp_path):
+    hutch = Hutch(tmp_path)
+
+    def calibrate(adu_per_photon, rows=128):
+        flat = np.ones((1, rows, 128))
+        for name in ("edge0", "edge1", "edge2"):
+            Calibration(0 * flat, adu_per_photon / 9 * flat, 9000).save(tmp_path / name / "gains.npz")
+
+    async def story():
+        calibrate(1, rows=64)
+        assert "(64, 128)" in (await hutch.change(set={"calibration": "gains.npz"})).warnings[0]
+        assert await hutch.reduced_by(0) == (True, 16)
+        calibrate(2000)
+        assert not (await hutch.change(set={"calibration": "gains.npz"})).warnings
+        assert [await hutch.reduced_by(0), await hutch.reduced_by(1, 60_000)] == [(True, 0), (True, 16)]
+        calibrate(2)
+        await hutch.change(set={"calibration": "gains.npz"})
+        assert [await hutch.reduced_by(number) for number in range(3)] == [(True, 16)] * 3
+        assert len({epoch.reduction for epoch in hutch.map.epochs}) == 3
 
     hutch.run(story)
 
@@ -151,8 +229,8 @@ def test_a_successor_finishes_the_change(tmp_path, after_s):
         await asyncio.sleep(after_s)
         hutch.world.kill(active)
         epoch = await hutch.settled(before)
-        assert epoch.reduction == 1
-        assert [await hutch.reduced_by(number) for number in range(3)] == [(epoch.reduction, 0)] * 3
+        assert epoch.reduction != hutch.map.epochs[before].reduction
+        assert [await hutch.reduced_by(number) for number in range(3)] == [(True, 0)] * 3
 
     hutch.run(story)
 

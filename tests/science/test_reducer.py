@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from beamloop.errors import Corrupt, InputError
-from beamloop.model.records import ROW, RowFlag
+from beamloop.model.records import ROW, RowFlag, reduction_version
 from beamloop.science.calibration import Calibration, Jungfrau, read_calibration
 from beamloop.science.darks import pedestals_from_darks
 from beamloop.science.geometry import tiled_geometry
@@ -53,12 +53,13 @@ def test_hits_keep_peaks_and_exact_photons_and_blanks_do_not(rng):
     photons = np.array([hit(rng, 12, photons=5000), hit(rng, 11), hit(rng, 40, 12 * WATER, 900)])
     words = jungfrau_words(rng, photons, calibration)
     words[0, 5, 5] = 0x8123
-    records = Reducer(GEOMETRY, calibration, mask, version=4).reduce(1, words, numbered(3, first=10))
-    rows = records.rows
+    reducer = Reducer(GEOMETRY, calibration, mask)
+    records = reducer.reduce(1, words, numbered(3, first=10))
+    rows, version = records.rows, reduction_version(reducer.digest)
     assert rows[["frame", "flags", "reduction", "n_found", "n_peaks"]].tolist() == [
-        (10, RowFlag.HIT, 4, 12, 12),
-        (11, 0, 4, 11, 0),
-        (12, RowFlag.HIT, 4, 40, 40),
+        (10, RowFlag.HIT, version, 12, 12),
+        (11, 0, version, 11, 0),
+        (12, RowFlag.HIT, version, 40, 40),
     ]
     assert (len(records.details), len(records.bulk)) == (52, rows["pixel_bytes"].sum())
     assert (rows["background"][1], rows["solvent"][1]) == pytest.approx((WATER.mean(), 2), rel=0.15)

@@ -1,10 +1,12 @@
 """Live changes of the mask, the calibration and the thresholds. They are steered like knobs.
 
 A change has two steps. First every live edge node loads it, and all must have read the same files. Only then is it
-committed under a new version, and used. Nodes that missed it find it in the store.
+committed, and used. The agent keeps telling the nodes what is in force, and each answers with the digest of what it
+really uses. So a node that missed a change catches up, and the agent learns of files that were edited by hand.
 """
 
 import asyncio
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import PurePosixPath
 
@@ -13,7 +15,7 @@ import msgspec
 from beamloop.config.cluster import Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.control.instrument import Setting
-from beamloop.errors import InputError, Refused, Unreachable
+from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.net.wire import Message
@@ -25,10 +27,9 @@ POLL_S = 0.01
 
 
 class Reduction(msgspec.Struct, frozen=True):
-    version: int = 0  # 0 is the cluster file as it stands.
     changes: Setting = {}  # All that differs from the cluster file.
-    order: int = 0  # Of the command behind it. A version whose loading failed is given out again.
-    digest: str = ""  # Of the mask and calibration files.
+    order: int = 0  # Of the command behind them.
+    digest: int = 0  # Of the reducer that results. 0: not known.
 
 
 class LoadReduction(Message, frozen=True):
@@ -39,7 +40,7 @@ class LoadReduction(Message, frozen=True):
 
 
 class ReductionLoading(Message, frozen=True):
-    digest: str | None  # None: not yet.
+    digest: int | None  # None: not yet.
 
 
 def changed_detector(detector: DetectorConfig, changes: Setting) -> DetectorConfig:
@@ -71,17 +72,25 @@ def changed_detector(detector: DetectorConfig, changes: Setting) -> DetectorConf
     return detector
 
 
+def prevailing(in_use: Counter[int], digest: int) -> int:
+    """The digest that epochs should have. It takes two nodes, and more than still use it, to replace a known one."""
+    for other, count in in_use.most_common(1):
+        if count > in_use[digest] and (count >= 2 or not digest):
+            return other
+    return digest
+
+
 class Reducers:
     """The agent's end. A node that does not answer is not waited for."""
 
     def __init__(self, host: Host, edges: Sequence[Node]) -> None:
         self._callers = {node.name: Caller(host, node.address) for node in edges}
 
-    async def load(self, reduction: Reduction, *, use: bool) -> str:
+    async def load(self, reduction: Reduction, *, use: bool) -> int:
         """Returns the digest on which the live nodes agree, or raises `Refused` with what they said."""
         request = LoadReduction(reduction, use)
         answers = await asyncio.gather(*(self._ask(name, request) for name in self._callers))
-        digests = {name: it for name, it in zip(self._callers, answers, strict=True) if isinstance(it, str)}
+        digests = {name: it for name, it in zip(self._callers, answers, strict=True) if isinstance(it, int)}
         if refusal := next((it for it in answers if isinstance(it, Refused)), None):
             raise refusal
         if not digests:
@@ -93,11 +102,27 @@ class Reducers:
             )
         return digest
 
+    async def survey(self, reduction: Reduction) -> Counter[int] | None:
+        """Tell the nodes what is in force, and count the digests in use. None while all may still be starting."""
+
+        async def ask(caller: Caller) -> int | Refused | None:
+            try:
+                return (await caller.call(request, ReductionLoading, timeout_s=LIVE_WITHIN_S)).digest
+            except Refused as error:
+                return error
+            except BeamloopError:
+                return None
+
+        request = LoadReduction(reduction, use=True)
+        answers = await asyncio.gather(*map(ask, self._callers.values()))
+        digests = Counter(it for it in answers if isinstance(it, int))
+        return digests if digests or None not in answers else None
+
     def close(self) -> None:
         for caller in self._callers.values():
             caller.close()
 
-    async def _ask(self, name: str, request: LoadReduction) -> str | Refused | None:
+    async def _ask(self, name: str, request: LoadReduction) -> int | Refused | None:
         try:
             while True:
                 answer = await self._callers[name].call(request, ReductionLoading, timeout_s=LIVE_WITHIN_S)

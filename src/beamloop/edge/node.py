@@ -168,7 +168,7 @@ async def run(host: Host, cluster: Cluster, node: Node, *, reducer: Reduces | No
     if len(nodes) < 2:
         raise InputError("Every frame is saved on two edge nodes, but the cluster file has one. Add another.")
     storage = Storage(host, node, nodes)
-    live = LiveReducer(host, cluster, _load_reducer if reducer is None else lambda *_: reducer)
+    live = LiveReducer(host, cluster, _load_reducer if reducer is None else lambda _: reducer)
     edge = Edge(host, storage)
     answer_health(storage.router, lambda: edge.health(live.alarms()))
     storage.router.call(LoadReduction, live.answer)
@@ -185,8 +185,8 @@ async def run(host: Host, cluster: Cluster, node: Node, *, reducer: Reduces | No
             await edge.save_forever()
 
 
-def _load_reducer(cluster: Cluster, version: int) -> Reduces:
+def _load_reducer(cluster: Cluster) -> Reduces:
     # Importing numba takes a while, and the log need not wait for it.
     from beamloop.science.reducer import reducer_for
 
-    return reducer_for(cluster, version)
+    return reducer_for(cluster)

@@ -1,7 +1,8 @@
-"""The reducer of an edge node, replaced while frames flow. Each block is reduced by one version throughout.
+"""The reducer of an edge node, replaced while frames flow. Each block is reduced by one reducer throughout.
 
-Saving never waits for the control store. A node that cannot learn or load the current version goes on with the one
-that it has: its rows are counted, but stay out of verdicts.
+A row's version comes from the settings and files that its reducer really loaded, so it is true whatever this node has
+or has not heard. Saving therefore never waits for the control store or the agent: a node that differs from its epoch
+goes on, and its rows are counted but stay out of verdicts.
 """
 
 import asyncio
@@ -12,28 +13,31 @@ from typing import Any, NamedTuple
 
 import msgspec
 import numpy.typing as npt
-import xxhash
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
 from beamloop.control.reduction import KEY, LoadReduction, Reduction, ReductionLoading, changed_detector
-from beamloop.control.store import Store, open_store
+from beamloop.control.store import open_store
 from beamloop.edge.intake import Reduces
-from beamloop.errors import BeamloopError, InputError, Unreachable
+from beamloop.errors import InputError, Unreachable
 from beamloop.model.records import Records, Table
 from beamloop.net.host import Host
 
 log = logging.getLogger(__name__)
 
-LOOK_EVERY_S = 2.0
 FIRST_LOOK_S = 0.5
 ANSWER_WITHIN_S = 0.2
+_DIFFERS = (
+    "Its geometry, mask, calibration or thresholds differ from the epoch's. Give every edge machine the same "
+    "files. If the cluster file was among them, restart the nodes that have the old one."
+)
 
-Load = Callable[[Cluster, int], Reduces]
+Load = Callable[[Cluster], Reduces]
 
 
 class _Loaded(NamedTuple):
-    reduction: Reduction
+    order: int
+    digest: int
     reducer: Reduces
 
 
@@ -45,8 +49,8 @@ class LiveReducer:
         self._cluster = cluster
         self._load = load
         self._using: _Loaded | None = None
-        self._order = 0
-        self._loading: asyncio.Future[_Loaded | InputError] | None = None
+        # The latest load, and what it was begun for.
+        self._loading: tuple[object, asyncio.Future[_Loaded | InputError]] | None = None
 
     def reduce(self, run: int, frames: npt.NDArray[Any], info: Table) -> Records:
         if self._using is None:
@@ -58,81 +62,78 @@ class LiveReducer:
         return [*filter(None, [self._trouble]), *own()]
 
     async def run(self) -> None:
-        self._use(_Loaded(Reduction(), await self._host.offload(self._load, self._cluster, 0)))
-        if not self._cluster.nodes("store"):
-            self.started.set()
-            return
-        with closing(open_store(self._host, self._cluster)) as store:
-            while True:
-                await self._catch_up(store)
-                self.started.set()
-                await asyncio.sleep(LOOK_EVERY_S)
+        """Start with what was last steered, or failing that with the cluster file. The agent tells it the rest."""
+        try:
+            self._using = await self._loaded(await self._stored())
+        except InputError:
+            self._using = await self._loaded(Reduction())
+        self.started.set()
 
     async def answer(self, request: LoadReduction, _: memoryview) -> ReductionLoading:
         with suppress(TimeoutError):
             async with asyncio.timeout(ANSWER_WITHIN_S):
-                loaded = await self._loaded(request.reduction)
-                if request.use:
-                    self._use(loaded)
-                return ReductionLoading(loaded.reduction.digest)
+                await self.started.wait()
+                loaded = await (self._follow if request.use else self._loaded)(request.reduction)
+                return ReductionLoading(loaded.digest)
         return ReductionLoading(None)
 
-    async def _catch_up(self, store: Store) -> None:
-        try:
-            async with asyncio.timeout(LOOK_EVERY_S if self.started.is_set() else FIRST_LOOK_S):
-                entry = await store.get(KEY)
-        except (Unreachable, TimeoutError):
-            return
-        current = msgspec.json.decode(entry or b"{}", type=Reduction)
-        if self._using and current.version > self._using.reduction.version:
-            try:
-                self._use(await self._loaded(current))
-            except BeamloopError as error:
-                trouble = f"reduction: This node's frames stay out of verdicts. {error}"
-                if trouble != self._trouble:
-                    log.warning(trouble)
-                self._trouble = trouble
+    async def _stored(self) -> Reduction:
+        if self._cluster.nodes("store"):
+            with suppress(Unreachable, TimeoutError), closing(open_store(self._host, self._cluster)) as store:
+                async with asyncio.timeout(FIRST_LOOK_S):
+                    return msgspec.json.decode(await store.get(KEY) or b"{}", type=Reduction)
+        return Reduction()
 
-    def _use(self, loaded: _Loaded) -> None:
-        if self._using is None or loaded.reduction.version > self._using.reduction.version:
-            self._using, self._trouble = loaded, ""
+    async def _follow(self, wanted: Reduction) -> _Loaded:
+        """Returns what is in use afterwards. A replaced agent's older order changes nothing."""
+        using = self._using
+        if using is None or (wanted.order >= using.order and not _is(using, wanted)):
+            try:
+                loaded = await self._loaded(wanted)
+            except InputError as error:
+                self._note(str(error))
+                raise
+            using = self._using or loaded
+            if loaded.order > using.order or (loaded.order == using.order and _is(loaded, wanted)):
+                self._using = using = loaded
+        if wanted.order == using.order:
+            self._note("" if _is(using, wanted) else _DIFFERS)
+        return using
+
+    def _note(self, cause: str) -> None:
+        trouble = cause and f"reduction: This node's frames stay out of verdicts. {cause}"
+        if trouble and trouble != self._trouble:
+            log.warning(trouble)
+        self._trouble = trouble
 
     async def _loaded(self, wanted: Reduction) -> _Loaded:
-        """One load is kept, until it fails or another is wanted. It goes on if the caller gives up."""
-        if self._using and self._using.reduction == wanted:
-            return self._using
-        if self._loading is None or self._order != wanted.order:
-            self._order = wanted.order
-            self._loading = asyncio.ensure_future(self._host.offload(self._read, wanted))
-        loading = self._loading
-        loaded = await asyncio.shield(loading)
-        if isinstance(loaded, _Loaded) and wanted.digest in ("", loaded.reduction.digest):
-            return loaded
-        if self._loading is loading:
-            self._loading = None
-        if isinstance(loaded, InputError):
-            raise loaded
-        raise InputError("The mask or calibration file has changed since it was chosen. Choose it again.")
+        """One load is kept, until another is wanted or its files change. It goes on if the caller gives up."""
+        cluster = replace(self._cluster, detector=changed_detector(self._cluster.detector, wanted.changes))
+        purpose = wanted.order, await self._host.offload(_file_stamps, cluster)
+        if self._loading is None or self._loading[0] != purpose:
+            reading = self._host.offload(self._read, cluster, wanted.order)
+            self._loading = purpose, asyncio.ensure_future(reading)
+        if isinstance(loaded := await asyncio.shield(self._loading[1]), InputError):
+            raise InputError(str(loaded))
+        return loaded
 
-    def _read(self, reduction: Reduction) -> _Loaded | InputError:
+    def _read(self, cluster: Cluster, order: int) -> _Loaded | InputError:
         try:
-            cluster = replace(
-                self._cluster, detector=changed_detector(self._cluster.detector, reduction.changes)
-            )
-            return _Loaded(
-                replace(reduction, digest=_digest(cluster)), self._load(cluster, reduction.version)
-            )
+            reducer = self._load(cluster)
         except InputError as error:
             return error
+        return _Loaded(order, getattr(reducer, "digest", 0), reducer)
 
 
-def _digest(cluster: Cluster) -> str:
-    digest = xxhash.xxh3_64()
+def _is(loaded: _Loaded, wanted: Reduction) -> bool:
+    return loaded.order == wanted.order and wanted.digest in (0, loaded.digest)
+
+
+def _file_stamps(cluster: Cluster) -> list[int]:
+    stamps = []
     for name in filter(None, (cluster.detector.mask, cluster.detector.calibration)):
-        if not (path := cluster.path(name)).is_file():
-            raise InputError(f"There is no file {path}. Copy it to every edge machine.")
         try:
-            digest.update(path.read_bytes())
-        except OSError as error:
-            raise InputError(f"Cannot read {path}: {error.strerror}.") from None
-    return digest.hexdigest()
+            stamps.append((path := cluster.path(name)).stat().st_ctime_ns)
+        except OSError:
+            raise InputError(f"There is no file {path}. Copy it to every edge machine.") from None
+    return stamps

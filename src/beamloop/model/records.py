@@ -30,7 +30,7 @@ ROW = np.dtype(
     [
         *FRAME_INFO.descr,
         ("flags", "<u2"),  # RowFlag.
-        ("reduction", "<u2"),  # Version of the mask, calibration and thresholds that made this row.
+        ("reduction", "<u2"),  # Version of the settings that made this row: see `reduction_version`.
         ("n_peaks", "<u2"),  # Peaks stored for this frame: 0 for a blank.
         ("n_found", "<u2"),  # Peaks found, also for a blank.
         ("n_hot", "<u2"),  # Pixels or clusters set aside as stuck.
@@ -136,3 +136,8 @@ def outcome_rank(outcomes: Table) -> npt.NDArray[np.uint64]:
         "checksum"
     ]
     return rank
+
+
+def reduction_version(digest: int) -> int:
+    """What rows and epochs carry of a reducer's digest."""
+    return digest & 0xFFFF

@@ -8,11 +8,12 @@ import threading
 
 import numpy as np
 import numpy.typing as npt
+import xxhash
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import Thresholds
 from beamloop.errors import InputError
-from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag, Table
+from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag, Table, reduction_version
 from beamloop.science.calibration import Calibration, read_calibration
 from beamloop.science.geometry import Geometry, geometry_for
 from beamloop.science.history import Artefacts, HotPixels, SolventRing
@@ -38,15 +39,15 @@ class Reducer:
         calibration: Calibration | None = None,
         mask: npt.ArrayLike | None = None,
         thresholds: Thresholds | None = None,
-        version: int = 0,
     ) -> None:
         """`calibration` None: pixels are photon counts. `mask` is true for bad pixels, besides the geometry's."""
-        self.geometry, self.thresholds, self.version = geometry, thresholds or Thresholds(), version
+        self.geometry, self.thresholds = geometry, thresholds or Thresholds()
         bad = geometry_mask(geometry)
         if mask is not None:
             if np.shape(mask) != geometry.shape:
                 raise InputError(f"The mask has shape {np.shape(mask)}, but frames have {geometry.shape}.")
             bad |= np.asarray(mask, bool)
+        self.digest = _digest(geometry, calibration, bad, self.thresholds)
         self._finder = PeakFinder(
             geometry, Converter(geometry, calibration, bad), self.thresholds.false_peaks
         )
@@ -94,7 +95,7 @@ class Reducer:
         if not len(rows):
             return Records(Kind.FRAMES, run, rows, np.empty(0, PEAK))
         rows.view(_ROW_HEAD)["info"] = info
-        rows["reduction"] = self.version
+        rows["reduction"] = reduction_version(self.digest)
         raw = as_raw(frames)
         details, kept = self._judge(run, self._finder.find(raw, frames.dtype, rows), rows)
         blobs = self._compressor().compress(raw, self._finder.conversion(frames.dtype), rows, kept)
@@ -184,7 +185,16 @@ def _checksums(rows: Table, row_words: Array, peak_words: Array) -> None:
         row["checksum"], first = mixed >> np.uint64(32), last
 
 
-def reducer_for(cluster: Cluster, version: int = 0) -> Reducer:
+def _digest(geometry: Geometry, calibration: Calibration | None, bad: Array, thresholds: Thresholds) -> int:
+    """Equal for reducers with equal settings, whatever files those came from."""
+    digest = xxhash.xxh3_64(f"{geometry.text()} {thresholds}".encode() + np.packbits(bad).tobytes())
+    if calibration is not None:
+        for part in calibration.pedestal, calibration.photons_per_adu():
+            digest.update(part.data)
+    return digest.intdigest()
+
+
+def reducer_for(cluster: Cluster) -> Reducer:
     """The reducer that the cluster file describes, ready to run."""
     detector, geometry = cluster.detector, geometry_for(cluster)
     reducer = Reducer(
@@ -192,7 +202,6 @@ def reducer_for(cluster: Cluster, version: int = 0) -> Reducer:
         read_calibration(cluster.path(detector.calibration)) if detector.calibration else None,
         read_mask(cluster.path(detector.mask), geometry.shape) if detector.mask else None,
         detector.thresholds,
-        version,
     )
     reducer.warm_up()
     return reducer

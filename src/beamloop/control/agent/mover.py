@@ -1,4 +1,4 @@
-"""Carries out accepted commands, each only after it has been committed."""
+"""Carries out accepted commands, each only after it has been committed, and keeps the edge nodes to them."""
 
 import asyncio
 from contextlib import closing, suppress
@@ -22,6 +22,7 @@ from beamloop.net.host import Host
 RETRY_S = 0.03
 LOOK_EVERY_S = 0.05
 ASK_PREDECESSOR_EVERY_S = 0.2
+SURVEY_EVERY_S = 0.25
 
 
 class Mover:
@@ -41,6 +42,7 @@ class Mover:
         self._sequencer = sequencer
         self._committer = committer
         self._look = asyncio.Event()
+        self.surveyed = asyncio.Event()  # An edge node has said how it reduces frames.
 
     def wake(self) -> None:
         self._look.set()
@@ -62,6 +64,19 @@ class Mover:
             except BeamloopError:
                 await asyncio.sleep(RETRY_S)
 
+    async def keep_surveying(self) -> NoReturn:
+        head = self._sequencer.head
+        with closing(reduction.Reducers(self._host, self._cluster.nodes("edge"))) as reducers:
+            while True:
+                # A change under way is not told to any node before it is committed.
+                if not (head.move and head.move.targets.keys() & REDUCTION_KNOBS):
+                    in_use = await reducers.survey(told := head.reduction)
+                    if in_use is not None and head.reduction is told:
+                        digest = reduction.prevailing(in_use, told.digest)
+                        self._sequencer.on_reducers(digest, self._host.now())
+                        self.surveyed.set()
+                await asyncio.sleep(SURVEY_EVERY_S if self.surveyed.is_set() else RETRY_S)
+
     async def await_predecessor(self) -> None:
         """An agent that says it is standing by has no move left to send. Silence proves nothing."""
         name = self._sequencer.head.blocked_by
@@ -82,9 +97,7 @@ class Mover:
 
     async def _change_reduction(self, order: Order) -> None:
         old = self._sequencer.head.reduction
-        new = reduction.Reduction(
-            old.version + (old.order != order.order), old.changes | order.targets, order.order
-        )
+        new = reduction.Reduction(old.changes | order.targets, order.order)
         limit_s = self._cluster.instrument.move_timeout_s
         with closing(reduction.Reducers(self._host, self._cluster.nodes("edge"))) as reducers:
             try:

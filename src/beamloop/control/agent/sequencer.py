@@ -23,12 +23,14 @@ from beamloop.control.epoch_map import map_writes
 from beamloop.control.instrument import MAX_SERIES, KnobReading, Series, Setting
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.records import reduction_version
 
 # Rest may be only a pause, so it must last: longer short of a target than after a stop or a change by hand.
 STALL_QUIET_S = 0.25
 QUIET_S = 0.1
 INHERITED_LAG_S = 3600.0  # Nobody knows how old the count is that a predecessor left.
 BLIND_S = 2.0  # After so long without a readback, frames are counted in a transition.
+EDITED = "reduction: The edge nodes have started with another geometry, mask, calibration or threshold."
 
 
 class Rest(NamedTuple):
@@ -168,6 +170,16 @@ class Sequencer:
         self._write(now, {reduction.KEY: msgspec.json.encode(loaded)})
         return True
 
+    def on_reducers(self, digest: int, now: float) -> None:
+        """The edge nodes use these settings. If no command chose them, they were edited and the nodes restarted."""
+        head = self.head
+        if digest == head.reduction.digest or (self.steady and head.move):
+            return
+        head.reduction = replace(head.reduction, digest=digest)
+        if self.steady:
+            self._begin("steady", "hand", head.setting, EDITED)
+        self._write(now, {reduction.KEY: msgspec.json.encode(head.reduction)})
+
     def on_unblocked(self, now: float) -> None:
         if self.head.blocked_by:
             self.head.blocked_by = ""
@@ -264,10 +276,8 @@ class Sequencer:
     def _begin(
         self, kind: Literal["steady", "transition"], cause: str, setting: Setting, *warnings: str
     ) -> None:
-        head = self.head
-        self.timeline.begin(
-            Epoch(0, kind, 0, 0, None, setting, head.reduction.version, head.cell, cause, warnings)
-        )
+        head, version = self.head, reduction_version(self.head.reduction.digest)
+        self.timeline.begin(Epoch(0, kind, 0, 0, None, setting, version, head.cell, cause, warnings))
 
     def _write(self, now: float, more: dict[str, bytes] | None = None) -> None:
         mark = self.watermark(now)

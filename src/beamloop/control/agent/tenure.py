@@ -75,7 +75,8 @@ class Tenure:
 
     async def run(self, mover: Mover) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._keep_reading())
+            tasks.create_task(mover.keep_surveying())
+            tasks.create_task(self._keep_reading(mover))
             tasks.create_task(self._keep_deciding(mover))
             tasks.create_task(self.committer.keep_committing())
             tasks.create_task(mover.keep_ordering())
@@ -96,7 +97,9 @@ class Tenure:
         except TimeoutError:
             raise Unreachable("The control store has not confirmed the command.") from None
 
-    async def _keep_reading(self) -> NoReturn:
+    async def _keep_reading(self, mover: Mover) -> NoReturn:
+        if self.sequencer.timeline.epoch is None:
+            await mover.surveyed.wait()  # The first epoch needs a reduction version.
         beat_at = 0.0
         while True:
             self.sequencer.changes.check_bound()
