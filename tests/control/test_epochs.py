@@ -295,3 +295,41 @@ def test_a_late_readback_that_still_shows_the_move_is_not_taken_for_a_new_one(se
         assert [epoch.cause for epoch in bench.map.epochs if epoch.cause == "hand"] == []
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("lags", LAGS)
+@pytest.mark.parametrize("moves_again", [False, True])
+def test_a_restart_while_a_stall_is_being_confirmed_gives_no_settled_frames_away(lags, moves_again):
+    bench = Bench(**lags)
+    instrument = bench.instrument
+    instrument.stalls_at = 2.0
+
+    async def story():
+        await bench.send(set={"jet_um": 5.0})
+        await bench.until(lambda: instrument.motions)
+        rest_at = instrument.motions[0].ended
+        await asyncio.sleep(rest_at + 0.24 - bench.world.now())
+        instrument.restart()
+        if moves_again:
+            await asyncio.sleep(0.005)
+            instrument.move_s = 0.001
+            instrument.turn("jet_um", 3.0)
+        await asyncio.sleep(2)
+        assert (bench.map.current.kind, bench.map.current.run) == ("steady", 2)
+        if not moves_again:
+            assert bench.times(bench.map.epochs[1])[1] < rest_at + 0.15 + sum(lags.values())
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_late_readbacks_from_before_a_change_by_hand_open_no_epoch_at_the_old_setting(seed):
+    bench = Bench(seed, readback_lag_s=0.4)
+
+    async def story():
+        await asyncio.sleep(1)
+        before = bench.map.current.number
+        bench.instrument.turn("jet_um", 5.0)
+        assert (await bench.settled(before)).setting["jet_um"] == 5.0
+
+    bench.run(story)

@@ -5,6 +5,7 @@ looks at each frame alone; `reduce` also learns from earlier frames (see `histor
 """
 
 import threading
+from dataclasses import replace
 
 import numpy as np
 import numpy.typing as npt
@@ -187,7 +188,9 @@ def _checksums(rows: Table, row_words: Array, peak_words: Array) -> None:
 
 def _digest(geometry: Geometry, calibration: Calibration | None, bad: Array, thresholds: Thresholds) -> int:
     """Equal for reducers with equal settings, whatever files those came from."""
-    digest = xxhash.xxh3_64(f"{geometry.text()} {thresholds}".encode() + np.packbits(bad).tobytes())
+    # The geometry's mask files are in `bad`, and their paths may differ between machines.
+    layout = replace(geometry, panels=tuple(replace(panel, masks=()) for panel in geometry.panels))
+    digest = xxhash.xxh3_64(f"{layout.text()} {thresholds}".encode() + np.packbits(bad).tobytes())
     if calibration is not None:
         for part in calibration.pedestal, calibration.photons_per_adu():
             digest.update(part.data)

@@ -5,6 +5,7 @@
 - Between two series the knobs can still be moved. The epochs that this makes hold no frames.
 - A transition ends at the first counter reading taken after the knobs came to rest and their lags have passed. Where
   rest needs confirming, the watermark waits at that reading meanwhile, so that no settled frame is given away.
+  A new series waits with it, since the old run's frames could not be given an epoch afterwards.
 """
 
 from typing import Literal, NamedTuple
@@ -28,6 +29,7 @@ from beamloop.model.records import reduction_version
 # Rest may be only a pause, so it must last: longer short of a target than after a stop or a change by hand.
 STALL_QUIET_S = 0.25
 QUIET_S = 0.1
+SERIES_WAITS_S = 1.0  # At most, from the beginning of a rest that is being confirmed.
 INHERITED_LAG_S = 3600.0  # Nobody knows how old the count is that a predecessor left.
 BLIND_S = 2.0  # After so long without a readback, frames are counted in a transition.
 EDITED = "reduction: The edge nodes have started with another geometry, mask, calibration or threshold."
@@ -46,11 +48,12 @@ class Sequencer:
         self._config = config = cluster.instrument
         self._log = CommandLog(cluster, head, agent, now)
         self._counted_at = self._read_at = self._steady_since = now
-        # Readings asked for before this may still show the knobs as they were before the latest order or rest.
+        # Readings asked for before this may still show the knobs as they were before the latest order, change or rest.
         self._trusted_from = now + config.readback_lag_s
         self._rest: Rest | None = None
         self._last_rest: Rest | None = None  # Of this transition.
         self._series_ended = self._counted = False
+        self._series_waits_until = now
         # Which knobs' lags the transition must wait for. A successor cannot know what was touched before it came.
         self._touched = set() if self.steady and not head.move else set(config.knobs)
         self._write(now)  # The witness must know of this term before any of its watermarks is seen.
@@ -74,6 +77,8 @@ class Sequencer:
             if series.id not in self.head.runs and run > timeline.run:
                 if series.captured == series.first_frame and series is not listed[-1]:
                     continue
+                if still_listed and self._rest and span.received < self._series_waits_until:
+                    return
                 self._on_series(series, run, span, still_listed)
             if self.head.runs.get(series.id) == timeline.run:
                 self._count(series, span)
@@ -103,11 +108,15 @@ class Sequencer:
                 return
             if span.sent < self._trusted_from:
                 return
+            self._trusted_from = span.received + self._config.readback_lag_s
             self._interrupt("hand")
             self._write(span.received)
         self._touched.update(differing(self._config, self.head.readback, reading.values))
         move = self.head.move
-        if reading.moving or (move and (move.state == "accepted" or span.sent < self._trusted_from)):
+        outdated = span.sent < self._trusted_from and (
+            move or self._unmoved(reading, self.head.readback, self.head.stamp)
+        )
+        if reading.moving or outdated or (move and move.state == "accepted"):
             self._rest = None
         else:
             # A stop that finds everything at rest changes nothing, so the lags do not start again.
@@ -237,7 +246,9 @@ class Sequencer:
             self._write(span.received)
         timeline.advance(frame)
         if rest is None or start is None or not self.head.runs:
+            self._series_waits_until = span.received
             return
+        self._series_waits_until = rest.since + SERIES_WAITS_S
         quiet_s = STALL_QUIET_S if move and move.targets else QUIET_S
         arrived = move and move.targets and not differing(self._config, move.targets, rest.reading.values)
         if (arrived or not knobs or span.sent - rest.since >= quiet_s) and not rest.reading.tentative:
