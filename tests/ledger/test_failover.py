@@ -7,8 +7,11 @@ import pytest
 
 from beamloop.ledger.queries import FrameAnswer, FrameListAnswer, FrameListQuery, FrameQuery
 from beamloop.ledger.shelf import MANIFEST
+from beamloop.ledger.survey import of_kind
+from beamloop.model.records import Kind
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
+from beamloop.storage.batchset import BatchSet
 from tests.ledger.hutch import Hutch, frame_records
 
 EDGES = ["edge0", "edge1", "edge2"]
@@ -265,6 +268,89 @@ def test_faults_drawn_from_a_seed(seed):
             world.resume(name) if name in world.hosts else world.start(name)
             await asyncio.sleep(random.uniform(0, 1))
         await asyncio.sleep(3)
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("edge_fault", ["kill", "wipe"])
+def test_losing_the_store_and_every_ledger_while_a_copy_is_out_of_reach_lowers_no_count(edge_fault):
+    hutch = Hutch()
+    world = hutch.world
+
+    async def story():
+        await some_epochs(hutch, 3, 1)
+        for name in ("store0", "ledger0", "ledger1"):
+            world.wipe(name)
+        getattr(world, edge_fault)("edge1")
+        if edge_fault == "wipe":
+            world.start("edge1")
+        cuts = world.partition(EDGES[:1], EDGES[1:]) | world.partition(["edge1"], ["edge2"])  # No repair.
+        world.start("ledger0")
+        commits = len(hutch.commits)
+        await hutch.restart_sealed_store()
+        await hutch.until(lambda: len(hutch.commits) > commits + 5, within_s=4)
+        world.heal(cuts)
+        await asyncio.sleep(12)  # The detector's saves that failed meanwhile are repeated.
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_a_frame_is_not_listed_as_lost_while_a_duplicate_survives():
+    hutch = Hutch(ledgers=1)
+    hutch.indexing, hutch.unsent = False, lambda frames: frames // 100 == 1
+
+    async def story():
+        await some_epochs(hutch, 1, 1)
+        await asyncio.sleep(0.5)
+        hutch.beam_on = False
+        hutch.world.kill("edge2")
+        await hutch.log.save(frame_records(range(100, 200)))
+        await asyncio.sleep(0.5)
+        hutch.world.kill("edge0")
+        hutch.world.wipe("edge1")
+        for name in EDGES[1:]:
+            hutch.world.start(name)
+        await hutch.log.save(frame_records(range(100, 150)))
+        await asyncio.sleep(0.5)
+        hutch.world.wipe("edge0")
+        hutch.world.start("edge0")
+        await asyncio.sleep(14)
+        assert await listed(hutch, 0, "lost") & set(range(100, 200)) == set(range(150, 200))
+
+    hutch.run(story)
+
+
+def test_hits_whose_outcomes_lose_both_copies_are_indexed_again():
+    hutch = Hutch()
+    hutch.indexing = False
+    world = hutch.world
+
+    async def stored_outcomes():
+        held = BatchSet.union(it.batches for it in (await hutch.log.holdings()).values())
+        batches = [await hutch.log.fetch(batch) for batch in of_kind(held, Kind.OUTCOMES)]
+        return {frame for records in batches for frame in records.rows["frame"].tolist()}
+
+    async def story():
+        await some_epochs(hutch, 1, 1)
+        await asyncio.sleep(0.5)
+        hutch.beam_on = False
+        await asyncio.sleep(0.5)
+        before_outcomes = {name: world.disks[name].snapshot() for name in EDGES}
+        hutch.indexing = True
+        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        await asyncio.sleep(1)
+        answered = await stored_outcomes()
+        assert len(answered) >= hutch.seen.results[0].edge.hits
+        for name in EDGES:
+            world.rollback(name, before_outcomes[name])
+            world.start(name)
+        await asyncio.sleep(0.5)
+        assert not await stored_outcomes()
+        await asyncio.sleep(14)
+        assert await stored_outcomes() == answered
+        hutch.beam_on = True
         await hutch.finish()
 
     hutch.run(story)

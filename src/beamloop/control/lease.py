@@ -55,6 +55,11 @@ def ending_all(entries: Mapping[str, bytes], known_term: int) -> Writes:
     return {**dict.fromkeys(holders), _FLOOR_KEY: b"%d" % floor}
 
 
+def restored_between(earlier_term: int, term: int) -> bool:
+    """Whether the store was sealed and opened again between these terms, and so may have forgotten commits."""
+    return earlier_term // _TERMS_SKIPPED != term // _TERMS_SKIPPED
+
+
 class Lease:
     def __init__(self, host: Host, store: Store, name: str, holder: Holder) -> None:
         self.term = holder.term  # Higher than that of every earlier holder.

@@ -48,8 +48,8 @@ class Following:
     def caught_up(self) -> bool:
         """Whether most nodes answer, and all that do have sent all they held. Silence never means complete."""
         down = self.down()
-        waited_for = self._heard_at.keys() - down
-        return 2 * len(down) <= len(self._nodes) and waited_for <= self._current and not self._full()
+        waited_for, current = self._heard_at.keys() - down, self._current - self._repeat
+        return 2 * len(down) <= len(self._nodes) and waited_for <= current and not self._full()
 
     def vouch(self, batches: BatchSet) -> None:
         self._repeat.update(self._reports.vouch(batches))

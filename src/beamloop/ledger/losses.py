@@ -3,18 +3,21 @@
 This is loss beyond the promise. It is declared only when every node has answered, twice running, without the batch,
 and none knows it to be in the archive.
 A lost frame stays included, since coverage never falls. A lost hit that has no outcome ends as a listed failure, and
-leaves the verdicts. All of that is undone if the record comes back.
+leaves the verdicts. All of that is undone if the record comes back, or if the survey that follows finds another.
 """
 
 import asyncio
 import logging
+from contextlib import suppress
 from typing import NoReturn
 
 import numpy as np
 
+from beamloop.errors import BeamloopError
 from beamloop.ledger.accounts import Accounts
+from beamloop.ledger.survey import Survey, of_kind, stored_in
 from beamloop.model.entries import REASON_LOST, Mark
-from beamloop.model.records import Status, Table
+from beamloop.model.records import Kind, Status, Table
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 
@@ -23,8 +26,8 @@ log = logging.getLogger(__name__)
 LOOK_EVERY_S = 4.0
 
 
-async def watch_for_losses(accounts: Accounts, edge_log: LogClient) -> NoReturn:
-    reports, suspects = accounts.reports, BatchSet()
+async def watch_for_losses(accounts: Accounts, edge_log: LogClient, survey: Survey) -> NoReturn:
+    reports, suspects, surveyed = accounts.reports, BatchSet(), BatchSet()
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
         counted = reports.counted()
@@ -38,6 +41,14 @@ async def watch_for_losses(accounts: Accounts, edge_log: LogClient) -> NoReturn:
             log.error("%d counted batches are on no edge node", len(newly_lost))
             await _mark_all(accounts, newly_lost)
             accounts.following.await_again(newly_lost)
+        if unsurveyed := reports.lost - surveyed - reports.accepted:
+            with suppress(BeamloopError):
+                if of_kind(unsurveyed, Kind.FRAMES):
+                    await survey.find_duplicates()
+                if of_kind(unsurveyed, Kind.OUTCOMES):
+                    await survey.forget_lost_outcomes(BatchSet.union(it.batches for it in holdings if it))
+                surveyed.update(unsurveyed)
+        surveyed &= reports.lost
 
 
 async def _mark_all(accounts: Accounts, batches: BatchSet) -> None:
@@ -51,10 +62,7 @@ async def _mark_all(accounts: Accounts, batches: BatchSet) -> None:
 
 def mark_lost(page: Table, batches: BatchSet) -> np.ndarray:
     """Returns the places of the entries whose record lay in one of these batches."""
-    lost = np.zeros(len(page), bool)
-    for stream in np.intersect1d(page["stream"], list(batches.bounds)).tolist():
-        inside = np.searchsorted(batches.bounds[stream], page["sequence"], side="right") % 2 == 1
-        lost |= (page["stream"] == stream) & inside & (page["marks"] != 0)
+    lost = stored_in(page, batches)
     page["marks"][lost] |= Mark.LOST.value
     unanswered = lost & (page["marks"] & Mark.HIT.value != 0) & (page["status"] == Status.NONE)
     page["status"][unanswered], page["reason"][unanswered] = Status.FAILED, REASON_LOST

@@ -29,6 +29,7 @@ from beamloop.ledger.peaks import PeakSource
 from beamloop.ledger.reading import Reader, reader_for
 from beamloop.ledger.rivals import Fitness, Rivals
 from beamloop.ledger.shelf import Shelf
+from beamloop.ledger.survey import Survey
 from beamloop.ledger.tally import Tally
 from beamloop.ledger.tenure import Tenure
 from beamloop.model.entries import Grid
@@ -103,6 +104,7 @@ class Ledger:
         self._floor = floor
         peaks = PeakSource(edge_log, reader.geometry)
         self._accounts = accounts = Accounts(host, cluster, reader, peaks)
+        self._survey = Survey(host, cluster.nodes("edge"), accounts)
         self._keeper = Keeper(host, shelf, accounts)
         self._dispatcher = Dispatcher(host, accounts.judge.review, Backlog(accounts.tally, peaks, edge_log))
         others = [other.address for other in cluster.nodes("ledger") if other != node]
@@ -127,7 +129,7 @@ class Ledger:
             for work in (
                 accounts.following.run(),
                 accounts.map.follow(host, self._store, accounts.chart),
-                watch_for_losses(accounts, self._edge_log),
+                watch_for_losses(accounts, self._edge_log, self._survey),
                 self._keeper.run(),
                 self._keep_folding(),
                 self._keep_hearing_published(),

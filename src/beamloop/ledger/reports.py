@@ -40,6 +40,10 @@ class Reports:
         """What this ledger or an earlier one has counted."""
         return self.accepted | self.vouched
 
+    def single(self) -> BatchSet:
+        """What only one node has reported."""
+        return self._once - self.accepted
+
     def owed(self) -> BatchSet:
         """What was published, and has not arrived here."""
         return self.vouched - self.accepted - self.lost

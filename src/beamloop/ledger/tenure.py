@@ -9,7 +9,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from beamloop.control import epoch_map
-from beamloop.control.lease import EXPIRY_S, Lease
+from beamloop.control.lease import EXPIRY_S, Lease, restored_between
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
 from beamloop.ledger import published
@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 RETRY_S = 0.02
 COMMIT_WITHIN_S = 0.06  # A commit follows each watermark, or this much silence.
 PENDING_EVERY_S = 0.5
+SECOND_REPORT_S = 0.15  # A batch that is just being saved is reported twice within this.
 GIVE_UP_S = 0.7  # After this, a published batch that no answering node holds is not waited for.
 
 
@@ -82,10 +83,13 @@ class Tenure:
         floor.hear(stored := Update(dict(entries), whole=True))
         # After a gap in the terms, the store may have forgotten commits. Then only the others and the logs know.
         doubtful = PROGRESS_KEY not in entries or floor.progress.term != term - 1
+        restored = PROGRESS_KEY not in entries or restored_between(floor.progress.term, term)
         if doubtful:
             accounts.following.start_afresh()
             await self._rivals.hear_floors()
             floor.hear(stored)
+        if restored:
+            await self._vouch_for_single_copies()
         progress = floor.progress
         accounts.following.vouch(progress.counted)
         give_up_at = self._host.now() + GIVE_UP_S
@@ -102,6 +106,16 @@ class Tenure:
         if owed:
             log.error("%d published batches are on no edge node that answers", len(owed))
         accounts.tally.expire(progress.expired)
+
+    async def _vouch_for_single_copies(self) -> None:
+        """Nobody may remember what was published. So any batch may have been, whose other copy is now out of reach."""
+        following, reports = self._accounts.following, self._accounts.reports
+        while not following.caught_up() or len(following.down()) > 1:
+            await asyncio.sleep(RETRY_S)
+        single, until = reports.single(), self._host.now() + SECOND_REPORT_S
+        while (single := single - reports.accepted) and self._host.now() < until:
+            await asyncio.sleep(RETRY_S)
+        following.vouch(single)
 
     async def _keep_publishing(self, lease: Lease) -> NoReturn:
         accounts = self._accounts

@@ -1,0 +1,104 @@
+"""After a loss beyond the promise, reads the edge logs again for what is still there.
+
+An entry knows only the record that won, and not where its outcome lies. So only the logs can tell that a lost frame has
+a second record, or that a hit's outcome is gone. Nothing is changed until every node has been read to its end.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import AsyncIterator, Sequence
+from contextlib import aclosing
+
+import numpy as np
+
+from beamloop.config.cluster import Node
+from beamloop.ledger.accounts import Accounts
+from beamloop.ledger.book import Book
+from beamloop.model.entries import Mark
+from beamloop.model.records import BatchId, Kind, Records, Status, Table
+from beamloop.net.host import Host
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import follow
+from beamloop.storage.streams import of_streams, stream_kind
+
+
+class Survey:
+    """Its steps raise `Unreachable` if a node does not answer, and may be repeated."""
+
+    def __init__(self, host: Host, nodes: Sequence[Node], accounts: Accounts) -> None:
+        self._host = host
+        self._nodes = nodes
+        self._accounts = accounts
+
+    async def find_duplicates(self) -> None:
+        """Count again every batch that has a record of a lost frame."""
+        accounts, duplicates = self._accounts, BatchSet()
+        lost: defaultdict[int, set[int]] = defaultdict(set)  # By run.
+        for book in accounts.tally.books[:]:
+            for number in np.flatnonzero(book.marked(Mark.LOST)).tolist():
+                places = np.flatnonzero((await book.loaded_page(number))["marks"] & Mark.LOST.value)
+                lost[book.epoch.run].update((places + _first_frame(book, number)).tolist())
+        if lost:
+            async for batch, records in self._read(Kind.FRAMES):
+                if not lost[records.run].isdisjoint(records.rows["frame"].tolist()):
+                    duplicates.add(batch)
+            accounts.following.await_again(duplicates & accounts.reports.accepted)
+
+    async def forget_lost_outcomes(self, held: BatchSet) -> None:
+        """Their hits are then indexed again. A hit whose own batch is not `held` cannot be, and keeps its outcome."""
+        accounts, tally, read = self._accounts, self._accounts.tally, BatchSet()
+        # For each frame, a bit for each status of which an outcome is stored.
+        stored = [np.zeros(book.captured, np.uint8) for book in tally.books]
+        async for batch, records in self._read(Kind.OUTCOMES):
+            read.add(batch)
+            for frame, status in records.rows[["frame", "status"]].tolist():
+                if (book := tally.locate(records.run, frame)) and book.epoch.number < len(stored):
+                    place = frame - book.epoch.first_frame
+                    stored[book.epoch.number][place : place + 1] |= 1 << status
+        for book, bits in zip(tally.books, stored, strict=False):
+            size = book.grid.window_frames
+            for number, first in enumerate(range(0, len(bits), size)):
+                page = await book.loaded_page(number)
+                if len(places := _forget(page, bits[first : first + size], held)):
+                    tally.wrote(book, number, places)
+                    accounts.fold()
+        # Outcomes that have arrived since the logs were read were forgotten too.
+        accounts.following.await_again(of_kind(accounts.reports.accepted, Kind.OUTCOMES) - read)
+
+    async def _read(self, kind: Kind) -> AsyncIterator[tuple[BatchId, Records]]:
+        read = BatchSet()
+        for node in self._nodes:
+            async with aclosing(follow(self._host, node, read, [kind])) as deliveries:
+                async for batches, caught_up in deliveries:
+                    for batch, records in batches:
+                        read.add(batch)
+                        yield batch, records
+                    if caught_up:
+                        break
+                    await asyncio.sleep(0)
+
+
+def of_kind(batches: BatchSet, kind: Kind) -> BatchSet:
+    return of_streams(batches, lambda stream: stream_kind(stream) == kind)
+
+
+def stored_in(page: Table, batches: BatchSet) -> np.ndarray:
+    """Which entries have their record in one of these batches."""
+    inside = np.zeros(len(page), bool)
+    for stream in np.intersect1d(page["stream"], list(batches.bounds)).tolist():
+        in_range = np.searchsorted(batches.bounds[stream], page["sequence"], side="right") % 2 == 1
+        inside |= (page["stream"] == stream) & in_range & (page["marks"] != 0)
+    return inside
+
+
+def _first_frame(book: Book, page_number: int) -> int:
+    return book.first_frame_of(page_number * book.grid.window_slices)
+
+
+def _forget(page: Table, stored_bits: Table, held: BatchSet) -> np.ndarray:
+    page = page[: len(stored_bits)]
+    unstored = (page["status"] != Status.NONE) & (stored_bits >> page["status"] & 1 == 0)
+    places = np.flatnonzero(unstored & stored_in(page, held) & (page["marks"] & Mark.LOST.value == 0))
+    for field in ("status", "reason", "n_crystals", "outcome_checksum"):
+        page[field][places] = 0
+    return places
