@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 from contextlib import closing, contextmanager, suppress
+from pathlib import Path
 
 import msgspec
 
@@ -89,6 +90,11 @@ def demo_process(folder, port, *options, cores=2):
             yield demo
         finally:
             demo.terminate()
+
+
+def children_of(process):
+    lists = Path(f"/proc/{process.pid}/task").glob("*/children")
+    return [int(pid) for listed in lists for pid in listed.read_text().split()]
 
 
 def read_until(process, words):

@@ -1,13 +1,19 @@
 """The scientist's commands, against real API nodes."""
 
+import io
 import json
+import pkgutil
 import subprocess
 import sys
+from importlib.metadata import version
 
 import pytest
+from rich.console import Console
 
+from beamloop import cli
 from beamloop.api.wording import headline
-from beamloop.cli.main import main
+from beamloop.cli._render import FIGURES, EpochTable
+from beamloop.cli.main import GROUPS, main
 from beamloop.cli.steer import parse_moves
 from beamloop.errors import InputError
 from tests.api.support import free_address, make_result, make_verdict, wait_until
@@ -64,14 +70,55 @@ def test_status_without_a_result_says_which_node_is_silent(beamline, run):
     code, text = wait_until(lambda: (ran := run("status")) and "nodes are well" in ran[1] and ran)
     assert code == 1
     assert "silent: ledger0" in text
-    assert "waiting for results from the ledger" in text
+    assert "no results yet" in text
 
 
 def test_names_stay_text(beamline, client, run):
     beamline.shown = {"epoch": 0, "setting": {"sample": "[/bold]\x1b[2J"}}
     wait_until(lambda: "sample" in client.current().setting)
     for command in ("status", "epochs"):
-        assert "sample=[/bold]?[2J" in run(command)[1]
+        assert "[/bold]?[2J" in run(command)[1]
+
+
+def test_a_wrong_path_in_the_address_is_named(beamline, capsys):
+    with pytest.raises(SystemExit):
+        main(["epochs", "--url", f"{beamline.urls[0]}/api"])
+    assert "There is no /api/api/v1/epochs. Check the address" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(("width", "kept"), [(140, 5), (80, 3), (30, 2)])
+def test_the_table_of_epochs_lines_up_and_never_loses_a_verdict(width, kept):
+    verdict = make_verdict(0, yield_="better")
+    results = [make_result(), make_result(100, 2, setting={"jet_um": -12.5, "sample": "ab"}, verdict=verdict)]
+    console = Console(width=width, file=io.StringIO())
+    console.print(EpochTable(results), crop=False)
+    titles, first, second = console.file.getvalue().splitlines()
+    assert [name for name in FIGURES if name in titles] == list(FIGURES[:kept])
+    assert titles.index("verdict") == first.index("? First setting") == second.index("▲ Better")
+    assert second.split()[:4] == ["2", "-12.5", "ab", "20.0%"]
+
+
+def test_a_final_epoch_is_not_said_to_need_more_time():
+    assert headline(make_result(verdict=make_verdict(0))).title == "Too early to tell"
+    assert headline(make_result(verdict=make_verdict(0), state="final")).title == "Undecided"
+    sharper = make_result(verdict=make_verdict(0, resolution="better"), state="final")
+    assert headline(sharper).detail == "yield undecided"
+
+
+def test_help_lists_every_command_and_the_version_is_shown(capsys):
+    modules = {module.name for module in pkgutil.iter_modules(cli.__path__) if module.name[0] != "_"}
+    assert {name for names in GROUPS.values() for name in names} == modules - {"main"}
+    for option in ("--help", "--version"):
+        with pytest.raises(SystemExit, match="0"):
+            main([option])
+    assert capsys.readouterr().out.endswith(f"beamloop {version('beamloop')}\n")
+
+
+def test_files_in_the_way_of_a_kept_cluster_are_not_overwritten(tmp_path, capsys):
+    (tmp_path / "mask.npy").write_text("mine")
+    with pytest.raises(SystemExit, match="1"):
+        main(["demo", "--out", str(tmp_path)])
+    assert "is not empty" in capsys.readouterr().err
 
 
 def test_moves():

@@ -2,6 +2,8 @@
 
 import signal
 import socket
+import subprocess
+import sys
 from collections import defaultdict
 from pathlib import Path
 
@@ -17,12 +19,7 @@ from playwright.sync_api import expect
 import beamloop
 from beamloop.adapters.scans import Verdicts, find_best
 from beamloop.sim.demo import BEAM_UM
-from tests.api.support import demo_process, free_address, read_until
-
-
-def children_of(process):
-    lists = Path(f"/proc/{process.pid}/task").glob("*/children")
-    return [int(pid) for listed in lists for pid in listed.read_text().split()]
+from tests.api.support import children_of, demo_process, free_address, read_until
 
 
 @pytest.mark.system
@@ -136,3 +133,24 @@ def test_no_question_about_any_epoch_ends_a_process(demo_url):
         statuses = {path: http.get(path).status_code for path in paths}
         assert {path: status for path, status in statuses.items() if status >= 500} == {}
         assert client.get("frames/1/10")["state"] == "included"
+
+
+@pytest.mark.system
+def test_a_kept_demo_can_be_audited_and_exported_after_it_has_stopped(tmp_path):
+    def run(*arguments):
+        command = [sys.executable, "-m", "beamloop", *arguments, tmp_path / "kept/cluster.toml"]
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=True).stdout
+
+    address = free_address()
+    with demo_process(tmp_path, address.split(":")[1], "--no-tour", "--out", tmp_path / "kept") as demo:
+        read_until(demo, "Dashboard")
+        with beamloop.connect(address) as client:
+            assert any(result.remote.indexed > 20 for result in client.watch())
+            client.wait_for_move(client.steer(jet_um=BEAM_UM))
+            final = next(result for result in client.follow(0) if result.state == "final")
+        demo.terminate()
+        assert "data is kept" in demo.communicate(timeout=120)[0]
+    assert "agree with the stored records" in run("audit")
+    assert f"Wrote {final.edge.hits:,} hits" in run("export", "--no-pixels", "--epoch", "0")
+    chunks = (tmp_path / "export/epoch_0000.stream").read_text().split("Begin chunk")
+    assert sum("Begin crystal" in chunk for chunk in chunks) == final.remote.indexed > 0

@@ -40,3 +40,11 @@ def test_credentials_in_use_are_never_replaced(tmp_path, capsys):
     assert init(tmp_path) == 1
     assert "exists" in capsys.readouterr().err
     assert (tmp_path / "credentials/node.secret").read_bytes() == secret
+
+
+@pytest.mark.parametrize("option", ["--geom", "--cell"])
+def test_a_broken_file_is_named_before_anything_is_written(tmp_path, capsys, option):
+    (tmp_path / "broken").write_text("junk")
+    assert init(tmp_path / "site", option, tmp_path / "broken") == 1
+    assert "line 1" in capsys.readouterr().err.lower()
+    assert not (tmp_path / "site").exists()

@@ -4,6 +4,7 @@ from importlib.metadata import version
 
 from fastapi import FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
+from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 
 from beamloop.api.dashboard import add_dashboard
@@ -29,6 +30,11 @@ def make_app(services: Services) -> FastAPI:
     @app.exception_handler(BeamloopError)
     async def failed(_: Request, error: BeamloopError) -> Response:
         return problem(400 if isinstance(error, InputError | Refused) else 503, str(error))
+
+    @app.exception_handler(404)
+    async def absent(request: Request, error: HTTPException) -> Response:
+        no_route = f"There is no {request.url.path}. Check the address; /openapi.json lists the routes."
+        return problem(404, error.detail if "route" in request.scope else no_route)
 
     @app.exception_handler(RequestValidationError)
     async def malformed(_: Request, error: RequestValidationError) -> Response:

@@ -220,7 +220,8 @@ class Client:
                     if decision.state == "settled":
                         return
                     if decision.state in ("rejected", "failed"):
-                        raise Refused(decision.failure or decision.reply.reason)
+                        failure = decision.failure and f"The move failed. {decision.failure}"
+                        raise Refused(failure or decision.reply.reason)
             time.sleep(RETRY_PAUSE_S)
         raise Unreachable(
             f"Command {reply.id} has not settled within {timeout_s:g} s. See `beamloop status`."

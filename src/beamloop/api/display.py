@@ -25,7 +25,8 @@ def add_display_routes(routes: Routes, services: Services) -> None:
     async def instrument() -> Response:
         """The frame rate, and the knobs with their limits."""
         knobs = {name: knob.limits for name, knob in cluster.instrument.knobs.items()}
-        return as_json(Instrument(cluster.detector.rate_hz, knobs))
+        manual = [name for name, knob in cluster.instrument.knobs.items() if knob.manual]
+        return as_json(Instrument(cluster.detector.rate_hz, knobs, manual))
 
     @routes.get("/cards", list[Card])
     async def cards(since: Count = 0) -> Response:

@@ -25,6 +25,7 @@ class NodeReport(msgspec.Struct, frozen=True):
 class Instrument(msgspec.Struct, frozen=True):
     rate_hz: float
     knobs: dict[str, tuple[float, float] | None]  # Each one's limits. None for a knob that takes a name.
+    manual: list[str]  # The knobs that a person sets, and confirms.
 
 
 class Card(msgspec.Struct, frozen=True):

@@ -77,7 +77,9 @@ class Feed:
             async with asyncio.timeout(CONFIRM_WITHIN_S):
                 version = -1 if self._alone else await self._read_head()
                 while (result := self.held()) is None or result.version < version:
-                    trouble = "This API process is still waiting for results from the ledger."
+                    trouble = (
+                        "There are no results yet. They need a ledger, and a detector that has been armed."
+                    )
                     await self._changed.wait()
                 return result
         raise Unreachable(trouble)

@@ -50,7 +50,7 @@ class Transport:
 
     def request(self, path: str, body: bytes | None = None) -> Answer:
         """The first answer that is not "unavailable". A request may be sent more than once."""
-        failures = []
+        failures, advice = [], "Check that the cluster runs, and its address."
         for url in list(self._urls):
             try:
                 answer = self._exchange(url, path, body)
@@ -59,11 +59,10 @@ class Transport:
             else:
                 if answer.status < 500:
                     return answer
-                failures.append(f"{url}: {_detail(answer)}")
+                failures.append(f"{url}: {_detail(answer).rstrip('.')}")
+                advice = "Try again, or see which node is in trouble with `beamloop status`."
             self._demote(url)
-        raise Unreachable(
-            f"No answer from beamloop ({'; '.join(failures)}). Check that the cluster runs, and its address."
-        )
+        raise Unreachable(f"No answer from beamloop ({'; '.join(failures)}). {advice}")
 
     def events(self, path: str) -> Iterator[dict[bytes, bytes]]:
         """The fields of each server-sent event from one address, empty for a keep-alive, until it fails."""
@@ -138,7 +137,7 @@ def _detail(answer: Answer) -> str:
     try:
         return msgspec.json.decode(answer.body, type=Problem).detail
     except msgspec.DecodeError:
-        return f"HTTP {answer.status}: {answer.body[:200]!r}"
+        return f"HTTP {answer.status} is not beamloop's answer: {answer.body[:200]!r}. Check the address."
 
 
 def _checked(url: str) -> str:

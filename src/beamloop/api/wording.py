@@ -43,7 +43,10 @@ def headline(result: Result) -> Headline:
         tone = "mixed"
     elif verdict.yield_ == "same" and verdict.resolution != "undecided":
         tone = verdict.resolution
-    title, _, detail = (verdict.headline or tone.capitalize()).replace(";", ":").partition(": ")
+    words = verdict.headline or tone.capitalize()
+    if result.state == "final":  # Waiting will not decide it.
+        words = words.replace("Too early to tell", "Undecided").replace("still open", "undecided")
+    title, _, detail = words.replace(";", ":").partition(": ")
     return Headline(tone, title, detail)
 
 

@@ -3,16 +3,17 @@
 import asyncio
 import shutil
 import signal
-import tempfile
+import sys
 import threading
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, closing, suppress
 from pathlib import Path
 
 import uvloop
 from rich.console import Console
 
-from beamloop.api.client import connect
+from beamloop.api.client import Client, connect
 from beamloop.cli._live import LiveView
+from beamloop.cli._options import cluster_folder
 from beamloop.errors import Unreachable
 from beamloop.sim.demo import TOUR, demo_scenario, simulated_beamline
 
@@ -22,11 +23,12 @@ VERDICT_PATIENCE_S = 12.0
 READING_TIME_S = 4.0
 
 
-def run_demo(port: int, seconds: float, tour: bool) -> None:
+def run_demo(port: int, seconds: float, tour: bool, out: Path | None) -> None:
     console = Console(highlight=False, markup=False, soft_wrap=True)
-    with tempfile.TemporaryDirectory(prefix="beamloop-demo-") as folder, suppress(asyncio.CancelledError):
-        uvloop.run(_demo(console, Path(folder), port, seconds, tour))
-    console.print("Every process has stopped, and the demo's data is deleted.")
+    with cluster_folder(out, "demo") as folder, suppress(asyncio.CancelledError):
+        uvloop.run(_demo(console, folder, port, seconds, tour))
+    fate = f"kept. Try: beamloop export {out / 'cluster.toml'}" if out else "deleted."
+    console.print(f"Every process has stopped, and the demo's data is {fate}")
 
 
 async def _demo(console: Console, folder: Path, port: int, seconds: float, tour: bool) -> None:
@@ -39,10 +41,14 @@ async def _demo(console: Console, folder: Path, port: int, seconds: float, tour:
     async with AsyncExitStack() as running:
         with console.status("Starting") as status:
             url = await running.enter_async_context(simulated_beamline(scenario, folder, port, status.update))
+            client = running.enter_context(connect(url))
+            await asyncio.to_thread(_wait_for_frames, client)
+        command = shutil.which("beamloop", path=Path(sys.executable).parent) or "beamloop"
         console.print(
-            f"Dashboard: {url}\nSteer: beamloop steer jet_um=12 --url {url}\nCtrl-C stops everything."
+            f"Dashboard: {url}\nSteer: {command} steer jet_um=12 --url {url}\n"
+            f"Export: {command} export {folder / 'cluster.toml'}\nCtrl-C stops everything."
         )
-        view = LiveView(running.enter_context(connect(url)), console)
+        view = LiveView(client, console)
         if tour:
             threading.Thread(target=_tour, args=(url, view), daemon=True).start()
         showing = asyncio.create_task(asyncio.to_thread(view.show, seconds))
@@ -57,6 +63,12 @@ async def _demo(console: Console, folder: Path, port: int, seconds: float, tour:
         finally:
             view.done.set()
             await showing
+
+
+def _wait_for_frames(client: Client) -> None:
+    """So that the first thing on show is not a stale result."""
+    with closing(client.watch(FIRST_LOOK_S)) as results:
+        any(not result.edge.stale for result in results)
 
 
 def _tour(url: str, view: LiveView) -> None:

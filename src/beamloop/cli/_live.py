@@ -10,7 +10,7 @@ from rich.live import Live
 
 from beamloop.api.client import Client
 from beamloop.api.wording import headline
-from beamloop.cli._render import epoch_table, is_stale, plain, result_line, result_view
+from beamloop.cli._render import EpochTable, is_stale, plain, result_line, result_view
 from beamloop.errors import Unreachable
 from beamloop.model.results import Result
 
@@ -42,7 +42,7 @@ class LiveView:
                 parts += [plain(self.note, "italic")] * bool(self.note)
                 room = min(MAX_EARLIER_EPOCHS, self._console.height - PANEL_LINES - len(result.warnings))
                 if rows := list(epochs.values())[::-1][: max(room, 0)]:
-                    parts.append(epoch_table(rows))
+                    parts.append(EpochTable(rows))
                 live.update(Group(*parts), refresh=True)
                 if self.done.is_set():
                     return

@@ -5,13 +5,15 @@ from collections.abc import Sequence
 
 from msgspec.structs import astuple
 from rich import box
-from rich.console import Console, Group, RenderableType
+from rich.cells import cell_len
+from rich.console import Console, ConsoleOptions, Group, RenderableType, RenderResult
 from rich.panel import Panel
+from rich.segment import Segment
 from rich.table import Table
 from rich.text import Text
 
 from beamloop.api.documents import NodeReport
-from beamloop.api.wording import SYMBOLS, change_text, headline, metrics, percent, setting_text
+from beamloop.api.wording import SYMBOLS, change_text, headline, knob_value, metrics, percent, setting_text
 from beamloop.model.results import Coverage, Result
 
 COLOURS = {
@@ -22,17 +24,22 @@ COLOURS = {
     "undecided": "default",
     "moving": "cyan",
 }
+FIGURES = ("yield", "resol.", "hit rate", "idx rate", "frames")
 
 
 def show(view: RenderableType) -> None:
     console = Console()
     if not console.is_terminal:
         console.width = 140
-    console.print(view)
+    console.print(view, crop=False)
+
+
+def printable(text: str) -> str:
+    return re.sub(r"[\x00-\x1f\x7f-\x9f]", "?", text)
 
 
 def plain(text: str, style: str = "") -> Text:
-    return Text(re.sub(r"[\x00-\x1f\x7f-\x9f]", "?", text), style)
+    return Text(printable(text), style)
 
 
 def result_view(result: Result, against: Result | None) -> RenderableType:
@@ -60,27 +67,42 @@ def result_view(result: Result, against: Result | None) -> RenderableType:
     )
 
 
-def epoch_table(results: Sequence[Result]) -> Table:
-    table = Table(box=box.SIMPLE_HEAD, pad_edge=False, collapse_padding=True, show_edge=False)
-    table.add_column("epoch", justify="right")
-    table.add_column("setting", overflow="fold")
-    for name in ("frames", "yield", "resol.", "hit rate", "idx rate"):
-        table.add_column(name, justify="right", no_wrap=True)
-    table.add_column("verdict", no_wrap=True)
-    table.add_column("state", no_wrap=True)
-    for result in results:
-        tone, title, _ = astuple(headline(result))
-        steady = result.kind == "steady"
-        table.add_row(
-            str(result.epoch),
-            plain(setting_text(result.setting)),
-            f"{result.edge.coverage.included:,}",
-            *(metric.value if steady else "" for metric in metrics(result)),
-            Text(f"{SYMBOLS[tone]} {title}", COLOURS[tone]),
-            "STALE" if is_stale(result) else result.state,
-            style=None if steady else "dim",
-        )
-    return table
+class EpochTable:
+    """Padded by hand, since rich's own table takes a second over the epochs of a whole shift."""
+
+    def __init__(self, results: Sequence[Result]) -> None:
+        self._results = results
+
+    def __rich_console__(self, console: Console, options: ConsoleOptions) -> RenderResult:
+        knobs = list(dict.fromkeys(knob for result in self._results for knob in result.setting))
+        rows = [["epoch", *map(printable, knobs), *FIGURES, "verdict", "state"]]
+        rows += [_epoch_cells(result, knobs) for result in self._results]
+        widths = {place: max(map(cell_len, column)) for place, column in enumerate(zip(*rows, strict=True))}
+        verdict = len(widths) - 2
+        for place in range(verdict - 1, verdict - 4, -1):  # A narrow terminal loses the lesser figures first.
+            if sum(widths.values()) + 2 * (len(widths) - 1) > options.max_width:
+                del widths[place]
+        looks = [
+            "bold",
+            *(COLOURS[headline(it).tone] if it.kind == "steady" else "dim" for it in self._results),
+        ]
+        for cells, look in zip(rows, looks, strict=True):
+            gaps = {place: " " * (width - cell_len(cells[place])) for place, width in widths.items()}
+            padded = (gap + cells[at] if at < verdict else cells[at] + gap for at, gap in gaps.items())
+            yield Segment("  ".join(padded).rstrip(), console.get_style(look))
+            yield Segment.line()
+
+
+def _epoch_cells(result: Result, knobs: list[str]) -> list[str]:
+    tone, title, _ = astuple(headline(result))
+    return [
+        str(result.epoch),
+        *(printable(knob_value(result.setting.get(knob))) for knob in knobs),
+        *(metric.value if result.kind == "steady" else "" for metric in metrics(result)),
+        f"{result.edge.coverage.included:,}",
+        f"{SYMBOLS[tone]} {title}",
+        "STALE" if is_stale(result) else result.state,
+    ]
 
 
 def result_line(result: Result) -> Text:
@@ -130,7 +152,8 @@ def _coverage_table(result: Result) -> Table:
     table.add_row(
         " refined",
         _counts(remote.coverage),
-        f"{remote.indexed:,} indexed, {remote.hits_pending:,} pending, {remote.hits_shed:,} shed",
+        f"{remote.indexed:,} of {remote.hits_refined:,} hits indexed, "
+        f"{remote.hits_pending:,} pending, {remote.hits_shed:,} shed",
     )
     return table
 

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from beamloop.cli._options import Out
 from beamloop.config.api import DEFAULT_PORT
 
 
@@ -14,8 +15,9 @@ def demo(
         int, typer.Option(min=1, max=65534, help="The API's port. It takes the next too.")
     ] = DEFAULT_PORT,
     tour: Annotated[bool, typer.Option(help="Make a few changes, until somebody else steers.")] = True,
+    out: Out = None,
 ) -> None:
     """Start a cluster sized to this machine, with a simulated beamline, and show live verdicts."""
     from beamloop.cli._demo import run_demo
 
-    run_demo(port, math.inf if seconds is None else seconds, tour)
+    run_demo(port, math.inf if seconds is None else seconds, tour, out)

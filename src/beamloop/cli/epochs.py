@@ -20,6 +20,6 @@ def epochs(
     if as_json:
         print_json(results)
     else:
-        from beamloop.cli._render import epoch_table, show
+        from beamloop.cli._render import EpochTable, show
 
-        show(epoch_table(results))
+        show(EpochTable(results))

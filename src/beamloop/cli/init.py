@@ -28,6 +28,8 @@ def init(
     from beamloop.deploy.starter import Machines, starter_file
     from beamloop.errors import InputError
     from beamloop.net.credentials import make_credentials
+    from beamloop.science.cell import read_cell
+    from beamloop.science.geometry import read_geometry
 
     cluster_file, inputs = folder / "cluster.toml", {"detector.geom": geom, "sample.cell": cell}
     for path in (cluster_file, folder / "credentials"):
@@ -37,6 +39,10 @@ def init(
         raise InputError(
             "Other machines cannot reach edge nodes on loopback. Name the edge machines with --edge."
         )
+    if geom:
+        read_geometry(geom)
+    if cell:
+        read_cell(cell)
     names = [source.name if source else default for default, source in inputs.items()]
     machines = Machines(*(list(dict.fromkeys(hosts or ())) for hosts in (edge, control, centre, worker)))
     try:

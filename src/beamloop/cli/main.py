@@ -1,26 +1,37 @@
 """The `beamloop` command.
 
-A module `cli/NAME.py` with a function `NAME` is the command `beamloop NAME`; modules that begin with an
+Each name in `GROUPS` is the function `NAME` of the module `cli/NAME.py`; modules that begin with an
 underscore are helpers. Only the module that was asked for is imported. `--help` imports them all, so each
 keeps its heavy imports inside its function.
 """
 
-import pkgutil
 import sys
 from importlib import import_module
-from pathlib import Path
+from typing import Annotated
 
 import typer
 
 from beamloop.errors import BeamloopError
 
+GROUPS = {
+    "To try it": ("demo", "replay", "index"),
+    "During a shift": ("status", "watch", "steer", "epochs", "compare", "export", "audit"),
+    "To run a beamline": ("init", "calibrate", "up", "node", "gateway", "pv"),
+    "To test it": ("drill", "simulate"),
+}
 
-def command_names() -> list[str]:
-    modules = pkgutil.iter_modules([str(Path(__file__).parent)])
-    return [module.name for module in modules if module.name != "main" and not module.name.startswith("_")]
+
+def _print_version(asked: bool) -> None:
+    if asked:
+        from importlib.metadata import version
+
+        print(f"beamloop {version('beamloop')}")
+        raise typer.Exit
 
 
-def beamloop() -> None:
+def beamloop(
+    _: Annotated[bool, typer.Option("--version", callback=_print_version, help="Show the version.")] = False,
+) -> None:
     """Save every frame's reduced record, and say within seconds whether a change of setting helped."""
 
 
@@ -30,9 +41,9 @@ def main(arguments: list[str] | None = None) -> None:
     app = typer.Typer(
         callback=beamloop, no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False
     )
-    names = command_names()
-    for name in [name for name in names if name in arguments[:1]] or names:
-        app.command(name)(getattr(import_module(f"beamloop.cli.{name}"), name))
+    groups = {name: title for title, names in GROUPS.items() for name in names}
+    for name in [name for name in groups if name in arguments[:1]] or groups:
+        app.command(name, rich_help_panel=groups[name])(getattr(import_module(f"beamloop.cli.{name}"), name))
     try:
         app(arguments, prog_name="beamloop")
     except* BeamloopError as errors:

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from beamloop.cli._options import Json, print_json
+from beamloop.cli._options import Json, Out, cluster_folder, print_json
 
 if TYPE_CHECKING:
     from beamloop.adapters.replay.report import FrameReport
@@ -24,12 +24,10 @@ def replay(
     mask: Annotated[Path | None, typer.Option(help="An .npy that is true for bad pixels.")] = None,
     min_peaks: Annotated[int, typer.Option(help="A frame with this many peaks is a hit.")] = 12,
     lone_pixels: Annotated[bool, typer.Option("--lone-pixels", help="One pixel can be a peak.")] = False,
-    out: Annotated[Path | None, typer.Option(help="Keep the cluster's files in this new folder.")] = None,
+    out: Out = None,
     as_json: Json = False,
 ) -> None:
     """Send recorded frames through a whole cluster on this machine, and show what became of them."""
-    import tempfile
-
     from rich.console import Console
 
     from beamloop.adapters.replay import run, setup
@@ -37,7 +35,6 @@ def replay(
     from beamloop.config.detector import Thresholds
     from beamloop.config.file import read_cluster
     from beamloop.deploy.process import run_process
-    from beamloop.errors import InputError
 
     thresholds = Thresholds(min_peaks, min(0.05, min_peaks / 4), lone_pixels)
     request = setup.Request(files, cell, geom, distance_mm, photon_ev, calibration, mask, thresholds)
@@ -46,14 +43,7 @@ def replay(
     async def play() -> None:
         results.append(await run.replay(cluster_file, opened, status.update))
 
-    with tempfile.TemporaryDirectory(prefix="beamloop-replay-") as scratch:
-        folder = out or Path(scratch)
-        try:
-            folder.mkdir(parents=True, exist_ok=True)
-        except OSError as error:
-            raise InputError(f"Cannot make {folder}: {error.strerror}. Choose another folder.") from None
-        if (folder / "cluster.toml").exists():
-            raise InputError(f"{folder} holds a cluster already. Choose a new folder.")
+    with cluster_folder(out, "replay") as folder:
         with Console(stderr=True).status("Reading the files' headers") as status:
             cluster_file, opened = setup.prepare(request, folder)
             run_process("replay", play)

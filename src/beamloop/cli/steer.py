@@ -2,13 +2,21 @@
 
 import re
 import sys
+import time
+from contextlib import suppress
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from beamloop.api.documents import Instrument
 from beamloop.cli._options import Json, Url, print_json
-from beamloop.errors import InputError
+from beamloop.config.instrument import REDUCTION_KNOBS
+from beamloop.errors import InputError, Unreachable
+
+if TYPE_CHECKING:
+    from beamloop.api.client import Client
+    from beamloop.model.commands import Reply
 
 EXIT_CODES = {"accepted": 0, "rejected": 1, "unknown": 3}
 
@@ -31,7 +39,7 @@ def steer(
     confirm: Annotated[bool, typer.Option("--confirm", help="Say that a manual knob has been set.")] = False,
     wait: Annotated[float, typer.Option(min=0, help="Wait up to this many seconds for the verdict.")] = 0,
 ) -> None:
-    """Move one or more knobs. Exits with 0 if accepted, 1 if rejected and 3 if the outcome is unknown."""
+    """Move one or more knobs. Exits with 0 if accepted, 1 if rejected or failed, and 3 if the outcome is unknown."""
     from beamloop.api.client import connect
 
     targets, steps = parse_moves(moves or [])
@@ -55,16 +63,38 @@ def steer(
                 f"To find out without moving twice, repeat this with: --id {reply.id} --epoch {epoch}",
                 file=sys.stderr,
             )
-        if wait and reply.status == "accepted":
-            from beamloop.cli._render import result_view, show
-
-            result = client.wait_for_verdict(timeout_s=wait)
-            against = result.verdict.against
-            if as_json:
-                print_json(result)
-            else:
-                show(result_view(result, None if against is None else client.epoch(against)))
+        if reply.status == "accepted":
+            if (targets or steps) and not as_json:
+                _ask_for_hands(client, {*targets, *steps})
+            if targets.keys() & REDUCTION_KNOBS:  # Only the edge nodes can tell whether a file is usable.
+                client.wait_for_move(reply)
+            if wait:
+                _show_verdict(client, reply if targets or steps else None, wait, as_json)
     raise typer.Exit(EXIT_CODES[reply.status])
+
+
+def _ask_for_hands(client: "Client", knobs: set[str]) -> None:
+    with suppress(Unreachable):
+        if manual := knobs.intersection(client.get("instrument", Instrument).manual):
+            print(f"Now set {' and '.join(sorted(manual))} by hand, then run: beamloop steer --confirm")
+
+
+def _show_verdict(client: "Client", move: "Reply | None", wait_s: float, as_json: bool) -> None:
+    """If the move outlasts the wait, this shows the transition: the command stands, and must not be repeated."""
+    from beamloop.cli._render import result_view, show
+
+    deadline_s = time.monotonic() + wait_s
+    try:
+        if move:
+            client.wait_for_move(move, wait_s)
+        result = client.wait_for_verdict(timeout_s=deadline_s - time.monotonic())
+    except Unreachable:
+        result = client.current()
+    against = result.verdict.against
+    if as_json:
+        print_json(result)
+    else:
+        show(result_view(result, None if against is None else client.epoch(against)))
 
 
 def parse_moves(moves: list[str]) -> tuple[dict[str, float | str], dict[str, float]]:
@@ -76,12 +106,10 @@ def parse_moves(moves: list[str]) -> tuple[dict[str, float | str], dict[str, flo
         knob, sign, text = match.groups()
         if knob in targets or knob in steps:
             raise InputError(f"{knob} is given twice. Give each knob once.")
-        try:
+        value: float | str = text
+        # Only the cluster knows which knobs take a name. It rejects the others with a reason.
+        with suppress(ValueError):
             value = text if knob == "sample" and not sign else float(text)
-        except ValueError:
-            value = (
-                text  # Only the cluster knows which knobs take a name. It rejects the others with a reason.
-            )
         if not sign:
             targets[knob] = value
         elif isinstance(value, str):

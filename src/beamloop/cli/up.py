@@ -11,19 +11,32 @@ def up(
     machine: Annotated[
         str | None, typer.Option(help="This machine's name in the file, if not its own.")
     ] = None,
+    gateway: Annotated[
+        str | None,
+        typer.Option(
+            metavar="'HOST [OPTIONS]'", help="Also keep `beamloop gateway` running, with these arguments."
+        ),
+    ] = None,
 ) -> None:
     """Start this machine's nodes, and start again any that ends. Ctrl-C stops them all."""
     import asyncio
+    import sys
 
+    from beamloop.config.cluster import machine_of
     from beamloop.deploy.machine import nodes_on
     from beamloop.deploy.process import run_process
     from beamloop.deploy.supervisor import Supervisor
 
+    supervisor = Supervisor(cluster_file)
+    nodes = nodes_on(supervisor.cluster, machine)
+
     async def supervise() -> None:
-        async with Supervisor(cluster_file) as supervisor:
-            nodes = nodes_on(supervisor.cluster, machine)
+        async with supervisor:
             print(f"Starting {', '.join(node.name for node in nodes)}. Logs: {supervisor.logs}", flush=True)
             supervisor.start_all(nodes)
+            if gateway:
+                arguments = [*gateway.split(), str(supervisor.cluster_file)]
+                supervisor.start("gateway", [sys.executable, "-m", "beamloop", "gateway", *arguments])
             # Other machines may come up much later, and these nodes wait for them.
             await supervisor.wait_ready(timeout_s=float("inf"), progress=say_waiting, with_results=False)
             print("Ready. Ctrl-C stops every node.", flush=True)
@@ -36,4 +49,5 @@ def up(
             said[:] = names
             print(f"Waiting for {', '.join(names)}", flush=True)
 
-    run_process("up", supervise)
+    # A second `up` would take the answers of the first one's nodes for its own.
+    run_process("up", supervise, supervisor.logs.with_name(f".up-{machine_of(nodes[0])}"))

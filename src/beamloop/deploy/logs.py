@@ -4,6 +4,8 @@ import datetime
 import json
 import logging
 
+from beamloop.errors import InputError
+
 _STANDARD = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime", "color_message"}
 
 
@@ -29,6 +31,10 @@ class _JsonLines(logging.Formatter):
 
 
 def log_as_json(node: str, level: str = "INFO") -> None:
+    if level not in logging.getLevelNamesMapping():
+        raise InputError(
+            f"There is no log level {level!r}. Set BEAMLOOP_LOG to debug, info, warning or error."
+        )
     handler = logging.StreamHandler()
     handler.setFormatter(_JsonLines(node))
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)

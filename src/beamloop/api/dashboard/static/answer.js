@@ -39,7 +39,7 @@ export function showAnswer({ result, headline }, against) {
     setText(id, `${count(included)} of ${count(captured)}`);
   }
   setText("counted-note", `${count(edge.hits)} hits · ${count(edge.missing)} frames missing`);
-  setText("refined-note", `${count(remote.indexed)} indexed · ${count(remote.hits_pending)} pending · ${count(remote.hits_shed)} shed`);
+  setText("refined-note", `${count(remote.indexed)} of ${count(remote.hits_refined)} hits indexed · ${count(remote.hits_pending)} pending · ${count(remote.hits_shed)} shed`);
 }
 
 export function changeText(before, after) {

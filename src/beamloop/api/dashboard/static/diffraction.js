@@ -83,9 +83,12 @@ function showPlots({ powder, peakogram, radial, cell }) {
   const layout = { grid: { rows: 2, columns: 3, pattern: "independent", ygap: 0.42 }, bargap: 0 };
   const traces = Object.entries(cell).map(([name, histogram], place) => {
     const suffix = place ? place + 1 : "";
-    layout[`xaxis${suffix}`] = axis(CELL_NAMES[name], { nticks: 3, tickangle: 0, tickfont: { size: 0.7 * rem() } });
+    const trace = bars(histogram);
+    // Two ticks give the width of the distribution. Left to itself, plotly draws one in so small a plot.
+    const tickvals = [0.2, 0.8].map((part) => trace.x[Math.floor(part * trace.x.length)]);
+    layout[`xaxis${suffix}`] = axis(CELL_NAMES[name], { tickvals, tickformat: ".1f", tickangle: 0, tickfont: { size: 0.7 * rem() } });
     layout[`yaxis${suffix}`] = { visible: false, fixedrange: true };
-    return { ...bars(histogram), xaxis: `x${suffix}`, yaxis: `y${suffix}` };
+    return { ...trace, xaxis: `x${suffix}`, yaxis: `y${suffix}` };
   });
   draw(byId("cell"), traces, layout);
 }

@@ -53,8 +53,8 @@ function cells({ result, headline }, knobs, isBest) {
 export function showBest(best, current) {
   const elsewhere = best && current && settingText(best.setting) !== settingText(current.setting);
   const figures = METRICS.slice(0, 2).filter(({ of }) => best && of(best)).map(({ of, text }) => text(of(best).value));
-  const there = () => `★ Best yield: ${figures.join(" at ")}, in epoch ${best.epoch} (${settingText(best.setting)})`;
-  setText("best", elsewhere ? there() : best ? "★ This setting has the best yield so far." : "");
+  const there = () => `★ Best: ${figures.join(" at ")}, in epoch ${best.epoch} (${settingText(best.setting)})`;
+  setText("best", elsewhere ? there() : best ? "★ This is the best setting so far." : "");
   Object.assign(byId("use-best"), { hidden: !elsewhere, onclick: () => propose(best) });
 }
 
