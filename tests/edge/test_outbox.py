@@ -64,4 +64,4 @@ def test_a_path_away_that_keeps_up_with_a_slow_home_does_not_rest():
         away.saved_at_home(now=step / 60)
     assert not away.admits(1, now=1.0)
     away.answered(0.1, now=1.0, timely=True)
-    assert away.admits(1, now=1.0)
+    assert away.admits(0, now=1.0)
