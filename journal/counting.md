@@ -97,3 +97,11 @@ been added meanwhile. The pause is the number of nodes in milliseconds, so a sma
 At 60% hits the same cluster took 0.58 to 0.68 cores, over the target of half a core. That is 21,000 hits a second, each
 screened and sent for indexing. The cost is then per peak: scattering vectors are worked out twice, once to screen and
 once to send. Keeping them would double the peak cache, and we have not tried it.
+
+## After a loss beyond the promise
+
+Two wrong answers were once only noted in the manual. A frame was listed as lost although a duplicate survived, because an
+entry remembers only its winning record. And an outcome that lost both copies stayed counted, while no export could
+show it. Keeping every origin in the entry would cost memory for each frame of every shift, for an event that should
+never happen. Counting again from nothing would forget which frames were lost. So the ledger reads the logs once more in
+the background, and changes only the entries concerned.

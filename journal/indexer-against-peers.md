@@ -44,7 +44,9 @@ five peaks; allowing crystals of five gained it, and 0 of 3,000 random lists of 
 On three fresh seeds of 300 patterns a cell, the first five cells gave 4,499 of 4,500, and C2221 gave 839 of 900. That
 cell is within 3% of hexagonal. In the misses that were looked at, the lattice was right and its axes were labelled in
 another of the three ways. Refitting under each labelling, in place of picking one after the fit, had raised it from 92 to
-95 of 100. In the same runs 0 of 10,800 lists without a lattice were accepted, at 0.7 to 1.3 ms each.
+95 of 100. In a later draw of 300, all 11 misses had the right lattice, and were crystals whose own b/a lay within 1.1% of
+hexagonal, nearer to it than the given cell. Only a tighter restraint on symmetry could tell some of those apart, and
+real geometry errors need the present one, so that was not tried. In the first runs 0 of 10,800 lists without a lattice were accepted, at 0.7 to 1.3 ms each.
 
 These patterns are our own, with Gaussian errors and evenly spread spurious peaks, which is close to what the fit assumes.
 The real frames are the better evidence.

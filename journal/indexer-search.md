@@ -46,6 +46,11 @@ It was wrong to think that this was enough. The factor assumes independent, even
 The last row is still weak. Thaumatin's lattice holds vectors of 82 and 150 A, so it shares a sublattice with those cells,
 and the peaks that fit really do lie on it. An unrelated cell (67, 72, 94 A) gives 0 of 200.
 
+What helped later was to look at the peaks that such a fit leaves over. Spurious peaks know nothing of the fitted lattice,
+but a foreign crystal's other peaks still fit the two vectors that the cells share. Refusing those frames took the
+foreign crystals accepted from 6, 1 and 66 of 300 (another draw) to 1, 0 and 9. It changed no answer on CPV, LD91, 1,200 weak
+patterns, or 1,800 crystals among up to 40 spurious peaks.
+
 The first test for a shared sublattice counted every peak that missed the third vector. It threw out thaumatin frame
 0007, where 1,625 of 1,648 peaks fit: that crystal is mosaic, and misses its long axis by 0.21 turns r.m.s. Now only peaks
 outside the crystal count. The same frame then showed a second crystal of 17 stragglers. Recognising such echoes by

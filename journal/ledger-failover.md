@@ -52,3 +52,11 @@ the verdicts.
 
 An entry remembers only the batch that won. If a frame was also stored in another batch that survives, it is reported
 lost although it is not. `beamloop audit` counts it as stored.
+
+## When nobody remembers what was published
+
+With the store and every ledger lost, the floor is gone. If an edge node was also down or emptied, its batches had one
+report, and the new ledger published lower counts until repair had copied them. Waiting for that repair would make
+every restart of SQLite wait as well, since a restarted store cannot be told from a rolled-back one. So after a store has
+been restored, a ledger reads all edge nodes but one, and counts what stays on one copy for 0.15 s. Those are true frames
+that repair would have made count anyway.

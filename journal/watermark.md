@@ -78,3 +78,21 @@ They end the epoch only if it is younger than they may be, so a stall in a long 
 Readbacks whose lag varies arrive out of order. One that still showed the move, just after it had settled, was taken for a
 change by hand, and cost a second epoch. No check failed, since no frame was misplaced; it showed only in the trace of another
 seed. A reading that may be older than the rest can vouch for nothing either, so it is now ignored.
+
+## A restart while a rest is being confirmed
+
+One seed put 0.38 s of settled frames in a transition. A motor had stopped off its target, the watermark was waiting out
+the 0.25 s that confirm such a rest, and the detector restarted: the old run had to end, and took those frames with it.
+The checker could have been told to excuse restarts. But the readbacks do vouch for these frames a moment later, so the
+new series now waits for that moment, and gateways hold its frames as they do whenever a run is not yet known.
+
+The same work showed that late readbacks from before a change by hand could pass for a rest. They opened a steady epoch
+without frames at the old setting, in most of 20 seeds at a declared lag of 0.4 s. They are now ignored for one lag.
+
+## Reduction versions
+
+Versions were first counted up by steering, with 0 for "the cluster file". Editing a mask and restarting then mixed two
+settings in one epoch. Pinning a digest to each number in the store would leave a node unable to label its rows while the
+store is down. So the version is now part of the digest of what the node really loaded. A row's label needs no agreement,
+and the agent only has to follow the nodes. The row has 16 bits for it. The agent compares all 64, so a collision, one
+edit in 65,536, still opens an epoch, and mixes only the rows made while the nodes restart.

@@ -171,7 +171,8 @@ def test_every_image_counts_once_however_the_messages_come(messages, counts):
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_a_backlog_of_several_series_is_counted_whole_though_one_receiver_lags(seed):
+@pytest.mark.parametrize("numbers", [(1, 2, 3), (7, 1, 2)], ids=["rising", "rebooted"])
+def test_a_backlog_of_several_series_is_counted_whole_though_one_receiver_lags(seed, numbers):
     beamline, random = Beamline(), np.random.default_rng(seed)
     sockets = [deque(), deque()]
 
@@ -182,8 +183,8 @@ def test_a_backlog_of_several_series_is_counted_whole_though_one_receiver_lags(s
     beamline.sources = [partial(fetch, sockets[0], 0.001), partial(fetch, sockets[1], 0.1)]
 
     async def story():
-        for series in 1, 2, 3:
-            for message in start(series), *frames(*range(series + 1), series=series), end(series):
+        for count, series in enumerate(numbers, 2):
+            for message in start(series), *frames(*range(count), series=series), end(series):
                 sockets[int(random.random() < 0.6)].append(message)
         assert await beamline.counts_when_final() == [[2, 2], [3, 3], [4, 4]]
 

@@ -85,18 +85,19 @@ def test_series_of_three_pixel_types_and_the_recorded_images_need_no_restart(tmp
         )
         return random.poisson(0.5 + spots).astype(dtype)
 
-    # Series numbers rise, as a detector's do. The recorded ones are 1.
-    recorded = ["lz4_8bit_000001", "bslz4_16bit_000001", "bslz4_16bit_000011"]
-    messages = [(shared / f"data/stream2/{name}.cbor").read_bytes() for name in recorded]
+    messages = []
     for series, (dtype, encoding) in enumerate([("u2", "bslz4"), ("u4", "bslz4"), ("u1", None)], 5):
         messages.append(start(series, incident_energy=PHOTON_EV))
         messages += [image(number, crystal(dtype), series=series, encoding=encoding) for number in range(2)]
         messages.append(end(series))
+    # These are of series 1, as after a reboot of the detector.
+    recorded = ["lz4_8bit_000001", "bslz4_16bit_000001", "bslz4_16bit_000011"]
+    messages += [(shared / f"data/stream2/{name}.cbor").read_bytes() for name in recorded]
     addresses = free_addresses()
     with zmq.Context() as context, context.socket(zmq.PUSH) as detector:
         detector.linger = 0
         detector.bind(f"tcp://{(stream := next(addresses))}")
-        expected = [[1, 1, 0]] * 2 + [[2, 2, 2]] * 3
+        expected = [[2, 2, 2]] * 3 + [[1, 1, 0]] * 2
         run_with_gateway(
             tmp_path,
             geometry,

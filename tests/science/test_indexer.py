@@ -98,6 +98,23 @@ def test_a_crystal_of_another_cell_is_not_indexed():
     assert sum(bool(indexer.index(patterns.crystal(random, other, n)[0])) for n in range(15, 215, 2)) < 2
 
 
+def test_a_crystal_that_shares_two_vectors_with_the_cell_is_rarely_indexed():
+    indexer, random = (
+        Indexer(Cell.from_space_group((150, 80, 120, 90, 110, 90), "C2")),
+        np.random.default_rng(12),
+    )
+    thaumatin = Cell(58, 58, 150)
+    assert sum(bool(indexer.index(patterns.crystal(random, thaumatin, n)[0])) for n in range(15, 215)) < 10
+
+
+@pytest.mark.parametrize("kind", patterns.LATTICE_FREE)
+def test_a_crystal_among_more_spurious_peaks_than_its_own_is_kept(kind):
+    indexer, random = Indexer(LYSOZYME), np.random.default_rng(13)
+    for _ in range(30):
+        q, truth = patterns.crystal(random, LYSOZYME, 30)
+        assert is_correct(indexer.index(np.concatenate([q, kind(random, 35)]))[0].basis, [truth])
+
+
 def test_a_crystal_of_another_cell_is_told_from_peaks_without_a_lattice():
     indexer, random = Indexer(LYSOZYME), np.random.default_rng(10)
     other = Cell(67, 72, 94)

@@ -121,8 +121,13 @@ class _Entry:
     run: int | None = None
     ended: bool = False
     received: int = 0
+    reboots: int = 0  # How often the detector's series numbers had begun again before it.
     reviewed: tuple[float, int, int] | None = None  # When, and the counts of captured and received then.
     warnings: dict[str, str] = field(default_factory=dict)
+
+    @property
+    def number(self) -> int:
+        return int(self.arming.key.rpartition("/")[2])
 
 
 @dataclass
@@ -155,8 +160,10 @@ class SeriesBook:
         if report.drained:
             progress.drained_at = now
         for sighting in report.sightings:
-            progress.reached = self._note(sighting, now)
-            ids.append(progress.reached.arming.id)
+            entry = self._note(sighting, now)
+            self._place(entry, progress.reached, bool(sighting.start))
+            progress.reached = entry
+            ids.append(entry.arming.id)
         ready = {
             entry.arming.id: (entry.run, entry.arming.photon_ev)
             for entry in self._entries
@@ -220,14 +227,22 @@ class SeriesBook:
     def _add(self, arming: Arming, now: float) -> _Entry:
         lateness = Lateness(self._allowed_s, midway=math.isinf(now) or arming.first_frame > 0)
         self._entries.append(entry := _Entry(arming, lateness, now, now, arming.first_frame))
-        # A quick receiver may have seen a later series first.
-        self._entries[self._listed :] = sorted(
-            self._entries[self._listed :], key=lambda it: int(it.arming.key.rpartition("/")[2])
-        )
+        entry.reboots = self._entries[self._listed - 1].reboots if self._listed else 0
         if len(self._entries) > MAX_SERIES:
             del self._entries[0]
             self._listed = max(self._listed - 1, 0)
         return entry
+
+    def _place(self, entry: _Entry, before: _Entry | None, started: bool) -> None:
+        """A quick receiver may have seen a later series first. But in one socket, only a reboot lowers the number."""
+        if entry is not before and entry in self._entries[self._listed :]:
+            if before is not None:
+                straggler = entry.number == before.number - 1 and not started
+                rebooted = entry.number <= before.number and not straggler
+                entry.reboots = max(entry.reboots, before.reboots + rebooted)
+            self._entries[self._listed :] = sorted(
+                self._entries[self._listed :], key=lambda it: (it.reboots, it.number)
+            )
 
     def _review(self, entry: _Entry, now: float) -> None:
         if entry.reviewed is None:

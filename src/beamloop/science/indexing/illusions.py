@@ -4,6 +4,7 @@ The evidence compares a lattice with peaks that are scattered evenly. These are 
 even in only one or two of a lattice's three dimensions.
 """
 
+import itertools
 import math
 
 import numpy as np
@@ -14,6 +15,22 @@ from beamloop.science.indexing.search import MIN_PEAKS
 from beamloop.science.jit import kernel
 
 Mask = npt.NDArray[np.bool_]
+
+# Short vectors of a lattice, one in each direction.
+_STEPS = np.array(
+    [step for step in itertools.product(range(-2, 3), repeat=3) if step > (0, 0, 0) and math.gcd(*step) == 1]
+)
+
+
+def is_part_of_another_lattice(left_over: Floats, basis: Floats) -> bool:
+    """Whether two vectors of this lattice also fit the peaks that no crystal explains.
+
+    Spurious peaks and other crystals know nothing of them. So all the peaks are one crystal's, which has another cell.
+    """
+    turns = left_over @ (_STEPS @ basis).T
+    telling = abs(turns) > 0.5  # A streak fits every vector that lies across it.
+    counts, sums = telling.sum(axis=0), (np.cos(2 * np.pi * turns) * telling).sum(axis=0)
+    return bool(((sums > 0.5 * counts) & (sums > 3.5 * np.sqrt(counts / 2))).sum() >= 2)
 
 
 @kernel()

@@ -13,7 +13,7 @@ from beamloop.errors import InputError
 from beamloop.science.cell import Cell, cell_parameters
 from beamloop.science.indexing.algebra import Floats
 from beamloop.science.indexing.fit import fit
-from beamloop.science.indexing.illusions import is_illusion
+from beamloop.science.indexing.illusions import is_illusion, is_part_of_another_lattice
 from beamloop.science.indexing.lattice import Lattice
 from beamloop.science.indexing.search import MIN_PEAKS, propose
 from beamloop.science.indexing.survey import is_periodic
@@ -24,6 +24,7 @@ MAX_CRYSTALS = 6
 MAX_PEAKS = 4000  # Beyond these, the ones at the highest resolution are ignored.
 MIN_EVIDENCE = 7.0
 _ECHO_RADIANS = 0.05
+_LEAST_LEFT_OVER = 7  # Fewer unexplained peaks cannot show that they belong to the same crystal.
 _MAX_Q = 2.5  # In 1/angstrom. No detector reaches it.
 
 
@@ -79,6 +80,10 @@ class Indexer:
                 basis = self._lattice.to_conventional @ solution.basis
                 crystals.append(Crystal(basis, resolution_a(lengths[peaks]), peaks))
             found.append(solution.basis)
+        if len(left) >= max(_LEAST_LEFT_OVER, sum(len(it.peaks) for it in crystals) / 3) and any(
+            is_part_of_another_lattice(vectors[left], basis) for basis in found[:1]
+        ):
+            return []
         return sorted(crystals, key=lambda crystal: -len(crystal.peaks))
 
     def has_any_lattice(self, q: npt.ArrayLike) -> bool:
