@@ -1,0 +1,93 @@
+"""Shows that the checks can fail: `python -m audit.planted FOLDER` plants breaches in the record of a clean run."""
+
+import json
+import pickle
+import sys
+from pathlib import Path
+
+from audit import check_commands, check_results, check_storage
+from audit.patterns import Patterns
+
+
+def _steady(record):
+    return max(
+        (each for each in record["final"] if each["kind"] == "steady"), key=lambda each: each["edge"]["hits"]
+    )
+
+
+def _last_view(record):
+    return next(
+        view["result"]
+        for view in reversed(record["views"])
+        if view["result"]["epoch"] == _steady(record)["epoch"]
+    )
+
+
+def _acknowledged(record):
+    return next(block for block in record["blocks"] if "acked_t" in block)
+
+
+def _lose_a_copy(record):
+    key = _acknowledged(record)["run"], _acknowledged(record)["frames"][0]
+    record["disks"]["rows"][key] = record["disks"]["hits"][key] = {"edge0"}
+
+
+def _move_unseen(record):
+    result = _steady(record)
+    at = check_results.armings_by_run(record)[result["run"]].time_of(result["first_frame"] + 5)
+    record["moves"].append(record["moves"][-1] | {"began": at, "ended": at + 0.001})
+
+
+def _claim_fresh(record):
+    for view in record["views"]:
+        view["result"]["edge"] |= {"age_s": 0.1, "stale": False}
+
+
+def _flip_a_reply(record):
+    next(each for each in record["tries"] if each["reply"]["status"] == "rejected")["reply"]["status"] = (
+        "accepted"
+    )
+
+
+def _accept_outdated(record):
+    accepted = [
+        each for each in record["decisions"].values() if each and each["reply"]["status"] == "accepted"
+    ]
+    max(accepted, key=lambda each: each["number"])["command"]["epoch"] = 0
+
+
+PLANTS = {
+    check_storage.acknowledged_frames_are_held_twice: _lose_a_copy,
+    check_storage.nothing_is_invented: lambda record: record["disks"]["rows"].update({(999, 0): {"edge0"}}),
+    check_storage.acknowledgements_need_two_nodes: lambda record: _acknowledged(record).update(callbacks=2),
+    check_storage.epochs_tile_each_run: lambda record: _steady(record).update(first_frame=-1),
+    check_storage.final_counts_match_the_disks: lambda record: _steady(record)["edge"].update(missing=-1),
+    check_results.never_backwards: lambda record: _last_view(record)["edge"]["coverage"].update(included=1),
+    check_results.history_is_fixed: lambda record: _last_view(record).update(end_frame=1),
+    check_results.epochs_hold_one_setting: _move_unseen,
+    check_results.runs_are_minted_once: lambda record: record["assignments"].append(
+        ["other", record["final"][-1]["run"]]
+    ),
+    check_results.counts_are_possible: lambda record: record["blocks"].remove(_acknowledged(record)),
+    check_results.age_is_an_upper_bound: _claim_fresh,
+    check_commands.replies_never_change: _flip_a_reply,
+    check_commands.only_current_commands_are_accepted: _accept_outdated,
+    check_commands.moves_happen_once_and_in_order: lambda record: record["told"].append(record["told"][0]),
+}
+
+
+def main(folder):
+    clean = json.loads((folder / "record.json").read_text())
+    clean["disks"] = check_storage.read_disks(folder, Patterns(clean["seed"]))
+    frozen, missed = pickle.dumps(clean), False
+    for check, plant in PLANTS.items():
+        record = pickle.loads(frozen)
+        plant(record)
+        caught = any(check(record)) and not any(check(clean))
+        missed |= not caught
+        print("caught" if caught else "MISSED", check.__name__)
+    return int(missed)
+
+
+if __name__ == "__main__":
+    sys.exit(main(Path(sys.argv[1])))
