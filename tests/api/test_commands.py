@@ -8,14 +8,16 @@ import sys
 from importlib.metadata import version
 
 import pytest
+from msgspec.structs import replace
 from rich.console import Console
 
 from beamloop import cli
 from beamloop.api.wording import headline
-from beamloop.cli._render import FIGURES, EpochTable
+from beamloop.cli._render import FIGURES, EpochTable, result_view
 from beamloop.cli.main import GROUPS, main
 from beamloop.cli.steer import parse_moves
 from beamloop.errors import InputError
+from beamloop.model.results import Interval
 from tests.api.support import free_address, make_result, make_verdict, wait_until
 
 
@@ -96,6 +98,21 @@ def test_the_table_of_epochs_lines_up_and_never_loses_a_verdict(width, kept):
     assert [name for name in FIGURES if name in titles] == list(FIGURES[:kept])
     assert titles.index("verdict") == first.index("? First setting") == second.index("▲ Better")
     assert second.split()[:4] == ["2", "-12.5", "ab", "20.0%"]
+
+
+@pytest.mark.parametrize("width", [80, 120])
+def test_a_verdict_fits_a_narrow_terminal_with_the_interval_of_its_change(width):
+    verdict = replace(make_verdict(10, yield_="worse"), change={"yield": Interval(0.65, 0.48, 0.83)})
+    console = Console(width=width, file=io.StringIO())
+    console.print(result_view(make_result(epoch=12, verdict=verdict), make_result(epoch=10)))
+    (line,) = (line for line in console.file.getvalue().splitlines() if "▼ worse" in line)
+    assert "x0.65 (0.48 to 0.83)" in line
+    assert ("15.0% to 25.0%" in line) == (width > 80)
+
+
+def test_index_refuses_a_folder_as_its_output():
+    with pytest.raises(SystemExit, match="2"):
+        main(["index", "in.stream", "--cell", "a.cell", "-o", "."])
 
 
 def test_a_final_epoch_is_not_said_to_need_more_time():

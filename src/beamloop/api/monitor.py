@@ -7,7 +7,7 @@ from typing import NoReturn
 from beamloop.api.coalesce import Coalescer
 from beamloop.api.documents import NodeReport
 from beamloop.config.cluster import Cluster
-from beamloop.errors import BeamloopError, Refused
+from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.net.host import Host
@@ -45,8 +45,6 @@ class Monitor:
     async def _ask(self, named: tuple[str, str]) -> NodeReport:
         try:
             health = await self._callers[named].call(HealthRequest(), Health, timeout_s=ANSWER_WITHIN_S)
-        except Refused:
-            health = Health()  # A facility's own frame counter need not report its health. It answers.
         except BeamloopError:
             return NodeReport(*named, "silent")
         if not health.ready:

@@ -9,7 +9,7 @@ from rich.cells import cell_len
 from rich.console import Console, ConsoleOptions, Group, RenderableType, RenderResult
 from rich.panel import Panel
 from rich.segment import Segment
-from rich.table import Table
+from rich.table import Column, Table
 from rich.text import Text
 
 from beamloop.api.documents import NodeReport
@@ -25,6 +25,7 @@ COLOURS = {
     "moving": "cyan",
 }
 FIGURES = ("yield", "resol.", "hit rate", "idx rate", "frames")
+BOTH_INTERVALS_WIDTH = 94  # In less, only the interval of the change is shown.
 
 
 def show(view: RenderableType) -> None:
@@ -53,7 +54,7 @@ def result_view(result: Result, against: Result | None) -> RenderableType:
     parts.append(Text.assemble((f"{SYMBOLS[tone]} {title.upper()}", f"bold {COLOURS[tone]}"), "   ", detail))
     if against is not None:
         parts.append(plain(f"against epoch {against.epoch}: {change_text(against.setting, result.setting)}"))
-    parts += [_metric_table(result, against), _coverage_table(result)]
+    parts += [_MetricTable(result, against), _coverage_table(result)]
     parts += [plain(f"! {warning}", "bold yellow") for warning in result.warnings]
     age = "stale" if stale else f"{result.edge.age_s:.2f} s old" if result.state == "open" else result.state
     return Panel(
@@ -124,25 +125,32 @@ def is_stale(result: Result) -> bool:
     return result.edge.stale and result.state == "open"
 
 
-def _metric_table(result: Result, against: Result | None) -> Table:
-    table = Table(box=box.SIMPLE_HEAD, pad_edge=False)
-    table.add_column("")
-    table.add_column(f"epoch {against.epoch}" if against else "", justify="right")
-    table.add_column(f"epoch {result.epoch}", justify="right", style="bold")
-    table.add_column("interval", style="dim", min_width=16)
-    table.add_column("verdict" if against else "", no_wrap=True)
-    table.add_column("change" if against else "", style="dim")
-    for now, before in zip(metrics(result), metrics(against or result), strict=True):
-        call = Text(f"{SYMBOLS[now.call]} {now.call}", COLOURS[now.call])
-        table.add_row(
-            now.name,
-            before.value if against else "",
-            now.value,
-            now.range,
-            call if against else "",
-            now.factor,
+class _MetricTable:
+    def __init__(self, result: Result, against: Result | None) -> None:
+        self._result, self._against = result, against
+
+    def __rich_console__(self, console: Console, options: ConsoleOptions) -> RenderResult:
+        result, against = self._result, self._against
+        now = metrics(result)
+        columns: list[tuple[Column, Sequence[RenderableType]]] = [(Column(), [it.name for it in now])]
+        if against:
+            before = [it.value for it in metrics(against)]
+            columns.append((Column(f"epoch {against.epoch}", justify="right"), before))
+        columns.append(
+            (Column(f"epoch {result.epoch}", justify="right", style="bold"), [it.value for it in now])
         )
-    return table
+        if not against or options.max_width >= BOTH_INTERVALS_WIDTH:
+            columns.append((Column("interval", style="dim", min_width=16), [it.range for it in now]))
+        if against:
+            calls = [Text(f"{SYMBOLS[it.call]} {it.call}", COLOURS[it.call]) for it in now]
+            columns += [
+                (Column("verdict"), calls),
+                (Column("change", style="dim"), [it.factor for it in now]),
+            ]
+        table = Table(*(column for column, _ in columns), box=box.SIMPLE_HEAD, pad_edge=False)
+        for row in zip(*(cells for _, cells in columns), strict=True):
+            table.add_row(*row)
+        yield table
 
 
 def _coverage_table(result: Result) -> Table:
@@ -152,9 +160,9 @@ def _coverage_table(result: Result) -> Table:
     table.add_row(
         " refined",
         _counts(remote.coverage),
-        f"{remote.indexed:,} of {remote.hits_refined:,} hits indexed, "
-        f"{remote.hits_pending:,} pending, {remote.hits_shed:,} shed",
+        f"{remote.indexed:,} of {remote.hits_refined:,} hits indexed",
     )
+    table.add_row(" to come", f"{remote.hits_pending:,} hits pending, {remote.hits_shed:,} shed")
     return table
 
 

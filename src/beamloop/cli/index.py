@@ -9,7 +9,7 @@ import typer
 def index(
     source: Annotated[Path, typer.Argument(metavar="IN.stream", help="A CrystFEL stream, plain or .gz.")],
     cell: Annotated[Path, typer.Option(help="A CrystFEL cell file, or a PDB file.")],
-    output: Annotated[Path, typer.Option("--output", "-o", metavar="OUT.stream")],
+    output: Annotated[Path, typer.Option("--output", "-o", metavar="OUT.stream", dir_okay=False)],
 ) -> None:
     """Index the peak lists of a stream file, and write them with their lattices."""
     import gzip

@@ -2,7 +2,6 @@
 
 import re
 import sys
-import time
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -16,7 +15,6 @@ from beamloop.errors import InputError, Unreachable
 
 if TYPE_CHECKING:
     from beamloop.api.client import Client
-    from beamloop.model.commands import Reply
 
 EXIT_CODES = {"accepted": 0, "rejected": 1, "unknown": 3}
 
@@ -69,7 +67,9 @@ def steer(
             if targets.keys() & REDUCTION_KNOBS:  # Only the edge nodes can tell whether a file is usable.
                 client.wait_for_move(reply)
             if wait:
-                _show_verdict(client, reply if targets or steps else None, wait, as_json)
+                _show_verdict(client, wait, as_json)
+                with suppress(Unreachable):  # A motor that stalls gives a verdict too, on the wrong setting.
+                    client.wait_for_move(reply, timeout_s=0.1)
     raise typer.Exit(EXIT_CODES[reply.status])
 
 
@@ -79,15 +79,12 @@ def _ask_for_hands(client: "Client", knobs: set[str]) -> None:
             print(f"Now set {' and '.join(sorted(manual))} by hand, then run: beamloop steer --confirm")
 
 
-def _show_verdict(client: "Client", move: "Reply | None", wait_s: float, as_json: bool) -> None:
+def _show_verdict(client: "Client", wait_s: float, as_json: bool) -> None:
     """If the move outlasts the wait, this shows the transition: the command stands, and must not be repeated."""
     from beamloop.cli._render import result_view, show
 
-    deadline_s = time.monotonic() + wait_s
     try:
-        if move:
-            client.wait_for_move(move, wait_s)
-        result = client.wait_for_verdict(timeout_s=deadline_s - time.monotonic())
+        result = client.wait_for_verdict(timeout_s=wait_s)
     except Unreachable:
         result = client.current()
     against = result.verdict.against

@@ -10,6 +10,7 @@ import msgspec
 
 from beamloop.errors import Refused
 from beamloop.net.calls import Done, Router
+from beamloop.net.health import Health, answer_health
 from beamloop.net.wire import Message
 
 Setting: TypeAlias = dict[str, float | str]
@@ -97,6 +98,7 @@ def serve_counter(
 
     router.call(ReadCounter, answer_read)
     router.call(AssignRun, answer_assign)
+    answer_health(router, Health)  # A gateway with more to report replaces this afterwards.
 
 
 def serve_knobs(router: Router, knobs: Knobs) -> None:

@@ -14,7 +14,7 @@ export function showNodes(nodes) {
     ["Edge disks are full in", disk, figure(gauges("edge", "disk_room_bytes"), Math.min, (room) => `${(room / 2 ** 30).toFixed(1)} GiB left on the fullest`)],
     ["Link round trip", figure(gauges("archive", "round_trip_s"), Math.max, (seconds) => `${(1000 * seconds).toFixed(0)} ms`), "as the archive sees it"],
     ["Waiting for the archive", figure(gauges("archive", "backlog_batches"), Math.max, count), "batches"],
-    ["Indexing slots", figure(gauges("ledger", "slots"), Math.max, count), figure(gauges("broker", "workers"), sum, (workers) => `on ${count(workers)} workers`)],
+    ["Indexing slots", figure(gauges("ledger", "slots"), Math.max, count), figure(gauges("broker", "workers"), sum, (workers) => `on ${count(workers)} worker${workers === 1 ? "" : "s"}`)],
   ];
   byId("plant").replaceChildren(...tiles.map(([name, value, note]) => element(
     "div", { className: "metric" }, name, element("div", { className: "value" }, value), element("p", { className: "quiet" }, note),
