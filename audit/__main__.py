@@ -10,6 +10,7 @@ from collections import Counter
 from pathlib import Path
 
 from audit import check_commands, check_results, check_storage
+from audit.cases import CASES
 from audit.cluster import Cluster
 from audit.patterns import Patterns
 from audit.session import record_run
@@ -21,7 +22,11 @@ def parse_options():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60, help="how long faults go on")
     parser.add_argument("--gap-s", type=float, default=2.5, help="mean time between the starts of faults")
-    parser.add_argument("--plan", help="faults in place of random ones: AT_S:KIND:NODE+NODE:SECONDS,...")
+    parser.add_argument(
+        "--plan",
+        type=lambda text: CASES.get(text, text),
+        help=f"in place of random faults: AT_S:KIND:NODE+NODE:SECONDS,... or one of {list(CASES)}",
+    )
     parser.add_argument("--rate-hz", type=float, default=1000)
     parser.add_argument("--edges", type=int, default=3)
     parser.add_argument("--port", type=int, default=29000, help="the first of 60 ports on loopback")
