@@ -60,3 +60,11 @@ report, and the new ledger published lower counts until repair had copied them. 
 every restart of SQLite wait as well, since a restarted store cannot be told from a rolled-back one. So after a store has
 been restored, a ledger reads all edge nodes but one, and counts what stays on one copy for 0.15 s. Those are true frames
 that repair would have made count anyway.
+
+An audit then found two more steps backwards. Past epochs kept a rolled-back store's old versions, because a successor
+rewrote only what differed from the store, and after its first head. Now every result is renewed before that head. And
+remote coverage fell, because it depended on the order of arrival: a late hit with a low hash hid a finished sample from a
+ledger that counted again. Saving the floor on the edge nodes would have put a sync before every result. Instead, coverage was
+made something that the records bound: inherited outcomes count up to the highest, and a slice that lacks frames is finished
+only when their resend window has passed. What remains is a hit that arrives later still, and is unanswered just when the
+store and every ledger lose their memory.

@@ -60,3 +60,10 @@ stepped back (2 of 5,200 seeds). Opening the store now removes the results' head
 A rebuilt store does not know the ledger's last term. Terms start again at the next multiple of 10,000 above the highest
 that is known. A restorer does not witness that floor: one that lost the race to open the store would leave an entry with a
 high term, which would replace real ones.
+
+## The watermark has to be synced after all
+
+Keepers first held the watermark in memory, and saved it every 10 s or once the agent fell silent. An audit killed every
+process at once and lost the store's disks: 126 frames that had been shown in a steady epoch moved to a transition.
+A restore cannot guess how far the lost watermark had come, so each is now synced before it is committed. It goes to a
+small file and not the log, where 40 batches a second would be replicated and read at every restore.

@@ -12,9 +12,9 @@ from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.control import agent_node
-from beamloop.control.agent.witness import keeper_on
 from beamloop.control.epoch_map import EpochMap
 from beamloop.control.instrument import KnobReading, Series, serve_counter, serve_knobs
+from beamloop.control.keeping import Keeper
 from beamloop.control.steering import Steering, read_decision
 from beamloop.control.store import open_store
 from beamloop.model.commands import Command
@@ -163,7 +163,8 @@ class Bench:
 
     async def edge(self, host, cluster, node):
         storage = Storage(host, node, cluster.nodes("edge"))
-        await asyncio.gather(keeper_on(host, storage).keep_saving(), storage.run())
+        Keeper(host, storage.router)
+        await storage.run()
 
     async def until(self, condition, within_s=30):
         async with asyncio.timeout(within_s):

@@ -205,3 +205,23 @@ def test_a_store_that_has_lost_nothing_opens_without_one_edge_node():
         await bench.until(lambda: bench.times(bench.map.current)[1] > began + 0.1, within_s=2)
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("after_s", [1.0, 3.013, 110.0])
+def test_a_power_cut_everywhere_that_costs_the_store_takes_back_no_frame(after_s):
+    bench = Bench()
+    world = bench.world
+
+    async def story():
+        await asyncio.sleep(after_s)
+        published = bench.map.watermark.frame
+        for node in bench.cluster.node:
+            world.power_loss(node.name)
+        world.wipe("store0")
+        bench.instrument.turn("jet_um", 5.0)
+        for node in bench.cluster.node:
+            world.start(node.name)
+        await bench.settled(0)
+        assert bench.map.epochs[0].end_frame >= published > 9000 * after_s
+
+    bench.run(story)

@@ -1,6 +1,7 @@
 """Ledgers, their disks and the store fail. `Hutch` checks that no commit steps backwards, then the final counts."""
 
 import asyncio
+import operator
 
 import numpy as np
 import pytest
@@ -351,6 +352,50 @@ def test_hits_whose_outcomes_lose_both_copies_are_indexed_again():
         await asyncio.sleep(14)
         assert await stored_outcomes() == answered
         hutch.beam_on = True
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("store_fault", ["wipe", "rollback"])
+@pytest.mark.parametrize("ledger_fault", ["kill", "wipe"])
+def test_nothing_shown_of_any_epoch_falls_when_nobody_remembers_it(store_fault, ledger_fault):
+    hutch = Hutch()
+    world = hutch.world
+    hutch.unsent = lambda frames: frames % 4 == 0
+
+    def shown():
+        return [
+            (
+                it.version,
+                it.remote.coverage.included,
+                *(w.remote.included for w in hutch.seen.windows(number)),
+            )
+            for number, it in sorted(hutch.seen.results.items())
+        ]
+
+    async def story():
+        await some_epochs(hutch, 2, 0.3)
+        old = world.disks["store0"].snapshot() if store_fault == "rollback" else {}
+        await some_epochs(hutch, 10, 0.3)
+        await asyncio.sleep(0.5)
+        # Late frames land among finished samples, and their hits stay unanswered.
+        hutch.indexing = False
+        await asyncio.sleep(0.3)
+        await hutch.save(np.arange(hutch.captured - 600, hutch.captured, 4) // 4 * 4)
+        await asyncio.sleep(0.3)
+        world.rollback("store0", old)
+        for name in ("ledger0", "ledger1"):
+            getattr(world, ledger_fault)(name)
+            world.start(name)
+        before, commits = shown(), len(hutch.commits)
+        await hutch.restart_sealed_store()
+        await hutch.until(lambda: len(hutch.commits) > commits)
+        stored = await hutch.store.scan("results/epoch/")
+        assert len(stored) >= len(before)
+        for then, now in zip(before, shown(), strict=False):
+            assert len(now) >= len(then) and all(map(operator.ge, now, then)), (then, now)
+        hutch.indexing = True
         await hutch.finish()
 
     hutch.run(story)

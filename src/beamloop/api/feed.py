@@ -35,6 +35,7 @@ class Feed:
         self._alone = alone
         self._copy = Published()
         self._results: dict[int, Result] = {}  # Unlike the copy, these survive a store that is rolled back.
+        self._unshown: dict[str, bytes | None] = {}
         self._held = Held()
         self._bound = AgeBound()
         self._confirmed_s = -math.inf
@@ -120,8 +121,12 @@ class Feed:
                 self._apply(update)
 
     def _apply(self, update: Update) -> None:
-        before = self._copy.head
-        for key, value in update.entries.items():
+        # A restored store has no head until a ledger has put back all that it lost.
+        self._unshown |= update.entries
+        if update.entries.get(HEAD_KEY) is None:
+            return
+        before, entries, self._unshown = self._copy.head, self._unshown, {}
+        for key, value in entries.items():
             if value is not None and (result := self._copy.apply(key, value)):
                 known = self._results.get(result.epoch)
                 self._results[result.epoch] = known if known and known.version > result.version else result

@@ -1,16 +1,18 @@
-"""Two edge nodes hold each watermark before it is committed, so that no published frame can be taken back.
+"""Two edge nodes sync each watermark before it is committed, so that no published frame can be taken back.
 
-A watermark comes forty times a second, and only the newest matters. So a keeper holds it in memory, and saves it to
-the witness only now and then, and as soon as no newer one comes.
+A watermark comes forty times a second, and only the newest matters. So a keeper appends it to a small file of its own,
+and not to the log. That sync runs beside those of the frames below it, which results must wait for anyway.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
-from typing import NoReturn
+
+import msgspec
+import xxhash
 
 from beamloop.config.cluster import Node
-from beamloop.errors import BeamloopError, Unreachable
+from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.epochs import Watermark
 from beamloop.net.calls import Caller, Router
 from beamloop.net.host import Host
@@ -19,9 +21,11 @@ from beamloop.storage.placement import in_order_of_preference
 
 COPIES = 2
 ASKED_AT_ONCE = 3  # So that one slow or silent node costs no time.
-TIMEOUT_S = 0.5
-SAVE_AFTER_SILENCE_S = 0.06
-SAVE_EVERY_S = 10.0
+ASK_MORE_AFTER_S = 0.2
+TIMEOUT_S = 5.0
+FILE = "watermark"
+FORMAT_VERSION = 1
+MAX_LINES = 4096  # Then the file is begun again.
 
 
 class KeepWatermark(Message, frozen=True):
@@ -39,27 +43,56 @@ def newest(*marks: Watermark | None) -> Watermark | None:
 class Keeper:
     """The edge node's end."""
 
-    def __init__(self, host: Host, router: Router, save: Callable[[Watermark], Awaitable[object]]) -> None:
+    def __init__(self, host: Host, router: Router) -> None:
         self._host = host
-        self._save = save
         self._kept: Watermark | None = None
+        self._loaded = False
+        self._lines = 0  # That this process has synced. 0: the file's end may be torn, so it is replaced.
+        self._turn = asyncio.Lock()
         router.call(KeepWatermark, self._keep)
 
-    async def keep_saving(self) -> NoReturn:
-        saved, saved_at = (0, 0), self._host.now()
-        while True:
-            before = self._kept
-            await asyncio.sleep(SAVE_AFTER_SILENCE_S)
-            if (mark := self._kept) is None or (mark.run, mark.frame) == saved:
-                continue
-            if mark is before or self._host.now() > saved_at + SAVE_EVERY_S:
-                with suppress(BeamloopError):
-                    await self._save(mark)
-                    saved, saved_at = (mark.run, mark.frame), self._host.now()
-
     async def _keep(self, request: KeepWatermark, _: memoryview) -> WatermarkKept:
-        self._kept = newest(self._kept, request.watermark)
-        return WatermarkKept(self._kept)
+        try:
+            # A write goes on when its caller hangs up, and must keep its turn until it ends.
+            return WatermarkKept(await asyncio.shield(self._raise_to(request.watermark)))
+        except OSError as error:
+            raise Refused(f"Its disk fails: {error}") from None
+
+    async def _raise_to(self, offered: Watermark | None) -> Watermark | None:
+        async with self._turn:
+            if not self._loaded:
+                self._kept, self._loaded = await self._host.offload(self._read), True
+            kept, mark = self._kept, newest(self._kept, offered)
+            if offered and mark and not (self._lines and kept and _place(kept) == _place(mark)):
+                lines, self._lines = self._lines % MAX_LINES, 0
+                await self._host.offload(self._write, mark, lines == 0)
+                self._lines = lines + 1
+            self._kept = mark
+            return mark
+
+    def _read(self) -> Watermark | None:
+        with suppress(FileNotFoundError):
+            lines = (line.partition(b" ") for line in self._host.disk.read(FILE).split(b"\n"))
+            texts = [text for checksum, _, text in lines if checksum == _checksum(text)]
+            return newest(*(msgspec.json.decode(text, type=Watermark) for text in texts))
+        return None
+
+    def _write(self, mark: Watermark, afresh: bool) -> None:
+        text, disk = msgspec.json.encode(mark), self._host.disk
+        line = b"%s %s\n" % (_checksum(text), text)
+        if afresh:
+            disk.replace(FILE, line)
+        else:
+            disk.append(FILE, line)
+            disk.sync(FILE)
+
+
+def _place(mark: Watermark) -> tuple[int, int]:
+    return mark.run, mark.frame
+
+
+def _checksum(text: bytes) -> bytes:
+    return xxhash.xxh3_64_hexdigest(text, seed=FORMAT_VERSION).encode()
 
 
 class Keepers:
@@ -74,16 +107,26 @@ class Keepers:
 
     async def keep(self, mark: Watermark) -> None:
         """Raises `Unreachable` unless two nodes hold it."""
-        idle = [name for name in self._line if name not in self._calls]
-        asked = {name: asyncio.create_task(self._tell(name, mark)) for name in idle[:ASKED_AT_ONCE]}
-        self._calls |= asked
         wanted = min(COPIES, len(self._callers))
-        waiting = set(asked.values())
-        while waiting and wanted > 0:
-            answered, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+        asked: set[str] = set()
+        waiting: set[asyncio.Task[bool]] = set()
+        answered: set[asyncio.Task[bool]] = set()
+        while wanted > 0:
+            if not answered or not waiting:
+                idle = [name for name in self._line if name not in self._calls and name not in asked]
+                for name in idle[:ASKED_AT_ONCE]:
+                    asked.add(name)
+                    waiting.add(call := asyncio.create_task(self._tell(name, mark)))
+                    self._calls[name] = call
+            if not waiting and not self._calls:
+                raise Unreachable("Fewer than two edge nodes can save it.")
+            # A node that is still busy with an earlier watermark is asked once it has answered.
+            earlier = set(self._calls.values()) - waiting
+            done, _ = await asyncio.wait(
+                waiting | earlier, timeout=ASK_MORE_AFTER_S, return_when=asyncio.FIRST_COMPLETED
+            )
+            answered, waiting = done & waiting, waiting - done
             wanted -= sum(call.result() for call in answered)
-        if wanted > 0:
-            raise Unreachable("Fewer than two edge nodes answer.")
 
     async def ask(self, name: str) -> Watermark | None:
         return (await self._callers[name].call(KeepWatermark(None), WatermarkKept, timeout_s=1.0)).watermark

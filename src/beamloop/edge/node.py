@@ -12,7 +12,7 @@ from functools import partial
 from typing import NoReturn
 
 from beamloop.config.cluster import Cluster, Node
-from beamloop.control.agent.witness import keeper_on
+from beamloop.control.keeping import Keeper
 from beamloop.control.reduction import LoadReduction
 from beamloop.edge.intake import ReducedBlock, Reduces, reduce_packet
 from beamloop.edge.protocol import HEARTBEAT_S, BlockAnswers
@@ -172,11 +172,10 @@ async def run(host: Host, cluster: Cluster, node: Node, *, reducer: Reduces | No
     edge = Edge(host, storage)
     answer_health(storage.router, lambda: edge.health(live.alarms()))
     storage.router.call(LoadReduction, live.answer)
-    keeper = keeper_on(host, storage)
+    Keeper(host, storage.router)
     async with asyncio.TaskGroup() as tasks:
         # It serves its log, and takes second copies, while the reducer is still being prepared.
         tasks.create_task(storage.run())
-        tasks.create_task(keeper.keep_saving())
         tasks.create_task(live.run())
         await live.started.wait()
         async with host.listen(node.second_address, edge.serve, digest=partial(reduce_packet, live)):

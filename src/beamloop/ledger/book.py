@@ -42,6 +42,7 @@ class Book:
         self.grid = grid
         self.captured = 0  # Frames that belong to the epoch for good.
         self.expired = 0  # Its first frames, whose resend window has passed.
+        self.ripe_slices = 0  # Its first slices, in which the remote sample expects no more frames.
         self.findings = Findings()
         self.newest_full_slice = -1  # The newest slice with most of its frames included.
         self._pages = pages
@@ -142,6 +143,13 @@ class Book:
         self._slices["captured"][end - 1] = captured - (end - 1) * size
         self._totals[0] = self.captured = captured
         self._changed.update(range(first, end))
+
+    def ripen(self, count: int) -> bool:
+        """Returns whether more slices are ripe now. Those that lack frames count as changed."""
+        first, self.ripe_slices = self.ripe_slices, max(self.ripe_slices, count)
+        slices = self.slices[first:count]
+        self._changed.update((first + np.flatnonzero(slices["included"] < slices["captured"])).tolist())
+        return count > first
 
     def wrote(self, number: int, places: kernels.Places) -> None:
         """Note that these places of a page, which rise, were written."""

@@ -25,7 +25,6 @@ from beamloop.ledger.published import (
 from beamloop.ledger.tally import Changes
 from beamloop.ledger.warnings import warnings_of
 from beamloop.model.results import STALE_AFTER_S, EdgeResult, Result, Window
-from beamloop.refine.sample import RIPE_SLICES
 
 MAX_EPOCHS_A_COMMIT = 6
 MAX_PAGES_A_COMMIT = 24
@@ -59,9 +58,8 @@ class Publisher:
         for number, slices in changes.items():
             pages = self._due.setdefault(number, set())
             pages.update(map(self._page_of, slices))
-            # The newest slices join the remote sample as they ripen, and the last window ends with its epoch.
-            newest = len(self._tally.books[number].slices) - 1
-            pages.update(self._page_of(max(0, index)) for index in (newest - RIPE_SLICES - 1, newest))
+            # The last window ends with its epoch.
+            pages.add(self._page_of(max(0, len(self._tally.books[number].slices) - 1)))
 
     def covers_floor(self) -> bool:
         """Whether this ledger's map has reached the one behind what was published."""
@@ -96,10 +94,22 @@ class Publisher:
         head = {HEAD_KEY: msgspec.msgpack.encode(Head(newest.version, newest, self._address))}
         return {key: floor.values[key] for key in [*keys, current_key]} | head | self._progress()
 
+    def renew(self, book: Book) -> None:
+        """A forgotten commit may have had any version and counts. So this result must be written before any head."""
+        number = book.epoch.number
+        self._floor.raise_result(
+            replace(result_above(self._result(book), self._floor.result(number)), version=self._next())
+        )
+        for page in self._due.pop(number, ()):
+            self._floor.raise_windows(number, page, self._windows(book, page))
+
     def prepare_repair(self) -> Writes:
-        """A commit without a head, of what the store has lost. The API waits for a new head, so these go first."""
+        """A commit without a head, of what the store has lost. The API waits for a new head, so these go first.
+
+        It leaves the progress alone, so that a successor, too, knows that the store was restored.
+        """
         keys = islice(self._floor.unwritten, MAX_KEYS_A_COMMIT)
-        return {key: self._floor.values[key] for key in keys} | self._progress()
+        return {key: self._floor.values[key] for key in keys}
 
     def committed(self, writes: Writes) -> None:
         for key, value in writes.items():

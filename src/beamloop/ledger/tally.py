@@ -88,8 +88,16 @@ class Tally:
             if expired > book.expired:
                 book.expired = expired
                 self._touched.add(epoch.number)
+            if book.ripen(book.expired_slices):
+                self._touched.add(epoch.number)
             if epoch.end_frame is not None and book.expired == book.captured:
                 self._first_young = epoch.number + 1
+
+    def presume_ripe(self) -> None:
+        """For when it is not known how far a predecessor's frames had expired."""
+        for book in self.books:
+            if book.ripen(len(book.slices)):
+                self._touched.add(book.epoch.number)
 
     def fold(self) -> Changes:
         """Fold every row that need not wait."""

@@ -60,9 +60,11 @@ class Tenure:
 
     async def _work(self, lease: Lease) -> None:
         try:
-            await self._succeed(lease.term)
+            restored = await self._succeed(lease.term)
             self._publisher.begin(lease.term)
             self._accounts.on_change = self._publisher.note
+            if restored:
+                await self._renew_results()
             while self._floor.unwritten:
                 await lease.commit(writes := self._publisher.prepare_repair())
                 self._publisher.committed(writes)
@@ -74,8 +76,11 @@ class Tenure:
         finally:
             self.active, self._accounts.on_change = False, None
 
-    async def _succeed(self, term: int) -> None:
-        """Wait until all that was published before is included here. The predecessor is fenced by now."""
+    async def _succeed(self, term: int) -> bool:
+        """Wait until all that was published before is included here. The predecessor is fenced by now.
+
+        Returns whether the store may have lost some of it.
+        """
         accounts, floor = self._accounts, self._floor
         entries = await self._store.scan(epoch_map.PREFIX, published.PREFIX, PROGRESS_KEY)
         charted = {key: entries.pop(key) for key in list(entries) if key.startswith(epoch_map.PREFIX)}
@@ -106,6 +111,17 @@ class Tenure:
         if owed:
             log.error("%d published batches are on no edge node that answers", len(owed))
         accounts.tally.expire(progress.expired)
+        return restored
+
+    async def _renew_results(self) -> None:
+        accounts = self._accounts
+        accounts.tally.presume_ripe()
+        accounts.fold()
+        for book in accounts.tally.books[:]:
+            await asyncio.sleep(0)
+            while not accounts.judge.review.is_current(book.epoch.number):
+                await asyncio.sleep(RETRY_S)
+            self._publisher.renew(book)
 
     async def _vouch_for_single_copies(self) -> None:
         """Nobody may remember what was published. So any batch may have been, whose other copy is now out of reach."""

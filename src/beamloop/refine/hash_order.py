@@ -49,8 +49,8 @@ def next_rows(entries: Table, keys: Integers, tickets: Integers, front: int, cou
 
 @kernel()
 def finished_prefix(entries: Table, keys: Integers) -> tuple[int, int]:
-    """The included frames up to the last hit of the unbroken run of answered hits, and the highest answered key."""
-    first_open, threshold, highest, count = _ABOVE_ALL, NO_KEY, NO_KEY, 0
+    """The key of the last hit in the unbroken run of answered hits, and the highest answered key."""
+    first_open, threshold, highest = _ABOVE_ALL, NO_KEY, NO_KEY
     for row in range(len(entries)):
         if entries[row]["marks"] & _HIT and entries[row]["status"] == 0:
             first_open = min(first_open, keys[row])
@@ -59,6 +59,14 @@ def finished_prefix(entries: Table, keys: Integers) -> tuple[int, int]:
             highest = max(highest, keys[row])
             if keys[row] < first_open:
                 threshold = max(threshold, keys[row])
+    return threshold, highest
+
+
+@kernel()
+def covered_up_to(entries: Table, keys: Integers, threshold: int) -> int:
+    """The included frames up to this key, but for hits that have no outcome."""
+    count = 0
     for row in range(len(entries)):
-        count += keys[row] <= threshold and entries[row]["marks"] & _INCLUDED != 0
-    return count, highest
+        is_open = entries[row]["marks"] & _HIT != 0 and entries[row]["status"] == 0
+        count += keys[row] <= threshold and entries[row]["marks"] & _INCLUDED != 0 and not is_open
+    return count

@@ -6,6 +6,9 @@ front on are held back in `sent`, in order, because whatever finishes first is a
 
 Another ledger's tickets are unknown, but it kept to the same order. So an outcome that nobody here asked for shows that
 every hit before it in its slice was sent too. Those are *inherited*: they are tallied at once, answered or not.
+
+Coverage never exceeds what a ledger that inherits every outcome works out, so it does not fall when all memory of it is
+lost. That is why a slice that lacks frames is not finished before it is ripe.
 """
 
 from collections.abc import Iterable
@@ -17,14 +20,20 @@ import numpy.typing as npt
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status, Table
-from beamloop.refine.hash_order import NO_KEY, Integers, finished_prefix, next_rows, sample_keys
+from beamloop.refine.hash_order import (
+    NO_KEY,
+    Integers,
+    covered_up_to,
+    finished_prefix,
+    next_rows,
+    sample_keys,
+)
 from beamloop.science.jit import kernel
 from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.tally import TALLY, count_slice, resolution_code
 
 # Beyond this many tickets, the front moves past hits that are still unanswered. They are shed again.
 MAX_SENT = 100_000
-RIPE_SLICES = 20  # A slice this far behind the newest no longer expects more frames soon.
 
 _INCLUDED, _HIT, _USABLE = Mark.INCLUDED.value, Mark.HIT.value, Mark.USABLE.value
 
@@ -44,6 +53,10 @@ class Book(Protocol):
     @property
     def slices(self) -> Table:
         """A SLICE for every slice so far."""
+
+    @property
+    def ripe_slices(self) -> int:
+        """How many of its first slices expect no more frames."""
 
     def entries(self, index: int, /) -> Table | None:
         """An ENTRY for every captured frame of a slice. None while they are being read from disk: ask again."""
@@ -180,11 +193,13 @@ class Sample:
 
     def _count(self, index: int, entries: Table) -> None:
         keys = sample_keys(self.book.epoch.run, self.book.first_frame_of(index), len(entries))
-        covered, highest = finished_prefix(entries, keys)
-        self._covered[index] = max(self._covered[index], covered)
+        finished, highest = finished_prefix(entries, keys)
         taken, inherited = self._reach[index].item()
         if highest > taken:
             self._reach[index] = inherited = highest
+        self._covered[index] = max(
+            self._covered[index], covered_up_to(entries, keys, max(finished, inherited))
+        )
         tickets = self._tickets.get(index, _NO_TICKETS)
         if not _tally(self._tallies, index, entries, keys, inherited, tickets, self._front, self._sent):
             self._tickets.pop(index, None)
@@ -195,10 +210,12 @@ class Sample:
 
     def _cover_finished(self, touched: Integers) -> None:
         """With all its hits answered, a slice's blanks are all covered. But not while more hits are on their way."""
-        ripe = self._size - (RIPE_SLICES if self.book.epoch.end_frame is None else 0)
-        indices = np.concatenate([touched, np.arange(self._ripe, ripe)])
+        ripe = self.book.ripe_slices
+        last = np.arange(max(self._size - 1, 0), self._size)  # It may have become whole by the epoch's end.
+        indices = np.concatenate([touched, np.arange(self._ripe, ripe), last])
         self._ripe, slices = max(self._ripe, ripe), self.book.slices[indices]
-        whole = slices["included"] == self.book.first_frame_of(1) - self.book.first_frame_of(0)
+        full_size = self.book.first_frame_of(1) - self.book.first_frame_of(0)
+        whole = slices["included"] == (full_size if self.book.epoch.end_frame is None else slices["captured"])
         finished = (whole | (indices < self._ripe)) & (slices["refined"] == slices["hits"])
         self._covered[indices[finished]] = slices["included"][finished]
 
@@ -211,7 +228,7 @@ def compile_kernels() -> Table:
     rows = next_rows(entries, keys, tickets, 1, 1)
     _give_tickets(sent, 0, 1, np.zeros(1, _REACH), 0, entries, keys, tickets, rows)
     _note_answers(sent, 1, entries, tickets)
-    finished_prefix(entries, keys)
+    covered_up_to(entries, keys, finished_prefix(entries, keys)[0])
     _tally(tallies, 0, entries, keys, NO_KEY, tickets, 1, sent)
     return tallies
 

@@ -13,14 +13,13 @@ import msgspec
 import numpy as np
 
 from beamloop.config.cluster import Node
-from beamloop.control.keeping import Keeper, Keepers, newest
+from beamloop.control.keeping import Keepers, newest
 from beamloop.errors import BeamloopError, Corrupt, Unreachable
 from beamloop.model.epochs import Watermark
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Kind, Records
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
-from beamloop.storage.service import Storage
 
 SEQUENCE_KEY = "agent/sequence"  # Of the newest entry that the store holds.
 WAIT_FOR_ALL_S = 0.3
@@ -35,22 +34,12 @@ class Entry(msgspec.Struct, frozen=True, tag="entry-1"):
     writes: dict[str, bytes]
 
 
-class Mark(msgspec.Struct, frozen=True, tag="mark-1"):
-    """A watermark, saved by an edge node that was keeping it. All changes before it have been witnessed."""
-
-    watermark: Watermark
-
-
-def as_records(record: Entry | Mark) -> Records:
-    rows = np.frombuffer(msgspec.msgpack.encode(record), ROW_TYPE[Kind.WITNESS])
+def as_records(entry: Entry) -> Records:
+    rows = np.frombuffer(msgspec.msgpack.encode(entry), ROW_TYPE[Kind.WITNESS])
     return Records(Kind.WITNESS, 0, rows, np.empty(0, DETAIL_TYPE[Kind.WITNESS]))
 
 
-def keeper_on(host: Host, storage: Storage) -> Keeper:
-    return Keeper(host, storage.router, lambda mark: storage.writer.save([as_records(Mark(mark))]))
-
-
-_DECODER: msgspec.msgpack.Decoder[Entry | Mark] = msgspec.msgpack.Decoder(Entry | Mark)
+_DECODER = msgspec.msgpack.Decoder(Entry)
 
 
 class Testimony:
@@ -64,11 +53,8 @@ class Testimony:
     def highest_term(self) -> int:
         return max((term for term, _ in self._entries), default=0)
 
-    def add(self, record: Entry | Mark) -> None:
-        if isinstance(record, Entry):
-            self._entries[record.term, record.sequence] = record
-        else:
-            self.watermark = newest(self.watermark, record.watermark)
+    def add(self, entry: Entry) -> None:
+        self._entries[entry.term, entry.sequence] = entry
 
     def after(self, sequence: int) -> list[Entry]:
         """The entries that a store which has reached `sequence` lacks, in order."""
@@ -134,8 +120,8 @@ class Witness:
         self.keepers.close()
 
     async def _read_all(self, node: Node) -> None:
-        if kept := await self.keepers.ask(node.name):
-            self._testimony.add(Mark(kept))
+        kept = await self.keepers.ask(node.name)
+        self._testimony.watermark = newest(self._testimony.watermark, kept)
         async with aclosing(follow(self._host, node, self._read, [Kind.WITNESS])) as deliveries:
             async for delivery in deliveries:
                 for batch, records in delivery.batches:
