@@ -4,7 +4,7 @@ The tag `baseline` is commit `a76a2b8`, the first at which the whole system ran 
 
 | Figure | `a76a2b8` | `d3790d7` |
 |---|---|---|
-| Time to a verdict on hit rate, each run's median | 1.48 s, 2.44 s, and one run in which most never came | 0.29 to 0.58 s |
+| Time to a verdict on hit rate, each run's median | 1.48 s, 2.44 s, and one run in which at least half never came | 0.29 to 0.58 s |
 | Capture to viewer, p99 | 876 to 4,688 ms | 79 to 463 ms |
 | Highest rate held, 256 x 256, 2% hits | 20,000 frames/s | 45,000 frames/s |
 | Highest rate held, 2048 x 2048, 2% hits | 800 frames/s | 1,250 frames/s, falling behind; 1,000 with time to spare |
