@@ -33,6 +33,16 @@ def test_it_answers_first_keeps_names_as_text_and_turns_stale_on_its_own_timer(b
     expect(page.locator("body:not(.stale) #freshness")).to_contain_text("LIVE")
 
 
+def test_it_does_not_offer_to_go_back_to_a_setting_that_was_just_beaten(beamline, page):
+    summary = {"best_epoch": 0, "indexed_so_far": 5, "multi_lattice_share": None}
+    page.route("**/summary?*", lambda route: route.fulfill(json=summary))
+    beamline.shown = {"epoch": 2, "setting": {"jet_um": 5.0}, "verdict": make_verdict(0)}
+    page.goto(beamline.urls[0])
+    expect(page.locator("#use-best")).to_be_visible()
+    beamline.shown = beamline.shown | {"verdict": make_verdict(0, yield_="better")}
+    expect(page.locator("#use-best")).to_be_hidden()
+
+
 def test_steering_with_tokens_a_rejection_and_a_lost_reply(secure, page):
     def sign_in(token):
         page.fill("#token", token)

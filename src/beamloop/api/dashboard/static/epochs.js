@@ -50,7 +50,10 @@ function cells({ result, headline }, knobs, isBest) {
   ];
 }
 
-export function showBest(best, current) {
+// The star moves a second or two after a verdict. Until then, nobody is sent back to a setting that was just beaten.
+export function showBest(starred, current) {
+  const { against, yield: more, resolution } = current?.verdict ?? {};
+  const best = against === starred?.epoch && more === "better" && resolution !== "worse" ? null : starred;
   const elsewhere = best && current && settingText(best.setting) !== settingText(current.setting);
   const figures = METRICS.slice(0, 2).filter(({ of }) => best && of(best)).map(({ of, text }) => text(of(best).value));
   const there = () => `★ Best: ${figures.join(" at ")}, in epoch ${best.epoch} (${settingText(best.setting)})`;

@@ -27,6 +27,7 @@ function redraw() {
   if (!held || held === drawn) return;
   showAnswer(held, cards.get(held.result.verdict.against)?.result);
   showSetting(held.result);
+  showBest(cards.get(best)?.result, held.result);
   drawn = held;
 }
 
@@ -54,7 +55,6 @@ async function refreshEpochs() {
   const settings = [instrument.knobs, ...[...cards.values()].map(({ result }) => result.setting)];
   const knobs = [...new Set(settings.flatMap(Object.keys))];
   showEpochs([...cards.values()], knobs, best);
-  showBest(cards.get(best)?.result, held?.result);
   if (held && inView(byId("knob-charts"))) drawKnobs([...cards.values()], knobs, held.result);
 }
 
