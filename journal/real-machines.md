@@ -1,0 +1,37 @@
+# What only real machines showed
+
+The machines were virtual ones of 8 cores on shared hosts. They pass about 100 MB/s to each other, so each lane ran on its edge
+machine, and died with it.
+
+## Power loss and partitions
+
+Three control machines with etcd, four edge machines and six remote ones; 10 kHz of 256 x 256 for 130 s. Five power losses (two
+came back with an empty disk) and four partitions, one of them one-way.
+
+The first run tested less than it meant to. The drill wrote its own set-up files without syncing them, so no machine that lost
+power could start again. The pipeline was left with one etcd member dead and another wiped, and founded its store again by itself
+after 25 s. The second run kept every promise but one: two epochs counted one hit too few, which was the screen for salt
+([false-hits.md](false-hits.md)).
+
+## The whole detector
+
+16 edge machines, 2048 x 2048 with three gains, 10 kHz, 2% hits.
+
+| Change | Frames saved | Limit |
+|---|---|---|
+| None | 25% | Lanes flooded the slow network with raw frames, and second copies starved |
+| One window for all nodes but home | 1% | The lane's own CPU, in a loop that was quadratic in its connections |
+| That loop made linear | 75% | One frame at a time still filled the network |
+| A futile path rests | 90% | 7 connections a lane left a third of the CPU idle |
+| 12 connections a lane | 95% | Machines whose hosts took 14 to 24% of their CPU time |
+
+Each is one run, read after about 20 s. [lane-credit.md](lane-credit.md) has the mechanisms. We had expected the reducer to be the
+limit. It took 1.6 of the 8 cores, and the kernel's TCP copies took more.
+
+In the last run a twofold change got no verdict in 10 s while a tenth of the frames were missing. The bound on what missing frames
+might hide was too cautious for loss that follows lanes ([missing-frames.md](missing-frames.md)).
+
+## 400 remote machines
+
+The three failures passed their verdict deadlines at the first try. Workers had started before their brokers, and each stays
+with the first broker that answers, so one of four brokers had 23 workers and not 100. Nothing rebalances them.

@@ -1,0 +1,49 @@
+# One code for real machines and for a seeded simulation
+
+## Problem
+
+The promises have to hold under any overlap of faults. A drill on real processes takes minutes and a dozen cores, tries one
+ordering, and cannot be replayed. We needed thousands of runs of the real code, each repeatable from a number.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Every role as a pure machine of events and actions, under a heap of events | The simplest simulator | The code that drives I/O is then left out, and that is where retries, time limits and commits of unknown fate live |
+| A library's fake event loop | Nothing to write | The ones we read about have no disks, no processes to pause or kill, and no seeded order |
+| **Ordinary asyncio behind a `Host`, with pure classes for the decisions** | The whole of each role runs in the simulation | It leans on private parts of asyncio's loop, and any stray clock or set breaks replay |
+
+Only the third was built. The loop is under 100 lines. It tags each callback with its process through a context variable, so
+a pause holds callbacks back and a kill cancels tasks. Task groups keep their tasks in sets, so tasks hash by order of
+creation; a test runs one seed under two hash seeds and compares all output. One set of tests runs against the real and the
+virtual host. A seed costs about 2.6 s of CPU when nothing is stuck.
+
+The simulation is judged by the drills' checker, which sees only what the detector and the clients saw.
+
+## What it found
+
+| Seeds | Failed | Causes |
+|---|---|---|
+| 60 | 10 | Mostly known gaps: no repair, and no witness |
+| 2,240 | About 3% | Results held as fresh when up to 5 s old; epochs cut short below published frames after a store was rebuilt; a standby that published from an old map |
+| 1,560 | 1 | Coverage fell across a gap in the ledger's terms |
+| 5,200 | 4 | A viewer stepped back after a store rollback (2); an empty edge node was taken for a witness; repeated stops restarted a lag |
+| 3,500 | 1 | A transition that was too long |
+| 3,300 | 1 | The same, by 5 ms |
+
+Most of these need two or three faults in a certain order. Each row is a later commit, and the hand-written tests had caught none.
+
+## What it could not find
+
+- **Anything that costs CPU.** Virtual time charges nothing for it. A lane's quadratic loop passed every seed, and saved 1% of the
+  frames on real machines ([lane-credit.md](lane-credit.md)).
+- **Anything in the pixels.** The reducer is a stand-in, so the screen that dropped one clean hit in 150,000 showed only in long drills.
+- **What its viewers did not look at.** They follow the current epoch. An independent audit that also polled past epochs and
+  windows, and that killed many roles at once, found three more breaches after 3,300 seeds had shown none of them.
+
+## Planted bugs
+
+Six of the seven were caught at the first try, within eight seeds. "Publish before commit" passed 25 seeds: a successor waits for
+its predecessor's batches, so the early result was hardly ever contradicted. The simulation now notes when each version reached the
+store's disk, and compares directly. "Acknowledge before sync" was caught only by luck with syncs of 1 ms, and later not at all,
+so its test uses 30 ms.
