@@ -1,0 +1,20 @@
+# The first start on two cores
+
+**Problem.** A fresh install has no compiled kernels. On two cores, with an empty numba cache, the demo showed its first
+verdict 52 s after it was started, against a promise of a minute. A slightly slower machine would have missed it.
+
+**Cause.** The times of the cache files showed compiling from the first second to the 47th. Two edge nodes each compiled the
+peak finder, and two lanes each compiled the simulator, on the two cores that the indexer and the ledger needed too. One
+kernel of the verdicts was also compiled a second time, for other argument types, while the first verdict waited.
+
+| Option | First verdict | |
+|---|---|---|
+| Every process compiles for itself | 51.7 s | One run |
+| A lock file for each kernel: one process compiles, the others then load | 24.1, 28.7, 30.3 and 32.7 s | Chosen. The 30.3 s still had the second compile |
+| Compile in `make setup` | Not built | It moves the wait into the install, and does nothing for a wheel or for `beamloop up` |
+
+The method: `NUMBA_CACHE_DIR=$(mktemp -d) taskset -c A,B beamloop demo`, timed to the first `Better`, on a machine whose other
+cores were busy. The tour's first move is 4 s of that.
+
+**What the lock must not do.** A paused node must not hold up another's start. So a kernel that is in the cache is loaded
+without the lock, and a process that has waited 30 s compiles for itself.
