@@ -4,12 +4,14 @@ import asyncio
 import os
 import subprocess
 import sys
+from contextlib import suppress
 
 import httpx
 import numpy as np
 import pytest
 import zmq
 
+from beamloop.adapters.dectris.stream import pull_from
 from beamloop.api.client import connect
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig
@@ -141,3 +143,23 @@ def test_two_series_from_the_eiger_of_tickit_devices(tmp_path):
             run_with_gateway(tmp_path, geometry, addresses, stream, acquire, [[5, 5, 0]] * 2)
         finally:
             tickit.kill()
+
+
+def test_the_stream_goes_on_after_a_message_that_is_too_large(monkeypatch):
+    monkeypatch.setattr("beamloop.adapters.dectris.stream.MAX_MESSAGE_BYTES", 1000)
+
+    async def story():
+        with zmq.Context() as context, context.socket(zmq.PUSH) as detector:
+            detector.linger = 0
+            detector.bind(f"tcp://{(address := next(free_addresses()))}")
+            with pull_from(address, 1) as (fetch,):
+                for _ in range(2):
+                    detector.send(bytes(2000))
+                    while not (batch := await fetch()):
+                        with suppress(zmq.Again):
+                            detector.send(b"next", zmq.NOBLOCK)
+                    assert batch[0] == b"next"
+                    while await fetch():
+                        pass
+
+    asyncio.run(story())

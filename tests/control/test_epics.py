@@ -34,7 +34,9 @@ class Beamline:
     def __init__(self, folder):
         addresses, self.stores = free_addresses(), RealStores("sqlite", folder)
         self.agent = Node("agent", "agent", next(addresses))
-        instrument = InstrumentConfig(next(addresses), knobs=KNOBS, counter_pv="test:images")
+        instrument = InstrumentConfig(
+            next(addresses), knobs=KNOBS, readback_lag_s=0.02, counter_lag_s=0.02, counter_pv="test:images"
+        )
         cluster = self.stores.cluster
         self.cluster = replace(cluster, instrument=instrument, node=(*cluster.node, self.agent))
         self.map, self.ioc = EpochMap(), None
@@ -116,7 +118,7 @@ def test_a_motor_record_is_moved_stopped_limited_and_seen_to_move_by_hand(beamli
         )
 
         other = Channels()
-        await other.open(["test:plain.VAL", "test:plain.RBV"])
+        await other.open(["test:plain.VAL", "test:plain.RBV", "test:plain.SET"])
         await beamline.send(set={"distance_mm": 100.0})
         await beamline.until(lambda epoch: epoch.kind == "transition")
         while not other.writable("test:plain.VAL") or (await other.read("test:plain.RBV"))[0] < 1.5:
@@ -130,6 +132,12 @@ def test_a_motor_record_is_moved_stopped_limited_and_seen_to_move_by_hand(beamli
             lambda epoch: epoch.kind == "steady" and epoch.setting["distance_mm"] == 2
         )
         assert epoch.warnings == ("readback: distance_mm was changed to 2 by hand.",)
+
+        await other.write("test:plain.SET", 1)
+        while await other.read("test:plain.SET") != [1]:
+            await asyncio.sleep(0.05)
+        epoch = await beamline.steady_after(await beamline.send(set={"distance_mm": 3.0}))
+        assert epoch.setting["distance_mm"] == 2 and "SET is on" in epoch.warnings[0]
         await other.close()
 
     beamline.run(story)

@@ -4,8 +4,10 @@ import asyncio
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from beamloop.config.instrument import InstrumentConfig, KnobConfig, StoreConfig
+from beamloop.science.cell import Cell
 from tests.control.bench import Bench
 from tests.control.test_steering import CELL
 
@@ -68,6 +70,7 @@ def test_a_sample_that_a_person_mounts_brings_its_cell():
         ("a = { limits = [1, 2], manual = true, start = 'x' }", "is a number"),
         ("a = { limits = [1, 2], pv = 'M1.VAL' }", "without a field"),
         ("a = { pv = 'M1' }", "needs `limits`"),
+        ("a = { limits = [1, 2], pv = 'M1' }", "needs `readback_lag_s`"),
         ("mask = { manual = true, start = 'x' }", "another name"),
     ],
 )
@@ -79,3 +82,25 @@ def test_a_knob_that_cannot_work_is_refused_with_the_reason(knob, complaint):
 def test_an_etcd_on_another_machine_must_use_tls():
     with pytest.raises(ValueError, match="must be an https"):
         StoreConfig("etcd", ("http://etcd.example:2379",))
+
+
+def test_an_edited_cell_file_opens_an_epoch_and_leaves_earlier_ones_their_cell(tmp_path):
+    bench = Bench(agents=1)
+    bench.cluster = replace(bench.cluster, folder=str(tmp_path))
+    first, second = Cell(79, 79, 38).text(), Cell(78, 78, 37).text()
+    (tmp_path / "c").write_text(first)
+
+    async def restart_with(text):
+        (tmp_path / "c").write_text(text)
+        bench.world.kill("agent0")
+        bench.world.start("agent0")
+        await asyncio.sleep(1)
+        return [epoch.cell for epoch in bench.map.epochs if epoch.kind == "steady"]
+
+    async def story():
+        assert await restart_with(first) == [first]
+        assert await restart_with(second) == [first, second]
+        await bench.change(set={"sample": "thaumatin"}, cell=CELL)
+        assert await restart_with(first) == [first, second, CELL]
+
+    bench.run(story)

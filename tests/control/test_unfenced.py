@@ -13,8 +13,8 @@ from tests.control.bench import Bench
 
 @pytest.fixture
 def bench(monkeypatch):
-    bench = Bench(more_knobs={"x_mm": KnobConfig((-9.0, 9.0), pv="m")})
-    fields = {"m.RBV": 0.0, "m.VAL": 0.0, "m.DMOV": 1.0, "m.LLM": -5.0, "m.HLM": 5.0}
+    bench = Bench(more_knobs={"x_mm": KnobConfig((-9.0, 9.0), pv="m")}, readback_lag_s=0.001)
+    fields = {"m.RBV": 0.0, "m.VAL": 0.0, "m.DMOV": 1.0, "m.SET": 0, "m.LLM": -5.0, "m.HLM": 5.0}
     bench.written, bench.checking = [], asyncio.Event()
 
     class Record:
@@ -28,7 +28,7 @@ def bench(monkeypatch):
             return True
 
         async def read(self, *names):
-            if "m.LLM" in names:
+            if "m.SET": 0, "m.LLM" in names:
                 bench.checking.set()
             await asyncio.sleep(0.001)
             return [fields[name] for name in names]

@@ -48,6 +48,13 @@ class InstrumentConfig(Section, frozen=True):
     )
 
     def __post_init__(self) -> None:
+        # EPICS always lags, and a lag left at 0 would put frames under the wrong setting.
+        if self.counter_pv and not self.counter_lag_s:
+            raise ValueError("`counter_pv` needs `counter_lag_s`: the PV's update period, plus one exposure")
+        if not self.readback_lag_s and any(knob.pv for knob in self.knobs.values()):
+            raise ValueError(
+                "a knob with a `pv` needs `readback_lag_s`: the controller's idle polling period"
+            )
         for name, knob in self.knobs.items():
             if name in REDUCTION_KNOBS:
                 raise ValueError(f"{name} is a reduction setting. Give the knob another name")

@@ -20,6 +20,7 @@ from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Router, keep_trying
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
+from beamloop.science.cell import read_cell
 
 log = logging.getLogger(__name__)
 
@@ -41,6 +42,9 @@ class Agent:
         self._sealed_store = stack.enter_context(closing(open_store(host, cluster, restoring=True)))
         self._witness = stack.enter_context(closing(Witness(host, cluster.nodes("edge"))))
         self._devices = Devices(host, cluster.instrument)
+        # Each epoch keeps its cell. Without the file here, epochs follow whichever one the ledger has.
+        cell_file = cluster.path(cluster.indexing.cell)
+        self._cell = read_cell(cell_file).text() if cell_file.is_file() else ""
         self._tenure: Tenure | None = None
         self._seal_trouble: str | None = None
 
@@ -60,6 +64,8 @@ class Agent:
     async def _serve(self, lease: Lease) -> None:
         host, cluster = self._host, self._cluster
         sequencer, sequence = await resume(host, cluster, self._store, lease.term)
+        if self._cell:
+            sequencer.on_cell_file(self._cell, host.now())
         committer = Committer(host, lease, self._witness, sequencer, sequence)
         self._tenure = Tenure(host, self._store, lease.term, self._devices, sequencer, committer)
         try:

@@ -1,15 +1,18 @@
 """The ZeroMQ side: sockets that pull from the detector, and reconnect by themselves."""
 
 import asyncio
+import logging
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import partial
 
 import zmq
 import zmq.asyncio
+from zmq.utils.monitor import parse_monitor_message
 
 from beamloop.adapters.dectris.receiver import Fetch
 from beamloop.errors import InputError
+
+log = logging.getLogger(__name__)
 
 DEFAULT_PORT = 31001
 MAX_MESSAGE_BYTES = 512 << 20  # A `start` with the mask and flat field of 16 megapixels has 150 MB.
@@ -25,30 +28,49 @@ def pull_from(detector: str, count: int) -> Iterator[list[Fetch]]:
     address = f"tcp://{address}" if ":" in address else f"tcp://{address}:{DEFAULT_PORT}"
     context = zmq.asyncio.Context(io_threads=count)
     try:
-        sockets = [context.socket(zmq.PULL) for _ in range(count)]
-        for socket in sockets:
-            socket.rcvhwm, socket.maxmsgsize = _QUEUED_MESSAGES, MAX_MESSAGE_BYTES
-            # Nothing is ever sent on it, so a detector that lost power would otherwise never be dialled again.
-            socket.tcp_keepalive = socket.tcp_keepalive_idle = socket.tcp_keepalive_intvl = 1
-            try:
-                socket.connect(address)
-            except zmq.ZMQError as error:
-                raise InputError(
-                    f"{detector!r} is not a stream address ({error}). Write host or host:port."
-                ) from None
-        yield [partial(_fetch, socket) for socket in sockets]
+        try:
+            pullers = [_Puller(context, address) for _ in range(count)]
+        except zmq.ZMQError as error:
+            raise InputError(
+                f"{detector!r} is not a stream address ({error}). Write host or host:port."
+            ) from None
+        yield [puller.fetch for puller in pullers]
     finally:
         context.destroy(linger=0)
 
 
-async def _fetch(socket: zmq.asyncio.Socket) -> list[bytes]:
-    batch: list[bytes] = []
-    size = 0
-    while (
-        len(batch) < _BATCH_MESSAGES and size < _BATCH_BYTES and await socket.poll(0 if batch else _WAIT_MS)
-    ):
-        batch.append(await socket.recv())
-        size += len(batch[-1])
-    # A socket that is never empty never suspends its reader, and the lanes need their turn.
-    await asyncio.sleep(0)
-    return batch
+class _Puller:
+    def __init__(self, context: zmq.asyncio.Context, address: str) -> None:
+        self._address = address
+        self._socket = socket = context.socket(zmq.PULL)
+        socket.rcvhwm, socket.maxmsgsize = _QUEUED_MESSAGES, MAX_MESSAGE_BYTES
+        # Nothing is ever sent on it, so a detector that lost power would otherwise never be dialled again.
+        socket.tcp_keepalive = socket.tcp_keepalive_idle = socket.tcp_keepalive_intvl = 1
+        self._events = socket.get_monitor_socket(zmq.EVENT_DISCONNECTED | zmq.EVENT_CONNECT_RETRIED)
+        socket.connect(address)
+
+    async def fetch(self) -> list[bytes]:
+        socket, size = self._socket, 0
+        batch: list[bytes] = []
+        while (
+            len(batch) < _BATCH_MESSAGES
+            and size < _BATCH_BYTES
+            and await socket.poll(0 if batch else _WAIT_MS)
+        ):
+            batch.append(await socket.recv())
+            size += len(batch[-1])
+        if not batch:
+            await self._redial_if_given_up()
+        # A socket that is never empty never suspends its reader, and the lanes need their turn.
+        await asyncio.sleep(0)
+        return batch
+
+    async def _redial_if_given_up(self) -> None:
+        """After a protocol error, such as a message that is too large, ZeroMQ hangs up and does not retry."""
+        hung_up = False
+        while await self._events.poll(_WAIT_MS if hung_up else 0):
+            event = parse_monitor_message(await self._events.recv_multipart())
+            hung_up = event["event"] == zmq.EVENT_DISCONNECTED
+        if hung_up:
+            log.warning("The stream sent a message over %d MiB, or is not ZeroMQ.", MAX_MESSAGE_BYTES >> 20)
+            self._socket.connect(self._address)

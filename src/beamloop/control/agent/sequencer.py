@@ -189,6 +189,17 @@ class Sequencer:
             self._begin("steady", "hand", head.setting, EDITED)
         self._write(now, {reduction.KEY: msgspec.json.encode(head.reduction)})
 
+    def on_cell_file(self, cell: str, now: float) -> None:
+        """At the start of a tenure. A cell that came with a sample takes precedence."""
+        head = self.head
+        if cell != head.cell_on_file:
+            if head.cell == head.cell_on_file:
+                head.cell = cell
+                if self.steady:
+                    self._begin("steady", "hand", head.setting, "indexer: The cell file has been edited.")
+            head.cell_on_file = cell
+            self._write(now)
+
     def on_unblocked(self, now: float) -> None:
         if self.head.blocked_by:
             self.head.blocked_by = ""

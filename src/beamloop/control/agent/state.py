@@ -33,6 +33,7 @@ class Head(msgspec.Struct):
     readback: Setting = {}
     stamp: str = ""
     cell: str = ""
+    cell_on_file: str = ""  # The cluster's own, as an agent last read it.
     cell_asked: str | None = None  # With the new sample of the command under way.
     held: Setting = {}  # Knobs that a person has set and confirmed.
     reduction: Reduction = Reduction()

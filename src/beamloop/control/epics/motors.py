@@ -53,7 +53,7 @@ class EpicsMotors:
 
     async def open(self) -> None:
         for name, motor in self._motors.items():
-            await self._channels.open(self._fields(name, *_WATCHED, "STOP", "LLM", "HLM"))
+            await self._channels.open(self._fields(name, *_WATCHED, "STOP", "LLM", "HLM", "SET"))
             for field, channel in zip(_WATCHED, self._fields(name, *_WATCHED), strict=True):
                 self._channels.monitor(
                     channel, partial(self._hear, motor, field), partial(self._disturb, motor)
@@ -81,8 +81,14 @@ class EpicsMotors:
     async def check(self, targets: Setting) -> None:
         """Raises `Refused` unless all these moves can be made."""
         for name, target in targets.items():
-            low, high = await self._channels.read(*self._fields(name, "LLM", "HLM"))
-            if (low, high) != (0, 0) and not low <= float(target) <= high:
+            low, high, redefining = await self._channels.read(*self._fields(name, "LLM", "HLM", "SET"))
+            if redefining:
+                raise Refused(
+                    f"{self._motors[name].knob.pv}.SET is on, so a move would only redefine the position. "
+                    "Switch it to Use."
+                )
+            # Limits are off when both are 0 on the dial. In user units, both are then the offset.
+            if low != high and not low <= float(target) <= high:
                 raise Refused(f"{self._motors[name].knob.pv} allows only {low:g} to {high:g}.")
             if not self._channels.writable(channel := self._fields(name, "VAL")[0]):
                 raise Refused(f"The IOC does not let this machine write to {channel}.")
