@@ -25,13 +25,12 @@ from beamloop.deploy.supervisor import Supervisor
 from beamloop.edge.lane import Lane
 from beamloop.model.records import RowFlag
 from beamloop.net.access import folder_of, host_in
+from beamloop.sim.beamline.lane import frames_a_block
 from beamloop.sim.physics.camera import Camera
 from beamloop.sim.physics.truth import Truth, frame_info
 from beamloop.sim.scenario import parse_scenario
 from beamloop.sim.site import Secrets, write_site
 from beamloop.storage.offline import read_folder
-
-BLOCK_BYTES = 2 << 20
 
 
 def scenario_for(options):
@@ -58,7 +57,7 @@ def scenario_for(options):
 def blocks_of(truth, number, options):
     """The first lane carries half as much again as the last."""
     frames = truth.frames(0, int(options.rate * options.seconds))
-    size = max(1, BLOCK_BYTES // (2 * options.side**2))
+    size = frames_a_block(2 * options.side**2)
     weights = np.linspace(1.5, 1, options.edges)
     starts = np.arange(0, len(frames), size)
     lanes = np.random.default_rng(options.seed).choice(options.edges, len(starts), p=weights / weights.sum())
@@ -83,7 +82,7 @@ async def send(cluster_file, number, options, barrier):
         for block in blocks:
             if (early_s := began + block["t"][-1] - time.monotonic()) > 0:
                 await asyncio.sleep(early_s + 0.001)
-            lane.offer(1, frame_info(block), partial(camera.render, block))
+            lane.offer(1, frame_info(block), partial(camera.render_to_send, block))
         await lane.flush()
         return delays_s, time.monotonic() - began, time.process_time() - cpu_s, lane.resent_blocks
 

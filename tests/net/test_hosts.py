@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 from contextlib import closing
 
 import numpy as np
@@ -9,6 +10,7 @@ import pytest
 import uvloop
 
 from beamloop.errors import InputError, Refused, Unreachable
+from beamloop.net import lending
 from beamloop.net.calls import Caller, Done, Router, expect, session
 from beamloop.net.credentials import make_credentials
 from beamloop.net.real import RealHost
@@ -110,6 +112,40 @@ def test_a_digest_sees_every_packet_in_order_and_the_last_words_arrive(run):
             )
             with pytest.raises(Unreachable):
                 await connection.receive()
+
+    run(story)
+
+
+@pytest.mark.parametrize("lending_fails", [False, True])
+def test_large_buffers_that_the_sender_drops_at_once_reach_a_slow_reader_whole(
+    run, monkeypatch, lending_fails
+):
+    if lending_fails:
+        pump = lending._pump
+        monkeypatch.setattr(lending, "_pump", lambda span, *ends: pump(span - [0, 12345], *ends))
+    if run.kind == "tls":
+        pytest.skip("frames never cross the link")
+    sizes = [(1 << 20) + 3, 9 << 20, 5, 1 << 20, *[2 << 20] * 12]
+
+    def slowly(packet):
+        time.sleep(0.005)
+        return Packet(packet.message, memoryview(bytes(packet.payload)))
+
+    async def story(server, client, address):
+        received = asyncio.Queue()
+
+        async def handler(connection):
+            while True:
+                received.put_nowait(await connection.receive())
+
+        async with server.listen(address, handler, digest=slowly):
+            with closing(await client.connect(address, threaded=True)) as connection:
+                for number, size in enumerate(sizes):
+                    connection.send(EchoForTest(number), b"head", np.full(size, number, np.uint8), b"tail")
+                    await connection.drain()
+                for number, size in enumerate(sizes):
+                    packet = await asyncio.wait_for(received.get(), 60)
+                    assert bytes(packet.payload) == b"head" + bytes([number]) * size + b"tail"
 
     run(story)
 

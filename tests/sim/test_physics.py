@@ -169,3 +169,12 @@ def test_events_mark_their_frames_and_no_others():
     assert np.median(drift) == 120
     assert (streak > 200).any(axis=0).sum() > 100 and streak[126:130, 126:130].max() > 200
     assert (dark == 100).all() and frames["beam"].tolist() == [True] * 6 + [False, True]
+
+
+def test_large_frames_are_the_same_when_sent_as_a_list():
+    truth = truth_of("detector.shape = [1024, 512]\ndetector.pixel_mm = 0.1\nsample.hit_prob = 0.5")
+    camera, frames = Camera(truth, SMALL_POOL), truth.frames(0, 12)
+    images = camera.render_to_send(frames)
+    assert isinstance(images, list)
+    assert 0 < np.count_nonzero(frames["crystals"]) < len(frames)
+    assert np.array_equal(images, camera.render(frames))

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, closing
 from functools import cached_property
+from importlib import import_module
 from pathlib import Path
 from random import Random
 from typing import Any, TypeVar
@@ -69,6 +70,8 @@ class RealHost:
     async def connect(self, address: str, *, threaded: bool = False) -> Connection:
         loop, target = asyncio.get_running_loop(), split_address(self.route(address))
         tls = self.credentials.dialling_tls if self.credentials and address in self._far else None
+        # Only lanes need it, and it takes a while to import.
+        lending = await self.offload(import_module, "beamloop.net.lending") if threaded else None
         try:
             # Whatever serves the connection takes a duplicate, so this descriptor is closed on every path.
             with socket.socket() as sock:
@@ -76,8 +79,8 @@ class RealHost:
                 async with asyncio.timeout(CONNECT_TIMEOUT_S):
                     await loop.sock_connect(sock, target)
                     await handshake.introduce(sock, self._secret, tls is not None)
-                    if threaded and not tls:
-                        return ThreadedConnection(sock.dup(), address)
+                    if lending and not tls:
+                        return ThreadedConnection(sock.dup(), address, lender=lending.Lender())
                     _, connection = await loop.create_connection(
                         lambda: StreamConnection(address),
                         sock=sock.dup(),

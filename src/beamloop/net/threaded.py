@@ -10,7 +10,7 @@ import socket
 import threading
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -19,18 +19,26 @@ from beamloop.net import wire
 from beamloop.net.host import Digest
 from beamloop.net.inbox import Inbox
 
+if TYPE_CHECKING:
+    from beamloop.net.lending import Lender
+
 log = logging.getLogger(__name__)
 
 MAX_WAITING_PACKETS = 256  # Beyond this, the socket is not read.
 # Queues are short, so that a frame that has been sent is soon reduced, and one that has not can still go elsewhere.
 _DRAINED_BYTES = 2 << 20
-_SOCKET_BUFFER_BYTES = 512 << 10
+_SOCKET_BUFFER_BYTES = 2 << 20
+_LEND_FROM_BYTES = 1 << 20
+# Linux doubles the size that it is asked for, at each end, and may go a little beyond it.
+_IN_FLIGHT_BYTES = 5 * _SOCKET_BUFFER_BYTES
 _LINGER_S = 1.0
 _MAX_PIECES = 1024  # Linux's IOV_MAX.
 
 
 class ThreadedConnection:
-    def __init__(self, sock: socket.socket, peer: str, digest: Digest | None = None) -> None:
+    def __init__(
+        self, sock: socket.socket, peer: str, digest: Digest | None = None, lender: "Lender | None" = None
+    ) -> None:
         sock.setblocking(True)
         # These connections stay inside the hutch, where BBR's pacing only costs time. Reno is always permitted.
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
@@ -47,6 +55,7 @@ class ThreadedConnection:
         self._queued_bytes = self._sent_bytes = 0
         self._progress = asyncio.Event()
         self._draining = 0
+        self._lender = lender
         self._reader = threading.Thread(target=self._read, name=f"read {peer}", daemon=True)
         self._reader.start()
         threading.Thread(target=self._write, name=f"write {peer}", daemon=True).start()
@@ -95,7 +104,7 @@ class ThreadedConnection:
             with suppress(OSError):
                 while item := self._outbox.get():
                     message, payload, call, size = item
-                    self._send_all(wire.encode(message, payload, call))
+                    self._send(wire.encode(message, payload, call))
                     self._sent_bytes += size
                     if self._draining:
                         self._on_loop(self._progress.set)
@@ -103,6 +112,18 @@ class ThreadedConnection:
             self._shut_down()
             self._reader.join()
             self._socket.close()
+            if self._lender:
+                self._lender.close()
+
+    def _send(self, pieces: list[memoryview]) -> None:
+        copied: list[memoryview] = []
+        for piece in pieces:
+            if self._lender is None or len(piece) < _LEND_FROM_BYTES:
+                copied.append(piece)
+            else:
+                self._send_all(copied)
+                copied = [self._lender.lend(self._socket, piece, _IN_FLIGHT_BYTES)]
+        self._send_all(copied)
 
     def _send_all(self, pieces: list[memoryview]) -> None:
         """In as few calls as possible: after each, this thread has to wait for the GIL again."""

@@ -16,6 +16,7 @@ from beamloop.model.addresses import split_address
 from beamloop.net.sockets import listening_socket
 
 CHUNK_BYTES = 64 << 10
+CHUNK_S = 0.0003  # A fast link takes larger chunks, or the relay's own work would be its limit.
 PACKET_BYTES = 9000
 BUFFER_S = 0.1  # At the rate that the link starts with. A slower link takes longer to empty it.
 RECEIVE_WINDOW_BYTES = 32 << 20
@@ -40,6 +41,10 @@ class Bottleneck:
         self._queued_bytes = 0
         self._turn = asyncio.Lock()
         self._arrived, self._left = asyncio.Event(), asyncio.Event()
+
+    @property
+    def chunk_bytes(self) -> int:
+        return int(max(CHUNK_BYTES, min(self._state().mbit_s * 125_000 * CHUNK_S, self._capacity_bytes / 2)))
 
     async def enter(self, size: int, arrives_at: Callable[[float], None]) -> None:
         """Wait for room in the buffer. `arrives_at` is called once the bytes are on their way."""
@@ -97,7 +102,7 @@ async def _carry(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, bot
             while writer.transport.get_write_buffer_size() > RECEIVE_WINDOW_BYTES:
                 await asyncio.sleep(0.01)
             try:
-                chunk = await reader.read(CHUNK_BYTES)
+                chunk = await reader.read(bottleneck.chunk_bytes)
             except OSError:
                 chunk = b""
             chunks.append(chunk)
@@ -125,7 +130,9 @@ async def _open_door(door: str, target: str, there: Bottleneck, back: Bottleneck
     async def relay(near_reader: asyncio.StreamReader, near_writer: asyncio.StreamWriter) -> None:
         try:
             with closing(near_writer):
-                far_reader, far_writer = await asyncio.open_connection(*split_address(target))
+                far_reader, far_writer = await asyncio.open_connection(
+                    *split_address(target), limit=there.chunk_bytes
+                )
                 with closing(far_writer):
                     async with asyncio.TaskGroup() as both:
                         both.create_task(_carry(near_reader, far_writer, there))
@@ -133,4 +140,4 @@ async def _open_door(door: str, target: str, there: Bottleneck, back: Bottleneck
         except* (OSError, EOFError):
             pass
 
-    return await asyncio.start_server(relay, sock=listening_socket(door))
+    return await asyncio.start_server(relay, sock=listening_socket(door), limit=there.chunk_bytes)

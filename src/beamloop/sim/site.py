@@ -26,7 +26,7 @@ from beamloop.sim.scenario import Scenario
 StoreKind = Literal["sqlite", "etcd"]
 
 _SECRETS_FILE = "simulator.msgpack"
-_PIXELS_S_A_THREAD = 0.5e9
+_PIXELS_S_A_THREAD = 0.3e9
 
 
 class Secrets(msgspec.Struct, frozen=True):
@@ -58,8 +58,9 @@ def scenario_nodes(
             "api": 2,
             "broker": max(2, -(-wanted.remote // WORKERS_PER_BROKER)),
         }
-    pixels_s = detector.rate_hz * detector.shape[0] * detector.shape[1] / wanted.edge
-    threads = wanted.edge_cores or int(np.clip(round(pixels_s / _PIXELS_S_A_THREAD) + 2, 2, 8))
+    weights = scenario.traffic.lane_weights or (1.0,) * wanted.edge
+    pixels_s = detector.rate_hz * detector.shape[0] * detector.shape[1] * max(weights) / sum(weights)
+    threads = wanted.edge_cores or int(np.clip(pixels_s // _PIXELS_S_A_THREAD + 2, 2, 8))
     racks = {f"edge{n}": f"rack{rack}" for rack, members in enumerate(wanted.rack_members()) for n in members}
     return tuple(
         replace(node, rack=racks.get(node.name), disk_gib=wanted.edge_disk_gib)

@@ -18,7 +18,8 @@ def _main(cluster_file: str, number: str) -> None:
     camera = Camera(Truth(secrets.scenario), secrets.pool_bytes)
     camera.warm_up()
     run_process(
-        name, SimulatedLane(host_in(cluster, name), cluster, int(number), camera.truth, camera.render).run
+        name,
+        SimulatedLane(host_in(cluster, name), cluster, int(number), camera.truth, camera.render_to_send).run,
     )
 
 

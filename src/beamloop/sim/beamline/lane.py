@@ -23,12 +23,19 @@ from beamloop.sim.beamline.protocol import DELIVERY, AskHorizon, Horizon
 from beamloop.sim.physics.sensor import Image
 from beamloop.sim.physics.truth import Truth, frame_info
 
-Render: TypeAlias = Callable[[Table], Image]
+Render: TypeAlias = Callable[[Table], Image | list[Image]]
 
 # Each block costs both ends about a millisecond, whatever its size. An edge node saves only every 15 ms anyway.
 TICK_S = 0.012
 BLOCK_BYTES = 8 << 20
+LARGE_BLOCK_FRAMES, LARGE_BLOCK_BYTES = 4, 32 << 20
 _ASKS_A_LOOKAHEAD = 6
+
+
+def frames_a_block(frame_bytes: int) -> int:
+    """The most that a lane sends together. Large frames share the cost of a block too."""
+    large = min(LARGE_BLOCK_FRAMES, LARGE_BLOCK_BYTES // frame_bytes)
+    return min(max(BLOCK_BYTES // frame_bytes, large, 1), MAX_FRAMES_A_BLOCK)
 
 
 class SimulatedLane:
@@ -37,7 +44,7 @@ class SimulatedLane:
         self._host, self._number, self._truth, self._render = host, number, truth, render
         detector = truth.scenario.detector
         frame_bytes = math.prod(detector.shape) * np.dtype(detector.dtype).itemsize
-        self._block_frames = int(np.clip(BLOCK_BYTES // frame_bytes, 1, MAX_FRAMES_A_BLOCK))
+        self._block_frames = frames_a_block(frame_bytes)
         self._instrument = Caller(host, cluster.instrument.counter)
         self._lane = Lane(
             host,
@@ -126,12 +133,12 @@ class SimulatedLane:
 class _TornOnce:
     """Pixels whose first copy lacks its last rows."""
 
-    def __init__(self, pixels: Callable[[], Image]) -> None:
+    def __init__(self, pixels: Callable[[], Image | list[Image]]) -> None:
         self._pixels, self._torn = pixels, False
 
-    def __call__(self) -> Image:
+    def __call__(self) -> Image | list[Image]:
         if self._torn:
             return self._pixels()
         self._torn = True
-        whole = self._pixels()
+        whole = np.asarray(self._pixels())
         return whole[:, : whole.shape[1] * 2 // 3]

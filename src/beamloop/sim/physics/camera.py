@@ -25,6 +25,7 @@ MIN_POOL_FRAMES = 24
 # After the background changes, its new pool fills at this rate, so that drawing it never holds a lane up.
 POOL_GROWTH_PIXELS_S = 5e6
 _POOLS_KEPT = 4
+_LARGE_PIXELS = 1 << 19
 _Form = tuple[int, bool, tuple[int, ...]]  # Phase, whether it is the second cell, and the missing modules.
 _NO_PATTERN = Pattern(np.empty((0, 3)), np.empty((0, 3, 3)))
 
@@ -67,6 +68,18 @@ class Camera:
         for place, artefacts in marks.items():
             self._spoil(words[place], frames[place : place + 1], artefacts)
         return words
+
+    def render_to_send(self, frames: Table) -> Image | list[Image]:
+        """Like `render`, but several large frames come as a list, in which the blank ones are not copied."""
+        if len(frames) == 1 or self.sensor.mask.size < _LARGE_PIXELS:
+            return self.render(frames)
+        images = []
+        for _, pool, entries in self._backgrounds(frames):
+            words = pool.words(entries)
+            images += [words[entry] for entry in entries.tolist()]
+        for place in {*self._marks(frames), *np.flatnonzero(frames["crystals"]).tolist()}:
+            images[place] = self.render(frames[place : place + 1])[0]
+        return images
 
     def photons(self, frames: Table) -> Image:
         """What really landed on each pixel of these frames; -1 where a pixel is masked or its module missing."""
