@@ -35,7 +35,9 @@ class Hand:
         self.write(frames, status=np.where(indexed, Status.INDEXED, Status.FAILED), resolution_a=resolution_a)
 
     def write(self, frames, **columns):
-        pages, places = np.divmod(np.array(frames, np.int64) - self.book.epoch.first_frame, GRID.window_frames)
+        pages, places = np.divmod(
+            np.array(frames, np.int64) - self.book.epoch.first_frame, GRID.window_frames
+        )
         for page in np.unique(pages).tolist():
             here = pages == page
             for name, values in columns.items():

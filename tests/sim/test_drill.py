@@ -31,7 +31,9 @@ def test_a_drill_on_real_processes_writes_a_record_that_agrees_with_itself(tmp_p
         main(["drill", str(tmp_path / "small.toml"), "--out", str(out := tmp_path / "out")])
     checks = json.loads((out / "report.json").read_text())["checks"]
     timed = ("Transitions take in", "Promise 4: a result is fresh")
-    assert [check for check in checks if check["status"] == "failed" and not check["name"].startswith(timed)] == []
+    assert [
+        check for check in checks if check["status"] == "failed" and not check["name"].startswith(timed)
+    ] == []
     assert {check["status"] for check in checks if check["name"].startswith("Sampled")} == {"passed"}
     truth, saved = np.load(out / "truth.npy"), np.load(out / "saved.npy")
     assert len(truth) == 1800 and (truth["acked_t"] > truth["t"]).all()

@@ -118,7 +118,11 @@ def test_the_background_is_poisson_with_a_ring_at_its_place():
 
 @pytest.mark.parametrize(
     ("cell", "group"),
-    [([79.1, 79.1, 38, 90, 90, 90], "P43212"), ([103, 103, 103, 90, 90, 90], "I23"), ([90, 45, 60, 90, 105, 90], "C2")],
+    [
+        ([79.1, 79.1, 38, 90, 90, 90], "P43212"),
+        ([103, 103, 103, 90, 90, 90], "I23"),
+        ([90, 45, 60, 90, 105, 90], "C2"),
+    ],
 )
 def test_spots_lie_on_the_lattice_only_if_the_hit_is_indexable(cell, group):
     text = f"sample = {{ hit_prob = 0.9, cell = {cell}, space_group = '{group}', d_min_a = 2.5 }}"

@@ -5,7 +5,9 @@ from beamloop.errors import InputError
 
 
 class VerdictConfig(Section, frozen=True):
-    rate_margin: float = 0.1  # For hit rate, indexing rate and yield. A change that is surely within it is "same".
+    rate_margin: float = (
+        0.1  # For hit rate, indexing rate and yield. A change that is surely within it is "same".
+    )
     resolution_margin: float = 0.03
 
     def __post_init__(self) -> None:
