@@ -7,6 +7,7 @@ from random import Random
 import pytest
 
 from beamloop.storage.client import LogClient
+from beamloop.storage.log import Log
 from beamloop.storage.segment import INDEX_SUFFIX, SEGMENT_SUFFIX
 from tests.storage.site import Site
 
@@ -66,6 +67,40 @@ def test_two_copies_are_back_within_seconds_without_the_link(harm):
     site.world.run(story())
     assert site.saved_at.keys() == site.offered_at.keys()
     assert site.fewest_copies() == 2
+
+
+def test_a_busy_node_repairs_what_the_archive_lacks_first_and_the_rest_in_a_small_share_of_its_time(
+    monkeypatch,
+):
+    site = Site(edges=2, archives=2)
+    read, reads = Log.read, []
+
+    async def read_while_busy(log, wanted, *, pixels, max_bytes):
+        began = log.host.now()
+        batches = (await read(log, wanted, pixels=pixels, max_bytes=max_bytes))[:20]
+        await asyncio.sleep(0.003 * len(batches))
+        reads.append((pixels, began, log.host.now()))
+        return batches
+
+    async def story():
+        await site.start()
+        await site.beam(4)
+        await asyncio.sleep(3)
+        site.world.set_link_down(True)
+        await site.beam(2)
+        await site.flush()
+        monkeypatch.setattr(Log, "read", read_while_busy)
+        wipe(site.world, None)
+        await asyncio.sleep(2)
+        holders = site.holders()
+        assert all(len(holders[frame]) == 2 for frame in site.saved_at if frame >= 4 * 200)
+        await asyncio.sleep(20)
+
+    site.world.run(story())
+    assert site.fewest_copies(whole=False) == 2
+    archived = [(began, ended) for pixels, began, ended in reads if not pixels]
+    assert max(ended for pixels, _, ended in reads if pixels) <= archived[0][0]
+    assert sum(ended - began for began, ended in archived) < 0.2 * (archived[-1][1] - archived[0][0])
 
 
 def test_a_short_outage_does_not_copy_the_whole_disk():

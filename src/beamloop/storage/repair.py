@@ -2,6 +2,8 @@
 
 The node that has the data pushes it, so it does not matter whether the other was wiped, rolled back, damaged or lost
 for good, or whether it knows. A copy in the same rack or machine counts only while no other has room.
+
+What the archive lacks is copied first, and as fast as it can be. What the archive holds twice comes after live frames.
 """
 
 import asyncio
@@ -9,6 +11,7 @@ from contextlib import closing
 from typing import NoReturn
 
 from beamloop.net.calls import Caller, Done, keep_trying
+from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.log import Log
 from beamloop.storage.peers import Peer, Peers
@@ -21,6 +24,10 @@ ROUND_S = 2.0  # Then it looks again, so that new batches do not wait behind a w
 COPIES_AT_ONCE = 4
 CHUNK_BYTES = 4 << 20  # Frames that share a sync with these wait until they are written.
 COPY_TIMEOUT_S = 5.0
+# Archived batches are read for only this share of the time. Reads are slow when the processor or the disk is busy.
+ARCHIVED_SHARE = 0.15
+ARCHIVED_CHUNK_BYTES = 512 << 10
+LONGEST_REST_S = 1.0
 
 
 class Repair:
@@ -45,24 +52,38 @@ class Repair:
         takers = sorted(
             (peer for peer in keepers if peer.accepting), key=lambda peer: now < peer.shunned_until
         )
-        if self.alone and takers:
-            async with asyncio.TaskGroup() as tasks:
-                for part in self.alone.split(COPIES_AT_ONCE):
-                    tasks.create_task(self._copy(part, takers[0], until=now + ROUND_S))
+        if not self.alone or not takers:
+            return
+        peer, until = takers[0], now + ROUND_S
+        async with asyncio.TaskGroup() as tasks:
+            for part in filter(None, (self.alone - self._upkeep.archived).split(COPIES_AT_ONCE)):
+                tasks.create_task(self._copy_quickly(part, peer, until))
+        await self._copy_gently(self.alone, peer, until)
 
-    async def _copy(self, part: BatchSet, peer: Peer, until: float) -> None:
+    async def _copy_quickly(self, part: BatchSet, peer: Peer, until: float) -> None:
         with closing(Caller(self._host, peer.node.address)) as caller:
-            while self._host.now() < until:
-                with_pixels = (part & self._log.whole) - self._upkeep.archived
+            while self._host.now() < until and (part := (part & self._log.batches) - self._upkeep.archived):
+                with_pixels = part & self._log.whole
                 batches = await self._log.read(
                     with_pixels or part, pixels=bool(with_pixels), max_bytes=CHUNK_BYTES
                 )
-                if not batches:
-                    return
-                payload = [piece for batch in batches for piece in batch.parts()]
-                with self._peers.shunned_on_failure(peer.node.name):
-                    await caller.call(CopyBatches(), Done, *payload, timeout_s=COPY_TIMEOUT_S)
-                copied = BatchSet.of(batch.header.id for batch in batches)
-                part -= copied
-                self.alone -= copied
-                self.repaired_batches += len(batches)
+                part -= await self._send(batches, peer, caller)
+
+    async def _copy_gently(self, part: BatchSet, peer: Peer, until: float) -> None:
+        with closing(Caller(self._host, peer.node.address)) as caller:
+            while (began := self._host.now()) < until and (
+                part := part & self._log.batches & self._upkeep.archived
+            ):
+                batches = await self._log.read(part, pixels=False, max_bytes=ARCHIVED_CHUNK_BYTES)
+                rest_s = (self._host.now() - began) * (1 / ARCHIVED_SHARE - 1)
+                part -= await self._send(batches, peer, caller)
+                await asyncio.sleep(min(rest_s, LONGEST_REST_S))
+
+    async def _send(self, batches: list[Batch], peer: Peer, caller: Caller) -> BatchSet:
+        payload = [piece for batch in batches for piece in batch.parts()]
+        with self._peers.shunned_on_failure(peer.node.name):
+            await caller.call(CopyBatches(), Done, *payload, timeout_s=COPY_TIMEOUT_S)
+        copied = BatchSet.of(batch.header.id for batch in batches)
+        self.alone -= copied
+        self.repaired_batches += len(batches)
+        return copied
