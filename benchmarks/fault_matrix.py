@@ -11,6 +11,8 @@ A role's faults follow one another in one drill, and a setting is changed during
   steer   from the moment that the change was due until the motor moved
   refine  the longest time without a new indexing outcome in the current result
   whole   from the end of the fault until the node is ready, and no edge node knows of a batch with one copy
+
+A rollback's old disk is copied 4 s beforehand, with the node paused. That falls 5 s into the row above it.
 """
 
 import argparse

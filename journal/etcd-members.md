@@ -53,3 +53,27 @@ waits for it. A drill with a slow disk on the leader left viewers stale for 5.6 
 write ten times a second, and one that is slow while another is fast transfers the leadership and refuses clients. With the
 leader stalled again and again for 0.2 to 0.6 s (8 trials each), the oldest watermark fell from a median of 649 ms and a worst of
 11.2 s to 520 ms and 1.3 s.
+
+The next full matrix still gave 5.53 s for that fault, but it was not the same miss. Viewers were stale for only 0.05 s in all, and the
+motor moved after 0.24 s instead of 3.16 s. The next fault is a rollback, whose old disk is copied 5 s after the slow disk
+begins, with the new leader paused. A copy that outlasts an election time-out deposes it. Here 255 MB took 0.14 s, and nothing happened.
+With the copy held for 0.77 s, viewers were stale from 5.46 to 5.47 s. The matrix's own figures agree: its rollback then hit a node that no
+longer led, and cost nothing. The copy was not timed on that machine.
+
+The slow disk itself, in three drills at 3,000 frames a second, left viewers stale until 0, 0.50 and 0 s. In 40 trials with
+stalls of 0.5 s the oldest watermark had a median of 0.50 s, and the worst were 1.06 and 1.57 s. So nothing was changed, and the matrix
+can still report that row as a miss on a machine that copies slowly.
+
+A wrong guess: 5.6 s is also etcd's own request time-out with our timers, so a lost read-index request looked like the
+cause. But 3.4.23 already sends those again.
+
+## Two slow recoveries at full rate
+
+Both come from one drill on 14 saturated cores.
+
+- **The leader was killed: 4.9 s.** Viewers were fresh again after 0.65 s. Their age then crossed 1 s again and again,
+  because the edge was behind. Acknowledgements had a p99 of 3 s before the fault, too.
+- **The next leader was paused: 3.9 s.** The killed node, whose imports take 0.5 s of CPU, needed 5.8 s to start. It was admitted as a learner 0.15 s
+  before the pause, so two of three members were out. The store came back sealed, as it should after 2 s without a quorum.
+
+With more CPU to spare, a store node was ready 1.4 to 5 s after its start, most of that before its etcd began. Until then a second loss stops the store.
