@@ -28,7 +28,7 @@ def bench(monkeypatch):
             return True
 
         async def read(self, *names):
-            if "m.SET": 0, "m.LLM" in names:
+            if "m.LLM" in names:
                 bench.checking.set()
             await asyncio.sleep(0.001)
             return [fields[name] for name in names]
