@@ -2,7 +2,7 @@
 
     python benchmarks/repair_under_load.py --data /dev/shm
 
-edge0 shares `batches` with the others, which are told that the archive holds them twice. It is wiped as the beam starts.
+edge0 shares `batches` with the others, which are told that the archive has them. It is wiped as the beam starts.
 """
 
 import asyncio
