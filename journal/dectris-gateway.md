@@ -53,3 +53,11 @@ So the cost was page faults on a second frame-sized buffer, and not the decoding
 0.7 to 0.8 GB/s, with the gateway at 1.1 cores. On a heavily loaded machine it was 390 to 450. Its main thread is the limit,
 mostly in the CBOR decoder's copy of each chunk. Cutting the chunk out by hand would save little while frames are held
 (0.57 ms against 0.70), so it was not built. Faster detectors need further gateways.
+
+## Two faults found by reading
+
+After a message over its size limit, libzmq 4.3.5 hangs up and never dials again, so that socket was silent for good. The
+gateway now watches its sockets' events, and redials after a disconnection that no retry follows.
+
+Sorting a backlog by series number put the series after a detector's reboot before the old ones. A test had been changed
+to rising numbers, which hid it. A number that falls within one socket now marks a reboot, and the test has its old order.

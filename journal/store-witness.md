@@ -67,3 +67,6 @@ Keepers first held the watermark in memory, and saved it every 10 s or once the 
 process at once and lost the store's disks: 126 frames that had been shown in a steady epoch moved to a transition.
 A restore cannot guess how far the lost watermark had come, so each is now synced before it is committed. It goes to a
 small file and not the log, where 40 batches a second would be replicated and read at every restore.
+One pair of drills on a busy machine (512 x 512, 2,000 frames/s, 30% hits, real disk) gave 50 and 75 ms from capture to
+viewer before, at the median and 99th percentile, and 53 and 90 ms after. Another seed gave 65 and 121 ms before, so the
+cost is within the noise of so few runs.
