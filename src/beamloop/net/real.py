@@ -21,7 +21,7 @@ from beamloop.net.disk import FolderDisk
 from beamloop.net.host import Connection, Digest, Disk, Handler
 from beamloop.net.sockets import is_loopback, listening_socket, tune
 from beamloop.net.stream import StreamConnection
-from beamloop.net.threaded import ThreadedConnection
+from beamloop.net.threaded import ThreadedConnection, tune_for_frames
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -76,6 +76,8 @@ class RealHost:
             # Whatever serves the connection takes a duplicate, so this descriptor is closed on every path.
             with socket.socket() as sock:
                 tune(sock)
+                if threaded:
+                    tune_for_frames(sock)
                 async with asyncio.timeout(CONNECT_TIMEOUT_S):
                     await loop.sock_connect(sock, target)
                     await handshake.introduce(sock, self._secret, tls is not None)
@@ -103,6 +105,8 @@ class RealHost:
                     f"{address} can be reached from other machines, so the cluster needs credentials. "
                     "Make them with `beamloop init`, or listen on 127.0.0.1."
                 )
+            if digest is not None:
+                tune_for_frames(listener)
             accepting = asyncio.create_task(self._accept(listener, handler, digest))
             accepting.add_done_callback(_report_bug)
             try:

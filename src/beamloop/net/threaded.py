@@ -35,15 +35,19 @@ _LINGER_S = 1.0
 _MAX_PIECES = 1024  # Linux's IOV_MAX.
 
 
+def tune_for_frames(sock: socket.socket) -> None:
+    """Call it before connecting or accepting: a connection that began under BBR is paced for ever."""
+    # These connections stay inside the hutch, where pacing only costs time. Reno is always permitted.
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    for option in (socket.SO_SNDBUF, socket.SO_RCVBUF):
+        sock.setsockopt(socket.SOL_SOCKET, option, _SOCKET_BUFFER_BYTES)
+
+
 class ThreadedConnection:
     def __init__(
         self, sock: socket.socket, peer: str, digest: Digest | None = None, lender: "Lender | None" = None
     ) -> None:
         sock.setblocking(True)
-        # These connections stay inside the hutch, where BBR's pacing only costs time. Reno is always permitted.
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
-        for option in (socket.SO_SNDBUF, socket.SO_RCVBUF):
-            sock.setsockopt(socket.SOL_SOCKET, option, _SOCKET_BUFFER_BYTES)
         self._socket, self._peer, self._digest = sock, peer, digest
         self._loop = asyncio.get_running_loop()
         self._inbox = Inbox()
