@@ -64,6 +64,7 @@ class Clients:
                 if result := await self.get(f"/epochs/{epoch}"):
                     self._saw("epoch", asked_t, result)
                 await self.read_windows(epoch)
+                await self.read_windows(turn % (self.newest["epoch"] + 1))
 
     async def read_windows(self, epoch):
         asked_t = time.monotonic()
