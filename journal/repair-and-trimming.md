@@ -21,6 +21,30 @@ Turning new frames away during a repair was rejected: after a lost disk both nei
 A test with a disk that could write but not read stayed at one copy: its peers repaired the lost batches onto
 that same disk. A failed read now takes the node out of service until a test file can be read back.
 
+## Live frames before archived batches
+
+After a wipe at 10 kHz and 60% hits, 13,929 frames aged out and viewers were stale for 5.2 s. Three nodes were repairing some
+14,000 batches, most of which the archive held twice. Those were already sent without pixels, so bytes were not the
+trouble. The senders' own syncs went from 0.01 to 0.09 s before the wipe to as much as 0.2 s, while the receiver's stayed short. Our reading is that thousands of
+small reads, in four threads, competed with the live frames for the interpreter. They also delayed the batches that really had one copy.
+
+Now the unarchived go first, as fast as before. The archived follow in one stream of 512 KiB chunks, and after each the node rests
+so that reading takes 15% of its time. A busy node reads slowly and so rests long, with no signal needed from the intake.
+No other share was tried.
+
+`benchmarks/repair_under_load.py`: four edge nodes on 14 cores, 11,000 archived batches, 15 s of beam at 60% hits. Times
+include the wiped node's start. Other work ran on the rest of the machine. No frame was lost in any run.
+
+| Frames a second | Repair | Two copies after, s | p99 to acknowledgement, ms | Frames over 0.5 s |
+|---|---|---|---|---|
+| 10,000 (two runs) | All at full speed | 8.3, 9.0 | 3431, 2743 | 66,179, 17,696 |
+| 10,000 (two runs) | **Archived ones paced** | 12.2, 11.0 | 161, 178 | 0, 0 |
+| 13,000 (one run) | All at full speed | 8.0 | 3074 | 37,762 |
+| 13,000 (one run) | **Archived ones paced** | 17.2 | 2549 | 7,584 |
+
+With no archive, `benchmarks/storage_repair.py` then took 5.4 s, and 10.7 s when the node stayed away (one run each, in memory).
+A large unarchived repair still competes with live frames, on purpose. The full-rate drill has not been repeated.
+
 ## What to delete at the edge
 
 The design allows deleting a record once the archive has it twice and its outcome is safe. That would make trimming
