@@ -31,7 +31,12 @@ learner, and promoted when current. That is done at every start, orderly or not.
 start from their disks, and then the store is sealed and the witness decides.
 
 Founding a new cluster from the best disk at every cold start would have saved one path. But `--force-new-cluster` drops
-entries that a member does not yet know to be committed, and results are not in the witness. It is the last resort.
+entries that a member does not yet know to be committed, and results are not in the witness.
+
+It was first kept as the last resort, and an audit run then found members that differed for good: the founder's log had a put that
+the two joiners never showed. Our reading is that the flag cuts the log back to the saved commit index while the database
+already holds more, and joiners replay only the log. A cluster with a witness is now founded empty, as after three wipes.
+The price is that it waits for every edge node, and that the ledger publishes everything again.
 
 ## What went wrong
 

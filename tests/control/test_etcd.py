@@ -5,11 +5,13 @@ import shutil
 import ssl
 import subprocess
 import urllib.request
+from contextlib import closing
 from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
+from beamloop.control.store import Store
 from beamloop.control.store.protocol import SEAL_KEY
 from beamloop.deploy.layout import free_addresses
 from beamloop.errors import Unreachable
@@ -99,6 +101,27 @@ def test_one_disk_of_three_is_enough_to_found_the_cluster_again(tmp_path, monkey
             stores.start(name)
         await stores.all_serving()
         assert await patiently(lambda: store.get("value")) == b"kept"
+
+    stores.run(story)
+
+
+def test_with_a_witness_a_cluster_is_founded_again_empty_and_sealed_on_every_member(tmp_path, monkeypatch):
+    monkeypatch.setattr("beamloop.control.store.etcd.membership.FOUND_AFTER_S", 3.0)
+    stores = RealStores("etcd", tmp_path, witnessed=True)
+
+    async def story(store):
+        await opened(stores)
+        await put(store, value=b"the witness has it")
+        await stores.stop(*stores.names)
+        for name in stores.names:
+            if name != "store1":
+                shutil.rmtree(folder(stores, name))
+            stores.start(name)
+        await stores.all_serving()
+        for node in stores.cluster.nodes("store"):
+            with closing(Store(stores.host("client"), [node.address], restoring=True)) as one:
+                assert (await patiently(partial(one.scan, ""))).keys() == {SEAL_KEY}
+        assert (folder(stores, "store1") / "etcd/discarded/member/wal").is_dir()
 
     stores.run(story)
 

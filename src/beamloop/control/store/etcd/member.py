@@ -51,7 +51,10 @@ class OwnMember:
         gateway: Gateway,
         database: EtcdDatabase,
         peers: Peers,
+        *,
+        witnessed: bool,
     ) -> None:
+        self._witnessed = witnessed
         self._host = host
         self._node = node
         self._process = process
@@ -175,6 +178,10 @@ class OwnMember:
         elif admitted:
             await self._host.offload(process.wipe)
             process.start(admitted.members, "--initial-cluster-state=existing")
+        elif self._witnessed:
+            # Founding from a disk cuts its log short but not its database, so members that join could differ for good.
+            await self._host.offload(process.wipe)
+            process.start(alone)
         elif process.has_disk and not self._founded_from_disk:
             process.start(alone, "--force-new-cluster")
         else:
@@ -183,4 +190,4 @@ class OwnMember:
             await self._host.offload(process.wipe)
             if not damaged:
                 process.start(alone)
-        self._founded_from_disk = step is Step.FOUND and process.has_disk
+        self._founded_from_disk = step is Step.FOUND and process.has_disk and not self._witnessed

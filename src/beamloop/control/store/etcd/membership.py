@@ -4,7 +4,8 @@
   has no vote until it is current.
 - Only after all have been without a quorum for longer than `DOUBT_S` do members start from their disks. Every node
   then doubts the result, so the store is sealed and compared with the witness.
-- If those disks make no quorum, the node with the best one founds a new cluster from it, and the others join.
+- If those disks make no quorum, one node founds an empty cluster, which the others join and the witness fills. Only
+  where there is no witness is the best disk used.
 
 A node runs one member, and clients are served only by a cluster with at least two voters. So of three nodes, two
 clusters never serve at once.

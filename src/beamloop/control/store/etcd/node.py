@@ -34,7 +34,11 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) ->
             gateway = Gateway(["http://localhost"], socket=process.socket)
         stack.push_async_callback(gateway.close)
         database = EtcdDatabase(host, gateway, config.prefix, peers.vouch)
-        member = OwnMember(host, cluster, node, process, gateway, database, peers) if process else None
+        member = (
+            OwnMember(host, cluster, node, process, gateway, database, peers, witnessed=witnessed)
+            if process
+            else None
+        )
 
         async def standing(_: AskStanding, __: memoryview) -> Standing:
             return member.standing() if member else Standing(node.name, doubted=database.doubted())
