@@ -8,7 +8,7 @@ import pytest
 
 from beamloop.sim.seeded.sweep import failures_of
 
-SEEDS = range(3)
+SEEDS = [*range(8), 22929]  # The last once ended a ledger that was renewing its results.
 
 
 @pytest.mark.parametrize("seed", SEEDS)

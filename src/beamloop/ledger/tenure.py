@@ -116,11 +116,13 @@ class Tenure:
     async def _renew_results(self) -> None:
         accounts = self._accounts
         accounts.tally.presume_ripe()
-        accounts.fold()
         for book in accounts.tally.books[:]:
             await asyncio.sleep(0)
+            # The map may grow a book during any wait, and only a fold tells the review.
+            accounts.fold()
             while not accounts.judge.review.is_current(book.epoch.number):
                 await asyncio.sleep(RETRY_S)
+                accounts.fold()
             self._publisher.renew(book)
 
     async def _vouch_for_single_copies(self) -> None:
