@@ -40,7 +40,7 @@ would be worth another try in a sender that holds no GIL.
 
 ## What is left
 
-[frame-path.md](frame-path.md) takes up from here, and shows that the guess below was wrong.
+[frame-path.md](frame-path.md) takes up from here, and measures the bandwidth that is guessed at below.
 
 At 2048 x 2048, more threads only raised the CPU time of each frame, with a quarter of the machine idle. That points to
 memory bandwidth, though it was not measured directly: a frame is hashed, copied into the socket, copied out, hashed

@@ -19,7 +19,7 @@ one run of half a second, with other work in the background.
 | The same at 512 KiB, both ends pinned to one core | 32 | 12,000 | 2.6 |
 | Pages lent with `vmsplice`; sockets of 512 KiB, 4 MiB | 16 | 8,600; 11,100 | 3.0; 2.3 |
 
-So the guess was wrong. Eight passes over each of 1,500 frames a second are a third of what memory gives. But plain TCP
+So total bandwidth was not the limit. Eight passes over each of 1,500 frames a second are a third of what memory gives. But plain TCP
 alone, with no hash and no reducer, barely reaches the target. It costs half as much with both ends on one core, which
 points at socket buffers that one core writes and another reads. Lending avoids those buffers, and needs no pinning.
 
@@ -54,9 +54,32 @@ grow with its rate, it took 0.45 there.
 **Drills gave the busiest edge node too few threads**, because they divided the frames evenly and the lanes are uneven.
 With four nodes of three threads, 625 frames/s at 60% hits lost 27% of the frames while 11 cores were idle.
 
+## The whole pipeline afterwards
+
+`python -m benchmarks.pipeline rate --data /dev/shm --seconds 8 --viewers 8 --edges 8`, with `--side`, `--hits` and
+`--rates` as below. Each run shared the machine with the checking of earlier ones. The old code was not run beside it,
+so some of the gain over earlier figures may be due to a quieter machine.
+
+| Frames | Frames/s | Held | Capture to viewer, p99 in ms | CPU a frame, ms: edge + lane |
+|---|---|---|---|---|
+| 2048 x 2048, 2% hits | 2,000 | 3 of 3 | 176, 418, 431 | 5.8 + 2.7 |
+| | 2,500 | 1 of 3 | 523; 769 and 1,048 failed | 5.9 + 2.8 |
+| | 3,000 | 2 of 3 | 746, 964; 1,349 failed | 5.4 + 2.5 |
+| 2048 x 2048, 60% hits | 625 | 3 of 3 | 199, 289, 343 | 12.1 + 4.0 |
+| 256 x 256, 2% hits | 50,000 | 3 of 3 | 131, 132, 135 | 0.18 + 0.09 |
+
+The failed runs saved every frame, but their results were stale for 2 to 6% of the time. At 3,000 the median delay was
+0.5 to 0.9 s, so a longer run would probably fail too.
+
+At 2,000 frames/s, an edge node's 5.8 ms were 1.9 in the reducer's kernels, 1.0 copying from the socket, 0.7 hashing and 0.3
+waking threads; the rest was Python, TCP and storage. A lane spent 0.7 hashing. At 8 ms a frame, 4,000 a second would need every
+CPU, with none left for the other roles. The limit comes sooner because the busiest node's threads wait for a CPU 70% as long as
+they run, even while a third of the CPUs are idle. We did not find out why. Keeping a lane and its node on cores that share a cache
+would be the next thing to try.
+
 ## Not built
 
-A checksum in a trailer, and reducing strip by strip, both save passes over memory, which is not the limit. Both hashes
-together cost 0.9 ms a frame, and chunks would add a wait for the GIL to each. Strips would also need the frame's
+A checksum in a trailer, and reducing strip by strip, would both save passes over memory. The two hashes together cost
+0.9 to 1.4 ms a frame, which bounds the trailer's gain, and each chunk would add a wait for the GIL. Strips would also need the frame's
 background before its first row is scanned. So the wire format is unchanged. `MSG_ZEROCOPY` copies on loopback, and
 `sendfile` would make a detector keep its frames in a file.
