@@ -65,11 +65,12 @@ so some of the gain over earlier figures may be due to a quieter machine.
 | 2048 x 2048, 2% hits | 2,000 | 3 of 3 | 176, 418, 431 | 5.8 + 2.7 |
 | | 2,500 | 1 of 3 | 523; 769 and 1,048 failed | 5.9 + 2.8 |
 | | 3,000 | 2 of 3 | 746, 964; 1,349 failed | 5.4 + 2.5 |
+| | 3,500 | 1 of 1 | 2,565 | backlogged |
 | 2048 x 2048, 60% hits | 625 | 3 of 3 | 199, 289, 343 | 12.1 + 4.0 |
 | 256 x 256, 2% hits | 50,000 | 3 of 3 | 131, 132, 135 | 0.18 + 0.09 |
 
 The failed runs saved every frame, but their results were stale for 2 to 6% of the time. At 3,000 the median delay was
-0.5 to 0.9 s, so a longer run would probably fail too.
+0.5 to 0.9 s, and at 3,500 it was 1.2 s. Those runs built up a backlog, so longer ones would probably fail.
 
 At 2,000 frames/s, an edge node's 5.8 ms were 1.9 in the reducer's kernels, 1.0 copying from the socket, 0.7 hashing and 0.3
 waking threads; the rest was Python, TCP and storage. A lane spent 0.7 hashing. At 8 ms a frame, 4,000 a second would need every
