@@ -65,6 +65,12 @@ Two guesses were wrong: that free space at the edge is worth having, and that a 
 archived pixels stay until half of the space is used, so the archive can pull them again, and the scrub takes a quarter
 of the time, however much that reads.
 
+That was not enough. On overloaded machines the same drill lost 403 frames at 10 kHz, and 16 at 3 kHz. Their records were not
+examined, so the cause is inferred: the pause after each 4 MiB was three times its wall time, most of which is waiting on a busy
+node, so the scrub fell behind the intake. Archive nodes now read 32 MiB at a time, for 60% of the time. The drill with the
+first seed then lost nothing, in one run on a quieter machine, which does not separate the fix from the conditions. A window
+remains whatever the pace: after trimming there are two copies, and damage to one is unknown until the scrub comes round.
+
 ## Failed syncs
 
 After a failed sync, Linux may drop the dirty pages and report success the next time, while a new process can still

@@ -26,7 +26,7 @@ from beamloop.storage.protocol import (
     SaveBatch,
 )
 from beamloop.storage.repair import Repair
-from beamloop.storage.scrub import scrub
+from beamloop.storage.scrub import ARCHIVE, TWO_COPIES, scrub
 from beamloop.storage.upkeep import Upkeep
 from beamloop.storage.writer import Writer
 
@@ -64,7 +64,8 @@ class Storage:
             tasks.create_task(self.peers.run())
             tasks.create_task(self._upkeep.run())
             tasks.create_task(self._repair.run())
-            tasks.create_task(scrub(self.log, lambda: self._upkeep.archived))
+            pace = ARCHIVE if self._node.role == "archive" else TWO_COPIES
+            tasks.create_task(scrub(self.log, lambda: self._upkeep.archived, pace))
 
     def gauges(self) -> dict[str, float]:
         return {
