@@ -59,3 +59,12 @@ finished its backfill in that time. The other roles have not been run at full ra
 
 "Fresh again" alone misled once. An API process that comes back from a partition cannot bound the age of its first result, and
 shows it as stale for one beat. That read as 3.1 s. The table now also gives the time spent stale.
+
+## Later runs
+
+| Run | Result |
+|---|---|
+| 3 kHz, both stores, one machine for each role | No breach in 198 faults. One row read 5.5 s, of which 0.05 s was stale: the next fault's copy of the disk paused the new etcd leader |
+| 10 kHz on a quiet machine of 32 cores, before TCP pacing was switched off | That machine could not carry the load even without a fault (fresh 65% of the time). The edge, ledger, store and archive drills saved 76 to 88% of the frames. A wiped ledger cost 17.7 s, since its standby had just been rolled back. The archive drill lost 403 acknowledged frames ([repair-and-trimming.md](repair-and-trimming.md)). The link drill passed |
+| 3 kHz again, on other machines, after each watermark came to be synced | Up to 4.7 s stale, unfinished backfill in seven of 18 drills, and 16 acknowledged frames lost in one archive drill. Five faults each on edge and ledger did not repeat this on idle cores. The machines and the new sync are both suspects |
+| 10 kHz, the archive only, with the faster scrub | Every check passed |

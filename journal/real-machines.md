@@ -35,3 +35,9 @@ might hide was too cautious for loss that follows lanes ([missing-frames.md](mis
 
 The three failures passed their verdict deadlines at the first try. Workers had started before their brokers, and each stays
 with the first broker that answers, so one of four brokers had 23 workers and not 100. Nothing rebalances them.
+
+## On the final frame path
+
+With frames lent to the socket and four to a block, the whole detector again saved 9,297 frames/s over two minutes, and both changes were called within
+1.4 s. A run at 8,000 frames/s still lost 2.4%, so the limit is a few weak machines and not the average one. The drill with power
+losses and partitions passed every check.

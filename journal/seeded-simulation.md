@@ -47,3 +47,9 @@ Six of the seven were caught at the first try, within eight seeds. "Publish befo
 its predecessor's batches, so the early result was hardly ever contradicted. The simulation now notes when each version reached the
 store's disk, and compares directly. "Acknowledge before sync" was caught only by luck with syncs of 1 ms, and later not at all,
 so its test uses 30 ms.
+
+## The run of 10,240
+
+A run of 3,520 seeds found a ledger that ended on a book which the map had grown during a wait. After that fix, seeds 0 to 10,239 gave two
+failures, 3942 and 8903. In both, a knob is turned by hand twice during a commanded move, and the transition takes in 0.4 to 0.6 s of settled frames while
+the agent confirms each rest. No frame is miscounted. They are not fixed.
