@@ -1,0 +1,120 @@
+"""A folder that a release wrote must open whole. Each archive here is one, and is never written again.
+
+It holds a stopped cluster: its file, control store, edge logs, ledger checkpoint and archive. `expected.json` is what
+that release gave for it: every result, every command with its reply, and a digest of each exported hit.
+"""
+
+import asyncio
+import hashlib
+import json
+import shutil
+import subprocess
+import sys
+import tarfile
+from pathlib import Path
+
+import h5py
+import httpx
+import pytest
+from msgspec.structs import replace
+
+from beamloop.config.file import read_cluster, write_cluster
+from beamloop.deploy.layout import free_addresses
+from beamloop.deploy.supervisor import Supervisor
+from beamloop.storage.offline import read_folder
+from tests.api.support import wait_until
+
+
+@pytest.fixture(params=sorted(Path(__file__).parent.glob("*.tar.xz")), ids=lambda path: path.name)
+def folder(request, tmp_path):
+    with tarfile.open(request.param) as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
+        archive.extractall(tmp_path)
+    cluster, addresses = read_cluster(tmp_path / "cluster.toml"), free_addresses()
+    nodes = tuple(replace(node, address=node.address and next(addresses)) for node in cluster.node)
+    instrument = replace(cluster.instrument, counter=(absent := next(addresses)), motors=absent)
+    write_cluster(replace(cluster, node=nodes, instrument=instrument), tmp_path / "cluster.toml")
+    return tmp_path
+
+
+@pytest.fixture
+def expected(folder):
+    return json.loads((folder / "expected.json").read_text())
+
+
+def facts(result):
+    """Intervals may be worked out anew by a later release. Counts and bounds may not."""
+    edge, remote = result["edge"], result["remote"]
+    return (
+        [result[name] for name in ("epoch", "kind", "state", "setting", "run", "first_frame", "end_frame")],
+        [edge[name] for name in ("coverage", "missing", "hits")],
+        [remote[name] for name in ("coverage", "hits_refined", "hits_pending", "hits_shed", "indexed")],
+    )
+
+
+def run(folder, *arguments):
+    command = [sys.executable, "-m", "beamloop", *arguments]
+    done = subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def exported_hits(folder):
+    hits = {}
+    for path in folder.glob("*.cxi"):
+        with h5py.File(path) as file:
+            ours, image, peaks = (file[f"entry_1/{name}"] for name in ("beamloop", "data_1", "result_1"))
+            for event, frame in enumerate(ours["frame"]):
+                parts = [image["data"][event].astype("<i4"), image["mask"][event] != 0]
+                for name in ("peakXPosRaw", "peakYPosRaw", "peakTotalIntensity"):
+                    parts.append(peaks[name][event, : peaks["nPeaks"][event]].astype("<f4"))
+                digest = hashlib.sha256(b"".join(part.tobytes() for part in parts)).hexdigest()
+                hits[str(frame)] = [ours["epoch"][()], ours["n_crystals"][event], digest]
+    return hits
+
+
+def test_every_log_holds_every_frame(folder, expected):
+    captured = expected["results"][-1]["end_frame"]
+    for name in ("edge0", "edge1", "archive0", "archive1"):
+        batches = [it for it in read_folder(folder / "data" / name) if it.records.kind.name == "FRAMES"]
+        assert all(batch.whole for batch in batches)
+        assert {frame for batch in batches for frame in batch.records.rows["frame"]} == set(range(captured))
+
+
+@pytest.mark.system
+@pytest.mark.parametrize("lost", [(), ("store0", "ledger0")], ids=["whole", "from the logs alone"])
+def test_a_cluster_serves_recounts_and_exports_the_same(folder, expected, lost):
+    for name in lost:
+        shutil.rmtree(folder / "data" / name)
+
+    def check(http):
+        def served():
+            reply = http.get("epochs")
+            # With no instrument to ask, the agent opens one more epoch, which stays empty.
+            results = reply.json() if reply.is_success else []
+            return [facts(result) for result in results if result["edge"]["coverage"]["captured"]]
+
+        wait_until(lambda: served() == list(map(facts, expected["results"])))
+        for request, reply in expected["commands"]:
+            assert http.post("commands", json=request).json().items() >= reply.items()
+        assert http.get("frames/1/200").json()["state"] == "included"
+        audit = json.loads(run(folder, "audit", "--json"))
+        recounts = [it["recount"] for it in audit["epochs"] if it["captured"]]
+        assert [(it["included"], it["indexed"]) for it in recounts] == [
+            (it["edge"]["coverage"]["included"], it["remote"]["indexed"]) for it in expected["results"]
+        ]
+        run(folder, "export")
+        assert exported_hits(folder / "export") == expected["hits"]
+
+    async def serve():
+        async with Supervisor(folder / "cluster.toml") as supervisor:
+            cluster = supervisor.cluster
+            supervisor.start_all(node for node in cluster.node if node.role not in ("broker", "worker"))
+            await supervisor.wait_ready()
+            with httpx.Client(
+                base_url=f"http://{cluster.nodes('api')[0].address}/api/v1/", timeout=60
+            ) as http:
+                await asyncio.to_thread(check, http)
+            assert not supervisor.crashes
+
+    asyncio.run(serve())
