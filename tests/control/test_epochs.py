@@ -2,6 +2,7 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -105,6 +106,44 @@ def test_a_motor_that_reports_done_on_the_way_opens_one_epoch():
         bench.instrument.turn("jet_um", 5.0)
         epoch = await bench.settled(0)
         assert (epoch.number, epoch.setting["jet_um"], epoch.warnings) == (2, 5.0, ())
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("commanded", [{}, {"jet_um": 90.0}, {"dilution": 8.0}])
+@pytest.mark.parametrize("rest_s", [0.03, 0.07, 0.12, 0.23])
+def test_a_person_who_stops_and_starts_gives_no_transition_150_ms_of_settled_frames(commanded, rest_s):
+    bench = Bench()
+    instrument = bench.instrument
+
+    async def story():
+        await asyncio.sleep(1)
+        instrument.move_s = 0.1
+        if commanded:
+            await bench.send(set=commanded)
+            await asyncio.sleep(0.05)
+        for position in range(1, 9):
+            instrument.turn("jet_um", 10.0 * position)
+            await asyncio.sleep(0.1 + rest_s)
+        await asyncio.sleep(1)
+        for epoch in bench.map.epochs[1:]:
+            times = np.arange(*bench.times(epoch), 0.001)
+            busy = [(it.began <= times) & (times < instrument.effective_at(it)) for it in instrument.motions]
+            assert epoch.kind == "steady" or (~np.any(busy, axis=0)).sum() <= 150
+
+    bench.run(story)
+
+
+def test_a_lag_that_the_instrument_announced_outlasts_the_next_motion():
+    bench = Bench()
+    instrument, read = bench.instrument, bench.instrument.read
+    instrument.read = lambda: replace(read(), lag_s=3.0 * (len(instrument.motions) == 1))
+
+    async def story():
+        await bench.send(set={"sample": "thaumatin"})
+        await asyncio.sleep(0.5)
+        instrument.turn("jet_um", 5.0)
+        assert bench.times(await bench.settled(0))[0] >= instrument.motions[0].ended + 3.0
 
     bench.run(story)
 

@@ -8,7 +8,8 @@ import pytest
 
 from beamloop.sim.seeded.sweep import failures_of
 
-SEEDS = [*range(8), 22929]  # The last once ended a ledger that was renewing its results.
+# 22929 once ended a ledger that was renewing its results. In 3942 and 8903 a knob is turned twice during a move.
+SEEDS = [*range(8), 22929, 3942, 8903]
 
 
 @pytest.mark.parametrize("seed", SEEDS)

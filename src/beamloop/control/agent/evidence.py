@@ -8,7 +8,7 @@ from collections import deque
 from typing import NamedTuple
 
 from beamloop.config.instrument import InstrumentConfig
-from beamloop.control.instrument import Setting
+from beamloop.control.instrument import KnobReading, Setting
 
 MAX_COUNTS = 4096  # When full, the newest is replaced: boundaries get coarser, never wrong.
 
@@ -63,3 +63,8 @@ def differing(config: InstrumentConfig, wanted: Setting, readback: Setting) -> l
         return abs(value - read) <= config.knobs[knob].tolerance
 
     return [knob for knob, value in wanted.items() if not agree(knob, value)]
+
+
+def unmoved(config: InstrumentConfig, reading: KnobReading, values: Setting, stamp: str) -> bool:
+    same_knobs = reading.stamp == stamp and values.keys() == reading.values.keys()
+    return same_knobs and not reading.moving and not differing(config, values, reading.values)

@@ -8,7 +8,7 @@
   A new series waits with it, since the old run's frames could not be given an epoch afterwards.
 """
 
-from typing import Literal, NamedTuple
+from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -16,7 +16,8 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Cluster
 from beamloop.control import reduction
 from beamloop.control.agent.command_log import CommandLog
-from beamloop.control.agent.evidence import Span, differing
+from beamloop.control.agent.evidence import Span, unmoved
+from beamloop.control.agent.rests import Rests
 from beamloop.control.agent.settling import settle, show
 from beamloop.control.agent.state import HEAD_KEY, Change, Changes, Head, Order
 from beamloop.control.agent.timeline import Timeline
@@ -26,18 +27,10 @@ from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import reduction_version
 
-# Rest may be only a pause, so it must last: longer short of a target than after a stop or a change by hand.
-STALL_QUIET_S = 0.25
-QUIET_S = 0.1
 SERIES_WAITS_S = 1.0  # At most, from the beginning of a rest that is being confirmed.
 INHERITED_LAG_S = 3600.0  # Nobody knows how old the count is that a predecessor left.
 BLIND_S = 2.0  # After so long without a readback, frames are counted in a transition.
 EDITED = "reduction: The edge nodes have started with another geometry, mask, calibration or threshold."
-
-
-class Rest(NamedTuple):
-    reading: KnobReading
-    since: float
 
 
 class Sequencer:
@@ -50,12 +43,11 @@ class Sequencer:
         self._counted_at = self._read_at = self._steady_since = now
         # Readings asked for before this may still show the knobs as they were before the latest order, change or rest.
         self._trusted_from = now + config.readback_lag_s
-        self._rest: Rest | None = None
-        self._last_rest: Rest | None = None  # Of this transition.
         self._series_ended = self._counted = False
         self._series_waits_until = now
-        # Which knobs' lags the transition must wait for. A successor cannot know what was touched before it came.
-        self._touched = set() if self.steady and not head.move else set(config.knobs)
+        self._rests = Rests(config, head.readback, head.stamp)
+        if head.move or not self.steady:
+            self._rests.expect(list(config.knobs))  # A successor cannot know what was touched before it came.
         self._write(now)  # The witness must know of this term before any of its watermarks is seen.
         # The change that must be committed before the knobs are told.
         self._accepted_in = self.changes.newest
@@ -77,7 +69,7 @@ class Sequencer:
             if series.id not in self.head.runs and run > timeline.run:
                 if series.captured == series.first_frame and series is not listed[-1]:
                     continue
-                if still_listed and self._rest and span.received < self._series_waits_until:
+                if still_listed and self._rests.current and span.received < self._series_waits_until:
                     return
                 self._on_series(series, run, span, still_listed)
             if self.head.runs.get(series.id) == timeline.run:
@@ -95,8 +87,9 @@ class Sequencer:
         at_first = {name: knob.start for name, knob in self._config.knobs.items() if knob.start is not None}
         held = {name: value for name, value in self.head.held.items() if name in at_first}
         reading = replace(reading, values=reading.values | at_first | held | self.head.reduction.changes)
+        as_before = unmoved(self._config, reading, self.head.readback, self.head.stamp)
         if self.steady:
-            if self._unmoved(reading, self.head.readback, self.head.stamp):
+            if as_before:
                 self._vouch(span)
                 if (
                     self._series_ended
@@ -111,25 +104,14 @@ class Sequencer:
             self._trusted_from = span.received + self._config.readback_lag_s
             self._interrupt("hand")
             self._write(span.received)
-        self._touched.update(differing(self._config, self.head.readback, reading.values))
         move = self.head.move
-        outdated = span.sent < self._trusted_from and (
-            move or self._unmoved(reading, self.head.readback, self.head.stamp)
-        )
-        if reading.moving or outdated or (move and move.state == "accepted"):
-            self._rest = None
-        else:
-            # A stop that finds everything at rest changes nothing, so the lags do not start again.
-            last = self._rest if move and move.targets else self._last_rest
-            if last and self._unmoved(reading, last.reading.values, last.reading.stamp):
-                self._rest = Rest(replace(last.reading, tentative=reading.tentative), last.since)
-            else:
-                self._rest = Rest(reading, span.received)
-            self._last_rest = self._rest
+        outdated = span.sent < self._trusted_from and (move or as_before)
+        trusted = not outdated and not (move and move.state == "accepted")
+        self._rests.see(reading, span.received, trusted=trusted, commanded=bool(move and move.targets))
         self._cross(span)
 
     def on_knobs_silent(self, now: float) -> None:
-        self._rest = None
+        self._rests.lose_sight()
         if self.steady and now - self._read_at > BLIND_S:
             self._interrupt("hand", "readback: The knobs do not answer.")
             self._write(now)
@@ -145,8 +127,7 @@ class Sequencer:
         reply = self._log.decide(command, sender, self.timeline.epoch, earlier, after_decided, now)
         if self.head.order > order and (move := self.head.move):
             self._accepted_in = self.changes.newest + 1
-            self._touched.update(move.targets)
-            self._rest = None
+            self._rests.expect(list(move.targets))
             if not self.steady or command.confirm:
                 self._begin_move(move)
         if self._log.changed:
@@ -163,12 +144,12 @@ class Sequencer:
         """The boundary need not be committed first: like any motion, this one keeps the watermark below it."""
         if self.steady or self.changes.committed < self._accepted_in:
             return None
-        return self._log.order_due(now, at_rest=self._rest is not None)
+        return self._log.order_due(now, at_rest=self._rests.current is not None)
 
     def on_ordered(self, order: Order, refusal: str, now: float) -> None:
         if self._log.is_current(order):
             self._log.on_ordered(order, refusal)
-            self._rest, self._trusted_from = None, now + self._config.readback_lag_s
+            self._rests.current, self._trusted_from = None, now + self._config.readback_lag_s
             self._write(now)
 
     def on_loaded(self, order: Order, loaded: reduction.Reduction, now: float) -> bool:
@@ -245,12 +226,8 @@ class Sequencer:
 
     def _cross(self, span: Span) -> None:
         """Carry a transition forward, and end it if the knobs have settled."""
-        timeline, rest, move = self.timeline, self._rest, self.head.move
-        knobs = self._config.knobs
-        lag_s = max((knobs[name].lag_s for name in self._touched or knobs if name in knobs), default=0.0)
-        start = timeline.counts.captured_after(
-            rest.since + max(lag_s, rest.reading.lag_s) if rest else span.received
-        )
+        timeline, rest, move = self.timeline, self._rests.current, self.head.move
+        start = timeline.counts.captured_after(self._rests.effective_at(rest) if rest else span.received)
         frame = timeline.counts.captured if rest is None or start is None else start
         if timeline.epoch is None and frame > timeline.frame:
             self._begin("transition", "start", rest.reading.values if rest else {})
@@ -260,9 +237,7 @@ class Sequencer:
             self._series_waits_until = span.received
             return
         self._series_waits_until = rest.since + SERIES_WAITS_S
-        quiet_s = STALL_QUIET_S if move and move.targets else QUIET_S
-        arrived = move and move.targets and not differing(self._config, move.targets, rest.reading.values)
-        if (arrived or not knobs or span.sent - rest.since >= quiet_s) and not rest.reading.tentative:
+        if self._rests.settled(rest, move.targets if move else {}, span):
             self._steady_since, self._trusted_from = span.received, rest.since + self._config.readback_lag_s
             self._settle(rest.reading)
             self._vouch(span)
@@ -275,11 +250,7 @@ class Sequencer:
         self._log.conclude(settlement.failure)
         cause = self.timeline.epoch.cause if self.timeline.epoch else "start"
         self._begin("steady", cause, head.setting, *settlement.warnings)
-        self._rest, self._last_rest, self._touched = None, None, set()
-
-    def _unmoved(self, reading: KnobReading, values: Setting, stamp: str) -> bool:
-        same_knobs = reading.stamp == stamp and values.keys() == reading.values.keys()
-        return same_knobs and not reading.moving and not differing(self._config, values, reading.values)
+        self._rests = Rests(self._config, head.readback, head.stamp)
 
     def _vouch(self, span: Span) -> None:
         self.timeline.advance(self.timeline.counts.captured_before(span.sent - self._config.readback_lag_s))

@@ -11,7 +11,6 @@ from beamloop.sim.checks.record import Json, Record
 from beamloop.sim.scenario import KNOBS, Scenario
 
 MAX_SETTLED_IN_TRANSITION_S = 0.15
-PAUSE_S = 0.25  # A shorter rest between two motions, as between a motor's retries, has not settled.
 _POSITION_TOLERANCE = 0.01
 _RECOVERY_S = 5.0
 _CRYSTAL_MARGIN = 0.03
@@ -124,9 +123,7 @@ def _long_transitions(scenario: Scenario, record: Record) -> Iterator[str]:
         frames = record.truth[record.span(result)]
         if result["kind"] != "transition" or not (frames["setting"] < 0).any():
             continue
-        stretches = np.split(frames["setting"], np.flatnonzero(np.diff(frames["setting"] < 0)) + 1)
-        rests_s = [(stretch >= 0).sum() / scenario.detector.rate_hz for stretch in stretches]
-        settled_s = sum(rests_s) - sum(rest_s for rest_s in rests_s[1:-1] if rest_s < PAUSE_S)
+        settled_s = (frames["setting"] >= 0).sum() / scenario.detector.rate_hz
         stalled = any(
             setting.stalls_at is not None
             for setting in scenario.setting

@@ -1,0 +1,96 @@
+"""The rests that the knobs come to during one transition, and when each counts as settled. Pure.
+
+- A knob's lag runs from the first rest after it was last seen to change. Moving another knob does not start it again.
+- A commanded move that rests short of its target may only be pausing, so that rest must last `STALL_QUIET_S`.
+- All other rests share `QUIET_S`. So however often a person stops and starts, few settled frames are given away.
+"""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.control.agent.evidence import Span, differing, unmoved
+from beamloop.control.instrument import KnobReading, Setting
+
+STALL_QUIET_S = 0.25
+QUIET_S = 0.08
+
+
+class Rest(NamedTuple):
+    reading: KnobReading
+    since: float
+
+
+class Rests:
+    """`readback` and `stamp` are those of the last steady epoch."""
+
+    def __init__(self, config: InstrumentConfig, readback: Setting, stamp: str) -> None:
+        self.current: Rest | None = None
+        self._config = config
+        self._last: Rest | None = None
+        self._readback = readback
+        self._lag_from: dict[str, float | None] = {}  # None: from the next rest.
+        self._announced_until = float("-inf")  # The end of the lags that the instrument itself has given.
+        self._quiet_left_s = QUIET_S
+        self._counted_to = 0.0
+        self._stamps = {stamp}
+        # One for each target, and one after each pause. Below 0, a motion was not the command's own.
+        self._starts_left = 0
+
+    def expect(self, knobs: list[str]) -> None:
+        """These knobs are about to move, or may have moved unseen."""
+        self._lag_from |= dict.fromkeys(knobs)
+        self._starts_left, self.current = len(knobs), None
+
+    def lose_sight(self) -> None:
+        self._lag_from, self.current = dict.fromkeys(self._lag_from), None
+
+    def see(self, reading: KnobReading, now: float, *, trusted: bool, commanded: bool) -> None:
+        """Only a `trusted` reading can show a rest."""
+        self._lag_from |= dict.fromkeys(differing(self._config, self._readback, reading.values))
+        if self._starts_left >= 0 and reading.stamp not in self._stamps:
+            self._stamps.add(reading.stamp)
+            self._starts_left -= 1
+        if reading.moving or not trusted:
+            self.current = None
+            return
+        # A stop that finds everything at rest changes nothing, so the lags do not start again.
+        same = self.current if commanded else self._last
+        if same and unmoved(self._config, reading, same.reading.values, same.reading.stamp):
+            rest = Rest(replace(same.reading, tentative=reading.tentative), same.since)
+        else:
+            rest = Rest(reading, now)
+            self._begin(rest)
+        if self.current and self.current.since == rest.since:
+            self._quiet_left_s -= now - self._counted_to
+        self._lag_from = {name: rest.since if it is None else it for name, it in self._lag_from.items()}
+        self.current = self._last = rest
+        self._counted_to = now
+
+    def effective_at(self, rest: Rest) -> float:
+        """When the beam sees this rest. If no knob is known to have changed, any may have."""
+        knobs, lag_from = self._config.knobs, self._lag_from or dict.fromkeys(self._config.knobs)
+        ends = (
+            (rest.since if began is None else began) + knobs[name].lag_s
+            for name, began in lag_from.items()
+            if name in knobs
+        )
+        return max(rest.since, self._announced_until, *ends)
+
+    def settled(self, rest: Rest, targets: Setting, span: Span) -> bool:
+        if rest.reading.tentative:
+            return False
+        if not self._config.knobs or (targets and not differing(self._config, targets, rest.reading.values)):
+            return True
+        if targets and self._starts_left >= 0:
+            return span.sent - rest.since >= STALL_QUIET_S
+        return self._quiet_left_s <= 0
+
+    def _begin(self, rest: Rest) -> None:
+        if self._last is None or self._last.reading.stamp != rest.reading.stamp:
+            self._starts_left += self._starts_left >= 0
+            if None not in self._lag_from.values():  # Something left and came back.
+                self._lag_from = dict.fromkeys(self._lag_from)
+        self._readback = rest.reading.values
+        self._announced_until = max(self._announced_until, rest.since + rest.reading.lag_s)
