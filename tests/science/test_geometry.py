@@ -73,6 +73,7 @@ def test_a_default_reaches_only_the_panels_that_follow():
         ("\n", "\r\n"),
         ("\n", "\r"),
         ("\n", "   ; a comment = with/signs\n\n"),
+        ("\n", " # checked\n"),
         (" = ", "="),
         (" = ", "\t=\u00a0 "),
         ("clen = 100 mm", "\ufeff# Made by hand\nclen = 1e-1"),
@@ -101,17 +102,31 @@ def test_a_file_as_people_save_it_reads_like_a_clean_one(tmp_path, old, new):
         ("res = 10000", "res 10000", "line 3 .*key = value"),
         ("res = 10000", "res = 75e-6", "line 3 .*pixels a metre"),
         ("high/coffset", "high/cofset", "line 21 .*Did you mean `coffset`"),
+        ("high/coffset", "high coffset", "line 21 .*one word"),
+        ("high/coffset", "\u200bhigh/coffset", "line 21 .*visible"),
         ("low/ss = y", "low/ss = x", "line 12 .*no area"),
         ("low/corner_y = 0\n", "", "panel low lacks corner_y"),
         ("high/min_ss = 1024", "high/min_ss = 1000", "claim the same pixels"),
         ("bad_patch/panel = high", "bad_patch/panel = low", "outside panel low"),
         ("bad_patch/panel = high", "coffset = 1", "line 22 .*Move it above"),
         ("high/max_ss = 2047", "high/max_ss = 99999999", "over the limit"),
+        ("bad_patch/panel = high", "mask = /mask", "line 22 .*Move it above"),
+        ("res = 10000", "res = 10000\nmask0_badbit = 1", "line 4 .*Did you mean `mask0_badbits`"),
+        ("res = 10000", "res = 10000\nsaturation_map_file = a.h5", "line 4 .*saturation_map = /path"),
+        ("res = 10000", "res = 10000\nscanv_beamxy = 1,0,0,1", "line 4 .*cannot follow a scan"),
+        ("res = 10000", "res = 10000\nrail_direction = 0.01x +1z", "line 4 .*along the beam"),
+        ("res = 10000", "res = 10000\nphoton_energy_scale = 1000", "line 4 .*its unit"),
+        ("res = 10000", "res = 10000" + "\nflag_equal = 1" * 17, "line 20 .*at most 16"),
+        ("high/coffset = 0.01", "low/data = /a\nhigh/data = /b", "line 22 .*share one dataset"),
     ],
 )
 def test_a_broken_file_gets_its_line_and_cause(old, new, message):
     with pytest.raises(InputError, match=message):
         parse_geometry(TWO_PANELS.replace(old, new))
+
+
+def test_the_bandwidth_is_passed_on():
+    assert "\nbandwidth = 0.02\n" in parse_geometry("bandwidth = 2e-2\n" + TWO_PANELS).text()
 
 
 def test_what_is_missing_is_named_and_can_be_supplied():

@@ -62,6 +62,12 @@ def test_damage_is_named(damage, message):
         list(StreamReader(io.StringIO(damage(written())), "a.stream"))
 
 
+def test_a_photon_energy_that_is_not_in_ev_is_refused():
+    stream = StreamReader(io.StringIO(written().replace("eV = 9500.0", "eV = 9.5")), "a.stream")
+    with pytest.raises(InputError, match=r"a\.cxi, photon_energy_eV is 9\.5"):
+        next(iter(stream)).q(stream.geometry)
+
+
 def test_a_failed_run_leaves_no_output_and_never_touches_its_input(tmp_path, capsys):
     source, cell = tmp_path / "in.stream.gz", tmp_path / "a.cell"
     source.write_bytes(gzip.compress(written().encode())[:-20])

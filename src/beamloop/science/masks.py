@@ -1,13 +1,17 @@
-"""Masks from files. Here a mask is always true for the bad pixels."""
+"""Pixels that say nothing: masks from files, and the values that a geometry excludes.
+
+Here a mask is always true for the bad pixels.
+"""
 
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import numpy.typing as npt
 
 from beamloop.errors import InputError, require
 from beamloop.science.geometry import Geometry
-from beamloop.science.geometry.panel import MaskSource
+from beamloop.science.geometry.panel import MapSource, MaskSource
 
 Mask = npt.NDArray[np.bool_]
 
@@ -41,19 +45,55 @@ def geometry_mask(geometry: Geometry) -> Mask:
         for source in panel.masks:
             if source.file is not None:
                 if source not in read:
-                    read[source] = _read_source(source, geometry.shape)
+                    read[source] = failing(_read_map(source, geometry.shape, "mask"), source)
                 bad[panel.area] |= read[source][panel.area]
     return bad
 
 
-def _read_source(source: MaskSource, shape: tuple[int, int]) -> Mask:
+class ValueLimits:
+    """The geometry's value flags and saturation maps.
+
+    `lowest`, `highest` and `bad_values` hold for all panels, and cost nothing in the kernels. What differs between
+    panels or pixels takes a pass of its own, in `flagged`.
+    """
+
+    def __init__(self, geometry: Geometry) -> None:
+        panels = [panel for panel in geometry.panels if not panel.ignored] or geometry.panels
+        self.lowest = min(panel.lowest_value for panel in panels)
+        self.highest = max(panel.highest_value for panel in panels)
+        self.bad_values = set.intersection(*(set(panel.bad_values) for panel in panels))
+        shared = self.lowest, self.highest, self.bad_values
+        self._stricter = [p for p in panels if (p.lowest_value, p.highest_value, set(p.bad_values)) != shared]
+        self.saturation: npt.NDArray[np.float32] | None = None
+        for source in {p.saturation for p in panels if p.saturation and p.saturation.file}:
+            if self.saturation is None:
+                self.saturation = np.full(geometry.shape, np.inf, np.float32)
+            values = _read_map(source, geometry.shape, "saturation_map")
+            for panel in panels:
+                if panel.saturation == source:
+                    self.saturation[panel.area] = values[panel.area]
+
+    def flagged(self, frames: npt.NDArray[Any]) -> npt.NDArray[Any]:
+        """(n, rows, columns), with a value that is never a count where a pixel is beyond limits of its own."""
+        if self.saturation is None and not self._stricter:
+            return frames
+        bad = np.zeros(frames.shape, bool) if self.saturation is None else frames > self.saturation
+        for panel in self._stricter:
+            values = frames[:, *panel.area]
+            bad[:, *panel.area] |= (values < panel.lowest_value) | (values > panel.highest_value)
+            for value in panel.bad_values:
+                bad[:, *panel.area] |= values == value
+        return np.where(bad, np.nan if frames.dtype.kind == "f" else np.iinfo(frames.dtype).max, frames)
+
+
+def _read_map(source: MapSource, shape: tuple[int, int], kind: str) -> npt.NDArray[Any]:
     h5py = require("h5py", "files")
     require("hdf5plugin", "files")
     try:
         with h5py.File(source.file, "r") as file:
-            return failing(file[source.dataset][()].reshape(shape), source)
+            return np.asarray(file[source.dataset][()].reshape(shape) + 0)  # Text cannot be added to.
     except (OSError, KeyError, ValueError, TypeError):
         raise InputError(
-            f"The geometry names the mask {source.dataset} in {source.file}, but no array of {shape[0]} x "
-            f"{shape[1]} can be read there. Put that file in place, or remove the geometry's mask lines."
+            f"The geometry names the {kind} {source.dataset} in {source.file}, but no array of {shape[0]} x "
+            f"{shape[1]} can be read there. Put that file in place, or remove the geometry's {kind} lines."
         ) from None

@@ -13,6 +13,7 @@ from beamloop.errors import InputError
 from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import Geometry
 from beamloop.science.jit import step
+from beamloop.science.masks import ValueLimits
 from beamloop.science.simd import Lanes, bits, load_clipped, where
 
 Array = npt.NDArray[Any]
@@ -61,7 +62,7 @@ class Converter:
     """The constants of one detector, mask and calibration."""
 
     def __init__(self, geometry: Geometry, calibration: Calibration | None, bad: Array) -> None:
-        self._panels = geometry.panels
+        self.limits = ValueLimits(geometry)
         if calibration is None:
             self.pedestal = np.empty((0, bad.size), np.float32)
             self.scale = np.ones((1, bad.size), np.float32)
@@ -73,10 +74,18 @@ class Converter:
                 f"The calibration is for frames of {calibration.pedestal.shape[1:]} pixels, but the geometry "
                 f"describes {geometry.shape}. Use files for the same detector."
             )
+        if len(self.scale) == 3 and self.limits.saturation is not None:
+            raise InputError(
+                "The geometry's saturation_map is for corrected values, but this calibration is for raw words "
+                "with gain bits, which say themselves when they saturate. Remove the saturation_map lines."
+            )
         self.scale[:, bad.ravel()] = np.nan
         self.usable = np.isfinite(self.scale[0]).reshape(bad.shape)
         # Far below a real pedestal, a zero is what receivers write for a lost packet.
         self._zero_is_flag = calibration is not None and np.mean(self.pedestal[0, ::97] > 100) > 0.5
+
+    def raw(self, frames: Array) -> Raw:
+        return as_raw(self.limits.flagged(frames) if len(self.scale) == 1 else frames)
 
     def conversion(self, dtype: np.dtype[Any]) -> Conversion:
         if dtype.kind not in "uif" or (len(self.scale) == 3 and dtype.kind == "f"):
@@ -99,9 +108,8 @@ class Converter:
             lowest = 1.0
         bad_values: set[float] = set()
         if len(self.scale) == 1:  # A geometry's limits are for plain values, not for words with gain bits.
-            lowest = max(lowest, *(panel.lowest_value for panel in self._panels))
-            highest = min(highest, *(panel.highest_value for panel in self._panels))
-            bad_values = {v for panel in self._panels for v in panel.bad_values if lowest <= v <= highest}
+            lowest, highest = max(lowest, self.limits.lowest), min(highest, self.limits.highest)
+            bad_values = {value for value in self.limits.bad_values if lowest <= value <= highest}
         flags = np.array(sorted(bad_values), np.float32)
         return Conversion(self.pedestal, self.scale, flags, np.float32(lowest), np.float32(highest))
 

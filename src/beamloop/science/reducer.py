@@ -17,6 +17,7 @@ from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag, Table, reduction_version
 from beamloop.science.calibration import Calibration, read_calibration
 from beamloop.science.geometry import Geometry, geometry_for
+from beamloop.science.geometry.panel import MaskSource
 from beamloop.science.history import Artefacts, HotPixels, SolventRing
 from beamloop.science.jit import kernel
 from beamloop.science.masks import geometry_mask, read_mask
@@ -48,10 +49,10 @@ class Reducer:
             if np.shape(mask) != geometry.shape:
                 raise InputError(f"The mask has shape {np.shape(mask)}, but frames have {geometry.shape}.")
             bad |= np.asarray(mask, bool)
-        self.digest = _digest(geometry, calibration, bad, self.thresholds)
-        self._finder = PeakFinder(
-            geometry, Converter(geometry, calibration, bad), self.thresholds.false_peaks
-        )
+        self._converter = Converter(geometry, calibration, bad)
+        self.digest = _digest(geometry, calibration, bad, self._converter.limits.saturation, self.thresholds)
+        self._finder = PeakFinder(geometry, self._converter, self.thresholds.false_peaks)
+        self._unapplied = _unapplied(geometry, mask is not None, calibration is not None)
         self._thread = threading.local()
         self._artefacts = Artefacts(geometry)
         self._hot_pixels, self._solvent_ring = HotPixels(geometry.shape), SolventRing()
@@ -73,14 +74,14 @@ class Reducer:
         more = " and more" if len(places) > _HOT_PIXELS_NAMED else ""
         return [
             f"hot pixels: {len(places)} are kept out of the hit count, at (column, row) {listed}{more}."
-        ] * bool(places)
+        ] * bool(places) + self._unapplied
 
     def find_peaks(self, frames: npt.ArrayLike) -> list[Table]:
         """For (n, rows, columns), n arrays with `fs`, `ss` (array indices) and `intensity` (photons)."""
         frames = self._checked(frames)
         if not len(frames):
             return []
-        found = self._finder.find(as_raw(frames), frames.dtype, np.zeros(len(frames), ROW))
+        found = self._finder.find(self._converter.raw(frames), frames.dtype, np.zeros(len(frames), ROW))
         found = found[(found["shape"] != Shape.LONE.value) | self.thresholds.lone_pixels]
         return np.split(
             found[["fs", "ss", "intensity"]].astype(PEAK),
@@ -97,7 +98,7 @@ class Reducer:
             return Records(Kind.FRAMES, run, rows, np.empty(0, PEAK))
         rows.view(_ROW_HEAD)["info"] = info
         rows["reduction"] = reduction_version(self.digest)
-        raw = as_raw(frames)
+        raw = self._converter.raw(frames)
         details, kept = self._judge(run, self._finder.find(raw, frames.dtype, rows), rows)
         blobs = self._compressor().compress(raw, self._finder.conversion(frames.dtype), rows, kept)
         rows["pixel_bytes"][kept] = list(map(len, blobs))
@@ -186,14 +187,38 @@ def _checksums(rows: Table, row_words: Array, peak_words: Array) -> None:
         row["checksum"], first = mixed >> np.uint64(32), last
 
 
-def _digest(geometry: Geometry, calibration: Calibration | None, bad: Array, thresholds: Thresholds) -> int:
+def _unapplied(geometry: Geometry, has_mask: bool, has_calibration: bool) -> list[str]:
+    """Alarms for the geometry's lines about data files, which need not hold for the detector's own frames."""
+    sources = [s for s in geometry.maps_in_data_files() if not (has_mask and isinstance(s, MaskSource))]
+    alarms = [
+        f"geometry: {dataset} is to be found in each data file, but these frames come without one, so it is not "
+        "applied. Name a file with `mask_file` or `saturation_map_file`, or remove the line."
+        for dataset in sorted({source.dataset for source in sources})
+    ]
+    if not has_calibration and not geometry.counts_photons:
+        alarms.append(
+            "geometry: its adu_per_photon or adu_per_eV says that pixels are not photon counts, but without a "
+            "calibration they are taken as such. Run `beamloop calibrate`, or write `adu_per_photon = 1`."
+        )
+    return alarms
+
+
+def _digest(
+    geometry: Geometry,
+    calibration: Calibration | None,
+    bad: Array,
+    saturation: Array | None,
+    thresholds: Thresholds,
+) -> int:
     """Equal for reducers with equal settings, whatever files those came from."""
-    # The geometry's mask files are in `bad`, and their paths may differ between machines.
-    layout = replace(geometry, panels=tuple(replace(panel, masks=()) for panel in geometry.panels))
+    # What the geometry's files hold is in `bad` and `saturation`. Their paths may differ between machines.
+    layout = replace(geometry.without_maps(), bandwidth=None)
     digest = xxhash.xxh3_64(f"{layout.text()} {thresholds}".encode() + np.packbits(bad).tobytes())
     if calibration is not None:
         for part in calibration.pedestal, calibration.photons_per_adu():
             digest.update(part.data)
+    if saturation is not None:
+        digest.update(saturation.data)
     return digest.intdigest()
 
 

@@ -62,6 +62,10 @@ class Chunk:
                 + np.array([panel.rows.start // slab_rows * slab_rows for panel in geometry.panels])[numbers]
             )
         photon_ev = self._number("photon_energy_eV")
+        if photon_ev is not None and (photon_ev < 100 or photon_ev > 1e7):
+            raise InputError(
+                f"In the chunk of {self.filename}, photon_energy_eV is {photon_ev:g}. Give it in eV."
+            )
         distance_mm = self._distance_mm(geometry) if geometry.distance_mm is None else None
         return geometry.q(self.peaks["fs"], ss, distance_mm, photon_ev, numbers)
 
@@ -203,7 +207,7 @@ class StreamWriter:
             "indexed_by": "",
             "photon_energy_eV": f"{self._geometry.photon_ev}",
             "beam_divergence": "0.00e+00 rad",
-            "beam_bandwidth": "1.00e-08 (fraction)",
+            "beam_bandwidth": f"{self._geometry.bandwidth or 1e-8:.2e} (fraction)",
             **chunk.fields,
         } | {"indexed_by": "file" if chunk.crystals else "none", "num_peaks": f"{len(chunk.peaks)}"}
         lines = ["----- Begin chunk -----", f"Image filename: {chunk.filename}"]

@@ -28,11 +28,13 @@ _PEAK_FIELDS = {"peakXPosRaw": "fs", "peakYPosRaw": "ss", "peakTotalIntensity": 
 
 def geometry_text(geometry: Geometry, energy_varies: bool) -> str:
     """For the exported frames, in which the detector's own flags, masks and gain have been dealt with."""
-    plain: dict[str, Any] = {"bad_values": (), "lowest_value": -np.inf, "highest_value": np.inf, "masks": ()}
+    plain: dict[str, Any] = {"bad_values": (), "lowest_value": -np.inf, "highest_value": np.inf}
     panels = tuple(replace(panel, adu_per_photon=1.0, adu_per_ev=None, **plain) for panel in geometry.panels)
     keys = {"data": DATA, "mask": MASK, "mask_good": "0x0", "mask_bad": "0xffff", "peak_list": PEAKS}
-    return replace(geometry, panels=panels).text(
-        **keys, **({"photon_energy": PHOTON_ENERGY} if energy_varies else {})
+    return (
+        replace(geometry, panels=panels)
+        .without_maps()
+        .text(**keys, **({"photon_energy": PHOTON_ENERGY} if energy_varies else {}))
     )
 
 

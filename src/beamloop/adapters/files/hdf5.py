@@ -12,6 +12,7 @@ from beamloop.adapters.files.frame_file import FrameFile, flagged
 from beamloop.errors import InputError, require
 from beamloop.science.geometry import Geometry
 from beamloop.science.geometry.layout import HeaderValue
+from beamloop.science.geometry.panel import MaskSource
 from beamloop.science.masks import failing
 from beamloop.science.photons import Array
 
@@ -20,6 +21,8 @@ _USUAL_PLACES = ("/entry/data/data", "/entry_1/data_1/data", "/data/data")
 
 def open_hdf5(path: Path, geometry: Geometry | None) -> FrameFile:
     n_slabs = geometry.n_slabs if geometry else 1
+    if geometry:
+        geometry.require_usual_axes()
     with _opened(path) as file:
         names = _datasets(file, geometry)
         counts = [_count(file[name], n_slabs) for name in names]
@@ -43,7 +46,7 @@ def open_hdf5(path: Path, geometry: Geometry | None) -> FrameFile:
                     if always_bad is not None:
                         bad |= always_bad.reshape(frame.shape)
                     if geometry and geometry.shape == frame.shape:
-                        _add_masks(file, number, geometry, bad)
+                        _add_masks(file, number, geometry, frame, bad)
                     yield flagged(frame, bad)
 
     def own_geometry() -> Geometry:
@@ -125,16 +128,17 @@ def _header(file: Any, header: HeaderValue) -> Array:
     return header.convert(np.ravel(file[header.path][()])) if header.path in file else np.array([np.nan])
 
 
-def _add_masks(file: Any, number: int, geometry: Geometry, bad: Array) -> None:
-    """The masks that the geometry looks for in the data file: one for all frames, or one for each."""
-    sources = {source for panel in geometry.panels for source in panel.masks if source.file is None}
-    for source in sources:
+def _add_masks(file: Any, number: int, geometry: Geometry, frame: Array, bad: Array) -> None:
+    """The geometry's masks and saturation maps in the data file: one for all frames, or one for each."""
+    for source in geometry.maps_in_data_files():
+        kind = "mask" if isinstance(source, MaskSource) else "saturation_map"
         if source.dataset not in file:
             raise InputError(
-                f"The geometry names the mask {source.dataset}, which {file.filename} lacks. "
-                "Correct or remove the geometry's mask lines."
+                f"The geometry names the {kind} {source.dataset}, which {file.filename} lacks. "
+                f"Correct or remove the geometry's {kind} lines."
             )
-        fails = failing(_frame(file[source.dataset], number, geometry.n_slabs), source)
+        values = _frame(file[source.dataset], number, geometry.n_slabs)
+        fails = failing(values, source) if isinstance(source, MaskSource) else frame > values
         for panel in geometry.panels:
-            if source in panel.masks:
+            if source in (*panel.masks, panel.saturation):
                 bad[panel.area] |= fails[panel.area]

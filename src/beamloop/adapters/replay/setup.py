@@ -53,7 +53,7 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
         files = [replace(file, photon_ev=np.full(len(file), np.nan)) for file in files]
     geometry = _completed(geometry, files)
 
-    (folder / "detector.geom").write_text(geometry.text())
+    (folder / "detector.geom").write_text(geometry.without_maps(only_in_data_files=True).text())
     (folder / "sample.cell").write_text(cell.text())
     calibration = request.calibration.resolve() if request.calibration else _scale_from(geometry, folder)
     thresholds, addresses = request.thresholds or Thresholds(), free_addresses()
@@ -100,14 +100,12 @@ def _completed(geometry: Geometry, files: list[FrameFile]) -> Geometry:
 
 def _scale_from(geometry: Geometry, folder: Path) -> Path | None:
     """A calibration for frames that are corrected already, but not in photons, as the geometry says."""
+    if geometry.counts_photons:
+        return None
     photon_ev = geometry.photon_ev or 0.0
     adu_per_photon = np.ones(geometry.shape, np.float32)
     for panel in geometry.panels:
-        adu_per_photon[panel.area] = (
-            panel.adu_per_ev * photon_ev if panel.adu_per_ev else panel.adu_per_photon or 1
-        )
-    if np.allclose(adu_per_photon, 1, atol=0.25):
-        return None
+        adu_per_photon[panel.area] = panel.adu_of_a_photon(photon_ev)
     gain = adu_per_photon * 1000 / photon_ev
     Calibration(np.zeros_like(gain), gain, photon_ev).save(folder / "calibration.npz")
     return Path("calibration.npz")

@@ -13,7 +13,7 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.errors import InputError
-from beamloop.science.geometry.panel import BadArea, BadPixels, Panel, fixed
+from beamloop.science.geometry.panel import BadArea, BadPixels, MapSource, Panel, fixed
 
 EV_ANGSTROM = 12398.42
 """Photon energy in eV times wavelength in angstrom."""
@@ -47,9 +47,13 @@ class Geometry:
     bad_regions: tuple[BadPixels | BadArea, ...] = ()
     distance_header: HeaderValue | None = None
     photon_header: HeaderValue | None = None
+    bandwidth: float | None = None  # Only passed on, to the programs that integrate.
     dataset: str | None = None  # Where a data file keeps its frames.
     # Data files may hold a frame as (modules, rows, columns). These modules are stacked, in order, along the rows.
     n_slabs: int = 1
+    unusual_axis: str | None = (
+        None  # The line, if any, by which data files hold their frames in another order.
+    )
 
     @cached_property
     def shape(self) -> tuple[int, int]:
@@ -62,6 +66,11 @@ class Geometry:
         for number, panel in enumerate(self.panels):
             numbers[panel.area] = number
         return numbers
+
+    @property
+    def counts_photons(self) -> bool:
+        """With slack, because a photon counter's `adu_per_eV` is seldom exact."""
+        return all(abs(panel.adu_of_a_photon(self.photon_ev) - 1) <= 0.25 for panel in self.panels)
 
     def supplied(self, distance_mm: float | None = None, photon_ev: float | None = None) -> "Geometry":
         """The same detector, with these values in place of the file's."""
@@ -79,6 +88,34 @@ class Geometry:
         """Raises `InputError`, naming all that is missing, unless scattering vectors can be worked out."""
         if missing := [name for name in _HOW_TO_SUPPLY if getattr(self, name) is None]:
             raise InputError(" ".join(map(self._how_to_supply, missing)))
+
+    def require_usual_axes(self) -> None:
+        """For those who read frames from data files."""
+        if self.unusual_axis:
+            raise InputError(
+                f"The geometry says `{self.unusual_axis}`, but frames are read only from (frames, modules, rows, "
+                "columns), or from the first of several channels. Make a virtual dataset in that order."
+            )
+
+    def maps_in_data_files(self) -> set[MapSource]:
+        sources = (source for panel in self.panels for source in (*panel.masks, panel.saturation))
+        return {source for source in sources if source and source.file is None}
+
+    def without_maps(self, only_in_data_files: bool = False) -> "Geometry":
+        """Less its masks and saturation maps, for frames that those have been applied to."""
+
+        def stays(source: MapSource | None) -> bool:
+            return only_in_data_files and source is not None and source.file is not None
+
+        panels = (
+            replace(
+                p,
+                masks=tuple(filter(stays, p.masks)),
+                saturation=p.saturation if stays(p.saturation) else None,
+            )
+            for p in self.panels
+        )
+        return replace(self, panels=tuple(panels))
 
     def panel_of(self, fs: npt.ArrayLike, ss: npt.ArrayLike) -> npt.NDArray[np.int16]:
         """Panel numbers; -1 where there is no panel. A position just outside the frame counts as on its edge."""
@@ -166,6 +203,7 @@ class Geometry:
                 ("wavelength", ("A", "m")) if header.is_wavelength else ("photon_energy", ("eV", "keV"))
             )
             keys[key] = f"{header.path} {units[header.scale != 1]}"
+        keys["bandwidth"] = None if self.bandwidth is None else fixed(self.bandwidth)
         blocks = [[f"{key} = {value}" for key, value in (keys | file_wide).items() if value is not None]]
         blocks += [list(panel.lines()) for panel in self.panels]
         blocks += [list(region.lines()) for region in self.bad_regions]

@@ -23,11 +23,17 @@ def _direction(vector: Vector) -> str:
 
 
 @dataclass(frozen=True)
-class MaskSource:
-    """A mask in an HDF5 file. A pixel passes if it has every good bit and no bad bit."""
+class MapSource:
+    """A value for each pixel, in an HDF5 file."""
 
     dataset: str
     file: str | None = None  # None: the file that holds the frames.
+
+
+@dataclass(frozen=True)
+class MaskSource(MapSource):
+    """A pixel passes if it has every good bit and no bad bit."""
+
     good_bits: int = 0
     bad_bits: int = 0
 
@@ -50,10 +56,14 @@ class Panel:
     adu_per_photon: float | None = None
     adu_per_ev: float | None = None
     masks: tuple[MaskSource, ...] = ()
+    saturation: MapSource | None = None  # Each pixel's own highest value.
 
     @property
     def area(self) -> tuple[slice, slice]:
         return slice(self.rows.start, self.rows.stop), slice(self.columns.start, self.columns.stop)
+
+    def adu_of_a_photon(self, photon_ev: float | None) -> float:
+        return self.adu_per_ev * photon_ev if self.adu_per_ev and photon_ev else self.adu_per_photon or 1
 
     def lines(self) -> Iterator[str]:
         keys: list[tuple[str, object]] = [
@@ -81,6 +91,11 @@ class Panel:
                 (f"mask{number}_file", mask.file),
                 (f"mask{number}_goodbits", hex(mask.good_bits)),
                 (f"mask{number}_badbits", hex(mask.bad_bits)),
+            ]
+        if self.saturation:
+            keys += [
+                ("saturation_map", self.saturation.dataset),
+                ("saturation_map_file", self.saturation.file),
             ]
         return (f"{self.name}/{key} = {value}" for key, value in keys if value is not None)
 

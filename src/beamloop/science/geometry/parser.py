@@ -6,12 +6,13 @@ import math
 import re
 from dataclasses import replace
 from pathlib import Path
+from typing import TypeVar
 
 from beamloop.config.cluster import Cluster
 from beamloop.errors import InputError
 from beamloop.science.geometry.layout import EV_ANGSTROM, Geometry, HeaderValue
-from beamloop.science.geometry.panel import BadArea, BadPixels, MaskSource, Panel
-from beamloop.science.geometry.syntax import FILE_WIDE, Entry, Keys, Sections, split_sections
+from beamloop.science.geometry.panel import BadArea, BadPixels, MapSource, MaskSource, Panel
+from beamloop.science.geometry.syntax import FILE_WIDE, OLD_NAMES, Entry, Keys, Sections, split_sections
 
 MAX_PIXELS = 1 << 27
 MAX_PANELS = 1024
@@ -22,8 +23,12 @@ _WAVELENGTH_A = {"A": 1.0, "Å": 1.0, "nm": 10.0, "m": 1e10}
 _REQUIRED = ("min_fs", "max_fs", "min_ss", "max_ss", "corner_x", "corner_y", "fs", "ss", "res")
 _OPTIONAL = (
     *("coffset", "no_index", "mask_edge_pixels", "max_adu", "adu_per_photon", "adu_per_ev"),
-    *("flag_equal", "flag_lessthan", "flag_morethan"),
+    *("flag_equal", "flag_lessthan", "flag_morethan", "saturation_map", "saturation_map_file"),
+    *("data", "rail_direction", *(f"dim{number}" for number in range(16))),
+    *(f"mask{number}_{part}" for number in range(8) for part in ("data", "file", "goodbits", "badbits")),
 )
+
+Source = TypeVar("Source", bound=MapSource)
 
 
 def read_geometry(
@@ -37,11 +42,16 @@ def read_geometry(
     except InputError as error:
         raise InputError(f"Geometry {path}: {error}") from None
 
-    def beside_geometry(mask: MaskSource) -> MaskSource:
-        return replace(mask, file=mask.file and str(Path(path).absolute().parent / mask.file))
+    def beside_geometry(source: Source) -> Source:
+        return replace(source, file=source.file and str(Path(path).absolute().parent / source.file))
 
     panels = tuple(
-        replace(panel, masks=tuple(map(beside_geometry, panel.masks))) for panel in geometry.panels
+        replace(
+            panel,
+            masks=tuple(map(beside_geometry, panel.masks)),
+            saturation=panel.saturation and beside_geometry(panel.saturation),
+        )
+        for panel in geometry.panels
     )
     return replace(geometry, panels=panels).supplied(distance_mm, photon_ev)
 
@@ -58,6 +68,7 @@ def parse_geometry(text: str) -> Geometry:
             f"it has {len(sections.panels)} panels. Describe 1 to {MAX_PANELS}, as in `p0/min_fs = 0`."
         )
     _check_keys(sections)
+    _refuse_what_is_not_modelled(sections)
     distance = _distance(sections)
     photon = _photon_energy(sections.file_wide)
     panels = [_panel(name, keys, sections.file_wide) for name, keys in sections.panels.items()]
@@ -73,7 +84,10 @@ def parse_geometry(text: str) -> Geometry:
         shift = slabs[panel] * slab_rows if n_slabs > 1 else 0
         return range(rows.start + shift, rows.stop + shift)
 
-    datasets = [keys["data"][-1].value for keys in sections.panels.values() if "data" in keys]
+    datasets = [keys["data"][-1] for keys in sections.panels.values() if "data" in keys]
+    if other := next((entry for entry in datasets if entry.value != datasets[0].value), None):
+        raise other.error(f"panels share one dataset, and another lies in {datasets[0].value}. Join them.")
+    bandwidth = sections.file_wide.get("bandwidth")
     geometry = Geometry(
         panels=tuple(replace(panel, rows=stacked(panel.rows, panel.name)) for panel in panels),
         distance_mm=distance if isinstance(distance, float) else None,
@@ -86,8 +100,10 @@ def parse_geometry(text: str) -> Geometry:
         ),
         distance_header=distance if isinstance(distance, HeaderValue) else None,
         photon_header=photon if isinstance(photon, HeaderValue) else None,
-        dataset=datasets[0] if datasets else None,
+        bandwidth=bandwidth[-1].number() if bandwidth else None,
+        dataset=datasets[0].value if datasets else None,
         n_slabs=n_slabs,
+        unusual_axis=next(filter(None, (_unusual_axis(k, n_slabs) for k in sections.panels.values())), None),
     )
     _check_layout(geometry)
     return geometry
@@ -102,7 +118,7 @@ def _check_keys(sections: Sections) -> None:
         for key, entries in keys.items()
     }
     for key, entry in seen.items():
-        if key not in known and (close := difflib.get_close_matches(key, known, 1, 0.88)):
+        if key not in known and (close := difflib.get_close_matches(key, [*known, *OLD_NAMES], 1, 0.88)):
             raise entry.error(f"no such key. Did you mean `{close[0]}`?")
         if key in FILE_WIDE - {"clen"}:
             raise entry.error(f"`{key}` belongs to the whole detector. Remove the panel's name.")
@@ -110,6 +126,22 @@ def _check_keys(sections: Sections) -> None:
         if key in known:
             raise entries[-1].error(
                 "a default reaches only the panels that follow it. Move it above the first one."
+            )
+
+
+def _refuse_what_is_not_modelled(sections: Sections) -> None:
+    """Keys that would move every peak."""
+    for entry in sections.file_wide.get("scanv_beamxy", [])[-1:]:
+        raise entry.error(
+            "the beam centre cannot follow a scan. Correct the frames for it, and remove the line."
+        )
+    for entry in sections.file_wide.get("photon_energy_scale", [])[-1:]:
+        if entry.number() != 1:
+            raise entry.error("give `photon_energy` its unit, eV or keV, instead.")
+    for keys in sections.panels.values():
+        if "rail_direction" in keys and keys["rail_direction"][-1].direction() != (0, 0, 1):
+            raise keys["rail_direction"][-1].error(
+                "the detector must move along the beam. Give the corners at this distance, and remove the line."
             )
 
 
@@ -199,18 +231,22 @@ def _panel(name: str, keys: Keys, file_wide: Keys) -> Panel:
         adu_per_photon=scale.positive() if scale and scale is last.get("adu_per_photon") else None,
         adu_per_ev=scale.positive() if scale and scale is last.get("adu_per_ev") else None,
         masks=tuple(mask for number in range(8) if (mask := _mask(last, f"mask{number}_"))),
+        saturation=_source(last, "saturation_map", "saturation_map_file"),
     )
+
+
+def _source(last: dict[str, Entry], data_key: str, file_key: str) -> MapSource | None:
+    data, file = last.get(data_key), last.get(file_key)
+    if file and not data:
+        raise file.error(f"say where in that file the array is, with `{data_key} = /path`.")
+    return MapSource(data.value, file.value if file else None) if data else None
 
 
 def _mask(last: dict[str, Entry], prefix: str) -> MaskSource | None:
-    data, file, good, bad = (last.get(prefix + key) for key in ("data", "file", "goodbits", "badbits"))
-    if data is None:
-        if file:
-            raise file.error(f"say where in that file the mask is, with `{prefix}data = /path`.")
+    if (source := _source(last, f"{prefix}data", f"{prefix}file")) is None:
         return None
-    return MaskSource(
-        data.value, file.value if file else None, good.whole() if good else 0, bad.whole() if bad else 0
-    )
+    good, bad = last.get(f"{prefix}goodbits"), last.get(f"{prefix}badbits")
+    return MaskSource(source.dataset, source.file, good.whole() if good else 0, bad.whole() if bad else 0)
 
 
 def _with_own_distance(panel: Panel, keys: Keys, distance_mm: float) -> Panel:
@@ -222,8 +258,25 @@ def _with_own_distance(panel: Panel, keys: Keys, distance_mm: float) -> Panel:
     )
 
 
+def _dimensions(keys: Keys) -> list[Entry]:
+    return [keys[key][-1] for key in (f"dim{number}" for number in range(16)) if key in keys]
+
+
+def _unusual_axis(keys: Keys, n_slabs: int) -> str | None:
+    """The line by which a data file is not (frames, modules or the first channel, rows, columns)."""
+    after_rows = False
+    for entry in _dimensions(keys):
+        if entry.value.lower() in ("ss", "fs"):
+            after_rows = True
+        elif after_rows or (
+            not entry.key.endswith("dim0") if entry.value == "%" else n_slabs == 1 and entry.whole() > 0
+        ):
+            return f"{entry.key} = {entry.value}"
+    return None
+
+
 def _slab(keys: Keys) -> int:
-    dimensions = [keys[key][-1] for key in (f"dim{number}" for number in range(16)) if key in keys]
+    dimensions = _dimensions(keys)
     axes = [entry for entry in dimensions if entry.value.lower() in ("ss", "fs")]
     if [entry.value.lower() for entry in axes] == ["fs", "ss"]:
         raise axes[0].error("`ss` must come before `fs`.")

@@ -12,9 +12,11 @@ from beamloop.errors import InputError
 from beamloop.science.geometry.panel import Vector
 
 FILE_WIDE = frozenset(
-    {"photon_energy", "wavelength", "electron_voltage", "clen", "detector_shift_x", "detector_shift_y"}
+    {"photon_energy", "wavelength", "electron_voltage", "bandwidth", "photon_energy_scale"}
+    | {"clen", "detector_shift_x", "detector_shift_y", "scanv_beamxy"}
 )
-_OLD_NAMES = {
+OLD_NAMES = {
+    "photon_energy_bandwidth": "bandwidth",
     "mask": "mask0_data",
     "mask_file": "mask0_file",
     "mask_good": "mask0_goodbits",
@@ -24,6 +26,7 @@ _NUMBER = r"[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?"
 _QUANTITY = re.compile(rf"({_NUMBER})\s*([^\d\s.,]*)")
 _TERM = re.compile(r"([-+]?)((?:\d+\.?\d*|\.\d+)(?:e[-+]?\d+)?)?([xyz])")
 _MAX_MAGNITUDE = 1e12
+_MAX_REPEATS = 16
 
 
 class Entry(NamedTuple):
@@ -93,7 +96,7 @@ class Sections:
 def split_sections(text: str) -> Sections:
     sections, defaults = Sections(), Keys()
     for number, line in enumerate(text.splitlines(), 1):
-        if not (content := line.partition(";")[0].strip()) or content.startswith("#"):
+        if not (content := re.split(r";|(?:^|\s)#", line)[0].strip()):
             continue
         full_key, equals, value = (part.strip() for part in content.partition("="))
         if not equals or not full_key:
@@ -101,9 +104,11 @@ def split_sections(text: str) -> Sections:
                 f"line {number} (`{content[:80]}`): expected `key = value`. Comments start with `;`."
             )
         name, slash, key = (part.strip() for part in full_key.rpartition("/"))
-        key = _OLD_NAMES.get(key.lower(), key.lower())
+        key = OLD_NAMES.get(key.lower(), key.lower())
         if slash and not re.fullmatch(r"[^\s/]+", name):
             raise Entry(number, full_key, value).error("a panel's name is one word, followed by one `/`.")
+        if " " in key or not (name + key).isprintable():
+            raise Entry(number, full_key, value).error("a key is one word of visible characters.")
         if not slash:
             targets = [sections.file_wide] if key in FILE_WIDE else [defaults, sections.late_defaults]
         elif name.startswith("bad"):
@@ -114,5 +119,8 @@ def split_sections(text: str) -> Sections:
                 sections.late_defaults = {}
             targets = [sections.panels[name]]
         for keys in targets:
-            keys[key] = [*keys.get(key, [])[-15:], Entry(number, full_key, value)]
+            earlier, entry = keys.get(key, []), Entry(number, full_key, value)
+            if key.startswith("flag_") and len(earlier) == _MAX_REPEATS:
+                raise entry.error(f"a panel takes at most {_MAX_REPEATS} such flags. Use a range.")
+            keys[key] = [*earlier[1 - _MAX_REPEATS :], entry]
     return sections

@@ -1,0 +1,78 @@
+"""What a geometry says about pixel values reaches the stored pixels, or is refused."""
+
+import h5py
+import numpy as np
+import pytest
+
+from beamloop.adapters.files import open_frames
+from beamloop.errors import InputError
+from beamloop.science.geometry import read_geometry
+from beamloop.science.pixels import MASKED, decompress
+from beamloop.science.reducer import Reducer
+from tests.science.frames import detector, jungfrau, numbered
+
+PLAIN = detector(32, modules=(2, 1))
+FRAME = np.tile(np.arange(32, dtype=np.uint16), (32, 1))
+SATURATION = np.tile(np.arange(32.0)[:, None], (1, 32))
+
+
+@pytest.fixture
+def geometry_with(tmp_path):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file["/data/data"], file["/limit"], file["/other"] = FRAME[None], SATURATION, SATURATION + 1
+
+    def read(before="", after="", **file_wide):
+        (tmp_path / "a.geom").write_text(f"{before}\n{PLAIN.text(**file_wide)}\n{after}")
+        return read_geometry(tmp_path / "a.geom")
+
+    return read
+
+
+def masked(geometry, dtype="u2"):
+    records = Reducer(geometry).reduce(0, [FRAME.astype(dtype)], numbered(1))  # Frame 0 of run 0 is audited.
+    return decompress(records.bulk, FRAME.shape) == MASKED
+
+
+@pytest.mark.parametrize("dtype", ["u1", "u2", "i4", "f4"])
+def test_pixels_over_their_own_saturation_are_masked(geometry_with, dtype):
+    geometry = geometry_with("saturation_map = /limit\nsaturation_map_file = a.h5")
+    assert (masked(geometry, dtype) == (FRAME > SATURATION)).all()
+
+
+def test_another_saturation_map_is_another_reduction(geometry_with):
+    lines = [f"saturation_map = {name}\nsaturation_map_file = a.h5" for name in ("/limit", "/other")]
+    assert len({Reducer(geometry_with(text)).digest for text in ("", *lines)}) == 3
+
+
+def test_a_saturation_map_that_cannot_be_applied_is_refused(geometry_with):
+    with pytest.raises(InputError, match="saturation_map /absent"):
+        Reducer(geometry_with("saturation_map = /absent\nsaturation_map_file = a.h5"))
+    geometry = geometry_with("saturation_map = /limit\nsaturation_map_file = a.h5")
+    with pytest.raises(InputError, match="gain bits"):
+        Reducer(geometry, jungfrau(np.random.default_rng(0), FRAME.shape))
+
+
+def test_a_saturation_map_in_the_data_file_is_applied_as_that_is_read(geometry_with, tmp_path):
+    (frame,) = open_frames(tmp_path / "a.h5", geometry_with("saturation_map = /limit")).frames()
+    assert ((frame == 65535) == (FRAME > SATURATION)).all()
+
+
+def test_each_panel_keeps_its_own_flags(geometry_with):
+    found = masked(
+        geometry_with("flag_equal = 9", "p0/max_adu = 29\np1/flag_lessthan = 1\np1/flag_equal = 5")
+    )
+    assert (found[:16] == np.isin(FRAME[0], [9, 30, 31])).all()
+    assert (found[16:] == np.isin(FRAME[0], [0, 5, 9])).all()
+
+
+@pytest.mark.parametrize("axes", [("%", "1", "ss", "fs"), ("0", "%", "ss", "fs"), ("ss", "fs", "%")])
+def test_files_with_frames_in_another_order_are_refused(geometry_with, tmp_path, axes):
+    geometry = geometry_with(**{f"dim{number}": axis for number, axis in enumerate(axes)})
+    with pytest.raises(InputError, match=r"says `dim\d = [1%]`"):
+        open_frames(tmp_path / "a.h5", geometry)
+
+
+def test_lines_that_only_a_data_file_could_satisfy_raise_an_alarm(geometry_with):
+    assert Reducer(geometry_with()).alarms() == []
+    assert "/bits" in Reducer(geometry_with("mask = /bits")).alarms()[0]
+    assert "adu_per_photon" in Reducer(geometry_with(after="p1/adu_per_photon = 30")).alarms()[0]
