@@ -73,11 +73,8 @@ The usual progress bar, included over captured, cannot be both current and monot
 open epoch gives the two counts, and fractions are given only over fixed denominators: each finished second, and the
 closed epoch.
 
-The remote sample is the one count that is not a pure function of the records. Its threshold only rises, so it depends on
-whether a late hit came before or after the threshold passed it, and two ledgers can differ. We looked for a monotone pure
-definition. Treating every absent frame as an unanswered hit is one, but a single dropped frame would then cap its
-slice's coverage for ever. So the windows are committed to the store with the results, and a successor publishes the
-larger of its own count and its predecessor's.
+Remote coverage was at first the one count that was not a pure function of the records. [monotone-coverage.md](monotone-coverage.md)
+tells how it became one.
 
 ## Measured
 
@@ -105,11 +102,3 @@ entry remembers only its winning record. And an outcome that lost both copies st
 show it. Keeping every origin in the entry would cost memory for each frame of every shift, for an event that should
 never happen. Counting again from nothing would forget which frames were lost. So the ledger reads the logs once more in
 the background, and changes only the entries concerned.
-
-## Still open: remote coverage after a lost store
-
-`python -m audit --rate-hz 500 --seconds 20 --plan lost-store` passed after remote coverage was bounded by the records, and then failed once:
-a closed epoch fell from 154 frames to 153. The record was not examined. It fits the case that the bound leaves out: a blank-only or finished
-slice counts as covered, a very late hit then arrives while no worker is up, and the store and the ledgers that remember the higher count are
-all lost. Coverage then depends on the order of arrival, which no record holds. Keeping the floor in the ledgers' checkpoints or in the two-copy
-log would close it; neither has been built.

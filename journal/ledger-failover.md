@@ -13,7 +13,7 @@ before, and publishes once it has them all. We chose that over waiting until its
 counts can be different frames, and a closed epoch whose last batch has one live copy would wait for repair.
 
 Under that sits a floor, the most that is known to have been published, which every ledger keeps in memory. It covers
-what the batch set cannot: the order-dependent remote sample, records that are gone for good, and a store that forgets.
+what the batch set cannot: records that are gone for good, and a store that forgets.
 
 ## What the tests found
 
@@ -64,7 +64,5 @@ that repair would have made count anyway.
 An audit then found two more steps backwards. Past epochs kept a rolled-back store's old versions, because a successor
 rewrote only what differed from the store, and after its first head. Now every result is renewed before that head. And
 remote coverage fell, because it depended on the order of arrival: a late hit with a low hash hid a finished sample from a
-ledger that counted again. Saving the floor on the edge nodes would have put a sync before every result. Instead, coverage was
-made something that the records bound: inherited outcomes count up to the highest, and a slice that lacks frames is finished
-only when their resend window has passed. What remains is a hit that arrives later still, and is unanswered just when the
-store and every ledger lose their memory.
+ledger that counted again. A first fix only bounded coverage by the records, and left holes. See
+[monotone-coverage.md](monotone-coverage.md).

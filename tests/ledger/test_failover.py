@@ -13,7 +13,7 @@ from beamloop.model.records import Kind
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.storage.batchset import BatchSet
-from tests.ledger.hutch import Hutch, frame_records
+from tests.ledger.hutch import Hutch, frame_records, is_hit
 
 EDGES = ["edge0", "edge1", "edge2"]
 
@@ -397,5 +397,57 @@ def test_nothing_shown_of_any_epoch_falls_when_nobody_remembers_it(store_fault, 
             assert len(now) >= len(then) and all(map(operator.ge, now, then)), (then, now)
         hutch.indexing = True
         await hutch.finish()
+
+    hutch.run(story)
+
+
+async def forget_everything(hutch):
+    """The store and every ledger lose their disks. Returns at the first commit afterwards."""
+    for name in ("store0", "ledger0", "ledger1"):
+        hutch.world.wipe(name)
+    for name in ("ledger0", "ledger1"):
+        hutch.world.start(name)
+    commits = len(hutch.commits)
+    await hutch.restart_sealed_store()
+    await hutch.until(lambda: len(hutch.commits) > commits)
+
+
+@pytest.mark.parametrize("late", ["a hit in place of a blank", "a hit after its resend window"])
+def test_a_late_hit_that_is_unanswered_when_nobody_remembers_lowers_no_coverage(late):
+    hutch = Hutch()
+    if "resend" in late:
+        hutch.unsent = lambda frames: is_hit(frames) & (frames < 200)
+    frames = np.flatnonzero(is_hit(np.arange(200)) == ("resend" in late))
+
+    async def story():
+        await some_epochs(hutch, 1, 1)
+        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        before, hutch.indexing = hutch.seen.results[0], False
+        await asyncio.sleep(0.3)
+        await hutch.log.save(frame_records(frames, hit=True))
+        await forget_everything(hutch)
+        after = hutch.seen.results[0]
+        assert after.version > before.version
+        assert after.remote.hits_refined + len(frames) == after.edge.hits
+        assert after.remote.coverage == before.remote.coverage
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("indexing", [True, False])
+def test_what_was_shown_as_missing_or_final_stays_so_when_nobody_remembers(indexing):
+    hutch = Hutch()
+    hutch.unsent, hutch.indexing = lambda frames: frames % 50 == 0, indexing
+
+    def shown():
+        return [(it.state, it.edge.missing) for _, it in sorted(hutch.seen.results.items())]
+
+    async def story():
+        await some_epochs(hutch, 3, 1)
+        await hutch.until(lambda: hutch.seen.results[1].edge.missing == 8)
+        before = shown()
+        assert before[0][0] == ("final" if indexing else "closed")
+        await forget_everything(hutch)
+        assert shown()[:2] == before[:2]
 
     hutch.run(story)

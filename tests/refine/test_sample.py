@@ -1,4 +1,4 @@
-"""The sample is fair, only grows, and says honestly what it covers."""
+"""The sample is fair, and only grows."""
 
 import numpy as np
 from scipy.stats import kstest
@@ -24,32 +24,12 @@ def test_the_sample_nests_and_is_the_same_for_any_ledger():
     assert sorted(pieces) == hits.tolist()
 
 
-def test_with_nothing_indexed_remote_coverage_is_zero_however_few_the_hits():
-    hand = Hand(Review(GRID))
-    hand.capture(flags(0.02, 1))
-    assert hand.report().covered.sum() == 0
-
-
-def test_coverage_follows_the_finished_prefix_and_ends_at_every_frame():
-    hand = Hand(Review(GRID))
-    hand.capture(np.r_[flags(0.6, 0.05), False])
-    order = hand.sample.take(0, 500)
-    hand.answer(order[1:150])
-    assert hand.report().covered[0] == 0
-    hand.answer(order[:1])
-    assert abs(hand.report().covered[0] - 500 * 150 / len(order)) < 30
-    hand.answer(order[150:])
-    assert hand.report().covered[0] == 500
-
-
-def test_a_late_hit_below_the_threshold_goes_first_and_coverage_does_not_fall():
+def test_a_late_hit_below_the_threshold_goes_first():
     hand = Hand(Review(GRID))
     late = int(sample_keys(1, 0, 500).argmin())
     hand.capture(flags(0.5, 0.05), arrived=np.arange(500) != late)
     hand.answer(hand.sample.take(0, 100))
-    before = hand.report().covered[0]
     hand.write([late], marks=HIT)
-    assert hand.report().covered[0] == before > 0
     assert hand.sample.take(0, 1) == [late]
 
 

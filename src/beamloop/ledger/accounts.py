@@ -8,7 +8,7 @@ from collections.abc import Callable
 from beamloop.config.cluster import Cluster
 from beamloop.control.epoch_map import EpochMap
 from beamloop.ledger.book import SavedBook
-from beamloop.ledger.capture_clock import CaptureClock
+from beamloop.ledger.capture_clock import CaptureClock, Place
 from beamloop.ledger.floor import Progress
 from beamloop.ledger.following import Following
 from beamloop.ledger.judging import Judge
@@ -55,13 +55,19 @@ class Accounts:
             self.clock.hear(mark, self._host.now())
 
     def fold(self) -> None:
-        self.folded_at = now = self._host.now()
-        if self.following.caught_up() and (place := self.clock.captured_before(now - self._expiry_s)):
-            self.tally.expire(place)
+        self.folded_at = self._host.now()
+        # A pledge may be read long before the frames that it speaks of.
+        if self.following.caught_up():
+            self.tally.expire(self.tally.expired)
         changes = self.judge.note(self.tally.fold())
         self.unsaved.update(changes)
         if self.on_change:
             self.on_change(changes)
+
+    def past_resending(self) -> Place | None:
+        """Frames before this can no longer be resent, and have been read if they were saved."""
+        caught_up = self.following.caught_up()
+        return self.clock.captured_before(self._host.now() - self._expiry_s) if caught_up else None
 
     def age_s(self, epoch: int) -> float:
         """Of the newest slice with most of its frames included. An epoch without one is as fresh as the last."""

@@ -2,6 +2,9 @@
 
 Entries lie in pages of one window each, which may be on disk. Summaries always stay in memory, and `settle` makes
 them agree with the entries again.
+
+Remote coverage is a function of the records that only rises with them, so it survives the loss of every ledger.
+A slice with every frame settled is finished by that alone. One that lacks frames takes a pledge, which is a record too.
 """
 
 import asyncio
@@ -42,7 +45,9 @@ class Book:
         self.grid = grid
         self.captured = 0  # Frames that belong to the epoch for good.
         self.expired = 0  # Its first frames, whose resend window has passed.
-        self.ripe_slices = 0  # Its first slices, in which the remote sample expects no more frames.
+        self.answered: set[int] = (
+            set()
+        )  # Slices that are not finished, though no hit in them lacks an outcome.
         self.findings = Findings()
         self.newest_full_slice = -1  # The newest slice with most of its frames included.
         self._pages = pages
@@ -60,6 +65,7 @@ class Book:
         book._notes = np.frombuffer(bytearray(saved.notes), kernels.NOTES)
         book._totals = _sums(book._slices)
         book._find_full(0, book._slices)
+        book._find_answered(np.arange(len(book.slices)))
         return book
 
     def saved(self) -> SavedBook:
@@ -91,18 +97,22 @@ class Book:
 
     @property
     def final(self) -> bool:
-        """Closed, with every frame included or missing, and every hit answered."""
+        """Closed, with every frame covered or missing, and every hit answered."""
         totals = self.totals
         return (
             self.epoch.end_frame is not None
             and totals["refined"] == totals["hits"]
-            and totals["included"] + self.missing == self.captured
+            and totals["covered"] + self.missing == self.captured
         )
 
     @property
     def expired_slices(self) -> int:
-        ended = self.epoch.end_frame is not None and self.expired >= self.captured
-        return len(self.slices) if ended else self.expired // self.grid.slice_frames
+        return self.slices_within(self.expired)
+
+    def slices_within(self, frames: int) -> int:
+        """How many slices lie wholly within this many of its first frames."""
+        ended = self.epoch.end_frame is not None and frames >= self.captured
+        return len(self.slices) if ended else frames // self.grid.slice_frames
 
     def marked(self, mark: int) -> Table:
         """For each window, the frames that have this bit in their marks, which is `Mark.LOST` or higher."""
@@ -144,12 +154,15 @@ class Book:
         self._totals[0] = self.captured = captured
         self._changed.update(range(first, end))
 
-    def ripen(self, count: int) -> bool:
-        """Returns whether more slices are ripe now. Those that lack frames count as changed."""
-        first, self.ripe_slices = self.ripe_slices, max(self.ripe_slices, count)
-        slices = self.slices[first:count]
-        self._changed.update((first + np.flatnonzero(slices["included"] < slices["captured"])).tolist())
-        return count > first
+    def finish(self, indices: kernels.Places) -> None:
+        """From now on, every settled frame of these slices is covered."""
+        slices = self._slices
+        indices = indices[slices["finished"][indices] == 0]
+        if len(indices):
+            self._totals -= _sums(slices[indices])
+            slices["finished"][indices], slices["covered"][indices] = 1, slices["settled"][indices]
+            self._totals += _sums(slices[indices])
+            self._changed.update(indices.tolist())
 
     def wrote(self, number: int, places: kernels.Places) -> None:
         """Note that these places of a page, which rise, were written."""
@@ -167,13 +180,35 @@ class Book:
             page = self._pages.resident[self.epoch.number, number]
             slices = self._slices[number * width : (number + 1) * width]
             self._totals -= _sums(slices)
-            kernels.summarise(page, self.grid.slice_frames, np.array(which), slices)
+            size, first_frame = self.grid.slice_frames, self.first_frame_of(number * width)
+            kernels.summarise(page, size, np.array(which), slices)
+            kernels.measure_samples(page, self.epoch.run, first_frame, size, np.array(which), slices)
             kernels.take_notes(page, self._notes[number : number + 1])
             self._totals += _sums(slices)
             self._find_full(number * width, slices)
+        self._finish_whole()
         changed = sorted(self._changed | self._written)
         self._changed, self._written = set(), set()
+        if changed:
+            self.answered.difference_update(changed)
+            self._find_answered(np.array(changed))
         return changed
+
+    def _find_answered(self, indices: kernels.Places) -> None:
+        slices = self._slices[indices]
+        self.answered.update(
+            indices[(slices["finished"] == 0) & (slices["refined"] == slices["hits"])].tolist()
+        )
+
+    def _finish_whole(self) -> None:
+        size, settled_runs = self.grid.slice_frames, self._slices["settled_run"]
+        whole = [index for index in self._written if settled_runs[index] == size]
+        if self.epoch.end_frame is not None:
+            last, rest = divmod(self.epoch.end_frame - self.epoch.first_frame, size)
+            if rest and last not in whole and settled_runs[last] >= rest:
+                whole.append(last)
+        if whole:
+            self.finish(np.array(whole))
 
     def _find_full(self, first: int, slices: Table) -> None:
         if len(full := np.flatnonzero(2 * slices["included"] > slices["captured"])):

@@ -1,8 +1,8 @@
 """The most that any ledger is known to have published. Nothing less is ever published again.
 
 A successor normally holds every batch that its predecessor counted, and then the floor changes nothing. It matters
-when records were lost beyond the promise, when the store steps back, and for the remote sample, which depends on the
-order in which late hits arrived. A frame once included stays included, so the larger count is still a true one.
+when records were lost beyond the promise, and when the store steps back. A frame once included stays included, so the
+larger count is still a true one.
 """
 
 import msgspec
@@ -63,7 +63,10 @@ def result_above(new: Result, old: Result | None) -> Result:
         indexed=min(refined, max(new.remote.indexed, old.remote.indexed)),
     )
     warnings = (*new.warnings, lost_warning(vanished)) if vanished and new.edge.missing else new.warnings
-    return replace(new, edge=edge, remote=remote, warnings=warnings)
+    # A pledge that is gone is made again in a moment.
+    done = old.state == "final" and (edge.coverage, edge.hits) == (old.edge.coverage, refined)
+    state = "final" if done and edge.missing == old.edge.missing else new.state
+    return replace(new, state=state, edge=edge, remote=remote, warnings=warnings)
 
 
 def windows_above(new: list[Window], old: list[Window]) -> list[Window]:

@@ -7,8 +7,6 @@ brings it back.
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
-import numpy.typing as npt
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import Corrupt
@@ -84,7 +82,7 @@ class Judge:
         unanswered = totals["hits"] - totals["refined"]
         pending = min(report.pending, unanswered)
         remote = RemoteResult(
-            coverage(int(report.covered.sum()), book.captured, closed=book.epoch.end_frame is not None),
+            coverage(totals["covered"], book.captured, closed=book.epoch.end_frame is not None),
             totals["refined"],
             pending,
             unanswered - pending,
@@ -94,11 +92,6 @@ class Judge:
             report.resolution_a,
         )
         return Assessment(report.hit_rate, remote, report.verdict)
-
-    def sampled(self, book: Book) -> npt.NDArray[np.int32]:
-        """The remote coverage of each slice."""
-        sample = self.review.samples.get(book.epoch.number)
-        return sample.covered() if sample else book.slices["included"]
 
     def _steady_after(self, number: int) -> int | None:
         later = range(number + 1, len(self._books))

@@ -5,6 +5,7 @@ import numpy.typing as npt
 
 from beamloop.model.entries import REASON_LOST, Mark
 from beamloop.model.records import Status, Table
+from beamloop.refine.hash_order import NO_KEY, sample_key
 from beamloop.science.jit import kernel
 
 Places = npt.NDArray[np.int64]
@@ -39,6 +40,8 @@ def fold_rows(
     for i in range(len(places)):
         entry, row, origin = page[places[i]], rows[i], origins[i]
         stamp = np.int64(row.time_s * 1e6) & 0xFFFF
+        if not marks[i] & _HIT:
+            entry.once_blank = 1
         if entry.marks == 0:
             news[i] = 1
         elif entry.marks & _LOST:
@@ -95,6 +98,27 @@ def summarise(page: Table, slice_frames: int, which: Places, slices: Table) -> N
                 counts.usable_hits += usable
                 counts.usable_refined += usable and refined
                 counts.usable_indexed += usable and indexed
+
+
+@kernel()
+def measure_samples(
+    page: Table, run: int, first_frame: int, slice_frames: int, which: Places, slices: Table
+) -> None:
+    """A slice's sample reaches to the highest key that has an outcome. No record can lower any of these counts."""
+    for index in which:
+        counts, first = slices[index], index * slice_frames
+        threshold, settled, settled_run, covered = NO_KEY, 0, 0, 0
+        for place in range(first, first + slice_frames):
+            if page[place].status:
+                threshold = max(threshold, sample_key(run, first_frame + place))
+        for place in range(first, first + slice_frames):
+            entry = page[place]
+            if entry.marks and (entry.status or entry.once_blank or not entry.marks & _HIT):
+                settled += 1
+                settled_run += settled_run == place - first
+                covered += sample_key(run, first_frame + place) <= threshold
+        counts.settled, counts.settled_run = settled, settled_run
+        counts.covered = settled if counts.finished else covered
 
 
 @kernel()

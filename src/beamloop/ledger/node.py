@@ -22,6 +22,7 @@ from beamloop.ledger import published
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.backlog import Backlog
 from beamloop.ledger.desk import Desk
+from beamloop.ledger.expiry import keep_expiring
 from beamloop.ledger.floor import PROGRESS_KEY, Floor
 from beamloop.ledger.keeper import Keeper
 from beamloop.ledger.losses import watch_for_losses
@@ -130,6 +131,7 @@ class Ledger:
                 accounts.following.run(),
                 accounts.map.follow(host, self._store, accounts.chart),
                 watch_for_losses(accounts, self._edge_log, self._survey),
+                keep_expiring(accounts, self._edge_log, lambda: self._tenure.active),
                 self._keeper.run(),
                 self._keep_folding(),
                 self._keep_hearing_published(),

@@ -180,9 +180,9 @@ class Publisher:
         if end <= first:
             return []
         slices, starts = book.slices[first:end], np.arange(0, end - first, grid.window_slices)
-        columns = [slices[name] for name in ("captured", "included", "hits", "refined", "indexed")]
+        columns = [slices[name] for name in ("covered", "captured", "included", "hits", "refined", "indexed")]
         columns.append(slices["no_beam"] + slices["no_jet"])
-        sums = np.add.reduceat(np.stack([self._judge.sampled(book)[first:end], *columns], axis=1), starts)
+        sums = np.add.reduceat(np.stack(columns, axis=1), starts)
         return [
             Window(
                 second,

@@ -26,7 +26,7 @@ T = TypeVar("T")
 
 MANIFEST = "manifest.ledger"
 _SUFFIX = ".ledger"
-_MAGIC = b"BLDG\x01\0\0\0"  # The fifth byte is the format's version.
+_MAGIC = b"BLDG\x02\0\0\0"  # The fifth byte is the format's version.
 
 
 class Checkpoint(NamedTuple):

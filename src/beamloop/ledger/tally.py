@@ -5,7 +5,7 @@ the epoch that holds its frame number. Nothing else about a row, least of all wh
 """
 
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 
@@ -15,10 +15,11 @@ from beamloop.ledger.book import Book, SavedBook
 from beamloop.ledger.capture_clock import Place
 from beamloop.ledger.pages import MAX_UNSAVED_BYTES, PLOTS_PAGE, Pages
 from beamloop.ledger.parcel import Parcel
+from beamloop.ledger.pledge import Pledge
 from beamloop.ledger.reading import Reader
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.model.records import BatchId, Kind, Records, Table
+from beamloop.model.records import Author, BatchId, Kind, Records, Table
 from beamloop.storage.batchset import BatchSet
 
 MAX_WAITING_BYTES = 256 << 20  # When full, the logs are not read. They keep everything, so only time is lost.
@@ -35,13 +36,14 @@ class Tally:
         self.reader = reader
         self.pages = Pages(grid)
         self.books: list[Book] = []  # `books[n].epoch.number == n`.
-        self.expired = Place(-1, 0)  # Frames before this can no longer be resent.
+        self.expired = Place(-1, 0)  # Absent frames before this are missing, once `expire` has been called.
         self.strays = 0  # Rows of frames that the detector's counter never reached or that no epoch holds.
         self.waiting_bytes = 0
         self._unsaved_bytes = 0
         self._frontier = Place(-1, 0)
         self._arrived: dict[tuple[Kind, int], list[tuple[BatchId, Records]]] = {}
         self._parcels: list[Parcel] = []
+        self._pledges: list[tuple[BatchId, Pledge]] = []  # Those whose slices the map has not reached.
         self._touched: set[int] = set()
         self._first_young = 0  # The books before this one have expired as a whole.
 
@@ -56,7 +58,11 @@ class Tally:
         return book
 
     def take(self, batch: BatchId, records: Records) -> None:
-        if records.kind != Kind.WITNESS and len(records.rows):
+        if records.kind == Kind.WITNESS:
+            if records.run == Author.LEDGER:
+                self._pledges.append((batch, pledge := Pledge.read(records)))
+                self.expired = max(self.expired, pledge.expired)
+        elif len(records.rows):
             self._arrived.setdefault((records.kind, records.run), []).append((batch, records))
             self.waiting_bytes += records.rows.nbytes + records.details.nbytes
 
@@ -79,30 +85,28 @@ class Tally:
             self._touched.add(newest.epoch.number)
 
     def expire(self, place: Place) -> None:
-        self.expired = run, frame = max(self.expired, place)
-        for book in self.books[self._first_young :]:
-            epoch = book.epoch
-            if (epoch.run, epoch.first_frame) > (run, frame):
-                break
-            expired = book.captured if epoch.run < run else min(book.captured, frame - epoch.first_frame)
+        self.expired = max(self.expired, place)
+        for book, expired in self.young_books(self.expired):
             if expired > book.expired:
                 book.expired = expired
-                self._touched.add(epoch.number)
-            if book.ripen(book.expired_slices):
-                self._touched.add(epoch.number)
-            if epoch.end_frame is not None and book.expired == book.captured:
-                self._first_young = epoch.number + 1
-
-    def presume_ripe(self) -> None:
-        """For when it is not known how far a predecessor's frames had expired."""
-        for book in self.books:
-            if book.ripen(len(book.slices)):
                 self._touched.add(book.epoch.number)
+            if book.epoch.end_frame is not None and book.expired == book.captured:
+                self._first_young = book.epoch.number + 1
+
+    def young_books(self, place: Place) -> Iterator[tuple[Book, int]]:
+        """The books that have not expired as a whole, each with the number of its frames before this place."""
+        for book in self.books[self._first_young :]:
+            epoch = book.epoch
+            if (epoch.run, epoch.first_frame) > place:
+                return
+            before = book.captured if epoch.run < place.run else place.frame - epoch.first_frame
+            yield book, min(before, book.captured)
 
     def fold(self) -> Changes:
         """Fold every row that need not wait."""
         self._parcels += map(Parcel.of, self._arrived.values())
         self._arrived = {}
+        self._pledges = [(batch, pledge) for batch, pledge in self._pledges if not self._honour(pledge)]
         for parcel in self._parcels:
             self._fold_parcel(parcel)
         self._parcels = [parcel for parcel in self._parcels if len(parcel.waiting)]
@@ -117,7 +121,8 @@ class Tally:
 
     def unfolded(self) -> BatchSet:
         """The batches taken of which some row may still be waiting."""
-        arrived = (batch for batches in self._arrived.values() for batch, _ in batches)
+        arrived = [batch for batches in self._arrived.values() for batch, _ in batches]
+        arrived += [batch for batch, _ in self._pledges]
         return BatchSet.of([*arrived, *(batch for parcel in self._parcels for batch in parcel.batches)])
 
     def waits_for_pages(self) -> bool:
@@ -131,6 +136,17 @@ class Tally:
         if book and book.epoch.run == run and frame < book.epoch.first_frame + book.captured:
             return book
         return None
+
+    def _honour(self, pledge: Pledge) -> bool:
+        """Finish its slices as far as they have begun. Returns whether all have."""
+        begun = True
+        for number, first, end in pledge.finished:
+            known = len(self.books[number].slices) if number < len(self.books) else 0
+            if first < known:
+                self.books[number].finish(np.arange(first, min(end, known)))
+                self._touched.add(number)
+            begun &= end <= known
+        return begun
 
     def _index_at(self, run: int, frame: int) -> int:
         return bisect_right(self.books, (run, frame), key=lambda b: (b.epoch.run, b.epoch.first_frame)) - 1

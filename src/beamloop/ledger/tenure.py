@@ -115,7 +115,6 @@ class Tenure:
 
     async def _renew_results(self) -> None:
         accounts = self._accounts
-        accounts.tally.presume_ripe()
         for book in accounts.tally.books[:]:
             await asyncio.sleep(0)
             # The map may grow a book during any wait, and only a fold tells the review.

@@ -31,6 +31,7 @@ ENTRY = np.dtype(
         ("status", "u1"),  # records.Status.
         ("reason", "u1"),  # records.Reason.
         ("n_crystals", "u1"),
+        ("once_blank", "u1"),  # Some record of it is no hit, though that one may not be the winner.
     ],
     align=True,
 )
@@ -62,6 +63,10 @@ SLICE = np.dtype(
         ("usable_hits", "<i4"),
         ("usable_refined", "<i4"),
         ("usable_indexed", "<i4"),
+        ("settled", "<i4"),  # Included frames that have an outcome, or a record that needs none.
+        ("settled_run", "<i4"),  # How many of its first frames are settled, without a gap.
+        ("finished", "<i4"),  # 1 once its sample has taken in all of it.
+        ("covered", "<i4"),  # Remote coverage: the settled frames within its sample.
     ]
 )
 

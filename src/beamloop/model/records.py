@@ -91,6 +91,13 @@ class Kind(IntEnum):
     WITNESS = 3
 
 
+class Author(IntEnum):
+    """Whose bytes a WITNESS batch holds. It stands in place of the run."""
+
+    AGENT = 0
+    LEDGER = 1
+
+
 class BatchId(NamedTuple):
     """`stream` is a random 63-bit number that a writer draws anew at every start; `sequence` counts from 0."""
 

@@ -14,21 +14,23 @@ from beamloop.science.jit import kernel
 Integers = npt.NDArray[np.int64]
 
 NO_KEY = -1  # Below every key.
-_ABOVE_ALL = 1 << 62
-_INCLUDED, _HIT = Mark.INCLUDED.value, Mark.HIT.value
+_HIT = Mark.HIT.value
+
+
+@kernel()
+def sample_key(run: int, frame: int) -> int:
+    """SplitMix64's mixer, cut to 62 bits."""
+    key = (np.uint64(frame) + (np.uint64(run) << np.uint64(44))) * np.uint64(0x9E3779B97F4A7C15)
+    key = (key ^ (key >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+    key = (key ^ (key >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+    return int(np.int64((key ^ (key >> np.uint64(31))) >> np.uint64(2)))
 
 
 @kernel()
 def sample_keys(run: int, first_frame: int, count: int) -> Integers:
-    """The key of each of these frames: SplitMix64's mixer, cut to 62 bits."""
     keys = np.zeros(count, np.int64)
     for row in range(count):
-        key = (np.uint64(first_frame + row) + (np.uint64(run) << np.uint64(44))) * np.uint64(
-            0x9E3779B97F4A7C15
-        )
-        key = (key ^ (key >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-        key = (key ^ (key >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-        keys[row] = (key ^ (key >> np.uint64(31))) >> np.uint64(2)
+        keys[row] = sample_key(run, first_frame + row)
     return keys
 
 
@@ -48,25 +50,9 @@ def next_rows(entries: Table, keys: Integers, tickets: Integers, front: int, cou
 
 
 @kernel()
-def finished_prefix(entries: Table, keys: Integers) -> tuple[int, int]:
-    """The key of the last hit in the unbroken run of answered hits, and the highest answered key."""
-    first_open, threshold, highest = _ABOVE_ALL, NO_KEY, NO_KEY
-    for row in range(len(entries)):
-        if entries[row]["marks"] & _HIT and entries[row]["status"] == 0:
-            first_open = min(first_open, keys[row])
+def highest_answered(entries: Table, keys: Integers) -> int:
+    highest = NO_KEY
     for row in range(len(entries)):
         if entries[row]["marks"] & _HIT and entries[row]["status"] != 0:
             highest = max(highest, keys[row])
-            if keys[row] < first_open:
-                threshold = max(threshold, keys[row])
-    return threshold, highest
-
-
-@kernel()
-def covered_up_to(entries: Table, keys: Integers, threshold: int) -> int:
-    """The included frames up to this key, but for hits that have no outcome."""
-    count = 0
-    for row in range(len(entries)):
-        is_open = entries[row]["marks"] & _HIT != 0 and entries[row]["status"] == 0
-        count += keys[row] <= threshold and entries[row]["marks"] & _INCLUDED != 0 and not is_open
-    return count
+    return highest

@@ -13,7 +13,6 @@ from typing import Literal
 
 import msgspec
 import numpy as np
-import numpy.typing as npt
 from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
@@ -35,7 +34,6 @@ class Report:
     yield_: Interval | None
     resolution_a: Interval | None
     pending: int
-    covered: npt.NDArray[np.int32]  # Remote coverage of each slice.
     verdict: Verdict
 
 
@@ -45,7 +43,6 @@ class _Checkpoint(msgspec.Struct, frozen=True):
     evidence: bytes
     verdict: Verdict
     tallies: bytes = b""
-    covered: bytes = b""
 
 
 class Review:
@@ -70,7 +67,7 @@ class Review:
             self._enter(number, book.epoch.kind == "steady")
             known = self._restored.pop(number, _Checkpoint(1, False, b"", Verdict()))
             tallies = np.frombuffer(known.tallies, TALLY)[: len(book.slices)]
-            sample.adopt(tallies, np.frombuffer(known.covered, np.int32)[: len(tallies)])
+            sample.adopt(tallies)
         self.samples[number].book = book
         self.samples[number].refresh(changed)
         self._unweighed[number] += 1
@@ -85,9 +82,7 @@ class Review:
         evidence, sample = self._weighed(number), self.samples[number]
         hit_rate, index_rate, yield_, resolution_a = map(evidence.interval, STANDARDS)
         verdict = self.own_verdict(number)
-        return Report(
-            hit_rate, index_rate, yield_, resolution_a, int(sample.pending.sum()), sample.covered(), verdict
-        )
+        return Report(hit_rate, index_rate, yield_, resolution_a, int(sample.pending.sum()), verdict)
 
     def own_verdict(self, number: int) -> Verdict:
         """Against the last steady epoch before it that had any beam and jet. Also for a retired epoch."""
@@ -157,7 +152,7 @@ class Review:
             1, self._is_steady(number), self._weighed(number).encode(), self.last_verdict(number)
         )
         if sample := self.samples.get(number):
-            saved = replace(saved, tallies=sample.tallies.tobytes(), covered=sample.covered().tobytes())
+            saved = replace(saved, tallies=sample.tallies.tobytes())
         return msgspec.msgpack.encode(saved)
 
     def restore(self, number: int, checkpoint: bytes) -> None:

@@ -6,9 +6,6 @@ front on are held back in `sent`, in order, because whatever finishes first is a
 
 Another ledger's tickets are unknown, but it kept to the same order. So an outcome that nobody here asked for shows that
 every hit before it in its slice was sent too. Those are *inherited*: they are tallied at once, answered or not.
-
-Coverage never exceeds what a ledger that inherits every outcome works out, so it does not fall when all memory of it is
-lost. That is why a slice that lacks frames is not finished before it is ripe.
 """
 
 from collections.abc import Iterable
@@ -20,14 +17,7 @@ import numpy.typing as npt
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status, Table
-from beamloop.refine.hash_order import (
-    NO_KEY,
-    Integers,
-    covered_up_to,
-    finished_prefix,
-    next_rows,
-    sample_keys,
-)
+from beamloop.refine.hash_order import NO_KEY, Integers, highest_answered, next_rows, sample_keys
 from beamloop.science.jit import kernel
 from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.tally import TALLY, count_slice, resolution_code
@@ -54,10 +44,6 @@ class Book(Protocol):
     def slices(self) -> Table:
         """A SLICE for every slice so far."""
 
-    @property
-    def ripe_slices(self) -> int:
-        """How many of its first slices expect no more frames."""
-
     def entries(self, index: int, /) -> Table | None:
         """An ENTRY for every captured frame of a slice. None while they are being read from disk: ask again."""
 
@@ -68,9 +54,8 @@ class Sample:
     def __init__(self, book: Book) -> None:
         self.book = book
         self._size = 0
-        self._ripe = 0  # The slices before this one.
         self._tallies, self._reach = np.zeros(0, TALLY), np.zeros(0, _REACH)
-        self._covered, self._pending, self._waiting = (np.zeros(0, np.int32) for _ in range(3))
+        self._pending, self._waiting = np.zeros(0, np.int32), np.zeros(0, np.int32)
         self._stale: set[int] = set()  # Slices whose tally is out of date.
         self._holes: set[int] = set()  # Slices that may have inherited hits which nobody is indexing.
         # By slice, one for every frame: 0 is none. Kept only while one of them is in `sent`.
@@ -102,10 +87,6 @@ class Sample:
         """False while some entries are awaited from disk."""
         return not self._stale
 
-    def covered(self) -> Counts:
-        """For each slice: the frames that the remote estimates rest on. It never falls."""
-        return self._covered[: self._size].copy()
-
     def is_pending(self, frame: int) -> bool:
         first_frame = self.book.first_frame_of(0)
         index, row = divmod(frame - first_frame, self.book.first_frame_of(1) - first_frame)
@@ -113,12 +94,11 @@ class Sample:
         place = tickets[row] - self._front if row < len(tickets) else -1
         return bool(place >= 0 and not self._sent[place]["status"])
 
-    def adopt(self, tallies: Table, covered: Counts) -> None:
+    def adopt(self, tallies: Table) -> None:
         """Start from a predecessor's work, so that slices that have not changed since need not be read."""
         slices = self.book.slices
         self._grow(len(slices))
         self._tallies[: len(tallies)] = tallies
-        self._covered[: len(covered)] = covered
         self.waiting[:] = slices["hits"] - slices["refined"]
         differs = (self.tallies["unanswered"] > 0) | (self.tallies["frames"] != slices["usable"])
         for own, theirs in (
@@ -142,7 +122,6 @@ class Sample:
                 self._count(index, entries)
                 self._stale.remove(index)
         self._waiting[touched] = slices["hits"][touched] - slices["refined"][touched] - self._pending[touched]
-        self._cover_finished(touched)
 
     def take(self, index: int, count: int) -> list[int]:
         """The next frames of a slice's sample, at most `count`. None while its entries are awaited from disk."""
@@ -175,9 +154,8 @@ class Sample:
     def _grow(self, size: int) -> None:
         self._size, known = max(self._size, size), len(self._tallies)
         if size > known:
-            self._tallies, self._reach, self._covered, self._pending, self._waiting = (
-                _at_least(each, size)
-                for each in (self._tallies, self._reach, self._covered, self._pending, self._waiting)
+            self._tallies, self._reach, self._pending, self._waiting = (
+                _at_least(each, size) for each in (self._tallies, self._reach, self._pending, self._waiting)
             )
             self._reach[known:] = NO_KEY
 
@@ -193,13 +171,10 @@ class Sample:
 
     def _count(self, index: int, entries: Table) -> None:
         keys = sample_keys(self.book.epoch.run, self.book.first_frame_of(index), len(entries))
-        finished, highest = finished_prefix(entries, keys)
+        highest = highest_answered(entries, keys)
         taken, inherited = self._reach[index].item()
         if highest > taken:
             self._reach[index] = inherited = highest
-        self._covered[index] = max(
-            self._covered[index], covered_up_to(entries, keys, max(finished, inherited))
-        )
         tickets = self._tickets.get(index, _NO_TICKETS)
         if not _tally(self._tallies, index, entries, keys, inherited, tickets, self._front, self._sent):
             self._tickets.pop(index, None)
@@ -207,17 +182,6 @@ class Sample:
             self._holes.add(index)
         else:
             self._holes.discard(index)
-
-    def _cover_finished(self, touched: Integers) -> None:
-        """With all its hits answered, a slice's blanks are all covered. But not while more hits are on their way."""
-        ripe = self.book.ripe_slices
-        last = np.arange(max(self._size - 1, 0), self._size)  # It may have become whole by the epoch's end.
-        indices = np.concatenate([touched, np.arange(self._ripe, ripe), last])
-        self._ripe, slices = max(self._ripe, ripe), self.book.slices[indices]
-        full_size = self.book.first_frame_of(1) - self.book.first_frame_of(0)
-        whole = slices["included"] == (full_size if self.book.epoch.end_frame is None else slices["captured"])
-        finished = (whole | (indices < self._ripe)) & (slices["refined"] == slices["hits"])
-        self._covered[indices[finished]] = slices["included"][finished]
 
 
 def compile_kernels() -> Table:
@@ -228,7 +192,7 @@ def compile_kernels() -> Table:
     rows = next_rows(entries, keys, tickets, 1, 1)
     _give_tickets(sent, 0, 1, np.zeros(1, _REACH), 0, entries, keys, tickets, rows)
     _note_answers(sent, 1, entries, tickets)
-    covered_up_to(entries, keys, finished_prefix(entries, keys)[0])
+    highest_answered(entries, keys)
     _tally(tallies, 0, entries, keys, NO_KEY, tickets, 1, sent)
     return tallies
 

@@ -16,7 +16,7 @@ from beamloop.config.cluster import Node
 from beamloop.control.keeping import Keepers, newest
 from beamloop.errors import BeamloopError, Corrupt, Unreachable
 from beamloop.model.epochs import Watermark
-from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Kind, Records
+from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, Kind, Records
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
@@ -36,7 +36,7 @@ class Entry(msgspec.Struct, frozen=True, tag="entry-1"):
 
 def as_records(entry: Entry) -> Records:
     rows = np.frombuffer(msgspec.msgpack.encode(entry), ROW_TYPE[Kind.WITNESS])
-    return Records(Kind.WITNESS, 0, rows, np.empty(0, DETAIL_TYPE[Kind.WITNESS]))
+    return Records(Kind.WITNESS, Author.AGENT, rows, np.empty(0, DETAIL_TYPE[Kind.WITNESS]))
 
 
 _DECODER = msgspec.msgpack.Decoder(Entry)
@@ -125,7 +125,8 @@ class Witness:
         async with aclosing(follow(self._host, node, self._read, [Kind.WITNESS])) as deliveries:
             async for delivery in deliveries:
                 for batch, records in delivery.batches:
-                    self._testimony.add(_DECODER.decode(records.rows.tobytes()))
+                    if records.run == Author.AGENT:
+                        self._testimony.add(_DECODER.decode(records.rows.tobytes()))
                     self._read.add(batch)
                 if delivery.caught_up:
                     return

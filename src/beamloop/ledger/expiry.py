@@ -1,0 +1,56 @@
+"""Gives up on absent frames once their resend window has passed, and pledges that where it would show.
+
+While no frame is absent, nothing is written. No fresh result ever waits for a pledge.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NoReturn
+
+import numpy as np
+
+from beamloop.errors import Unreachable
+from beamloop.ledger.accounts import Accounts
+from beamloop.ledger.answers import extend_ranges
+from beamloop.ledger.capture_clock import Place
+from beamloop.ledger.pledge import Pledge
+from beamloop.ledger.tally import Tally
+from beamloop.storage.client import LogClient
+
+LOOK_EVERY_S = 0.1
+PLEDGE_EVERY_S = 0.5  # Restoring the control store reads every pledge, so they are kept few.
+
+
+async def keep_expiring(accounts: Accounts, edge_log: LogClient, active: Callable[[], bool]) -> NoReturn:
+    while True:
+        await asyncio.sleep(LOOK_EVERY_S)
+        if (place := accounts.past_resending()) is None:
+            continue
+        accounts.fold()
+        if not leaves_frames_missing(accounts.tally, place):
+            accounts.tally.expire(place)
+        if active() and (pledge := pledge_due(accounts.tally, place)):
+            with suppress(Unreachable):
+                await edge_log.save(pledge.records())
+            await asyncio.sleep(PLEDGE_EVERY_S - LOOK_EVERY_S)
+
+
+def leaves_frames_missing(tally: Tally, place: Place) -> bool:
+    """Whether expiring up to this place would make more frames missing, at once or when their slice ends."""
+    for book, frames in tally.young_books(place):
+        slices = book.slices[book.expired_slices : -(-frames // book.grid.slice_frames)]
+        if frames > book.expired and (slices["included"] < slices["captured"]).any():
+            return True
+    return False
+
+
+def pledge_due(tally: Tally, place: Place) -> Pledge | None:
+    place = max(place, tally.expired)
+    young = {book: book.slices_within(frames) for book, frames in tally.young_books(place)}
+    finished = []
+    for book in (book for book in tally.books if book.answered):
+        end, ranges = young.get(book, book.expired_slices), list[tuple[int, int]]()
+        extend_ranges(ranges, np.array(sorted(index for index in book.answered if index < end)))
+        finished += [(book.epoch.number, *each) for each in ranges]
+    return Pledge(place, finished) if finished or leaves_frames_missing(tally, place) else None
