@@ -1,6 +1,7 @@
 #!/bin/bash
 # Lends Slurm nodes to the indexing:  sbatch --nodes=40 deploy/workers.sbatch /path/to/cluster.toml
 # Workers only dial out, keep nothing and need not be in the cluster file, so jobs may start and end at any time.
+# Of the credentials they need only worker.secret, which cannot steer.
 #SBATCH --job-name=beamloop-workers
 #SBATCH --ntasks-per-node=8
 #SBATCH --cpus-per-task=8

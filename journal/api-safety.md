@@ -18,6 +18,36 @@ Any port is accepted in `Host`, so an SSH tunnel works. A reverse proxy that pas
 is right: it would put an API without tokens on the network. `frame-ancestors 'none'` stops a page from laying its own
 buttons over the dashboard's.
 
+## Other users of the machine
+
+Loopback is not private: on a shared workstation every user can dial it. That held for the nodes' own ports too, since a
+cluster without credentials proved an empty secret.
+
+| Option | Why not, or why |
+|---|---|
+| A token file that the client finds by itself | `curl`, the browser and any outside checker stop working out of the box |
+| A Unix socket | No browser can open one |
+| Look the peer up in `/proc/net/tcp` | It lists every socket of the machine for each question |
+| **Ask `sock_diag` for that one socket's user** | One netlink round trip, only for commands and handshakes. Chosen |
+
+The trap: a socket that its process has closed is still listed, as root's. A sender could write a command and close at once.
+So a socket counts only while it has an inode. The lookup also falls back to a listener on that port, which the state rules out.
+Viewing stays open to local users, as the data folder is under the usual umask, so that a Prometheus beside it needs no token.
+
+## Workers that could steer
+
+One secret made every holder a full member, and it lay on 400 shared batch nodes. Now there are three, each an HMAC of the one
+above, so a higher rank knows the lower ones and a folder from before the change works as it is. A listener checks every message
+of a lesser peer against a short list of what is allowed. Checking only the first would not do: a connection whose first request is
+refused stays open for others.
+
+The secret was not the only key to the motors. `node.key` opened etcd's peer port and could pose as the API, so the centre has a
+certificate of its own, without the hutch's common name or any machine's name. Dropping client certificates across the link would
+have been simpler, but the proof comes before TLS and is not bound to it.
+
+What remains: the archive may send records back to the edge, the witness of the control store among them. So a broker or archive
+machine is still trusted with the data, and with what a lost store is rebuilt from. A worker is not.
+
 ## Options off loopback
 
 A cookie would let the page use `EventSource` and plain `<img>` tags, but browsers attach cookies to other pages'

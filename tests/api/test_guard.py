@@ -16,7 +16,7 @@ from beamloop.config.cluster import Node
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.addresses import split_address
 from beamloop.net.real import RealHost
-from tests.api.support import free_address, make_cluster
+from tests.api.support import Beamline, free_address, make_cluster
 
 COMMAND = b'{"id": "a", "epoch": 0, "set": {"jet_um": 1}}'
 JSON = {"content-type": "application/json"}
@@ -79,6 +79,21 @@ def test_off_loopback_viewing_and_steering_need_tls_and_their_own_tokens(secure)
     assert not secure.received
     with connect(keys.steer_token) as operator:
         assert operator.steer(jet_um=1).status == "accepted"
+
+
+@pytest.mark.parametrize("credentials", [False, True])
+def test_on_loopback_another_user_may_view_but_steers_only_with_the_token(tmp_path, monkeypatch, credentials):
+    beamline = Beamline(tmp_path, secure=credentials)
+    with beamline, httpx.Client(base_url=beamline.ready().urls[0].replace("https", "http")) as http:
+        assert http.post("/api/v1/commands", content=COMMAND, headers=JSON).status_code == 200
+        monkeypatch.setattr("beamloop.api.guard.is_own_user", lambda *_: False)
+        assert http.get("/api/v1/epochs").status_code == 200
+        assert http.post("/api/v1/commands", content=COMMAND, headers=JSON).status_code in (401, 403)
+        assert len(beamline.received) == 1
+        if keys := beamline.credentials:
+            for token, status in (keys.view_token, 403), (keys.steer_token, 200):
+                headers = JSON | {"authorization": f"Bearer {token}"}
+                assert http.post("/api/v1/commands", content=COMMAND, headers=headers).status_code == status
 
 
 def test_off_loopback_without_credentials_it_does_not_start(monkeypatch):

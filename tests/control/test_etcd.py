@@ -141,6 +141,9 @@ def test_with_credentials_the_peer_port_turns_away_a_client_without_the_certific
 
         with pytest.raises(OSError):
             await asyncio.to_thread(ask)
+        context.load_cert_chain(tmp_path / "credentials/centre.pem", tmp_path / "credentials/centre.key")
+        with pytest.raises(OSError):
+            await asyncio.to_thread(ask)
         context.load_cert_chain(tmp_path / "credentials/node.pem", tmp_path / "credentials/node.key")
         assert b"etcdserver" in await asyncio.to_thread(ask)
         assert (folder(stores, "store0") / "etcd").stat().st_mode & 0o077 == 0

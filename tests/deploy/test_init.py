@@ -19,7 +19,16 @@ def test_without_machines_everything_is_on_loopback_and_the_secrets_are_private(
     assert nodes_on(cluster, None) == list(cluster.node)
     assert set(map(machine_of, cluster.node)) == {"127.0.0.1"}
     credentials = credentials_of(cluster)
-    assert len({credentials.view_token, credentials.steer_token, credentials.node_secret.decode()}) == 3
+    assert (
+        len(
+            {
+                credentials.view_token,
+                credentials.steer_token,
+                *map(bytes.decode, credentials.secrets.values()),
+            }
+        )
+        == 5
+    )
     assert {path.stat().st_mode & 0o077 for path in credentials.folder.iterdir()} == {0}
 
 

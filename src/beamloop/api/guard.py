@@ -1,6 +1,7 @@
 """Who may ask what. Every request passes here before any route sees it.
 
-**On loopback** there are no tokens, so the danger is a web page in the operator's browser. It cannot steer,
+**On loopback** anyone may view. The user who runs the cluster may steer, and others need the steering token.
+The remaining danger is a web page in the operator's browser. It cannot steer,
 because a browser names the page's origin on every POST. It cannot pose as this server by pointing its own name
 at 127.0.0.1, because the browser then sends that name as the host. Nor can it show the dashboard in a frame.
 
@@ -21,6 +22,7 @@ from starlette.responses import Response
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from beamloop.api.schema import problem
+from beamloop.net.local_user import is_own_user
 
 MAX_BODY_BYTES = 64 << 10
 BODY_WITHIN_S = 10.0
@@ -35,9 +37,10 @@ class Tokens(NamedTuple):
 
 
 class Guard:
-    """`tokens` is None on loopback."""
+    """Only on loopback may `tokens` be None."""
 
-    def __init__(self, app: ASGIApp, tokens: Tokens | None) -> None:
+    def __init__(self, app: ASGIApp, tokens: Tokens | None, loopback: bool) -> None:
+        self._loopback = loopback
         self._app = app
         self._tokens = tokens
 
@@ -50,7 +53,7 @@ class Guard:
 
     def _refusal(self, scope: Scope, headers: Headers) -> Response | None:
         host, steering = headers.get("host", ""), scope["method"] not in _READS
-        if self._tokens is None and not _names_loopback(host):
+        if self._loopback and not _names_loopback(host):
             return problem(403, "This API listens on loopback. Reach it as 127.0.0.1 or localhost.")
         if not steering and (scope["path"] == "/" or scope["path"].startswith("/static/")):
             return None
@@ -58,8 +61,15 @@ class Guard:
             steering and headers.get("sec-fetch-site", "same-origin") != "same-origin"
         ):
             return problem(403, "Pages from another address may not use this API.")
-        if self._tokens and (refusal := _token_refusal(self._tokens, headers, steering)):
-            return refusal
+        if not self._loopback or (
+            steering and not (scope["client"] and is_own_user(scope["client"], scope["server"]))
+        ):
+            if self._tokens is None:
+                return problem(
+                    403, "This cluster has no credentials, so only the user who runs it may steer."
+                )
+            if refusal := _token_refusal(self._tokens, headers, steering):
+                return refusal
         if (
             steering
             and headers.get("content-type", "").partition(";")[0].strip().lower() != "application/json"
@@ -94,10 +104,8 @@ def _token_refusal(tokens: Tokens, headers: Headers, steering: bool) -> Response
             if steering
             else None
         )
-    refusal = problem(
-        401,
-        "This API needs the token in view.token or steer.token, as BEAMLOOP_TOKEN or `Authorization: Bearer`.",
-    )
+    wanted = "steer.token" if steering else "view.token or steer.token"
+    refusal = problem(401, f"This needs the token in {wanted}, as BEAMLOOP_TOKEN or `Authorization: Bearer`.")
     refusal.headers["www-authenticate"] = "Bearer"
     return refusal
 

@@ -1,6 +1,7 @@
 """The `api` role: HTTP on the node's port, and its health on the next one."""
 
 import asyncio
+import logging
 
 from beamloop.api.app import make_app
 from beamloop.api.guard import Guard, Tokens
@@ -13,7 +14,10 @@ from beamloop.net.calls import Router
 from beamloop.net.credentials import Credentials
 from beamloop.net.health import answer_health
 from beamloop.net.host import Host
+from beamloop.net.local_user import kernel_tells_users
 from beamloop.net.sockets import is_loopback, listening_socket
+
+log = logging.getLogger(__name__)
 
 
 async def run(host: Host, cluster: Cluster, node: Node) -> None:
@@ -21,10 +25,15 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
     router = Router()
     answer_health(router, services.health)
     with listening_socket(node.address) as listener:
-        credentials = None if is_loopback(listener) else _required_credentials(cluster, node)
-        tokens = Tokens(credentials.view_token, credentials.steer_token) if credentials else None
+        loopback = is_loopback(listener)
+        tls = None if loopback else _required_credentials(cluster, node)
+        guard = Guard(make_app(services), _tokens(cluster, loopback), loopback)
+        if loopback and not kernel_tells_users():
+            log.warning(
+                "This kernel does not say who holds a connection, so every user of the machine can steer."
+            )
         async with host.listen(node.second_address, router), asyncio.TaskGroup() as tasks:
-            tasks.create_task(serve(Guard(make_app(services), tokens), listener, credentials))
+            tasks.create_task(serve(guard, listener, tls))
             await services.run()
 
 
@@ -34,9 +43,17 @@ def _required_credentials(cluster: Cluster, node: Node) -> Credentials:
             f"{node.address} can be reached from other machines, so the API needs TLS and tokens. "
             "Make them with `beamloop init`, or listen on 127.0.0.1."
         )
+    _ = credentials.listening_tls  # It names a missing or broken certificate, which uvicorn would not.
+    return credentials
+
+
+def _tokens(cluster: Cluster, loopback: bool) -> Tokens | None:
+    if (credentials := credentials_of(cluster)) is None:
+        return None
+    if loopback and not (credentials.folder / "steer.token").exists():
+        return None
     if credentials.view_token == credentials.steer_token:
         raise InputError(
             f"The two tokens in {credentials.folder} are the same. Viewers could steer: change one."
         )
-    _ = credentials.listening_tls  # It names a missing or broken certificate, which uvicorn would not.
-    return credentials
+    return Tokens(credentials.view_token, credentials.steer_token)

@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+_LEFT_OUT = {"HUTCH": (), "CENTRE": ("node.*", "*.token"), "WORKER": ("node.*", "*.token", "centre.*")}
+
 
 def init(
     folder: Annotated[Path, typer.Argument(help="Where cluster.toml and the credentials go.")] = Path(),
@@ -58,4 +60,11 @@ def init(
     for name in names:
         if not (folder / name).exists():
             print(f"Still needed: {folder / name}")
-    print(f"Read the file through, then on each machine run: beamloop up {cluster_file}")
+    if not edge:
+        print(f"Read the file through, then run: beamloop up {cluster_file}")
+        return
+    print("Read the file through. Then copy the folder, so that only the hutch's machines can steer:")
+    for who, left_out in _LEFT_OUT.items():
+        excludes = "".join(f" --exclude 'credentials/{pattern}'" for pattern in left_out)
+        print(f"  rsync -a{excludes} {folder.resolve()}/ {who}:{folder.resolve()}")
+    print(f"On each machine, run: beamloop up {cluster_file}")

@@ -16,7 +16,7 @@ LOOPBACK = "127.0.0.1"
 EDGE_THREADS = 8  # For a node with a machine of its own.
 
 _HEAD = """\
-# One file for both sites. Copy this folder to every machine, and run `beamloop up` there.
+# One file for both sites. Copy this folder to every machine as `beamloop init` said, and run `beamloop up` there.
 # Paths are relative to this file. docs/operating.md lists every key.
 credentials = "credentials"
 data = "data"

@@ -4,11 +4,14 @@ from pathlib import Path
 
 from beamloop.config.cluster import REMOTE_ROLES, Cluster
 from beamloop.net.credentials import Credentials
+from beamloop.net.ranks import Rank
 from beamloop.net.real import RealHost
 
 
 def credentials_of(cluster: Cluster) -> Credentials | None:
-    return Credentials(cluster.path(cluster.credentials)) if cluster.credentials else None
+    if not cluster.credentials:
+        return None
+    return Credentials(cluster.path(cluster.credentials), centre=addresses_across(cluster, remote=False))
 
 
 def folder_of(cluster: Cluster, name: str) -> Path:
@@ -26,6 +29,6 @@ def addresses_across(cluster: Cluster, remote: bool) -> frozenset[str]:
 
 
 def host_in(cluster: Cluster, name: str, remote: bool = False) -> RealHost:
-    return RealHost(
-        name, folder_of(cluster, name), credentials_of(cluster), addresses_across(cluster, remote)
-    )
+    credentials = credentials_of(cluster)
+    remote = remote or (credentials is not None and credentials.rank < Rank.HUTCH)
+    return RealHost(name, folder_of(cluster, name), credentials, addresses_across(cluster, remote))

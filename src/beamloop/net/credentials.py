@@ -1,6 +1,7 @@
-"""A cluster's secrets: one folder, made once and copied to every machine."""
+"""A cluster's secrets: one folder, made once. Each machine gets the files of its rank and of those below."""
 
 import datetime
+import hmac
 import ipaddress
 import os
 import secrets
@@ -11,13 +12,28 @@ from functools import cached_property
 from pathlib import Path
 
 from beamloop.errors import InputError
+from beamloop.net.ranks import Rank
 
+HUTCH_NAME = "beamloop node"  # The common name in the hutch's certificate.
+_STEMS = {Rank.HUTCH: "node", Rank.CENTRE: "centre", Rank.WORKER: "worker"}
 _VALID_DAYS = 3650
 
 
 @dataclass(frozen=True)
 class Credentials:
     folder: Path
+    centre: frozenset[str] = frozenset()  # The addresses of nodes that need not know the hutch's secret.
+
+    @cached_property
+    def rank(self) -> Rank:
+        """The highest whose secret this user can read."""
+        readable = (
+            rank for rank, stem in _STEMS.items() if os.access(self.folder / f"{stem}.secret", os.R_OK)
+        )
+        return max(readable, default=Rank.HUTCH)
+
+    def rank_towards(self, address: str) -> Rank:
+        return min(self.rank, Rank.CENTRE if address in self.centre else Rank.HUTCH)
 
     @property
     def authority(self) -> Path:
@@ -26,15 +42,15 @@ class Credentials:
 
     @property
     def certificate(self) -> Path:
-        return self.folder / "node.pem"
+        return self.folder / f"{_STEMS[self.rank]}.pem"
 
     @property
     def key(self) -> Path:
-        return self.folder / "node.key"
+        return self.folder / f"{_STEMS[self.rank]}.key"
 
     @cached_property
-    def node_secret(self) -> bytes:
-        return self._read("node.secret").encode()
+    def secrets(self) -> dict[Rank, bytes]:
+        return _secrets_from(self.rank, self._read(f"{_STEMS[self.rank]}.secret").encode())
 
     @cached_property
     def view_token(self) -> str:
@@ -79,13 +95,17 @@ class Credentials:
 _REMEDY = "Copy the credentials folder from the machine where `beamloop init` made it."
 
 
+def _secrets_from(rank: Rank, secret: bytes) -> dict[Rank, bytes]:
+    lesser = hmac.new(secret, b"beamloop: one rank down", "sha256").hexdigest().encode()
+    return {rank: secret} | (_secrets_from(Rank(rank - 1), lesser) if rank else {})
+
+
 def make_credentials(folder: Path, hosts: Iterable[str] = ()) -> Credentials:
     """Write new secrets, and a certificate for `hosts` and loopback. The authority's key is not kept."""
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    files = {
-        name: secrets.token_urlsafe(32).encode() + b"\n"
-        for name in ("node.secret", "view.token", "steer.token")
-    }
+    files = {name: secrets.token_urlsafe(32).encode() + b"\n" for name in ("view.token", "steer.token")}
+    for rank, secret in _secrets_from(Rank.HUTCH, secrets.token_urlsafe(32).encode()).items():
+        files[f"{_STEMS[rank]}.secret"] = secret + b"\n"
     for name, content in (files | _certificates({*hosts, "localhost", "127.0.0.1"})).items():
         with os.fdopen(os.open(folder / name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
             file.write(content)
@@ -123,20 +143,24 @@ def _certificates(hosts: set[str]) -> dict[str, bytes]:
         return builder.sign(authority_key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
 
     today = datetime.datetime.now(datetime.UTC)
-    authority_key, node_key = ec.generate_private_key(ec.SECP256R1()), ec.generate_private_key(ec.SECP256R1())
+    authority_key = ec.generate_private_key(ec.SECP256R1())
     signs_certificates = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
     both_ends = [x509.oid.ExtendedKeyUsageOID.SERVER_AUTH, x509.oid.ExtendedKeyUsageOID.CLIENT_AUTH]
-    return {
+    files = {
         "authority.pem": signed(
             "authority", authority_key, (x509.BasicConstraints(True, 0), True), (signs_certificates, True)
-        ),
-        "node.pem": signed(
-            "node",
-            node_key,
-            (x509.SubjectAlternativeName(map(alternative_name, sorted(hosts))), False),
-            (x509.ExtendedKeyUsage(both_ends), False),
-        ),
-        "node.key": node_key.private_bytes(
-            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-        ),
+        )
     }
+    # The centre's names no machine, so it cannot pose as the API. etcd asks for the hutch's common name.
+    for stem, names in ("node", sorted(hosts)), ("centre", ["centre.invalid"]):
+        key = ec.generate_private_key(ec.SECP256R1())
+        files[f"{stem}.pem"] = signed(
+            stem,
+            key,
+            (x509.SubjectAlternativeName(map(alternative_name, names)), False),
+            (x509.ExtendedKeyUsage(both_ends), False),
+        )
+        files[f"{stem}.key"] = key.private_bytes(
+            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+        )
+    return files

@@ -1,7 +1,7 @@
-"""The first bytes of every connection: each end proves that it knows the cluster's secret.
+"""The first bytes of every connection: each end proves that it knows the secret of the rank that the dialler names.
 
 Nothing else is read from a peer before its proof. The proofs cover the dialler's request for TLS, so it cannot be
-stripped on the way.
+stripped on the way. A cluster without credentials has no secret, and admits only its own user.
 """
 
 import asyncio
@@ -10,8 +10,16 @@ import secrets
 import socket
 
 from beamloop.errors import Unreachable
+from beamloop.net.credentials import Credentials
+from beamloop.net.local_user import is_own_user
+from beamloop.net.ranks import Rank
 
-_PLAIN, _TLS = b"BLp1", b"BLt1"
+_GREETINGS = {
+    b"BL" + transport + letter: (transport == b"t", rank)
+    for transport in (b"p", b"t")
+    for letter, rank in ((b"1", Rank.HUTCH), (b"c", Rank.CENTRE), (b"w", Rank.WORKER))
+}
+_GREETING_BYTES = 4
 _NONCE_BYTES, _PROOF_BYTES = 16, 32
 
 
@@ -19,24 +27,33 @@ class Stranger(Unreachable):
     """The peer is not a member of this cluster."""
 
 
-async def introduce(sock: socket.socket, secret: bytes, tls: bool) -> None:
+async def introduce(sock: socket.socket, credentials: Credentials | None, address: str, tls: bool) -> None:
     loop = asyncio.get_running_loop()
-    hello = (_TLS if tls else _PLAIN) + secrets.token_bytes(_NONCE_BYTES)
+    rank = credentials.rank_towards(address) if credentials else Rank.HUTCH
+    secret = credentials.secrets[rank] if credentials else b""
+    hello = next(greeting for greeting, asks in _GREETINGS.items() if asks == (tls, rank))
+    hello += secrets.token_bytes(_NONCE_BYTES)
     await loop.sock_sendall(sock, hello)
     said = hello + await _read(sock, _NONCE_BYTES)
     _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"listener", said))
     await loop.sock_sendall(sock, _proof(secret, b"dialler", said))
 
 
-async def admit(sock: socket.socket, secret: bytes) -> bool:
-    """Returns whether TLS follows."""
-    hello = await _read(sock, len(_TLS) + _NONCE_BYTES)
-    if not hello.startswith((_PLAIN, _TLS)):
+async def admit(sock: socket.socket, credentials: Credentials | None, least: Rank) -> tuple[bool, Rank]:
+    """Returns whether TLS follows, and the peer's rank."""
+    hello = await _read(sock, _GREETING_BYTES + _NONCE_BYTES)
+    if (asked := _GREETINGS.get(hello[:_GREETING_BYTES])) is None:
         raise Stranger("it does not speak beamloop's protocol")
+    if credentials is None and not is_own_user(sock.getpeername(), sock.getsockname()):
+        raise Stranger("it belongs to another user, and the cluster has no credentials")
+    _, rank = asked
+    if rank < least or (credentials and rank not in credentials.secrets):
+        raise Stranger(f"this port does not take the {rank.name.lower()}'s secret")
+    secret = credentials.secrets[rank] if credentials else b""
     nonce = secrets.token_bytes(_NONCE_BYTES)
     await asyncio.get_running_loop().sock_sendall(sock, nonce + _proof(secret, b"listener", hello + nonce))
     _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"dialler", hello + nonce))
-    return hello.startswith(_TLS)
+    return asked
 
 
 def _proof(secret: bytes, side: bytes, said: bytes) -> bytes:
@@ -45,7 +62,9 @@ def _proof(secret: bytes, side: bytes, said: bytes) -> bytes:
 
 def _check(given: bytes, wanted: bytes) -> None:
     if not hmac.compare_digest(given, wanted):
-        raise Stranger("it has other credentials; every machine needs a copy of the same credentials folder")
+        raise Stranger(
+            "it has other credentials; every machine needs its files from the same credentials folder"
+        )
 
 
 async def _read(sock: socket.socket, size: int) -> bytes:

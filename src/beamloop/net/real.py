@@ -19,6 +19,7 @@ from beamloop.net import handshake
 from beamloop.net.credentials import Credentials
 from beamloop.net.disk import FolderDisk
 from beamloop.net.host import Connection, Digest, Disk, Handler
+from beamloop.net.ranks import Rank, Restricted
 from beamloop.net.sockets import is_loopback, listening_socket, tune
 from beamloop.net.stream import StreamConnection
 from beamloop.net.threaded import ThreadedConnection, tune_for_frames
@@ -47,7 +48,8 @@ class RealHost:
         self.credentials = credentials
         self.random = Random()
         self._far = far
-        self._secret = credentials.node_secret if credentials else b""
+        if credentials:
+            _ = credentials.secrets  # A missing one is named now, and not at the first connection.
         self._threads = ThreadPoolExecutor(_THREADS, "offload")
         self._complained_at = float("-inf")
 
@@ -80,7 +82,7 @@ class RealHost:
                     tune_for_frames(sock)
                 async with asyncio.timeout(CONNECT_TIMEOUT_S):
                     await loop.sock_connect(sock, target)
-                    await handshake.introduce(sock, self._secret, tls is not None)
+                    await handshake.introduce(sock, self.credentials, address, tls is not None)
                     if lending and not tls:
                         return ThreadedConnection(sock.dup(), address, lender=lending.Lender())
                     _, connection = await loop.create_connection(
@@ -142,13 +144,14 @@ class RealHost:
 
     async def _admit(self, sock: socket.socket, peer: str, digest: Digest | None) -> Connection:
         tune(sock)
-        wants_tls = await handshake.admit(sock, self._secret)
+        least = Rank.WORKER if digest is None else Rank.HUTCH
+        wants_tls, rank = await handshake.admit(sock, self.credentials, least)
         if digest is not None:
             return ThreadedConnection(sock.dup(), peer, digest)
         tls = self.credentials.listening_tls if self.credentials and wants_tls else None
         connection = StreamConnection(peer)
         await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, sock.dup(), ssl=tls)
-        return connection
+        return connection if rank == Rank.HUTCH else Restricted(connection, rank)
 
     def _complain(self, peer: str, error: OSError) -> None:
         if isinstance(error, handshake.Stranger) and self.now() > self._complained_at + _COMPLAIN_EVERY_S:

@@ -24,7 +24,7 @@ async function send(path, options) {
   const headers = { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) };
   const response = await fetch(`api/v1/${path}`, { signal: AbortSignal.timeout(ANSWER_WITHIN_MS), headers, ...options });
   if (response.status === 401 && token === sessionStorage.token) {
-    askForToken(token ? "That token is not this cluster's." : "Enter the viewing token, or the steering token.");
+    askForToken(token ? "That token is not this cluster's." : `Enter the ${options?.method ? "" : "viewing token, or the "}steering token.`);
   }
   return response;
 }

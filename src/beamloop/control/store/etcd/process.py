@@ -17,6 +17,7 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.errors import InputError
 from beamloop.model.addresses import split_address
 from beamloop.net.access import credentials_of
+from beamloop.net.credentials import HUTCH_NAME
 
 HEARTBEAT_MS = 30
 ELECTION_MS = 300
@@ -95,6 +96,7 @@ class EtcdProcess:
                 "peer-key-file": credentials.key.resolve(),
                 "peer-trusted-ca-file": credentials.authority.resolve(),
                 "peer-client-cert-auth": "true",
+                "peer-cert-allowed-cn": HUTCH_NAME,
             }
         # Variables such as ETCD_NAME would collide with these options.
         environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}

@@ -1,0 +1,106 @@
+"""Who may ask a node what: by the files that its machine was given or, without credentials, by its user."""
+
+import os
+import shutil
+import socket
+from contextlib import closing
+from pkgutil import resolve_name
+
+import pytest
+import uvloop
+
+from beamloop.control.instrument import MoveKnobs
+from beamloop.control.steering import SubmitCommand
+from beamloop.control.store.protocol import StoreCommit
+from beamloop.deploy.layout import free_addresses
+from beamloop.errors import Unreachable
+from beamloop.model.commands import Command
+from beamloop.net import local_user
+from beamloop.net.calls import Caller, Done, Router
+from beamloop.net.credentials import Credentials, make_credentials
+from beamloop.net.ranks import LEAST_RANK, Rank, least_rank
+from beamloop.net.real import RealHost
+from beamloop.refine.protocol import OfferSlots
+from beamloop.storage.protocol import Probe, SaveBatch
+
+ASKS = [OfferSlots("w"), Probe(), SaveBatch(), SubmitCommand(Command("a", 0, stop=True), "")]
+FILES = {
+    "hutch": ["node.secret", "node.key", "node.pem", "authority.pem"],
+    "centre": ["centre.secret", "centre.key", "centre.pem", "authority.pem"],
+    "worker": ["worker.secret"],
+}
+
+
+async def answered(server, client, address, **listening):
+    async def answer(*_):
+        return Done()
+
+    router, count = Router(), 0
+    for ask in ASKS:
+        router.call(type(ask), answer)
+    async with server.listen(address, router, **listening):
+        with closing(Caller(client, address)) as caller:
+            for ask in ASKS:
+                try:
+                    await caller.call(ask, Done, timeout_s=60)
+                except Unreachable:
+                    continue
+                count += 1
+    return count
+
+
+@pytest.mark.parametrize(
+    ("dialler", "listener", "count"),
+    [
+        ("hutch", "hutch", 4),
+        ("hutch", "centre", 2),
+        ("centre", "hutch", 2),
+        ("centre", "centre", 2),
+        ("worker", "centre", 1),
+        ("worker", "hutch", 1),
+        ("hutch", "worker", 0),
+    ],
+)
+def test_only_the_files_of_the_hutch_can_steer(tmp_path, dialler, listener, count):
+    address, every = next(free_addresses()), make_credentials(tmp_path / "all").folder
+
+    def host(rank, far=()):
+        (folder := tmp_path / rank).mkdir(exist_ok=True)
+        for name in FILES[rank]:
+            shutil.copy(every / name, folder)
+        return RealHost(rank, None, Credentials(folder, frozenset([address] * (listener == "centre"))), far)
+
+    client = host(dialler, [address] * ({dialler, listener} == {"hutch", "centre"}))
+    assert uvloop.run(answered(host(listener), client, address)) == count
+    if dialler != "hutch":
+        assert not uvloop.run(answered(host(listener), host(dialler), address, digest=lambda packet: packet))
+
+
+def test_the_table_of_ranks_names_what_exists_and_leaves_out_what_moves_a_motor():
+    for name in LEAST_RANK:
+        resolve_name(name)
+    assert {least_rank(kind) for kind in (MoveKnobs, StoreCommit, SubmitCommand)} == {Rank.HUTCH}
+
+
+needs_users = pytest.mark.skipif(not local_user.kernel_tells_users(), reason="this kernel does not tell")
+
+
+@needs_users
+def test_without_credentials_a_node_admits_only_its_own_user(monkeypatch):
+    story = RealHost("a"), RealHost("b"), next(free_addresses())
+    assert uvloop.run(answered(*story)) == len(ASKS)
+    monkeypatch.setattr(local_user, "_trusted_users", lambda: (os.geteuid() + 1,))
+    assert uvloop.run(answered(*story)) == 0
+
+
+@needs_users
+def test_a_socket_that_is_closed_or_belongs_to_another_is_not_taken_for_roots():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        with socket.create_connection(listener.getsockname()) as client:
+            ends = client.getsockname(), client.getpeername()
+            assert local_user.is_own_user(*ends)
+            if os.geteuid() == 0:
+                os.fchown(client.fileno(), 65534, -1)
+                assert not local_user.is_own_user(*ends)
+        assert not local_user.is_own_user(*ends)
+        assert not local_user.is_own_user(listener.getsockname(), ("127.0.0.1", 1))
