@@ -1,16 +1,43 @@
-"""Plans that have found a breach, by the name that `--plan` takes. They are for SQLite, and need 20 s."""
+"""Plans by the name that `--plan` takes, each with the options that it needs."""
 
 EDGES = "edge0+edge1+edge2"
+ARCHIVES = "archive0+archive1+archive2"
 AGENTS = "agent0+agent1"
 READERS = "ledger0+ledger1+api0+api1"
+SHORT = {"seconds": 20, "no_retune": True}
 
+# Plans that have found a breach.
 CASES = {
     # Finished epochs must not come back in the version that an old disk holds.
-    "old-store": f"4:wipe:store0+{AGENTS}+{READERS}:0.1,14:rollback:store0+{AGENTS}+{READERS}:0.1",
+    "old-store": SHORT
+    | {"plan": f"4:wipe:store0+{AGENTS}+{READERS}:0.1,14:rollback:store0+{AGENTS}+{READERS}:0.1"},
     # Remote coverage must not fall when no running process remembers what was shown.
-    "lost-store": f"2:kill:worker0+worker1:14,9:wipe:store0:0.1,9:kill:{READERS}:0.1",
+    "lost-store": SHORT | {"plan": f"2:kill:worker0+worker1:14,9:wipe:store0:0.1,9:kill:{READERS}:0.1"},
     # A watermark that was shown must outlive the store's disk and the edge nodes' memory together.
-    "lost-watermark": ",".join(
-        f"{at_s}:kill:{EDGES}+{AGENTS}:0.1,{at_s}:wipe:store0:0.1" for at_s in (4, 12)
-    ),
+    "lost-watermark": SHORT
+    | {"plan": ",".join(f"{at_s}:kill:{EDGES}+{AGENTS}:0.1,{at_s}:wipe:store0:0.1" for at_s in (4, 12))},
+}
+
+# Plans for promises that random faults do not reach.
+CASES |= {
+    # The length of transitions is judged only without faults.
+    "calm": {"plan": "", "seconds": 40},
+    # Two edge disks go at once, before the archive has their newest batches.
+    "both-copies": {"plan": f"1:kill:{ARCHIVES}:12,9:wipe:edge0+edge1:0.5", "seconds": 20, "beyond": True},
+    # Nothing can be trimmed, so every edge disk fills.
+    "full-disks": {"plan": f"0:kill:{ARCHIVES}:22,16:kill:edge1:1", "seconds": 35, "edge_gib": 0.06},
+    # One edge disk after another is lost, and repaired without the archive.
+    "no-link": {"plan": f"0:kill:{ARCHIVES}:40,4:wipe:edge0:0.1,34:wipe:edge1:0.1", "seconds": 42},
+    # Hits hang or kill the indexer while workers, brokers and ledgers fail too.
+    "poison": {
+        "plan": "4:kill:worker0:2,8:pause:worker1:4,12:kill:broker0+ledger0:1,18:pause:broker1:3",
+        "seconds": 25,
+        "rate_hz": 500,
+        "poison": True,
+    },
+    # Every API process falls silent, so only the client's own timer can turn a result stale.
+    "silent-api": {
+        "plan": "3:pause:api0+api1:3,9:kill:api0+api1:2,16:pause:ledger0+ledger1:3",
+        "seconds": 20,
+    },
 }

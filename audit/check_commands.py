@@ -2,14 +2,18 @@
 
 from collections import Counter, defaultdict
 
-from audit.cluster import LIMIT
+from audit.site import LIMIT, REDUCTION_KNOBS
 
 
 def _content(command):
     return [command.get(name) or None for name in ("epoch", "set", "step", "stop", "after")]
 
 
-def _accepted(record):
+def retunes(command):
+    return bool((command.get("set") or {}).keys() & REDUCTION_KNOBS.keys())
+
+
+def accepted_commands(record):
     decisions = [
         each for each in record["decisions"].values() if each and each["reply"]["status"] == "accepted"
     ]
@@ -34,7 +38,7 @@ def replies_never_change(record):
 
 
 def only_current_commands_are_accepted(record):
-    accepted, epochs = _accepted(record), {result["epoch"]: result for result in record["final"]}
+    accepted, epochs = accepted_commands(record), {result["epoch"]: result for result in record["final"]}
     first_sent_t = defaultdict(lambda: float("inf"))
     for attempt in record["tries"]:
         first_sent_t[attempt["command"]["id"]] = min(
@@ -62,7 +66,7 @@ def only_current_commands_are_accepted(record):
 
 
 def moves_happen_once_and_in_order(record):
-    accepted = {decision["command"]["id"]: decision for decision in _accepted(record)}
+    accepted = {decision["command"]["id"]: decision for decision in accepted_commands(record)}
     epochs = {result["epoch"]: result for result in record["final"]}
     times_told = Counter(told["id"] for told in record["told"])
     yield from (
@@ -74,6 +78,9 @@ def moves_happen_once_and_in_order(record):
             yield f"the motors were told {told}, which is not an accepted command"
             continue
         command, order = accepted[told["id"]]["command"], accepted[told["id"]]["reply"]["order"]
+        if retunes(command):
+            yield f"the motors were told {told}, which is for the edge nodes"
+            continue
         if order < last_order:
             yield f"the motors were told {told} out of order"
         last_order = order
@@ -88,8 +95,21 @@ def moves_happen_once_and_in_order(record):
     for name, decision in accepted.items():
         if decision["state"] not in ("settled", "failed"):
             yield f"{name} is still {decision['state']}"
+        elif retunes(decision["command"]):
+            continue
         elif decision["state"] == "settled" and not times_told[name] and not decision["command"].get("stop"):
             yield f"{name} is settled, but the motors were never told"
 
 
-CHECKS = [replies_never_change, only_current_commands_are_accepted, moves_happen_once_and_in_order]
+def tokens_are_needed(record):
+    for answer in record["unentitled"]:
+        if answer["status"] not in (401, 403):
+            yield f"{answer['path']} answered {answer['status']} without the token that it needs"
+
+
+CHECKS = [
+    replies_never_change,
+    only_current_commands_are_accepted,
+    moves_happen_once_and_in_order,
+    tokens_are_needed,
+]

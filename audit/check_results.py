@@ -11,6 +11,8 @@ from audit.detector import hit_chance
 from audit.instrument import Arming, Move
 
 SLICE_S = 0.05
+# What a thread may need to wake and hand a result over, beyond the stalls that were measured.
+WAKING_S = 0.05
 
 
 def armings_by_run(record):
@@ -160,6 +162,10 @@ def counts_are_possible(record):
 
 
 def age_is_an_upper_bound(record):
+    yield from _understated_ages(record, record["views"])
+
+
+def _understated_ages(record, views):
     """The true age is at least that of the newest frame that had been both sent and given an epoch."""
     armings, offers = armings_by_run(record), _first_offers(record)
     sent = sorted(
@@ -168,7 +174,7 @@ def age_is_an_upper_bound(record):
         for frame, offered_t in zip(frames, times, strict=True)
     )
     sent_t, newest_t = [each[0] for each in sent], list(itertools.accumulate((each[1] for each in sent), max))
-    for view in record["views"]:
+    for view in views:
         result, edge = view["result"], view["result"]["edge"]
         if view["route"] in ("list", "epoch"):
             continue
@@ -180,6 +186,30 @@ def age_is_an_upper_bound(record):
             least_s = view["asked_t"] - min(newest_t[place - 1], armings[result["run"]].time_of(_end(result)))
             if edge["age_s"] + SLICE_S < least_s:
                 yield f"{where} claims {edge['age_s']:.3f} s, but is at least {least_s:.3f} s old"
+
+
+def _stalled_s(record, begin_t, end_t):
+    return sum(max(0, min(last_t, end_t) - max(first_t, begin_t)) for first_t, last_t in record["stalls"])
+
+
+def the_python_client_turns_stale(record):
+    """A script never holds a result for fresh that has passed 1 s, and its ages are upper bounds too."""
+    watched = record["watched"]
+    if len(watched) < 10:
+        yield "the Python client gave next to no results"
+    for held, following in itertools.pairwise(watched):
+        edge, next_t = held["result"]["edge"], following["got_t"]
+        expiry_t = held["got_t"] + 1 - edge["age_s"]
+        if not edge["stale"] and next_t - expiry_t > WAKING_S + _stalled_s(record, expiry_t, next_t):
+            yield f"a result passed 1 s at t={expiry_t:.2f}, but was held for fresh {next_t - expiry_t:.2f} s more"
+        if following["result"] and following["result"]["version"] < held["result"]["version"]:
+            yield f"the Python client stepped back at t={next_t:.2f}"
+    views = [
+        each | {"route": "python", "asked_t": got_t - WAKING_S - _stalled_s(record, got_t - 0.1, got_t)}
+        for each in watched[:-1]
+        for got_t in [each["got_t"]]
+    ]
+    yield from _understated_ages(record, views)
 
 
 def hit_rate_verdicts(record):
@@ -232,6 +262,7 @@ CHECKS = [
     runs_are_minted_once,
     counts_are_possible,
     age_is_an_upper_bound,
+    the_python_client_turns_stale,
     verdicts_point_the_right_way,
     service_returns,
 ]

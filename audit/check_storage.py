@@ -1,63 +1,17 @@
 """Promise 1, and the final counts, against the folders of the stopped nodes and the exported files."""
 
 import itertools
-from collections import defaultdict
-
-import h5py
-import hdf5plugin  # noqa: F401 (registers the filters that exported files use)
-import numpy as np
+from collections import Counter
 
 from audit.check_results import armings_by_run
-from audit.patterns import SHAPE
-from beamloop.model.records import Kind
-from beamloop.science.pixels import decompress
-from beamloop.storage.offline import read_folder
-
-SAMPLE_EVERY = 7
 
 
-def read_disks(folder, patterns):
-    """Who holds each frame's row, hit row, hit pixels and outcome. A sample of hits is compared with what was sent."""
-    disks = {name: defaultdict(set) for name in ("rows", "hits", "pixels", "outcomes", "indexed")} | {
-        "wrong": []
-    }
-    for node in [*folder.glob("data/edge*"), *folder.glob("data/archive*")]:
-        for stored in read_folder(node, [Kind.OUTCOMES]):
-            for row in stored.records.rows:
-                for name in ("outcomes", "indexed") if row["status"] == 1 else ("outcomes",):
-                    disks[name][stored.records.run, int(row["frame"])].add(node.name)
-        for stored in read_folder(node, [Kind.FRAMES]):
-            records, rows = stored.records, stored.records.rows
-            for frame in rows["frame"].tolist():
-                disks["rows"][records.run, frame].add(node.name)
-            peak_ends, pixel_ends = (
-                np.cumsum(rows["n_peaks"], dtype=int),
-                np.cumsum(rows["pixel_bytes"], dtype=int),
-            )
-            for index in np.flatnonzero(rows["flags"] & 1):
-                key = records.run, int(rows["frame"][index])
-                disks["hits"][key].add(node.name)
-                if stored.whole:
-                    disks["pixels"][key].add(node.name)
-                if stored.whole and key[1] % SAMPLE_EVERY == 0:
-                    peaks = records.details[peak_ends[index] - int(rows["n_peaks"][index]) : peak_ends[index]]
-                    blob = records.bulk[
-                        pixel_ends[index] - int(rows["pixel_bytes"][index]) : pixel_ends[index]
-                    ]
-                    if not _is_as_sent(patterns, key, decompress(blob, SHAPE), peaks):
-                        disks["wrong"].append(
-                            f"{node.name} holds other pixels or peaks for {key} than were sent"
-                        )
-    for path in folder.glob("export/*.cxi"):
-        with h5py.File(path) as file:
-            disks[path.stem] = len(file["/entry_1/data_1/data"])
-    return disks
+def frames_in(result):
+    return range(result["first_frame"], result["first_frame"] + result["edge"]["coverage"]["captured"])
 
 
-def _is_as_sent(patterns, key, pixels, peaks):
-    found = np.column_stack([peaks["fs"], peaks["ss"]])
-    distances = np.linalg.norm(found[:, None] - patterns.spots(*key), axis=2).min(axis=1)
-    return np.array_equal(pixels, patterns.pixels(*key, True)) and np.median(distances) < 0.5
+def listed_frames(ranges):
+    return {frame for first, end in ranges for frame in range(first, end)}
 
 
 def _count(holders, role):
@@ -70,10 +24,24 @@ def _offered(blocks):
             yield (block["run"], frame), hit
 
 
+def gone_frames(record):
+    """In a run with `--beyond`: acknowledged frames that are on no disk, and were sent before the last wipe."""
+    if not record["beyond"]:
+        return set()
+    wiped_t = max((each["t"] for each in record["faults"] if each["kind"] == "wipe"), default=float("inf"))
+    early = (block for block in record["blocks"] if "acked_t" in block and block["offered_t"] < wiped_t)
+    return {key for key, hit in _offered(early) if key not in record["disks"]["hits" if hit else "rows"]}
+
+
 def acknowledged_frames_are_held_twice(record):
-    disks = record["disks"]
-    yield from disks["wrong"]
+    disks, gone = record["disks"], gone_frames(record)
+    for name in set(record["keepers"]) - set(record["disks_read"]):
+        yield f"the disk of {name} was not read"
+    for key, names in disks["wrong"].items():
+        yield f"{sorted(names)} hold other pixels or peaks for {key} than were sent"
     for key, hit in _offered(block for block in record["blocks"] if "acked_t" in block):
+        if key in gone:
+            continue
         rows, pixels = disks["hits" if hit else "rows"].get(key, ()), disks["pixels"].get(key, ())
         if _count(rows, "edge") < 2:
             yield f"the row of acknowledged frame {key} (hit: {hit}) is on {sorted(rows)}"
@@ -81,6 +49,33 @@ def acknowledged_frames_are_held_twice(record):
             yield f"the pixels of acknowledged hit {key} are on {sorted(pixels)}"
         elif record["settled"] and _count(pixels if hit else rows, "archive") < 2:
             yield f"the archive reports no backlog, but {key} is on {sorted(pixels if hit else rows)}"
+
+
+def one_blank_in_a_thousand_is_kept(record):
+    disks, acknowledged = (
+        record["disks"],
+        set(_offered(each for each in record["blocks"] if "acked_t" in each)),
+    )
+    kept = [
+        key
+        for key in disks["blank pixels"].keys() | disks["kept blanks"].keys()
+        if (key, False) in acknowledged
+    ]
+    expected = sum(not hit and key in disks["rows"] for key, hit in acknowledged) / 1000
+    if abs(len(kept) - expected) > 4 * expected**0.5 + 1:
+        yield f"{len(kept)} blanks kept their pixels, where {expected:.0f} should"
+    for key in kept:
+        pixels = disks["blank pixels"].get(key, ())
+        if max(_count(pixels, "edge"), _count(pixels, "archive")) < 2:
+            yield f"the pixels of kept blank {key} are on {sorted(pixels)}"
+
+
+def blocks_are_saved_whole(record):
+    """So that a full or slow disk cannot choose between hits and blanks."""
+    offers = Counter(key for key, _ in _offered(record["blocks"]))
+    for block in record["blocks"]:
+        if len({key in record["disks"]["rows"] for key, _ in _offered([block]) if offers[key] == 1}) > 1:
+            yield f"only a part of the block from frame {block['frames'][0]} of run {block['run']} is stored"
 
 
 def nothing_is_invented(record):
@@ -123,7 +118,9 @@ def final_counts_match_the_disks(record):
     disks = record["disks"]
     for result, lists in zip(record["final"], record["lists"], strict=True):
         epoch, edge, remote = result["epoch"], result["edge"], result["remote"]
-        frames = range(result["first_frame"], result["first_frame"] + edge["coverage"]["captured"])
+        frames = frames_in(result)
+        if record["beyond"] and lists["lost"]:
+            continue
         rows, hits, outcomes, indexed = (
             {frame for frame in frames if (result["run"], frame) in disks[name]}
             for name in ("rows", "hits", "outcomes", "indexed")
@@ -131,7 +128,7 @@ def final_counts_match_the_disks(record):
         if None in lists.values():
             yield f"epoch {epoch}: a list or its windows could not be had"
             continue
-        listed = {frame for first, end in lists["missing"] for frame in range(first, end)}
+        listed = listed_frames(lists["missing"])
         pairs = {
             "included": (edge["coverage"]["included"], len(rows)),
             "hits": (edge["hits"], len(hits)),
@@ -151,7 +148,7 @@ def final_counts_match_the_disks(record):
                 len(frames),
             ),
             "hits exported": (
-                disks.get(f"epoch_{epoch:04}", 0),
+                record["exported"].get(f"epoch_{epoch:04}", 0),
                 len(hits) if result["kind"] == "steady" else 0,
             ),
         }
@@ -162,6 +159,8 @@ def final_counts_match_the_disks(record):
 
 CHECKS = [
     acknowledged_frames_are_held_twice,
+    one_blank_in_a_thousand_is_kept,
+    blocks_are_saved_whole,
     nothing_is_invented,
     acknowledgements_need_two_nodes,
     epochs_tile_each_run,

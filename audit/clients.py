@@ -8,9 +8,10 @@ import time
 
 import aiohttp
 
-from audit.cluster import KNOB_LAG_S, LIMIT
+from audit.site import KNOB_LAG_S, LIMIT, REDUCTION_KNOBS
 
 NO_ANSWER = (aiohttp.ClientError, TimeoutError)
+HEALTHY = ("ready", "standby")
 
 
 class Clients:
@@ -18,6 +19,7 @@ class Clients:
         self._rng, self._session, self._urls = rng, session, urls
         self._ids = (f"c{number}" for number in itertools.count())
         self.views, self.windows, self.tries, self.errors = [], [], [], []
+        self.outages = []
         self.newest = None
         self.steering = True
 
@@ -75,6 +77,26 @@ class Clients:
             )
         return windows
 
+    async def poll_nodes(self):
+        """Notes each time that a node drops out, which shows that faults from outside arrived."""
+        down = set()
+        while True:
+            await asyncio.sleep(0.5)
+            if nodes := await self.get("/nodes"):
+                was, down = down, {node["name"] for node in nodes if node["state"] not in HEALTHY}
+                self.outages += [{"t": time.monotonic(), "name": name} for name in sorted(down - was)]
+
+    async def try_tokens(self, view_token):
+        """What each API process answers without the token that a request needs."""
+        command, answers = {"id": "unentitled", "epoch": 0, "stop": True}, []
+        for url in self._urls:
+            for token, body in (("wrong", None), ("wrong", command), (view_token, command)):
+                method, path = ("POST", "/commands") if body else ("GET", "/epochs/current")
+                headers = {"Authorization": f"Bearer {token}"}
+                async with self._session.request(method, url + path, json=body, headers=headers) as reply:
+                    answers.append({"path": path, "status": reply.status})
+        return answers
+
     async def stream(self):
         """Hops to a random process every second or so."""
         for number in itertools.count():
@@ -124,6 +146,17 @@ class Clients:
         elif fate < 0.3:
             return command | {"stop": True}
         return command | {rng.choice(["set", "step"]): {knob: round(rng.uniform(-60, 60), 2)}}
+
+    async def retune(self, rng):
+        """Changes the mask or a threshold, racing the other clients."""
+        for number in itertools.count():
+            await asyncio.sleep(rng.uniform(1, 6))
+            if not self.steering:
+                return
+            if self.newest:
+                knob = rng.choice(list(REDUCTION_KNOBS))
+                change = {knob: rng.choice(REDUCTION_KNOBS[knob])}
+                await self._insist({"id": f"r{number}", "epoch": self.newest["epoch"], "set": change})
 
     async def steer(self):
         """Races up to three commands, and follows some with a chained one or with other content under a used id."""

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 DISK_FAULTS = ("wipe", "rollback", "rot")
-KINDS = ("kill", "kill", "pause", "pause", "wipe", "rollback", "rot")
+KINDS = ("kill", "kill", "pause", "pause", "wipe", "rollback", "rot", "fail")
 ROLES = (
     "edge",
     "edge",
@@ -28,20 +28,68 @@ def _sockets(folder, names):
     return [name for name in names if Path(folder, name).is_socket()]
 
 
-class Faults:
+def keep_copy(folder, old):
+    shutil.rmtree(old, ignore_errors=True)
+    if folder.exists():
+        shutil.copytree(folder, old, ignore=_sockets)
+
+
+def harm_folder(kind, folder, old, rng):
+    if kind == "rot":
+        for path in [path for path in folder.rglob("*") if path.is_file() and path.stat().st_size]:
+            with path.open("r+b") as file:
+                file.seek(rng.randrange(path.stat().st_size))
+                file.write(rng.randbytes(8))
+    else:
+        shutil.rmtree(folder, ignore_errors=True)
+        if kind == "rollback" and old.exists():
+            shutil.copytree(old, folder)
+
+
+class OutsideFaults:
+    """Leaves the faults to someone else, and `beamloop up` starts again what ends."""
+
+    calm = False
+
     def __init__(self, rng, cluster, clients):
         self._rng, self._cluster, self._clients = rng, cluster, clients
+        self.log = []
+
+    async def run(self, options):
+        print(f"Under load at {time.time():.1f}. Faults may come for {options.seconds:.0f} s.", flush=True)
+        await asyncio.sleep(options.seconds)
+
+    async def supervise(self):
+        pass
+
+    async def repaired(self):
+        """What the manual tells an operator to wait for before taking the next disk away."""
+        nodes = [
+            node for node in await self._clients.get("/nodes", 3) or [] if node["role"] in ("edge", "archive")
+        ]
+        return bool(nodes) and all(node["gauges"].get("single_copy_batches") == 0 for node in nodes)
+
+
+class Faults(OutsideFaults):
+    def __init__(self, rng, cluster, clients):
+        super().__init__(rng, cluster, clients)
         self._busy = set()
         self._repairing = False
-        self.log = []
+
+    async def run(self, options):
+        self.calm = options.plan == ""
+        if not self.calm:
+            await self.keep_copies()
+        if options.plan is None:
+            await self.at_random(options.seconds, options.gap_s)
+        else:
+            await self.as_planned(options.seconds, options.plan)
 
     def _old(self, name):
         return self._cluster.folder / "old" / name
 
     def _keep_copy(self, name):
-        shutil.rmtree(self._old(name), ignore_errors=True)
-        if self._cluster.data(name).exists():
-            shutil.copytree(self._cluster.data(name), self._old(name), ignore=_sockets)
+        keep_copy(self._cluster.data(name), self._old(name))
 
     async def keep_copies(self):
         """Takes the disk images that a rollback goes back to, each while its node stands still."""
@@ -52,27 +100,22 @@ class Faults:
             self._cluster.signal(name, signal.SIGCONT)
 
     def _harm_disk(self, kind, name):
-        folder = self._cluster.data(name)
         if kind == "kill":
             self._keep_copy(name)
-        elif kind == "rot":
-            for path in [path for path in folder.rglob("*") if path.is_file() and path.stat().st_size]:
-                with path.open("r+b") as file:
-                    file.seek(self._rng.randrange(path.stat().st_size))
-                    file.write(self._rng.randbytes(8))
         else:
-            shutil.rmtree(folder, ignore_errors=True)
-            if kind == "rollback" and self._old(name).exists():
-                shutil.copytree(self._old(name), folder)
+            harm_folder(kind, self._cluster.data(name), self._old(name), self._rng)
 
     async def inflict(self, kind, names, seconds):
         cluster = self._cluster
         self._busy.update(names)
         for name in names:
-            cluster.signal(name, signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
+            if kind == "fail":
+                cluster.allow_writes(name, False)
+            else:
+                cluster.signal(name, signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
         entry = {"kind": kind, "names": names, "t": time.monotonic()}
         self.log.append(entry)
-        if kind != "pause":
+        if kind not in ("pause", "fail"):
             for name in names:
                 await asyncio.to_thread(cluster.kill, name)
             await asyncio.sleep(0.1)
@@ -81,15 +124,13 @@ class Faults:
         await asyncio.sleep(seconds)
         entry["until_t"] = time.monotonic()
         for name in names:
-            cluster.signal(name, signal.SIGCONT) if kind == "pause" else cluster.start(name)
+            if kind == "fail":
+                cluster.allow_writes(name, True)
+            elif kind == "pause":
+                cluster.signal(name, signal.SIGCONT)
+            else:
+                cluster.start(name)
         self._busy.difference_update(names)
-
-    async def repaired(self):
-        """What the manual tells an operator to wait for before taking the next disk away."""
-        nodes = [
-            node for node in await self._clients.get("/nodes", 3) or [] if node["role"] in ("edge", "archive")
-        ]
-        return bool(nodes) and all(node["gauges"].get("single_copy_batches") == 0 for node in nodes)
 
     async def _lose_disk(self, kind, names, seconds):
         await self.inflict(kind, names, seconds)

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from audit.cluster import COUNTER_LAG_S, KNOB_LAG_S, READBACK_LAG_S
+from audit.site import COUNTER_LAG_S, KNOB_LAG_S, READBACK_LAG_S
 from beamloop.control.instrument import KnobReading, Series
 
 
@@ -69,6 +69,7 @@ class Move:
     lag_s: float
     before: dict
     after: dict
+    by_hand: bool = False
 
     def values(self, at):
         if at >= self.ended:
@@ -117,6 +118,7 @@ class Motors:
             self._travel(
                 {"jet_um": self.values(now)["jet_um"] if nudge else self._rng.uniform(-99, 99)}, 0.02
             )
+            self.moves[-1].by_hand = True
 
     def _halt(self, now):
         move = self.moves[-1]

@@ -8,6 +8,10 @@ SHAPE = (SIDE, SIDE)
 PIXEL_MM, DISTANCE_MM, PHOTON_EV = 0.4, 80.0, 9500.0
 EDGES_A = (34.0, 41.0, 47.0)
 POOL = 509
+# What the audit's mask covers. No spot lies there.
+CORNER = np.s_[250:, 250:]
+# An indexer sees only peaks, so a poisoned hit is known by their number.
+POISON_SPOTS = {"hung": 65, "crashed": 90}
 
 GEOMETRY = f"""\
 clen = {DISTANCE_MM / 1000}
@@ -39,10 +43,15 @@ def _crystal_spots(rng):
     return offset[visible][np.argsort(error)[:40]] + SIDE / 2 - 0.5
 
 
+def poison_of(frame):
+    return {300: "hung", 800: "crashed"}.get(frame % 1009)
+
+
 class Patterns:
     """A solvent ring with photon noise, spots for a hit, and the frame's identity written into one row."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, poison):
+        self._poison = poison
         rng = np.random.default_rng(seed)
         radius = np.hypot(*(np.mgrid[:SIDE, :SIDE] - SIDE / 2 + 0.5))
         mean = 1 + 2 * np.exp(-(((radius - 85) / 20) ** 2))
@@ -51,7 +60,10 @@ class Patterns:
         self._spots = [
             _crystal_spots(rng) if index % 4 else rng.uniform(10, SIDE - 10, (30, 2)) for index in range(POOL)
         ]
-        self._light = np.zeros((POOL, SIDE, SIDE), np.uint16)
+        grid = np.mgrid[20:240:10, 20:240:10].reshape(2, -1).T
+        for count in POISON_SPOTS.values():
+            self._spots.append(rng.permutation(grid)[:count] + rng.uniform(-2, 2, (count, 2)))
+        self._light = np.zeros((len(self._spots), SIDE, SIDE), np.uint16)
         for light, spots in zip(self._light, self._spots, strict=True):
             for column, row in spots:
                 rows, columns = np.mgrid[
@@ -60,12 +72,17 @@ class Patterns:
                 spot = 90 * np.exp(-((rows - row) ** 2 + (columns - column) ** 2) / 1.3)
                 light[rows, columns] += spot.astype(np.uint16)
 
+    def _place(self, run, frame):
+        if self._poison and poison_of(frame):
+            return POOL + list(POISON_SPOTS).index(poison_of(frame))
+        return (frame + 97 * run) % POOL
+
     def spots(self, run, frame):
-        return self._spots[(frame + 97 * run) % POOL]
+        return self._spots[self._place(run, frame)]
 
     def pixels(self, run, frame, hit):
         image = self._backgrounds[(frame + run) % len(self._backgrounds)].copy()
         image[2, 8:56] = (((run << 32) | frame) >> np.arange(48)) & 1
         if hit:
-            image += self._light[(frame + 97 * run) % POOL]
+            image += self._light[self._place(run, frame)]
         return image

@@ -1,12 +1,20 @@
 """Shows that the checks can fail: `python -m audit.planted FOLDER` plants breaches in the record of a clean run."""
 
-import json
 import pickle
 import sys
 from pathlib import Path
 
-from audit import check_commands, check_results, check_storage
-from audit.patterns import Patterns
+from audit import (
+    check_commands,
+    check_epochs,
+    check_indexing,
+    check_loss,
+    check_results,
+    check_storage,
+    records,
+)
+from audit.report import CHECKS
+from audit.site import MASK
 
 
 def _steady(record):
@@ -56,7 +64,57 @@ def _accept_outdated(record):
     max(accepted, key=lambda each: each["number"])["command"]["epoch"] = 0
 
 
+def _drop_half_a_block(record):
+    for block in record["blocks"]:
+        if len(block["frames"]) > 1:
+            record["disks"]["rows"].pop((block["run"], block["frames"][0]), None)
+
+
+def _hide_a_loss(record):
+    block = _acknowledged(record)
+    record["beyond"] = True
+    for fact in ("rows", "hits"):
+        record["disks"][fact].pop((block["run"], block["frames"][0]), None)
+
+
+def _stop_the_timer(record):
+    fresh = next(each for each in record["watched"] if not each["result"]["edge"]["stale"])
+    record["watched"] = [each for each in record["watched"] if not 0 < each["got_t"] - fresh["got_t"] < 2]
+    record["stalls"] = []
+
+
+def _linger(record):
+    record["calm"] = True
+    _steady(record)["kind"] = "transition"
+
+
+def _ignore_the_mask(record):
+    result = _steady(record)
+    result["setting"]["mask"] = "none" if result["setting"].get("mask") == MASK else MASK
+    result["warnings"] = []
+
+
+def _judge_a_transition(record):
+    for view in record["views"]:
+        view["result"]["verdict"]["yield"] = "better"
+
+
 PLANTS = {
+    check_storage.one_blank_in_a_thousand_is_kept: lambda record: record["disks"]["blank pixels"].clear(),
+    check_storage.blocks_are_saved_whole: _drop_half_a_block,
+    check_loss.losses_are_listed: _hide_a_loss,
+    check_results.the_python_client_turns_stale: _stop_the_timer,
+    check_results.verdicts_point_the_right_way: _judge_a_transition,
+    check_results.service_returns: lambda record: record.update(settled=False),
+    check_epochs.transitions_are_short: _linger,
+    check_epochs.retuning_opens_an_epoch: lambda record: _steady(record)["setting"].update(min_peaks=99),
+    check_epochs.rows_follow_the_mask: _ignore_the_mask,
+    check_indexing.only_poison_fails_an_indexer: lambda record: record["disks"]["hung"].update(
+        {(1, 1): {"edge0"}}
+    ),
+    check_commands.tokens_are_needed: lambda record: record["unentitled"].append(
+        {"path": "/", "status": 200}
+    ),
     check_storage.acknowledged_frames_are_held_twice: _lose_a_copy,
     check_storage.nothing_is_invented: lambda record: record["disks"]["rows"].update({(999, 0): {"edge0"}}),
     check_storage.acknowledgements_need_two_nodes: lambda record: _acknowledged(record).update(callbacks=2),
@@ -77,12 +135,11 @@ PLANTS = {
 
 
 def main(folder):
-    clean = json.loads((folder / "record.json").read_text())
-    clean["disks"] = check_storage.read_disks(folder, Patterns(clean["seed"]))
+    clean = records.load(folder)
     frozen, missed = pickle.dumps(clean), False
-    for check, plant in PLANTS.items():
+    for check in CHECKS:
         record = pickle.loads(frozen)
-        plant(record)
+        PLANTS[check](record)
         caught = any(check(record)) and not any(check(clean))
         missed |= not caught
         print("caught" if caught else "MISSED", check.__name__)

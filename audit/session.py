@@ -7,12 +7,15 @@ import random
 import time
 
 import aiohttp
+import h5py
+import hdf5plugin  # noqa: F401 (registers the filters that exported files use)
 
-from audit.clients import Clients
-from audit.cluster import WINDOW_S
+from audit.clients import HEALTHY, Clients
 from audit.detector import LANE_SHARES, Detector
-from audit.faults import Faults
 from audit.instrument import Counter, Motors
+from audit.patterns import Patterns
+from audit.site import WINDOW_S
+from audit.watcher import Watcher
 from beamloop.config.file import read_cluster
 from beamloop.control.instrument import serve_counter, serve_knobs
 from beamloop.edge.lane import Lane
@@ -32,15 +35,17 @@ async def _until(condition, timeout_s):
 
 
 class Session:
-    def __init__(self, cluster, patterns, options, http):
+    def __init__(self, cluster, faults, options, http):
         def rng(purpose):
             return random.Random(f"{options.seed} {purpose}")
 
         self.cluster, self.options, self.rng = cluster, options, rng("mischief")
-        self.counter, self.motors = Counter(rng("counter"), options.rate_hz), Motors(rng("motors"))
+        self.retuning_rng, self.watcher = rng("retuning"), Watcher(cluster)
+        self.counter = Counter(rng("counter"), cluster.settings["detector"]["rate_hz"])
+        self.motors, patterns = Motors(rng("motors")), Patterns(options.seed, cluster.poison)
         self.detector = Detector(rng("detector"), patterns, self.counter, self.motors)
         self.clients = Clients(rng("clients"), http, cluster.urls)
-        self.faults = Faults(rng("faults"), cluster, self.clients)
+        self.faults = faults(rng("faults"), cluster, self.clients)
 
     async def connect(self, stack):
         settings, router, detector = read_cluster(self.cluster.file), Router(), self.detector
@@ -57,7 +62,7 @@ class Session:
     async def _all_ready(self):
         nodes = await self.clients.get("/nodes", 3)
         ours = [node for node in nodes or [] if node["name"] in self.cluster.roles]
-        return ours and all(node["state"] in ("ready", "standby") for node in ours)
+        return ours and all(node["state"] in HEALTHY for node in ours)
 
     async def _mischief(self):
         while True:
@@ -87,28 +92,26 @@ class Session:
         self.counter.arm()
         sending = group.create_task(self.detector.run())
         if not await _until(self._all_ready, START_S):
-            raise TimeoutError(
-                f"The cluster was not ready within {START_S} s. See {self.cluster.folder / 'logs'}."
-            )
+            raise TimeoutError(f"The cluster was not ready within {START_S} s.")
         self.counter.arm()
         loops = [
             self.detector.run,
             clients.poll_current,
             clients.poll_current,
             clients.poll_past,
+            clients.poll_nodes,
             clients.stream,
         ]
         tasks = [sending, *(group.create_task(loop()) for loop in loops)]
         steering = [group.create_task(clients.steer()) for _ in range(2)]
+        if not options.no_retune:
+            steering.append(group.create_task(clients.retune(self.retuning_rng)))
         mischief = group.create_task(self._mischief())
-        await asyncio.sleep(3)
-        await self.faults.keep_copies()
-        if options.plan is None:
-            await self.faults.at_random(options.seconds, options.gap_s)
-        else:
-            await self.faults.as_planned(options.seconds, options.plan)
-        mischief.cancel()
-        recovered = await _until(self._fresh, SETTLE_S)
+        with self.watcher:
+            await asyncio.sleep(3)
+            await self.faults.run(options)
+            mischief.cancel()
+            recovered = await _until(self._fresh, SETTLE_S)
         clients.steering = False
         self.counter.end()
         await asyncio.gather(*steering)
@@ -140,7 +143,10 @@ class Session:
         clients = self.clients
         final = await clients.list_epochs() or []
         lists = [
-            {which: await self._frame_list(result["epoch"], which) for which in ("missing", "shed", "lost")}
+            {
+                which: await self._frame_list(result["epoch"], which)
+                for which in ("missing", "shed", "failed", "lost")
+            }
             | {"windows": await clients.read_windows(result["epoch"])}
             for result in final
         ]
@@ -161,6 +167,7 @@ class Session:
             "lists": lists,
             "decisions": decisions,
             "nodes": await clients.get("/nodes", 5),
+            "unentitled": await clients.try_tokens(self.cluster.token("view")) if self.cluster.secure else [],
         }
 
     def observed(self):
@@ -171,17 +178,28 @@ class Session:
             "told": self.motors.told,
             "blocks": self.detector.blocks,
             "faults": self.faults.log,
+            "calm": self.faults.calm,
+            "beyond": self.options.beyond,
+            "poison": self.cluster.poison,
             "edges": self.cluster.named("edge"),
-        } | {name: getattr(self.clients, name) for name in ("views", "windows", "tries", "errors")}
+            "keepers": self.cluster.named("edge", "archive"),
+            "watched": self.watcher.watched,
+            "stalls": self.watcher.stalls,
+        } | {name: getattr(self.clients, name) for name in ("views", "windows", "tries", "errors", "outages")}
 
 
-async def record_run(cluster, patterns, options):
-    for name in cluster.roles:
-        cluster.start(name)
+def _hits_in(path):
+    with h5py.File(path) as file:
+        return len(file["/entry_1/data_1/data"])
+
+
+async def record_run(cluster, faults, options):
     async with contextlib.AsyncExitStack() as stack:
-        session = Session(
-            cluster, patterns, options, await stack.enter_async_context(aiohttp.ClientSession())
+        http = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=cluster.trust()),
+            headers={"Authorization": f"Bearer {cluster.token('steer')}"} if cluster.secure else {},
         )
+        session = Session(cluster, faults, options, await stack.enter_async_context(http))
         await session.connect(stack)
         async with asyncio.TaskGroup() as group:
             supervisor = group.create_task(session.faults.supervise())
@@ -196,4 +214,5 @@ async def record_run(cluster, patterns, options):
     record["commands"] = {
         verb: [done.returncode, (done.stdout + done.stderr)[-1500:]] for verb, done in commands.items()
     }
+    record["exported"] = {path.stem: _hits_in(path) for path in cluster.folder.glob("export/*.cxi")}
     return record | session.observed()

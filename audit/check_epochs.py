@@ -1,0 +1,106 @@
+"""How epochs open: the length of transitions, and masks and thresholds."""
+
+from collections import defaultdict
+
+from audit.check_commands import accepted_commands, retunes
+from audit.check_results import armings_by_run
+from audit.check_storage import frames_in
+from audit.site import COUNTER_LAG_S, KNOB_LAG_S, MASK, READBACK_LAG_S, REDUCTION_KNOBS
+
+TRANSITION_S = 0.15
+
+
+def settled_in_transitions(record):
+    """For each transition, its time without motion, less the declared lags at each end of each change."""
+    armings, lags_s = armings_by_run(record), READBACK_LAG_S + COUNTER_LAG_S
+    retuned = {each["command"]["epoch"] for each in accepted_commands(record) if retunes(each["command"])}
+    for result in record["final"]:
+        if result["kind"] == "transition" and (frames := frames_in(result)):
+            begin_t, end_t = (armings[result["run"]].time_of(frame) for frame in (frames.start, frames.stop))
+            # A motion that no command names may be that of any knob.
+            spans = [
+                (move["began"] - lags_s, move["ended"] + lags_s + lag_s)
+                for move in record["moves"]
+                for lag_s in [max(KNOB_LAG_S.values()) if move["by_hand"] else move["lag_s"]]
+            ]
+            spans = [span for span in spans if span[0] < end_t and begin_t < span[1]]
+            if not spans or result["epoch"] - 1 in retuned:
+                spans.append((begin_t, begin_t + 2 * lags_s))
+            settled_s, at = 0.0, begin_t
+            for first_t, last_t in sorted(spans):
+                settled_s, at = settled_s + max(0, first_t - at), max(at, last_t)
+            yield result["epoch"], settled_s + max(0, end_t - at)
+
+
+def transitions_are_short(record):
+    """Judged only in a run without faults, since a fault may cost time."""
+    if record["calm"]:
+        for epoch, settled_s in settled_in_transitions(record):
+            if settled_s > TRANSITION_S:
+                yield f"transition {epoch} holds {settled_s:.3f} s of settled frames beyond the declared lags"
+
+
+def _reduction(setting):
+    values = {knob: setting.get(knob) for knob in REDUCTION_KNOBS}
+    return values | {"mask": MASK if values["mask"] == MASK else None}
+
+
+def retuning_opens_an_epoch(record):
+    """Each steady epoch shows what the settled commands before it had set."""
+    changes = [each for each in accepted_commands(record) if retunes(each["command"])]
+    for result in record["final"]:
+        wanted = {}
+        for change in changes:
+            if change["state"] == "settled" and change["command"]["epoch"] < result["epoch"]:
+                wanted |= change["command"]["set"]
+        if result["kind"] == "steady" and _reduction(result["setting"]) != _reduction(wanted):
+            yield f"epoch {result['epoch']} shows {result['setting']}, but the settled commands set {wanted}"
+    for change in changes:
+        if record["calm"] and change["state"] != "settled":
+            yield f"{change['command']} is {change['state']}, although nothing failed"
+
+
+def rows_follow_the_mask(record):
+    """The stored pixels tell which versions are masked. An epoch with many rows of the other sort must warn."""
+    disks, looks = record["disks"], defaultdict(set)
+    for fact in list(disks):
+        if fact.startswith(("masked ", "clear ")):
+            looks[fact.split()[1]].add(fact.split()[0])
+    yield from (f"version {name} is both masked and clear" for name, both in looks.items() if len(both) > 1)
+    asked = any(each["command"].get("set", {}).get("mask") == MASK for each in accepted_commands(record))
+    if not asked and {"masked"} in looks.values():
+        yield "pixels are masked, but no command set a mask"
+    for result in record["final"]:
+        if result["kind"] != "steady":
+            continue
+        wanted = {"masked" if result["setting"].get("mask") == MASK else "clear"}
+        keys = {(result["run"], frame) for frame in frames_in(result)} & disks["rows"].keys()
+        others = keys
+        for fact in [fact for fact in disks if fact.startswith("version ")]:
+            if looks.get(fact.split()[1], wanted) == wanted:
+                others = {key for key in others if key not in disks[fact]}
+        warned = any(warning.startswith("reduction:") for warning in result["warnings"])
+        if len(others) > 0.05 * len(keys) + 1 and not warned:
+            yield f"epoch {result['epoch']} has {len(others)} of {len(keys)} rows with another mask, and no warning"
+        if record["calm"] and (prompt := others & _reduced_within(record, result)):
+            yield f"{len(prompt)} frames were sent and saved during epoch {result['epoch']}, with another mask"
+
+
+def _reduced_within(record, result):
+    """Frames that were offered after this epoch was shown, and saved before a later change was sent."""
+    shown = [view["got_t"] for view in record["views"] if view["result"]["epoch"] >= result["epoch"]]
+    sent = [
+        attempt["sent_t"]
+        for attempt in record["tries"]
+        if retunes(attempt["command"]) and attempt["command"]["epoch"] >= result["epoch"]
+    ]
+    begin_t, end_t = min(shown), min(sent, default=float("inf"))
+    return {
+        (block["run"], frame)
+        for block in record["blocks"]
+        if begin_t < block["offered_t"] and block.get("acked_t", end_t) < end_t
+        for frame in block["frames"]
+    }
+
+
+CHECKS = [transitions_are_short, retuning_opens_an_epoch, rows_follow_the_mask]

@@ -1,0 +1,36 @@
+"""Loss beyond the promise: a frame of which no copy is left must be named, and no other may be."""
+
+from audit.check_storage import frames_in, gone_frames, listed_frames
+
+
+def losses_are_listed(record):
+    gone, rows = gone_frames(record), record["disks"]["rows"]
+    if record["beyond"] and not gone:
+        yield "the plan destroyed no frame, so it shows nothing"
+    for result, lists in zip(record["final"], record["lists"], strict=True):
+        if None in lists.values():
+            yield f"epoch {result['epoch']}: a list or its windows could not be had"
+            continue
+        run, edge, frames = result["run"], result["edge"], frames_in(result)
+        lost, missing = listed_frames(lists["lost"]), listed_frames(lists["missing"])
+        stored = {frame for frame in frames if (run, frame) in rows}
+        destroyed = {frame for frame in frames if (run, frame) in gone}
+        wrong = {
+            "are destroyed, but listed nowhere": destroyed - lost - missing,
+            "are neither stored nor listed": set(frames) - stored - lost - missing,
+            "are listed, but stored": (lost | missing) & (stored - destroyed),
+            "are listed as both lost and missing": lost & missing,
+        }
+        for text, which in wrong.items():
+            if which:
+                yield f"epoch {result['epoch']}: {len(which)} frames {text}, such as {sorted(which)[:5]}"
+        if (edge["coverage"]["included"], edge["missing"]) != (len(stored | lost), len(missing)):
+            yield (
+                f"epoch {result['epoch']} includes {edge['coverage']['included']} and misses {edge['missing']}, "
+                f"but {len(stored)} are stored, {len(lost)} listed as lost and {len(missing)} as missing"
+            )
+        if bool(lost) != any(warning.startswith("lost:") for warning in result["warnings"]):
+            yield f"epoch {result['epoch']} lists {len(lost)} lost frames, and warns of {result['warnings']}"
+
+
+CHECKS = [losses_are_listed]

@@ -1,0 +1,68 @@
+"""What the folders of stopped nodes hold. Each is read where it lies, into lists that travel as JSON."""
+
+from collections import defaultdict
+
+import numpy as np
+
+from audit.patterns import CORNER, SHAPE
+from beamloop.model.records import Kind
+from beamloop.science.pixels import decompress
+from beamloop.storage.batch import select_rows
+from beamloop.storage.offline import read_folder
+
+SAMPLE_EVERY = 7
+REASONS = {2: "hung", 3: "crashed"}
+
+
+def read_node(folder, patterns):
+    """For each fact, the frames of which it is true here. Kept blanks and a sample of hits are compared."""
+    facts = defaultdict(set)
+    for stored in read_folder(folder, [Kind.OUTCOMES]):
+        for frame, status, reason in stored.records.rows[["frame", "status", "reason"]].tolist():
+            for fact in ("outcomes", "indexed" if status == 1 else REASONS.get(reason, "failed")):
+                facts[fact].add((stored.records.run, frame))
+    for stored in read_folder(folder, [Kind.FRAMES]):
+        rows = stored.records.rows[["frame", "flags", "reduction", "pixel_bytes"]].tolist()
+        for place, (frame, flags, version, pixel_bytes) in enumerate(rows):
+            key, hit = (stored.records.run, frame), bool(flags & 1)
+            true = {
+                "rows": True,
+                f"version {version}": True,
+                "hits": hit,
+                "pixels": hit and stored.whole,
+                "kept blanks": not hit and pixel_bytes,
+                "blank pixels": not hit and pixel_bytes and stored.whole,
+            }
+            if true["blank pixels"] or (true["pixels"] and frame % SAMPLE_EVERY == 0):
+                look = _compare(patterns, key, hit, select_rows(stored.records, [place]))
+                true["wrong" if look is None else f"{look} {version}"] = True
+            for fact in filter(true.get, true):
+                facts[fact].add(key)
+    return {fact: sorted(keys) for fact, keys in facts.items()}
+
+
+def _compare(patterns, key, hit, stored):
+    """None unless the frame is as it was sent. Its corner may be `masked`, in place of `clear`."""
+    pixels, sent = decompress(stored.bulk, SHAPE).astype(float), patterns.pixels(*key, hit).astype(float)
+    masked = not ((pixels[CORNER] >= 0) & (pixels[CORNER] < 1000)).any()
+    if masked:
+        pixels[CORNER] = sent[CORNER]
+    if hit:
+        found = np.column_stack([stored.details["fs"], stored.details["ss"]])
+        if not np.median(np.linalg.norm(found[:, None] - patterns.spots(*key), axis=2).min(axis=1)) < 0.5:
+            return None
+    return ("masked" if masked else "clear") if np.array_equal(pixels, sent) else None
+
+
+def read_nodes(site, names, patterns):
+    return {name: read_node(site.data(name), patterns) for name in names if site.data(name).exists()}
+
+
+def holders(nodes):
+    """For each fact and frame, the nodes on which it is true."""
+    disks = defaultdict(dict)
+    for name, facts in nodes.items():
+        for fact, keys in facts.items():
+            for key in keys:
+                disks[fact].setdefault(tuple(key), set()).add(name)
+    return disks

@@ -1,0 +1,15 @@
+"""Command-line options that runs on one machine and on several share."""
+
+
+def add_site_options(parser):
+    parser.add_argument("--rate-hz", type=float, default=1000)
+    parser.add_argument("--edge-gib", type=float, default=0.3, help="small, so that pixels are trimmed")
+    parser.add_argument("--poison", action="store_true", help="some hits hang or kill the indexer")
+    parser.add_argument("--port", type=int, default=14500, help="the first of 60 ports")
+
+
+def add_load_options(parser):
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=60, help="how long faults go on")
+    parser.add_argument("--no-retune", action="store_true", help="steer no masks and thresholds")
+    parser.add_argument("--beyond", action="store_true", help="the faults destroy both copies of frames")
