@@ -36,7 +36,7 @@ def write_shift(folder, options):
         entries["sequence"] = number * -(-each // 4) + places // 4
         with (folder / (name := segment_name(number + 1, number))).open("wb") as file:
             file.truncate(each * BATCH_BYTES)
-        write_index(disk, name, entries)
+        write_index(disk, name, entries.tobytes())
     return each * options.segments
 
 

@@ -19,7 +19,7 @@ from beamloop.sim.site import Secrets, write_site
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.offline import read_folder
-from beamloop.storage.segment import entries_for, segment_name, write_index
+from beamloop.storage.segment import segment_name, write
 from beamloop.storage.space import MAX_SEGMENT_BYTES
 from beamloop.storage.streams import new_stream
 
@@ -64,8 +64,7 @@ def fill(cluster, names, place, total_bytes, batch_bytes):
             size_bytes += batch.header.size_bytes
         for name in names:
             disk, file = FolderDisk(folder_of(cluster, name)), segment_name(number, random.getrandbits(64))
-            disk.replace(file, *(part for batch in batches for part in batch.parts()))
-            write_index(disk, file, entries_for(batches, 0))
+            write(disk, file, batches)
     return written
 
 

@@ -1,66 +1,130 @@
-"""A `Disk` in a real folder."""
+"""A `Disk` in a real folder. It makes few system calls, because a thread must win the GIL back after each."""
 
 import os
-import shutil
+import threading
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
+from shutil import disk_usage
 
 from beamloop.net.wire import Buffer, as_bytes
 
 _PARTIAL = ".partial"
+_MAX_PIECES = 1024  # Linux's IOV_MAX.
 
 
 class FolderDisk:
+    """Until it is first written to, it changes nothing in a folder that exists."""
+
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self._named: set[str] = set()  # Files whose directory entry is known to be durable.
-        missing = [path for path in (folder, *folder.parents) if not path.exists()]
+        # Open from an append until its sync. A descriptor that is opened later can miss a write-back error.
+        self._unsynced: dict[str, int] = {}
+        self._prepared, self._preparing = False, threading.Lock()
         folder.mkdir(parents=True, exist_ok=True)
-        for path in missing:
-            _sync(path.parent)
 
     def sizes(self) -> dict[str, int]:
         found = {}
-        for path in sorted(self.folder.iterdir()):
+        for entry in sorted(os.scandir(self.folder), key=lambda entry: entry.name):
             with suppress(FileNotFoundError):
-                if path.is_file() and path.suffix != _PARTIAL:
-                    found[path.name] = path.stat().st_size
+                if entry.is_file() and not entry.name.endswith(_PARTIAL):
+                    found[entry.name] = entry.stat().st_size
         return found
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
-        with (self.folder / name).open("rb") as file:
-            file.seek(offset)
-            return file.read(size)
+        descriptor = os.open(self._path(name), os.O_RDONLY)
+        try:
+            size = max(os.fstat(descriptor).st_size - offset, 0) if size is None else size
+            data = os.pread(descriptor, size, offset)
+            # A read that meets a bad sector is short, and the next one fails.
+            while len(data) < size and (more := os.pread(descriptor, size - len(data), offset + len(data))):
+                data += more
+            return data
+        finally:
+            os.close(descriptor)
 
     def append(self, name: str, *parts: Buffer) -> None:
-        with (self.folder / name).open("ab") as file:
-            file.writelines(map(as_bytes, parts))
+        self._prepare()
+        if name not in self._unsynced:
+            # If somebody has deleted the file, a new one would hold these bytes in the wrong place.
+            flags = os.O_WRONLY | os.O_APPEND | os.O_CREAT * (name not in self._named)
+            self._unsynced[name] = os.open(self._path(name), flags, 0o666)
+        try:
+            _write(self._unsynced[name], parts)
+        except OSError:
+            self._close(name)
+            raise
 
     def sync(self, name: str) -> None:
-        _sync(self.folder / name)
+        self._prepare()
+        if name in self._unsynced:
+            try:
+                os.fdatasync(self._unsynced[name])
+            finally:
+                self._close(name)
+        else:
+            _sync(self.folder / name)
         if name not in self._named:
             _sync(self.folder)
             self._named.add(name)
 
     def replace(self, name: str, *parts: Buffer) -> None:
+        self._prepare()
         partial = self.folder / (name + _PARTIAL)
-        with partial.open("wb") as file:
-            file.writelines(map(as_bytes, parts))
-            file.flush()
-            os.fsync(file.fileno())
-        partial.replace(self.folder / name)
+        try:
+            with partial.open("wb", buffering=0) as file:
+                _write(file.fileno(), parts)
+                os.fsync(file.fileno())
+            partial.replace(self.folder / name)
+        except OSError:
+            partial.unlink(missing_ok=True)  # Or a disk that is nearly full would be filled by the tries.
+            raise
+        self._close(name)
         _sync(self.folder)
 
     def remove(self, name: str) -> None:
+        self._close(name)
         (self.folder / name).unlink(missing_ok=True)
         self._named.discard(name)
 
     def free_bytes(self) -> int:
-        return shutil.disk_usage(self.folder).free
+        return disk_usage(self.folder).free
+
+    def _path(self, name: str) -> str:
+        return f"{self.folder}/{name}"
+
+    def _close(self, name: str) -> None:
+        if (descriptor := self._unsynced.pop(name, None)) is not None:
+            os.close(descriptor)
+
+    def _prepare(self) -> None:
+        """Make the folder's own name durable, whoever made it, and clear away what a crash left half written."""
+        with self._preparing:
+            if not self._prepared:
+                for path in self.folder.glob(f"*{_PARTIAL}"):
+                    path.unlink()
+                folder = self.folder.resolve()
+                for parent in folder.parents:
+                    with suppress(PermissionError):  # Then it was not made by us.
+                        if parent.stat().st_dev == folder.stat().st_dev:
+                            _sync(parent)
+                self._prepared = True
+
+
+def _write(descriptor: int, parts: Sequence[Buffer]) -> None:
+    pieces = [piece for piece in map(as_bytes, parts) if piece]
+    first = 0
+    while first < len(pieces):
+        written = os.writev(descriptor, pieces[first : first + _MAX_PIECES])
+        while first < len(pieces) and written >= len(pieces[first]):
+            written -= len(pieces[first])
+            first += 1
+        if written:
+            pieces[first] = pieces[first][written:]
 
 
 def _sync(path: Path) -> None:
-    # Linux reports a write-back error that nobody has seen yet to a newly opened descriptor too.
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

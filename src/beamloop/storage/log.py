@@ -10,6 +10,7 @@ import asyncio
 import logging
 from collections import OrderedDict
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import NoReturn
 
 import numpy as np
@@ -42,7 +43,8 @@ class Log:
         self.whole = BatchSet()
         self.listeners: list[Callable[[list[Batch]], None]] = []  # Told of new batches, without their pixels.
         self.disk_error = ""  # While it is set, appends are refused. `upkeep` clears it.
-        self.damaged_batches = 0
+        self.mended_batches = 0
+        self.damaged_batches = 0  # Beyond mending.
         self.sync_s = 0.0
         self._waiting: list[tuple[Sequence[Batch], asyncio.Future[str]]] = []
         self._waiting_bytes = 0
@@ -57,6 +59,9 @@ class Log:
 
     async def open(self) -> None:
         sizes = await self.host.offload(self.host.disk.sizes)
+        with suppress(OSError):
+            for name in files.orphans(list(sizes)):
+                await self.host.offload(self.host.disk.remove, name)
         self.unreadable = sorted(name for name in sizes if name.endswith(SEGMENT_SUFFIX))
         self._next_place = max(map(files.place_of, self.unreadable), default=-1) + 1
         self.space.free_bytes = await self.host.offload(self.host.disk.free_bytes)
@@ -91,6 +96,10 @@ class Log:
         while True:
             await self._arrived.wait()
             self._arrived.clear()
+            if self.open_segment and self.open_segment.damaged:
+                self.open_segment = None
+            if not self._waiting:
+                continue
             group, self._waiting = self._waiting, []
             batches = [batch for part, _ in group for batch in part]
             reason = self.disk_error or await self._commit(batches)
@@ -118,42 +127,50 @@ class Log:
     async def read_from(
         self, segment: Segment, wanted: BatchSet, *, pixels: bool, max_bytes: int
     ) -> list[Batch]:
-        """The first few of `wanted` in one segment. What cannot be read is no longer vouched for."""
+        """The first few of `wanted` in one segment."""
+        entries = await self.entries(segment)
+        entries = entries[files.among(entries, wanted & (segment.whole if pixels else segment.batches))]
+        entries = entries[entries["whole"] | (not pixels)][:MAX_READ_BATCHES]
+        sizes = entries["table_end"].astype(np.int64) + entries["pixel_bytes"] * pixels
+        entries = entries[: np.searchsorted(np.cumsum(sizes), max_bytes) + 1]
+        return await self.read_entries(segment, entries, pixels=pixels)
+
+    async def read_entries(self, segment: Segment, entries: Table, *, pixels: bool) -> list[Batch]:
+        """What can be neither read nor mended is left out, and no longer vouched for."""
         try:
-            entries = await self.entries(segment)
-            entries = entries[files.among(entries, wanted & (segment.whole if pixels else segment.batches))]
-            entries = entries[entries["whole"] | (not pixels)][:MAX_READ_BATCHES]
-            sizes = entries["table_end"].astype(np.int64) + entries["pixel_bytes"] * pixels
-            entries = entries[: np.searchsorted(np.cumsum(sizes), max_bytes) + 1]
-            batches = await self.host.offload(
-                files.read_entries, self.host.disk, segment.name, entries, pixels
+            batches, n_mended = await self.host.offload(
+                files.read_entries, self.host.disk, segment, entries, pixels
             )
-            if None in batches:
-                await self._forget(segment, entries[[batch is None for batch in batches]])
         except (OSError, Corrupt) as error:
             self._set_aside(segment, error)
             return []
-        return [batch for batch in batches if batch]
+        found = [batch for batch in batches if batch]
+        if n_mended or len(found) < len(batches):
+            self._note_damage(segment, n_mended)
+        if len(found) < len(batches):
+            await self._forget(segment, entries[[batch is None for batch in batches]])
+        return found
 
     async def sizes(self, wanted: BatchSet) -> list[tuple[BatchId, int]]:
         """Of those that lie whole in the oldest segment that has any."""
         segment = next((one for one in self.segments if one.whole.overlaps(wanted)), None)
         if segment is None:
             return []
-        try:
-            entries = await self.entries(segment)
-        except (OSError, Corrupt) as error:
-            self._set_aside(segment, error)
-            return []
+        entries = await self.entries(segment)
         entries = entries[files.among(entries, wanted) & entries["whole"]][:MAX_LISTED_BATCHES]
         return [(BatchId(one[0], one[1]), one[3] + one[4]) for one in entries.tolist()]
 
     async def entries(self, segment: Segment) -> Table:
-        """Raises `OSError` or `Corrupt`."""
+        """None, if its index cannot be read. It is then set aside."""
         if segment.unindexed is None and segment.name not in self._indexes:
-            self.cache_index(segment, await self.host.offload(files.read_index, self.host.disk, segment.name))
+            try:
+                entries = await self.host.offload(files.read_index, self.host.disk, segment.name)
+            except (OSError, Corrupt) as error:
+                self._set_aside(segment, error)
+                return np.empty(0, ENTRY)
+            self.cache_index(segment, entries)
         if segment.unindexed is not None:
-            return segment.unindexed
+            return np.frombuffer(bytes(segment.unindexed), ENTRY)
         self._indexes.move_to_end(segment.name)
         return self._indexes[segment.name]
 
@@ -170,7 +187,7 @@ class Log:
         )
         if self.open_segment in old:
             self.open_segment = None
-        self.space.used_bytes = sum(one.size_bytes for one in self.segments)
+        self.space.used_bytes = sum(one.stored_bytes for one in self.segments)
         self._recount(BatchSet.union(one.batches for one in old))
         for one in new:
             self.batches.update(one.batches)
@@ -194,39 +211,40 @@ class Log:
     async def _commit(self, batches: list[Batch]) -> str:
         segment = self.open_segment
         if segment is None:
-            segment = self.open_segment = Segment(
-                self.new_name(self._next_place), unindexed=np.empty(0, ENTRY)
-            )
+            segment = self.open_segment = Segment.empty(self.new_name(self._next_place))
             self.segments.append(segment)
+            self.space.grow(segment.stored_bytes)
             self._next_place += 1
-        entries, began = files.entries_for(batches, segment.size_bytes), self.host.now()
-        size_bytes = sum(batch.header.size_bytes for batch in batches)
+        began, stored_bytes = self.host.now(), segment.stored_bytes
         try:
-            await self.host.offload(self._write, segment.name, batches)
+            await self.host.offload(self._write, segment, batches)
         except OSError as error:
             self.disk_error = f"The disk failed a write ({error.strerror or error}). Check or replace it."
             log.warning("%s: %s", self.host.name, self.disk_error)
             self.open_segment = None
             return self.disk_error
-        if segment is not self.open_segment or segment.unindexed is None:
+        if segment is not self.open_segment:
             return "The disk failed a read of the file that was being written."
         self.sync_s += 0.1 * (self.host.now() - began - self.sync_s)
-        segment.unindexed = np.concatenate([segment.unindexed, entries])
-        segment.size_bytes += size_bytes
-        segment.include(entries)
-        self.space.grow(size_bytes)
+        for batch in batches:
+            segment.grow(header := batch.header)
+            self.batches.add(header.id)
+            if header.whole:
+                self.whole.add(header.id)
+        self.space.grow(segment.stored_bytes - stored_bytes)
         if segment.size_bytes >= self.space.segment_bytes:
             self.open_segment = None
-        self.batches.update(segment.batches)
-        self.whole.update(segment.whole)
-        tables = [batch.without_pixels() for batch in batches]
+        tables = [batch.without_pixels() for batch in batches] if self.listeners else []
         for listener in self.listeners:
             listener(tables)
         return ""
 
-    def _write(self, name: str, batches: list[Batch]) -> None:
-        self.host.disk.append(name, *(part for batch in batches for part in batch.parts()))
-        self.host.disk.sync(name)
+    def _write(self, segment: Segment, batches: list[Batch]) -> None:
+        parts = [part for batch in batches for part in batch.parts()]
+        self.host.disk.append(segment.name, *parts)
+        self.host.disk.sync(segment.name)
+        if segment.parity:
+            segment.parity.add(parts)
 
     def _load(self, names: list[str]) -> tuple[list[Segment], set[str]]:
         loaded, failed = [], set()
@@ -239,13 +257,21 @@ class Log:
                 failed.add(name)
         return loaded, failed
 
+    def _note_damage(self, segment: Segment, n_mended: int) -> None:
+        if not segment.damaged:
+            log.warning("%s: %s is damaged, and will be written anew", self.host.name, segment.name)
+        segment.damaged = True
+        self.mended_batches += n_mended
+        self._arrived.set()  # To close it, if it is open.
+
     async def _forget(self, segment: Segment, damaged: Table) -> None:
-        log.warning("%s: %d batches in %s are damaged", self.host.name, len(damaged), segment.name)
+        log.warning("%s: %d batches in %s cannot be mended", self.host.name, len(damaged), segment.name)
         self.damaged_batches += len(damaged)
         entries = await self.entries(segment)
-        segment.unindexed = entries[~np.isin(entries["offset"], damaged["offset"])]
+        entries = entries[~np.isin(entries["offset"], damaged["offset"])]
+        segment.unindexed = bytearray(entries.tobytes())
         segment.batches, segment.whole, segment.pixel_bytes = BatchSet(), BatchSet(), 0
-        segment.include(segment.unindexed)
+        segment.include(entries)
         self._recount(files.ids_of(damaged))
 
     def _set_aside(self, segment: Segment, error: Exception) -> None:

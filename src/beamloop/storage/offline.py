@@ -6,8 +6,9 @@ from typing import NamedTuple
 
 from beamloop.errors import InputError
 from beamloop.model.records import BatchId, Kind, Records
+from beamloop.net.disk import FolderDisk
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
+from beamloop.storage.segment import SEGMENT_SUFFIX, Segment, intact_batches, mended
 
 
 class Stored(NamedTuple):
@@ -19,11 +20,13 @@ class Stored(NamedTuple):
 def read_folder(folder: Path, kinds: Sequence[Kind] = tuple(Kind)) -> Iterator[Stored]:
     """Each intact batch of an edge or archive node, oldest first, with every checksum verified.
 
-    A batch comes once, or a second time if only the later copy is whole. Damaged and torn ones are left out.
-    The records point into their whole segment, so copy what you keep. The node may be running.
+    A batch comes once, or a second time if only the later copy is whole. Torn ones are left out, and so are
+    damaged ones that parity cannot mend. The records point into their whole segment, so copy what you keep.
+    The node may be running.
     """
     if not folder.is_dir():
         raise InputError(f"{folder} is not a folder. Give the data folder of an edge or archive node.")
+    disk = FolderDisk(folder)
     seen, seen_whole, done = BatchSet(), BatchSet(), set[Path]()
     # A running node replaces segments. It writes the new one first, so a second listing finds what the first
     # missed.
@@ -33,7 +36,7 @@ def read_folder(folder: Path, kinds: Sequence[Kind] = tuple(Kind)) -> Iterator[S
         for path in sorted(set(folder.glob(f"*{SEGMENT_SUFFIX}")) - done):
             done.add(path)
             try:
-                data = path.read_bytes()
+                data = mended(disk, Segment(path.name, path.stat().st_size))
             except FileNotFoundError:
                 vanished = True
                 continue

@@ -1,50 +1,55 @@
-"""Reading every batch again and again, so that damage is found while another copy is still good.
+"""Reading every batch again and again, so that damage does not pile up beyond what parity can mend.
 
-Reading is all that it takes: the log stops vouching for what fails its checksum, and repair does the rest. The scrub
-takes a fixed share of the time, so it is fast on a disk with room to spare and gives way on a busy one.
+Reading is all that it takes: the log mends what fails its checksum, or stops vouching for it, and upkeep and repair do
+the rest. Nothing waits on the scrub, so it takes a small share of the time. A busy node reads slowly, so rests long.
 """
 
 import asyncio
-from collections.abc import Callable
-from typing import NamedTuple, NoReturn
+from collections.abc import Awaitable
+from contextlib import suppress
+from typing import NoReturn, TypeVar
 
+from beamloop.storage import segment as files
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.log import Log
 from beamloop.storage.segment import Segment
 
-REST_S = 4.0
+T = TypeVar("T")
+
+SHARE = 0.05
+CHUNK_BYTES = 4 << 20
+REST_S = 4.0  # Between sweeps, and the most between chunks.
 
 
-class Pace(NamedTuple):
-    share: float  # Of the time.
-    chunk_bytes: int  # On a busy node, each chunk also waits its turn, and that counts against the share.
-
-
-TWO_COPIES = Pace(0.25, 4 << 20)
-FOUR_COPIES = Pace(0.02, 4 << 20)  # For what an edge node holds and the archive does too.
-# After trimming these are the last two copies, and no acknowledgement waits behind their scrub.
-ARCHIVE = Pace(0.6, 32 << 20)
-
-
-async def scrub(log: Log, archived: Callable[[], BatchSet], pace: Pace) -> None:
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(_sweep(log, lambda segment: not segment.batches <= archived(), pace))
-        tasks.create_task(_sweep(log, lambda segment: segment.batches <= archived(), FOUR_COPIES))
-
-
-async def _sweep(log: Log, chosen: Callable[[Segment], bool], pace: Pace) -> NoReturn:
+async def scrub(log: Log) -> NoReturn:
     while True:
         await asyncio.sleep(REST_S)
-        for segment in log.segments[::-1]:
-            if chosen(segment):
-                await _read(log, segment, segment.whole.copy(), pace, pixels=True)
-                await _read(log, segment, segment.batches - segment.whole, pace, pixels=False)
+        # A sweep of a large archive takes days. If each began at one end, restarts could starve the other.
+        first = log.host.random.randrange(len(log.segments) + 1)
+        for segment in log.segments[first:] + log.segments[:first]:
+            await _read(log, segment, segment.whole.copy(), pixels=True)
+            await _read(log, segment, segment.batches - segment.whole, pixels=False)
+            await _paced(log, _check_parity(log, segment))
 
 
-async def _read(log: Log, segment: Segment, unread: BatchSet, pace: Pace, *, pixels: bool) -> None:
+async def _read(log: Log, segment: Segment, unread: BatchSet, *, pixels: bool) -> None:
+    async def read_some() -> BatchSet:
+        batches = await log.read_from(segment, unread, pixels=pixels, max_bytes=CHUNK_BYTES)
+        return BatchSet.of(batch.header.id for batch in batches)
+
     while (unread := unread & (segment.whole if pixels else segment.batches)) and segment in log.segments:
-        began = log.host.now()
-        batches = await log.read_from(segment, unread, pixels=pixels, max_bytes=pace.chunk_bytes)
-        unread -= BatchSet.of(batch.header.id for batch in batches)
-        del batches
-        await asyncio.sleep(min((log.host.now() - began) * (1 / pace.share - 1), REST_S))
+        unread -= await _paced(log, read_some())
+
+
+async def _check_parity(log: Log, segment: Segment) -> None:
+    if segment in log.segments and not (segment.parity or segment.recovered or segment.damaged):
+        entries = await log.entries(segment)
+        with suppress(OSError):
+            segment.parity = await log.host.offload(files.renew_parity, log.host.disk, segment, entries)
+
+
+async def _paced(log: Log, work: Awaitable[T]) -> T:
+    began = log.host.now()
+    result = await work
+    await asyncio.sleep(min((log.host.now() - began) * (1 / SHARE - 1), REST_S))
+    return result

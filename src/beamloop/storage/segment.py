@@ -2,12 +2,15 @@
 
 A segment is batches back to back. Only the process that made it appends to it, and it is never cut or
 changed. Its index is written once no more will be added, and lists only batches whose sync succeeded. A
-segment without a good index is scanned.
+segment without a good index is scanned. Its parity is worked out from memory as it is written, so damage to the
+file is never taken into it.
 """
 
 import struct
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import pairwise
 
 import numpy as np
 import numpy.typing as npt
@@ -18,9 +21,11 @@ from beamloop.model.records import Table
 from beamloop.net.host import Disk
 from beamloop.storage.batch import MAGIC, VERSION, Batch, Header, OtherVersion
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.parity import PAGE_BYTES, Parity, covers, mend, parity_bytes
 
 SEGMENT_SUFFIX = ".segment"
 INDEX_SUFFIX = ".index"
+PARITY_SUFFIX = ".parity"
 
 ENTRY = np.dtype(
     [
@@ -33,6 +38,8 @@ ENTRY = np.dtype(
         ("whole", "?"),
     ]
 )
+_ENTRY = struct.Struct("<qqqIIB?")
+_SALVAGED_BYTES = 1 << 20
 _SKIPPED_BYTES = 32 << 10  # Reading across a gap up to this size is quicker than starting another read.
 _INDEX_START = struct.pack("<4sH2x", b"BIDX", VERSION)
 
@@ -46,8 +53,29 @@ class Segment:
     pixel_bytes: int = 0
     batches: BatchSet = field(default_factory=BatchSet)
     whole: BatchSet = field(default_factory=BatchSet)
-    unindexed: Table | None = None  # The entries, for as long as the index file does not match them.
+    unindexed: bytearray | None = None  # The entries, for as long as the index file does not match them.
+    parity: Parity | None = None  # For as long as it grows, or the parity file does not match it.
     recovered: bool = False  # Found by a scan, so it may hold bytes that are only in the page cache.
+    damaged: bool = False  # Some of its bytes are wrong or cannot be read.
+
+    @classmethod
+    def empty(cls, name: str) -> "Segment":
+        return cls(name, unindexed=bytearray(), parity=Parity())
+
+    @property
+    def stored_bytes(self) -> int:
+        return self.size_bytes + parity_bytes(self.size_bytes)
+
+    def grow(self, header: Header) -> None:
+        """This batch now lies at the end of the file."""
+        if self.unindexed is None:
+            raise ValueError(f"{self.name} has been sealed")
+        self.unindexed += _entry(header, self.size_bytes)
+        self.size_bytes += header.size_bytes
+        self.pixel_bytes += header.pixel_bytes
+        self.batches.add(batch := header.id)
+        if header.whole:
+            self.whole.add(batch)
 
     def include(self, entries: Table) -> None:
         self.batches.update(ids_of(entries))
@@ -68,30 +96,28 @@ def index_name(name: str) -> str:
     return name.removesuffix(SEGMENT_SUFFIX) + INDEX_SUFFIX
 
 
-def entries_for(batches: Sequence[Batch], offset: int) -> Table:
-    """For batches that lie back to back from `offset`."""
-    entries = []
-    for batch in batches:
-        entries.append(_entry(batch.header, offset))
-        offset += batch.header.size_bytes
-    return np.array(entries, ENTRY)
+def parity_name(name: str) -> str:
+    return name.removesuffix(SEGMENT_SUFFIX) + PARITY_SUFFIX
+
+
+def orphans(names: Sequence[str]) -> list[str]:
+    """Indexes and parity whose segment is gone. A power loss can undo some removals and keep others."""
+    segments = [name for name in names if name.endswith(SEGMENT_SUFFIX)]
+    wanted = {*map(index_name, segments), *map(parity_name, segments)}
+    return [name for name in names if name.endswith((INDEX_SUFFIX, PARITY_SUFFIX)) and name not in wanted]
 
 
 def ids_of(entries: Table) -> BatchSet:
     ids = BatchSet()
-    if len(entries) > 16:
+    if len(entries):
         order = np.lexsort((entries["sequence"], entries["stream"]))
         streams, sequences = entries["stream"][order], entries["sequence"][order]
-        firsts = np.flatnonzero(np.r_[True, (np.diff(streams) != 0) | (np.diff(sequences) > 1)])
-        lasts = np.r_[firsts[1:], len(order)] - 1
-        ranges = zip(
+        firsts = np.flatnonzero(np.append(True, (np.diff(streams) != 0) | (np.diff(sequences) > 1)))
+        lasts = np.append(firsts[1:], len(order)) - 1
+        for stream, first, last in zip(
             streams[firsts].tolist(), sequences[firsts].tolist(), sequences[lasts].tolist(), strict=True
-        )
-    else:
-        sequence_list = entries["sequence"].tolist()
-        ranges = zip(entries["stream"].tolist(), sequence_list, sequence_list, strict=True)
-    for stream, first, last in ranges:
-        ids.add_range(stream, first, last + 1)
+        ):
+            ids.add_range(stream, first, last + 1)
     return ids
 
 
@@ -103,9 +129,21 @@ def among(entries: Table, wanted: BatchSet) -> npt.NDArray[np.bool_]:
     return found
 
 
-def write_index(disk: Disk, name: str, entries: Table) -> None:
-    body = _INDEX_START + entries.tobytes()
+def write_index(disk: Disk, name: str, entries: bytes) -> None:
+    body = _INDEX_START + entries
     disk.replace(index_name(name), body, xxhash.xxh3_64_digest(body))
+
+
+def write_parity(disk: Disk, name: str, parity: Parity) -> None:
+    disk.replace(parity_name(name), parity.pack())
+
+
+def renew_parity(disk: Disk, segment: Segment, entries: Table) -> Parity | None:
+    """New parity, if the file of a closed segment's is damaged or missing, and every batch is intact."""
+    if covers(_stored_parity(disk, segment.name), segment.size_bytes):
+        return None
+    data = disk.read(segment.name, 0, segment.size_bytes)
+    return None if None in _batches_in(data, entries, pixels=True) else Parity([data])
 
 
 def read_index(disk: Disk, name: str) -> Table:
@@ -130,10 +168,14 @@ def intact_batches(data: bytes) -> Iterator[tuple[int, Batch]]:
             offset += 1
 
 
-def scan(disk: Disk, name: str) -> Table:
-    return np.array(
-        [_entry(batch.header, offset) for offset, batch in intact_batches(disk.read(name))], ENTRY
-    )
+def mended(disk: Disk, segment: Segment) -> bytes:
+    """The whole file, with what its parity can put right put right. Raises `OSError` if none of it can be read."""
+    parity = growing.pack() if (growing := segment.parity) else _stored_parity(disk, segment.name)
+    try:
+        data = disk.read(segment.name)
+    except OSError:
+        data = _salvage(disk, segment)
+    return mend(data, parity)
 
 
 def load(disk: Disk, name: str, size_bytes: int) -> Segment:
@@ -145,23 +187,94 @@ def load(disk: Disk, name: str, size_bytes: int) -> Segment:
         raise
     except (Corrupt, FileNotFoundError):
         disk.sync(name)
-        segment.unindexed = entries = scan(disk, name)
+        found = intact_batches(mended(disk, segment))
+        segment.unindexed = bytearray().join(_entry(batch.header, offset) for offset, batch in found)
         segment.recovered = True
+        entries = np.frombuffer(bytes(segment.unindexed), ENTRY)
     segment.include(entries[entries["offset"] + entries["table_end"] + entries["pixel_bytes"] <= size_bytes])
     return segment
 
 
-def read_entries(disk: Disk, name: str, entries: Table, pixels: bool) -> list[Batch | None]:
-    """None stands for a damaged batch."""
+def read_entries(
+    disk: Disk, segment: Segment, entries: Table, pixels: bool
+) -> tuple[list[Batch | None], int]:
+    """None stands for a batch that is damaged beyond mending. Also returns how many were mended."""
     batches: list[Batch | None] = []
-    start, data = 0, memoryview(b"")
-    for (stream, sequence, offset, table_end, pixel_bytes, _, _), reach in zip(
-        entries.tolist(), _reaches(entries, pixels), strict=True
-    ):
-        size_bytes = table_end + pixel_bytes * pixels
-        if not start <= offset <= start + len(data) - size_bytes:
-            start, data = offset, memoryview(disk.read(name, offset, reach - offset))
-        batch = _intact(data[offset - start : offset - start + size_bytes], pixels)
+    for span in _spans(entries, pixels):
+        first, last = span[0].item(), span[-1].item()
+        try:
+            data = disk.read(segment.name, first[2], last[2] + last[3] + last[4] * pixels - first[2])
+        except OSError:
+            batches += [None] * (len(entries) - len(batches))
+            break
+        batches += _batches_in(data, span, pixels, first[2])
+    if not (n_damaged := batches.count(None)):
+        return batches, 0
+    again = _batches_in(mended(disk, segment), entries, pixels)
+    batches = [batch or second for batch, second in zip(batches, again, strict=True)]
+    return batches, n_damaged - batches.count(None)
+
+
+def write(disk: Disk, name: str, batches: Sequence[Batch]) -> Segment:
+    """A new, durable segment. If its parity and index cannot be written, they wait in it."""
+    parts = [part for batch in batches for part in batch.parts()]
+    segment = Segment(name, unindexed=(entries := bytearray()), parity=(parity := Parity(parts)))
+    for batch in batches:
+        segment.grow(batch.header)
+    disk.replace(name, *parts)
+    with suppress(OSError):
+        write_parity(disk, name, parity)
+        write_index(disk, name, bytes(entries))
+        segment.unindexed = segment.parity = None
+    return segment
+
+
+def remove(disk: Disk, name: str) -> None:
+    for file in (name, index_name(name), parity_name(name)):
+        disk.remove(file)
+
+
+def _stored_parity(disk: Disk, name: str) -> bytes:
+    try:
+        return disk.read(parity_name(name))
+    except OSError:
+        return b""
+
+
+def _salvage(disk: Disk, segment: Segment) -> bytes:
+    """The file, with zeros for its bad sectors. A disk that fails as a whole, for a while, must not pass for those."""
+
+    def read(start: int, size_bytes: int) -> bytes | None:
+        try:
+            return disk.read(segment.name, start, size_bytes)
+        except FileNotFoundError:
+            raise
+        except OSError:
+            return None
+
+    def check_disk() -> None:
+        if read(0, 1) is None and read(segment.size_bytes // 2, 1) is None:
+            disk.read(segment.name, max(segment.size_bytes - 1, 0), 1)
+
+    check_disk()
+    pieces: dict[int, bytes | None] = {}
+    for start in range(0, segment.size_bytes, _SALVAGED_BYTES):
+        if (piece := read(start, _SALVAGED_BYTES)) is not None:
+            pieces[start] = piece
+        else:
+            end = min(start + _SALVAGED_BYTES, segment.size_bytes)
+            pieces |= {page: read(page, PAGE_BYTES) for page in range(start, end, PAGE_BYTES)}
+    check_disk()
+    data = b"".join(piece or read(start, PAGE_BYTES) or bytes(PAGE_BYTES) for start, piece in pieces.items())
+    check_disk()
+    return data
+
+
+def _batches_in(data: bytes, entries: Table, pixels: bool, start: int = 0) -> list[Batch | None]:
+    """`data` is the file from `start` on."""
+    view, batches = memoryview(data), list[Batch | None]()
+    for stream, sequence, offset, table_end, pixel_bytes, _, _ in entries.tolist():
+        batch = _intact(view[offset - start : offset - start + table_end + pixel_bytes * pixels], pixels)
         if batch is None or batch.header.id != (stream, sequence):
             batches.append(None)
         else:
@@ -169,38 +282,13 @@ def read_entries(disk: Disk, name: str, entries: Table, pixels: bool) -> list[Ba
     return batches
 
 
-def rewrite(
-    disk: Disk, sources: Sequence[tuple[str, Table]], name: str, pixels: bool
-) -> tuple[list[Segment], int]:
-    """Copy these entries into a new, durable segment, if any is intact. Also returns how many were damaged."""
-    found = [batch for source, entries in sources for batch in read_entries(disk, source, entries, pixels)]
-    batches = [batch for batch in found if batch]
-    if not batches:
-        return [], len(found)
-    segment, entries = (
-        Segment(name, sum(batch.header.size_bytes for batch in batches)),
-        entries_for(batches, 0),
-    )
-    segment.include(entries)
-    disk.replace(name, *(part for batch in batches for part in batch.parts()))
-    try:
-        write_index(disk, name, entries)
-    except OSError:
-        segment.unindexed = entries
-    return [segment], len(found) - len(batches)
-
-
-def remove(disk: Disk, name: str) -> None:
-    disk.remove(index_name(name))
-    disk.remove(name)
-
-
-def _reaches(entries: Table, pixels: bool) -> list[int]:
-    """For each entry, where a read that starts there should end, so that one read takes in its close neighbours."""
+def _spans(entries: Table, pixels: bool) -> list[Table]:
+    """Runs of entries that lie so close together that one read should take them in."""
+    if len(entries) < 2:
+        return [entries] * len(entries)
     ends = entries["offset"] + entries["table_end"] + entries["pixel_bytes"] * pixels
-    lasts = np.flatnonzero(np.append(entries["offset"][1:] - ends[:-1] > _SKIPPED_BYTES, True))
-    reaches: list[int] = ends[lasts[np.searchsorted(lasts, np.arange(len(entries)))]].tolist()
-    return reaches
+    cuts = (np.flatnonzero(entries["offset"][1:] - ends[:-1] > _SKIPPED_BYTES) + 1).tolist()
+    return [entries[first:end] for first, end in pairwise([0, *cuts, len(entries)])]
 
 
 def _intact(data: memoryview, pixels: bool) -> Batch | None:
@@ -213,5 +301,5 @@ def _intact(data: memoryview, pixels: bool) -> Batch | None:
     return batch if not pixels or batch.pixels_intact() else None
 
 
-def _entry(header: Header, offset: int) -> tuple[int, ...]:
-    return (*header.id, offset, header.table_end, header.pixel_bytes, header.kind, header.whole)
+def _entry(header: Header, offset: int) -> bytes:
+    return _ENTRY.pack(*header.id, offset, header.table_end, header.pixel_bytes, header.kind, header.whole)

@@ -26,7 +26,7 @@ from beamloop.storage.protocol import (
     SaveBatch,
 )
 from beamloop.storage.repair import Repair
-from beamloop.storage.scrub import ARCHIVE, TWO_COPIES, scrub
+from beamloop.storage.scrub import scrub
 from beamloop.storage.upkeep import Upkeep
 from beamloop.storage.writer import Writer
 
@@ -64,8 +64,7 @@ class Storage:
             tasks.create_task(self.peers.run())
             tasks.create_task(self._upkeep.run())
             tasks.create_task(self._repair.run())
-            pace = ARCHIVE if self._node.role == "archive" else TWO_COPIES
-            tasks.create_task(scrub(self.log, lambda: self._upkeep.archived, pace))
+            tasks.create_task(scrub(self.log))
 
     def gauges(self) -> dict[str, float]:
         return {
@@ -77,6 +76,7 @@ class Storage:
             "repaired_batches_total": self._repair.repaired_batches,
             "trimmed_bytes_total": self._upkeep.trimmed_bytes,
             "sync_s": self.log.sync_s,
+            "mended_batches_total": self.log.mended_batches,
             "damaged_batches_total": self.log.damaged_batches,
         }
 

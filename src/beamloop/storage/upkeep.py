@@ -1,4 +1,4 @@
-"""A log's chores, off the path that saves: indexes, trimming, and coming back from disk errors.
+"""A log's chores, off the path that saves: indexes and parity, trimming, and coming back from damage and disk errors.
 
 A segment is removed only after what is kept of it is durable in another. Pixels are left out only if the archive
 holds them twice. Rows, peaks and outcomes are never left out, so results can be rebuilt, and shed hits indexed,
@@ -10,6 +10,8 @@ import logging
 from collections.abc import Sequence
 from typing import NoReturn
 
+import numpy as np
+
 from beamloop.errors import Corrupt
 from beamloop.storage import segment as files
 from beamloop.storage.batchset import BatchSet
@@ -20,6 +22,7 @@ from beamloop.storage.segment import Segment
 logger = logging.getLogger(__name__)
 
 PERIOD_S = 0.5
+OPEN_PARITY_S = 5.0  # How often a segment that is slow to fill has its parity so far written down.
 PROBE_NAME = "probe"
 
 
@@ -29,9 +32,10 @@ class Upkeep:
         self._host = log.host
         self.archived = BatchSet()  # The newest word from the archive. Forgetting it only delays trimming.
         self.trimmed_bytes = 0
+        self._open_parity = ("", 0, 0.0)  # The segment, its size when last written down, and when.
 
     async def run(self) -> NoReturn:
-        chores = (self._check_disk, self._write_indexes, self._trim, self._renew_recovered, self._merge)
+        chores = (self._check_disk, self._seal, self._guard_open, self._trim, self._renew, self._merge)
         while True:
             for chore in chores:
                 try:
@@ -51,26 +55,46 @@ class Upkeep:
             await self._host.offload(disk.read, PROBE_NAME)
             log.disk_error = ""
 
-    async def _write_indexes(self) -> None:
+    async def _seal(self) -> None:
         for segment in self._closed():
+            if segment.parity:
+                await self._host.offload(files.write_parity, self._host.disk, segment.name, segment.parity)
+                segment.parity = None
             if (entries := segment.unindexed) is not None and not segment.recovered:
-                await self._host.offload(files.write_index, self._host.disk, segment.name, entries)
+                await self._host.offload(files.write_index, self._host.disk, segment.name, bytes(entries))
                 if segment.unindexed is entries:
                     segment.unindexed = None
-                    self._log.cache_index(segment, entries)
+                    self._log.cache_index(segment, np.frombuffer(entries, files.ENTRY))
+
+    async def _guard_open(self) -> None:
+        """Until then its parity is only in memory, and would end with this process."""
+        segment, now = self._log.open_segment, self._host.now()
+        name, size_bytes, since = self._open_parity
+        if segment is None or segment.parity is None:
+            return
+        if segment.name != name:
+            self._open_parity = segment.name, 0, now
+        elif segment.size_bytes > size_bytes and now >= since + OPEN_PARITY_S:
+            self._open_parity = name, segment.size_bytes, now
+            await self._host.offload(files.write_parity, self._host.disk, name, segment.parity)
 
     async def _trim(self) -> None:
         while group := to_trim(self._closed(), self.archived, self._log.space.excess_bytes):
-            await self._rewrite(group, pixels=False)
+            if not await self._rewrite(group, pixels=False):
+                return
             self.trimmed_bytes += sum(segment.pixel_bytes for segment in group)
             await self._check_disk()
+            await self._seal()
 
-    async def _renew_recovered(self) -> None:
+    async def _renew(self) -> None:
         """After a failed sync, the page cache can show a later process bytes that never reached the disk."""
         for segment in self._closed():
-            if segment.recovered and segment.size_bytes < self._log.space.free_bytes:
+            if (segment.recovered or segment.damaged) and segment.stored_bytes < self._log.space.free_bytes:
                 # An earlier try may have got as far as writing the new file.
-                renewed = BatchSet.union(other.whole for other in self._log.segments if not other.recovered)
+                sound = (other for other in self._log.segments if not (other.recovered or other.damaged))
+                renewed = BatchSet.union(
+                    other.whole for other in sound if other.whole.overlaps(segment.batches)
+                )
                 await self._rewrite([segment], pixels=True, leaving_out=renewed)
 
     async def _merge(self) -> None:
@@ -79,17 +103,20 @@ class Upkeep:
 
     async def _rewrite(
         self, old: Sequence[Segment], *, pixels: bool, leaving_out: BatchSet | None = None
-    ) -> None:
-        log, disk, sources = self._log, self._host.disk, []
+    ) -> bool:
+        """False if one of them could not be read. Nothing is removed then."""
+        log, disk, batches = self._log, self._host.disk, []
         for segment in old:
             entries = await log.entries(segment)
-            sources.append((segment.name, entries[~files.among(entries, leaving_out or BatchSet())]))
+            entries = entries[~files.among(entries, leaving_out or BatchSet())]
+            batches += await log.read_entries(segment, entries, pixels=pixels)
+        if not all(segment in log.segments for segment in old):
+            return False
         name = log.new_name(files.place_of(old[0].name))
-        new, damaged = await self._host.offload(files.rewrite, disk, sources, name, pixels)
-        log.damaged_batches += damaged
-        log.exchange(old, new)
+        log.exchange(old, [await self._host.offload(files.write, disk, name, batches)] if batches else [])
         for segment in old:
             await self._host.offload(files.remove, disk, segment.name)
+        return True
 
     def _closed(self) -> list[Segment]:
         return [segment for segment in self._log.segments if segment is not self._log.open_segment]

@@ -1,0 +1,161 @@
+"""Parity for one file, so that flipped bits and bad sectors can be mended with no other copy at hand. No I/O.
+
+The file is cut into pages, and the pages are dealt out to groups in turn. Its parity is a checksum of every page and
+the XOR of every group. The checksums say which pages are wrong, and the XOR says how. Whatever is mended must still
+pass its batch's checksums, so parity that is itself damaged can fail to help but cannot give a wrong answer.
+"""
+
+import itertools
+import math
+import struct
+import threading
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+import numpy.typing as npt
+import xxhash
+
+from beamloop.net.wire import Buffer, as_bytes
+
+PAGE_BYTES = 4096  # A disk's sector.
+PAGES_A_GROUP = 64
+MOST_GROUPS = 256
+MOST_GUESSES = 1 << 20  # For one file. Damage that needs more is left to the other copy.
+
+_START = struct.pack("<4sH2x", b"BPAR", 1)
+_HEADER = struct.Struct("<8s3Q")  # The size of what is covered comes three times, and two must agree.
+_STRIPE_BYTES = MOST_GROUPS * PAGE_BYTES
+_PAGE_BITS = 8 * PAGE_BYTES
+
+_Bytes = npt.NDArray[np.uint8]
+
+
+class Parity:
+    """Of a file that is being written. It may be used from several threads."""
+
+    def __init__(self, parts: Iterable[Buffer] = ()) -> None:
+        self._lock = threading.Lock()
+        self._size_bytes = 0
+        self._checksums: list[int] = []
+        self._groups = np.zeros(_STRIPE_BYTES, np.uint8)
+        # Bytes gather here, one page for each group, so that the GIL is given up once a stripe and not once a part.
+        self._stripe = np.empty(_STRIPE_BYTES, np.uint8)
+        self.add(parts)
+
+    def add(self, parts: Iterable[Buffer]) -> None:
+        stripe = self._stripe.data
+        with self._lock:
+            for part in map(as_bytes, parts):
+                while part:
+                    filled = self._size_bytes % _STRIPE_BYTES
+                    taken, part = part[: _STRIPE_BYTES - filled], part[_STRIPE_BYTES - filled :]
+                    stripe[filled : filled + len(taken)] = taken
+                    self._size_bytes += len(taken)
+                    if filled + len(taken) == _STRIPE_BYTES:
+                        self._checksums += _checksums_of(self._stripe)
+                        self._groups ^= self._stripe
+
+    def pack(self) -> bytes:
+        """The parity of all that has been added so far."""
+        with self._lock:
+            size_bytes = self._size_bytes
+            rest = self._stripe[: size_bytes % _STRIPE_BYTES].copy()
+            checksums = np.array(self._checksums + _checksums_of(rest), "<u8")
+            groups = self._groups[: min(_n_pages(size_bytes) * PAGE_BYTES, _STRIPE_BYTES)].copy()
+        groups[: len(rest)] ^= rest
+        header = _HEADER.pack(_START, size_bytes, size_bytes, size_bytes)
+        body = b"".join([header, checksums.data, _fold(groups, _n_groups(size_bytes)).data])
+        return body + xxhash.xxh3_64_digest(body)
+
+
+def parity_bytes(size_bytes: int) -> int:
+    """How much room the parity of a file of this size takes."""
+    return _HEADER.size + 8 * _n_pages(size_bytes) + PAGE_BYTES * _n_groups(size_bytes) + 8
+
+
+def covers(parity: bytes, size_bytes: int) -> bool:
+    """Whether it is undamaged, and for a file of this size."""
+    header = _HEADER.pack(_START, size_bytes, size_bytes, size_bytes)
+    return parity.startswith(header) and xxhash.xxh3_64_digest(memoryview(parity)[:-8]) == parity[-8:]
+
+
+def mend(data: bytes, parity: bytes) -> bytes:
+    """`data` with what the parity can put right put right. What was appended after the parity is kept as it is."""
+    size_bytes = sorted(_HEADER.unpack_from(parity.ljust(_HEADER.size))[1:])[1]
+    if len(parity) != parity_bytes(size_bytes):
+        return data
+    covered = np.frombuffer(data.ljust(size_bytes, b"\0"), np.uint8, size_bytes)
+    expected = np.frombuffer(parity, "<u8", _n_pages(size_bytes), _HEADER.size)
+    wrong = np.flatnonzero(np.bitwise_count(expected ^ np.array(_checksums_of(covered), np.uint64)) > 2)
+    if not len(wrong):
+        return data.ljust(size_bytes, b"\0")
+    pages = np.pad(covered, (0, -size_bytes % PAGE_BYTES)).reshape(-1, PAGE_BYTES)
+    n_groups = _n_groups(size_bytes)
+    stored = np.frombuffer(parity, np.uint8, n_groups * PAGE_BYTES, _HEADER.size + expected.nbytes)
+    errors = (stored ^ _fold(pages.ravel(), n_groups)).reshape(n_groups, PAGE_BYTES)
+    allowance = iter(range(MOST_GUESSES))
+    groups = [wrong[wrong % n_groups == group] for group in np.unique(wrong % n_groups)]
+    for places in sorted(groups, key=len):
+        suspects = [(pages[place], int(expected[place])) for place in places]
+        _mend_group(suspects, errors[places[0] % n_groups], allowance)
+    return b"".join([pages.ravel()[:size_bytes].data, memoryview(data)[size_bytes:]])
+
+
+def _mend_group(wrong: list[tuple[_Bytes, int]], errors: _Bytes, allowance: Iterator[int]) -> None:
+    """`errors` is the XOR of what is wrong with these pages. Each page that is mended leaves less to guess at."""
+    effort = 0
+    while wrong and effort <= 4:
+        left = []
+        for page, checksum in wrong:
+            if (right := _guess(page, checksum, errors, effort, allowance)) is None:
+                left.append((page, checksum))
+            else:
+                errors ^= page ^ right
+                page[:] = right
+        effort, wrong = 0 if len(left) < len(wrong) else effort + 1, left
+
+
+def _guess(
+    page: _Bytes, checksum: int, errors: _Bytes, effort: int, allowance: Iterator[int]
+) -> _Bytes | None:
+    """Effort 0 lays all errors on this page, 1 to 3 lay that many of their bits on it, and 4 tries every single bit."""
+    guess = page ^ errors if effort == 0 else page.copy()
+    bits = np.flatnonzero(np.unpackbits(errors, bitorder="little")).tolist() if 0 < effort < 4 else []
+    if math.comb(len(bits), effort) > _PAGE_BITS:
+        return None
+    view = guess.data
+    choices = itertools.combinations(bits, effort) if effort < 4 else zip(range(_PAGE_BITS))
+    for flips, _ in zip(choices, allowance, strict=False):
+        for bit in flips:
+            view[bit >> 3] ^= 1 << (bit & 7)
+        # The stored checksum may have flipped bits of its own.
+        if (xxhash.xxh3_64_intdigest(view) ^ checksum).bit_count() <= 2:
+            return guess
+        for bit in flips:
+            view[bit >> 3] ^= 1 << (bit & 7)
+    return None
+
+
+def _n_pages(size_bytes: int) -> int:
+    return -(-size_bytes // PAGE_BYTES)
+
+
+def _n_groups(size_bytes: int) -> int:
+    """A power of two, so that the groups of a small file are those of a large one, joined."""
+    return min(1 << (max(_n_pages(size_bytes) - 1, 0) // PAGES_A_GROUP).bit_length(), MOST_GROUPS)
+
+
+def _checksums_of(data: _Bytes) -> list[int]:
+    """The last page is filled up with zeros."""
+    view = as_bytes(data)
+    pages: list[Buffer] = [view[at : at + PAGE_BYTES] for at in range(0, len(view), PAGE_BYTES)]
+    pages[-1:] = [bytes(page).ljust(PAGE_BYTES, b"\0") for page in pages[-1:]]
+    return list(map(xxhash.xxh3_64_intdigest, pages))
+
+
+def _fold(data: _Bytes, n_groups: int) -> _Bytes:
+    width = n_groups * PAGE_BYTES
+    rows, rest = np.split(data, [len(data) // width * width])
+    folded: _Bytes = np.bitwise_xor.reduce(rows.reshape(-1, width), axis=0)
+    folded[: len(rest)] ^= rest
+    return folded
