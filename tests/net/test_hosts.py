@@ -10,7 +10,7 @@ import pytest
 import uvloop
 
 from beamloop.errors import InputError, Refused, Unreachable
-from beamloop.net import lending
+from beamloop.net import pumps
 from beamloop.net.calls import Caller, Done, Router, expect, session
 from beamloop.net.credentials import make_credentials
 from beamloop.net.real import RealHost
@@ -121,8 +121,16 @@ def test_large_buffers_that_the_sender_drops_at_once_reach_a_slow_reader_whole(
     run, monkeypatch, lending_fails
 ):
     if lending_fails:
-        pump = lending._pump
-        monkeypatch.setattr(lending, "_pump", lambda span, *ends: pump(span - [0, 12345], *ends))
+        send = pumps.send
+
+        def give_up_halfway(spans, pipe, sock):
+            if pipe == pumps.NO_PIPE:
+                return send(spans, pipe, sock)
+            part = spans[:3] - [[0, 0], [0, 0], [0, 12345]]
+            spans[:2, 1], spans[2] = 0, (part[2].sum(), 12345)
+            return not send(part, pipe, sock)
+
+        monkeypatch.setattr(pumps, "send", give_up_halfway)
     if run.kind == "tls":
         pytest.skip("frames never cross the link")
     sizes = [(1 << 20) + 3, 9 << 20, 5, 1 << 20, *[2 << 20] * 12]

@@ -84,5 +84,5 @@ class Host(Protocol):
 
         With `digest`, each connection gets a thread that reads a packet into a reused buffer and calls `digest` while
         the bytes are still in its cache. The handler receives what `digest` returns, which must not point into
-        that buffer.
+        that buffer. Its answers must be small: a peer that leaves a socket's worth unread is disconnected.
         """

@@ -20,9 +20,8 @@ from beamloop.net.credentials import Credentials
 from beamloop.net.disk import FolderDisk
 from beamloop.net.host import Connection, Digest, Disk, Handler
 from beamloop.net.ranks import Rank, Restricted
-from beamloop.net.sockets import is_loopback, listening_socket, tune
+from beamloop.net.sockets import is_loopback, listening_socket, tune, tune_for_frames
 from beamloop.net.stream import StreamConnection
-from beamloop.net.threaded import ThreadedConnection, tune_for_frames
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -72,8 +71,9 @@ class RealHost:
     async def connect(self, address: str, *, threaded: bool = False) -> Connection:
         loop, target = asyncio.get_running_loop(), split_address(self.route(address))
         tls = self.credentials.dialling_tls if self.credentials and address in self._far else None
-        # Only lanes need it, and it takes a while to import.
-        lending = await self.offload(import_module, "beamloop.net.lending") if threaded else None
+        kind = StreamConnection
+        if threaded and not tls:  # Only lanes need it, and it takes a while to import.
+            kind = (await self.offload(import_module, "beamloop.net.sending")).SendingConnection
         try:
             # Whatever serves the connection takes a duplicate, so this descriptor is closed on every path.
             with socket.socket() as sock:
@@ -83,10 +83,8 @@ class RealHost:
                 async with asyncio.timeout(CONNECT_TIMEOUT_S):
                     await loop.sock_connect(sock, target)
                     await handshake.introduce(sock, self.credentials, address, tls is not None)
-                    if lending and not tls:
-                        return ThreadedConnection(sock.dup(), address, lender=lending.Lender())
                     _, connection = await loop.create_connection(
-                        lambda: StreamConnection(address),
+                        lambda: kind(address),
                         sock=sock.dup(),
                         ssl=tls,
                         server_hostname="" if tls else None,
@@ -109,6 +107,7 @@ class RealHost:
                 )
             if digest is not None:
                 tune_for_frames(listener)
+                await self.offload(import_module, "beamloop.net.digesting")  # It takes a while.
             accepting = asyncio.create_task(self._accept(listener, handler, digest))
             accepting.add_done_callback(_report_bug)
             try:
@@ -147,7 +146,9 @@ class RealHost:
         least = Rank.WORKER if digest is None else Rank.HUTCH
         wants_tls, rank = await handshake.admit(sock, self.credentials, least)
         if digest is not None:
-            return ThreadedConnection(sock.dup(), peer, digest)
+            from beamloop.net.digesting import DigestingConnection
+
+            return DigestingConnection(sock.dup(), peer, digest)
         tls = self.credentials.listening_tls if self.credentials and wants_tls else None
         connection = StreamConnection(peer)
         await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, sock.dup(), ssl=tls)

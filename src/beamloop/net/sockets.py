@@ -1,4 +1,4 @@
-"""Listening sockets."""
+"""Listening sockets, and the options of connections."""
 
 import errno
 import ipaddress
@@ -6,6 +6,8 @@ import socket
 
 from beamloop.errors import InputError
 from beamloop.model.addresses import split_address
+
+FRAME_BUFFER_BYTES = 2 << 20
 
 
 def is_loopback(sock: socket.socket) -> bool:
@@ -34,3 +36,11 @@ def tune(sock: socket.socket) -> None:
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     for option, value in ((socket.TCP_KEEPIDLE, 10), (socket.TCP_KEEPINTVL, 5), (socket.TCP_KEEPCNT, 4)):
         sock.setsockopt(socket.IPPROTO_TCP, option, value)
+
+
+def tune_for_frames(sock: socket.socket) -> None:
+    """Call it before connecting or accepting: a connection that began under BBR is paced for ever."""
+    # These connections stay inside the hutch, where pacing only costs time. Reno is always permitted.
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    for option in (socket.SO_SNDBUF, socket.SO_RCVBUF):
+        sock.setsockopt(socket.SOL_SOCKET, option, FRAME_BUFFER_BYTES)

@@ -19,7 +19,8 @@ MAX_UNSENT_BYTES = 512 << 20
 
 # Magic, version, call number, body length, payload length, then XXH3 of all those, the body and the payload.
 _FIELDS = struct.Struct("<2sHIII")
-HEADER_BYTES = _FIELDS.size + 8
+FIELD_BYTES = _FIELDS.size
+HEADER_BYTES = FIELD_BYTES + 8
 _MAGIC = b"BL"
 
 Buffer: TypeAlias = Any
@@ -84,12 +85,14 @@ def bytes_after(header: Buffer) -> int:
     return int(body_bytes + -body_bytes % 8 + payload_bytes)
 
 
-def decode(header: Buffer, rest: memoryview) -> Packet:
-    """The payload points into `rest`."""
+def decode(header: Buffer, rest: memoryview, checksum: int | None = None) -> Packet:
+    """The payload points into `rest`. `checksum` is of what came, if it was taken on the way in."""
     _, _, call, body_bytes, _ = _FIELDS.unpack_from(header)
-    checksum = xxhash.xxh3_64(header[: _FIELDS.size])
-    checksum.update(rest)
-    if checksum.digest() != header[_FIELDS.size : HEADER_BYTES]:
+    if checksum is None:
+        running = xxhash.xxh3_64(header[:FIELD_BYTES])
+        running.update(rest)
+        checksum = running.intdigest()
+    if checksum != int.from_bytes(header[FIELD_BYTES:HEADER_BYTES]):
         raise Corrupt("A packet failed its checksum.")
     try:
         name, fields = _ENVELOPE.decode(rest[:body_bytes])

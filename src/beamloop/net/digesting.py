@@ -1,0 +1,77 @@
+"""A `Connection` that receives gigabytes a second, and digests them on a thread of its own.
+
+What it sends is small, and goes straight into the socket. A peer that lets the socket fill up is disconnected.
+"""
+
+import asyncio
+import logging
+import socket
+import threading
+from contextlib import suppress
+
+import numpy as np
+
+from beamloop.errors import BeamloopError
+from beamloop.net import pumps, wire
+from beamloop.net.host import Digest
+from beamloop.net.inbox import Inbox
+
+log = logging.getLogger(__name__)
+
+MAX_WAITING_PACKETS = 256  # Beyond this, the socket is not read.
+
+
+class DigestingConnection:
+    def __init__(self, sock: socket.socket, peer: str, digest: Digest) -> None:
+        sock.setblocking(True)
+        self._socket, self._peer, self._digest = sock, peer, digest
+        self._loop = asyncio.get_running_loop()
+        self._inbox = Inbox()
+        self._room = threading.Semaphore(MAX_WAITING_PACKETS)
+        threading.Thread(target=self._read, name=f"read {peer}", daemon=True).start()
+
+    def send(self, message: wire.Message, *payload: wire.Buffer, call: int = 0) -> None:
+        data = b"".join(wire.encode(message, payload, call))
+        with suppress(OSError):
+            if self._socket.send(data, socket.MSG_DONTWAIT) == len(data):
+                return
+        self.close()
+
+    async def drain(self) -> None:
+        self._inbox.check_open()
+
+    async def receive(self) -> wire.Packet:
+        packet = await self._inbox.get()
+        self._room.release()
+        return packet
+
+    def close(self) -> None:
+        self._inbox.end(f"The connection to {self._peer} is closed.")
+        with suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
+        self._room.release()
+
+    def _read(self) -> None:
+        with suppress(RuntimeError):  # The loop has ended.
+            try:
+                self._read_packets()
+            except BeamloopError as error:
+                log.warning("%s: %s", self._peer, error)
+            finally:
+                self._loop.call_soon_threadsafe(self.close)
+                self._loop.call_soon_threadsafe(self._socket.close)
+
+    def _read_packets(self) -> None:
+        header, reused = np.empty(wire.HEADER_BYTES, np.uint8), np.empty(0, np.uint8)
+        fields, descriptor = header[: wire.FIELD_BYTES], self._socket.fileno()
+        while self._room.acquire() and not self._inbox.ended:
+            if not pumps.receive(descriptor, fields[:0], header)[0]:
+                return
+            size = wire.bytes_after(header)
+            if size > len(reused):
+                reused = np.empty(size, np.uint8)
+            whole, checksum = pumps.receive(descriptor, fields, reused[:size])
+            if not whole:
+                return
+            packet = wire.decode(header.data, reused[:size].data, checksum)
+            self._loop.call_soon_threadsafe(self._inbox.put, self._digest(packet))

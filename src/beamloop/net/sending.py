@@ -1,0 +1,106 @@
+"""A `Connection` that sends gigabytes a second, from a thread of its own. The event loop reads the answers.
+
+Large packets are not copied: their pages are lent to the socket. The kernel reads them after the call has returned, so
+each is kept alive until it must have left the sockets. One that its owner changes before then fails its checksum, like
+one that is changed while it is queued.
+"""
+
+import asyncio
+import fcntl
+import os
+import queue
+import socket
+import threading
+from collections import deque
+from contextlib import closing, suppress
+
+from beamloop.net import pumps, wire
+from beamloop.net.sockets import FRAME_BUFFER_BYTES
+from beamloop.net.stream import StreamConnection
+
+# The queue is short, so that a frame that has been sent is soon reduced, and one that has not can still go elsewhere.
+_DRAINED_BYTES = 2 << 20
+_LEND_FROM_BYTES = 1 << 20
+# Linux doubles the size that it is asked for, at each end, and may go a little beyond it.
+_IN_FLIGHT_BYTES = 5 * FRAME_BUFFER_BYTES
+_PIPE_BYTES = 1 << 20  # The most that Linux allows by default.
+_LINGER_S = 1.0
+
+
+class SendingConnection(StreamConnection):
+    def __init__(self, peer: str) -> None:
+        super().__init__(peer)
+        self._loop = asyncio.get_running_loop()
+        self._outbox: queue.SimpleQueue[tuple[wire.Message, tuple[wire.Buffer, ...], int, int] | None] = (
+            queue.SimpleQueue()
+        )
+        self._unsent_bytes = 0
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._socket = socket.socket(fileno=os.dup(transport.get_extra_info("socket").fileno()))
+        threading.Thread(target=self._write, name=f"write {self._peer}", daemon=True).start()
+
+    def send(self, message: wire.Message, *payload: wire.Buffer, call: int = 0) -> None:
+        if self._unsent_bytes > wire.MAX_UNSENT_BYTES:
+            self.close()
+        if not self._inbox.ended:
+            size = wire.HEADER_BYTES + sum(memoryview(part).nbytes for part in payload)
+            self._count_unsent(size)
+            self._outbox.put((message, payload, call, size))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self._outbox.put(None)
+        self._loop.call_later(_LINGER_S, self._shut_down)
+
+    def _count_unsent(self, size_bytes: int) -> None:
+        self._unsent_bytes += size_bytes
+        if self._unsent_bytes > _DRAINED_BYTES and not self._inbox.ended:
+            self.pause_writing()
+        else:
+            self.resume_writing()
+
+    def _shut_down(self) -> None:
+        with suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)
+
+    def _write(self) -> None:
+        with suppress(RuntimeError), closing(_Lender(self._socket)) as lender:  # The loop may have ended.
+            try:
+                while (item := self._outbox.get()) and lender.send(wire.encode(*item[:3])):
+                    self._loop.call_soon_threadsafe(self._count_unsent, -item[3])
+            finally:
+                self._shut_down()
+                self._loop.call_soon_threadsafe(self._socket.close)
+
+
+class _Lender:
+    """After a failure it only copies: some containers forbid lending."""
+
+    def __init__(self, sock: socket.socket) -> None:
+        self._socket = sock
+        self._lent: deque[tuple[int, list[memoryview]]] = deque()  # With the count of bytes sent by its end.
+        self._sent_bytes = 0
+        self._pipe = os.pipe()
+        with suppress(PermissionError):  # A user with many large pipes gets small ones.
+            fcntl.fcntl(self._pipe[1], fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
+
+    def send(self, pieces: list[memoryview]) -> bool:
+        """False if the connection is broken."""
+        spans, size_bytes, sent = pumps.spans_of(pieces), sum(map(len, pieces)), False
+        self._sent_bytes += size_bytes
+        if size_bytes >= _LEND_FROM_BYTES and self._pipe != pumps.NO_PIPE:
+            self._lent.append((self._sent_bytes, pieces))
+            if not (sent := pumps.send(spans, self._pipe, self._socket.fileno())):
+                self.close()
+        sent = sent or pumps.send(spans, pumps.NO_PIPE, self._socket.fileno())
+        while self._lent and self._sent_bytes - self._lent[0][0] > _IN_FLIGHT_BYTES:
+            self._lent.popleft()
+        return sent
+
+    def close(self) -> None:
+        if self._pipe != pumps.NO_PIPE:
+            for end in self._pipe:
+                os.close(end)
+        self._pipe = pumps.NO_PIPE
