@@ -26,7 +26,7 @@ from beamloop.sim.scenario import Scenario
 StoreKind = Literal["sqlite", "etcd"]
 
 _SECRETS_FILE = "simulator.msgpack"
-_PIXELS_S_A_THREAD = 0.3e9
+_PIXELS_S_A_THREAD = 0.08e9  # Of small frames that are mostly hits, on a slow core, with room for a backlog.
 
 
 class Secrets(msgspec.Struct, frozen=True):
