@@ -89,6 +89,10 @@ class Book:
         return dict(zip(_FIELDS, self._totals.tolist(), strict=True))
 
     @property
+    def included(self) -> int:
+        return int(self._totals[_FIELDS.index("included")])
+
+    @property
     def missing(self) -> int:
         """Frames not included, in slices that have expired as a whole."""
         young = self.slices[self.expired_slices :]

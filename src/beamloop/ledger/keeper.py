@@ -6,13 +6,16 @@ in memory, and when it cannot be read, `Corrupt` ends this ledger's state and th
 
 import asyncio
 import logging
+from collections.abc import Callable
 from typing import NoReturn
 
 from beamloop.errors import Corrupt
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.floor import Progress
+from beamloop.ledger.lending import Lending
 from beamloop.ledger.pages import MAX_CLEAN_BYTES, SAVE_AT_BYTES
 from beamloop.ledger.shelf import Checkpoint, Shelf
+from beamloop.net.calls import Router
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
@@ -26,18 +29,30 @@ LOOK_EVERY_S = 0.1
 PAGES_A_LOAD = 16
 
 
+class Overtaken(Exception):
+    """Another ledger's checkpoint is far ahead of what this one has counted so far."""
+
+
 class Keeper:
-    def __init__(self, host: Host, shelf: Shelf, accounts: Accounts) -> None:
+    def __init__(self, host: Host, shelf: Shelf, lending: Lending, accounts: Accounts) -> None:
         self.trouble = ""
         self._host = host
         self._copying_s = 0.0
         self._shelf = shelf
+        self._lending = lending
+        self._borrowed = False
         self._accounts = accounts
         self._pages = accounts.tally.pages
+
+    def register(self, router: Router) -> None:
+        self._lending.register(router, self._shelf)
 
     async def restore(self, edge_log: LogClient) -> None:
         try:
             checkpoint = await self._host.offload(self._shelf.restore)
+            if leader := await self._lending.leader(self._shelf.meaning, self._shelf.contents.frames):
+                self._borrowed = await self._lending.borrow(leader, self._shelf)
+                checkpoint = await self._host.offload(self._shelf.restore)
         except OSError as error:
             log.warning("starting without a checkpoint: %s", error)
             return
@@ -47,9 +62,10 @@ class Keeper:
             self._accounts.restore(checkpoint.progress, checkpoint.books)
         await self._host.offload(self._shelf.tidy)
 
-    async def run(self) -> None:
+    async def run(self, ready: Callable[[], bool]) -> None:
+        """Until the ledger is `ready`, this may end with `Overtaken`. No save is under way then."""
         async with asyncio.TaskGroup() as tasks:
-            for work in (self._keep_loading(), self._keep_saving(), self._keep_evicting()):
+            for work in (self._keep_loading(), self._keep_saving(ready), self._keep_evicting()):
                 tasks.create_task(work)
 
     async def _keep_loading(self) -> NoReturn:
@@ -70,12 +86,21 @@ class Keeper:
                 self._pages.evict()
                 evicted_at = self._host.now()
 
-    async def _keep_saving(self) -> NoReturn:
+    async def _keep_saving(self, ready: Callable[[], bool]) -> NoReturn:
+        if self._borrowed:
+            await self._host.offload(self._shelf.sync)
         while True:
             due_at = self._host.now() + max(CHECKPOINT_EVERY_S, self._copying_s / MOST_TIME_COPYING)
             while self._host.now() < due_at and (self.trouble or self._pages.unsaved_bytes < SAVE_AT_BYTES):
                 await asyncio.sleep(LOOK_EVERY_S)
             await self._save()
+            shelf = self._shelf
+            if (
+                not ready()
+                and await self._lending.leader(shelf.meaning, shelf.contents.frames)
+                and not ready()
+            ):
+                raise Overtaken
 
     async def _save(self) -> None:
         accounts = self._accounts
@@ -83,11 +108,12 @@ class Keeper:
         changed, accounts.unsaved, began = accounts.unsaved, set(), self._host.now()
         progress = Progress(accounts.reports.accepted - accounts.tally.unfolded(), accounts.tally.expired)
         books = {n: (accounts.tally.books[n].saved(), accounts.judge.saved(n)) for n in sorted(changed)}
+        frames = sum(book.included for book in accounts.tally.books)
         self._copying_s = min(self._host.now() - began, 60 * MOST_TIME_COPYING)
         stamp = f"{self._host.random.getrandbits(64):016x}"
         try:
             await self._host.offload(
-                self._shelf.save, stamp, Checkpoint(progress, books), self._pages.begin_saving()
+                self._shelf.save, stamp, Checkpoint(progress, books, frames), self._pages.begin_saving()
             )
         except OSError as error:
             self.trouble = f"disk: checkpoints cannot be written ({error}), so memory grows. Check the disk."

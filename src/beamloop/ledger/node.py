@@ -1,7 +1,7 @@
 """The `ledger` role. Every ledger folds every record; the one that holds the lease also publishes and schedules.
 
 A ledger asks for the lease only once it has read all that the edge nodes hold, and gives it up when another ledger
-is fitter. One whose checkpoint proves wrong starts again from the logs.
+is fitter. One whose checkpoint proves wrong starts again, from another ledger's or from the logs.
 """
 
 import asyncio
@@ -24,7 +24,8 @@ from beamloop.ledger.backlog import Backlog
 from beamloop.ledger.desk import Desk
 from beamloop.ledger.expiry import keep_expiring
 from beamloop.ledger.floor import PROGRESS_KEY, Floor
-from beamloop.ledger.keeper import Keeper
+from beamloop.ledger.keeper import Keeper, Overtaken
+from beamloop.ledger.lending import Lending
 from beamloop.ledger.losses import watch_for_losses
 from beamloop.ledger.peaks import PeakSource
 from beamloop.ledger.reading import Reader, reader_for
@@ -59,17 +60,24 @@ async def run(
     reader = reader_for(cluster, geometry, cell)
     await host.offload(_warm_up, reader)
     shelf, floor = Shelf(host.disk, reader.meaning), Floor()
+    lending = Lending(host, _others(cluster, node), cluster.detector.rate_hz)
     with (
         closing(open_store(host, cluster)) as store,
         closing(LogClient(host, cluster.nodes("edge"))) as edges,
     ):
         while True:
             try:
-                await Ledger(host, cluster, node, reader, store, edges, shelf, floor).run()
+                await Ledger(host, cluster, node, reader, store, edges, shelf, lending, floor).run()
+            except* Overtaken:
+                shelf = Shelf(host.disk, reader.meaning)
             except* Corrupt as errors:
-                log.error("counting again from the edge logs, without the checkpoint: %r", errors.exceptions)
+                log.error("starting again without the checkpoint: %r", errors.exceptions)
                 # A save may still be under way in its thread, so the old shelf is not used again.
                 shelf = Shelf(host.disk, reader.meaning, restorable=False)
+
+
+def _others(cluster: Cluster, node: Node) -> list[str]:
+    return [other.address for other in cluster.nodes("ledger") if other != node]
 
 
 def _warm_up(reader: Reader) -> None:
@@ -96,6 +104,7 @@ class Ledger:
         store: Store,
         edge_log: LogClient,
         shelf: Shelf,
+        lending: Lending,
         floor: Floor,
     ) -> None:
         self._host = host
@@ -106,10 +115,9 @@ class Ledger:
         peaks = PeakSource(edge_log, reader.geometry)
         self._accounts = accounts = Accounts(host, cluster, reader, peaks)
         self._survey = Survey(host, cluster.nodes("edge"), accounts)
-        self._keeper = Keeper(host, shelf, accounts)
+        self._keeper = Keeper(host, shelf, lending, accounts)
         self._dispatcher = Dispatcher(host, accounts.judge.review, Backlog(accounts.tally, peaks, edge_log))
-        others = [other.address for other in cluster.nodes("ledger") if other != node]
-        self._rivals = Rivals(host, others, len(cluster.nodes("edge")), floor, self._fitness)
+        self._rivals = Rivals(host, _others(cluster, node), len(cluster.nodes("edge")), floor, self._fitness)
         self._tenure = tenure = Tenure(
             host, store, node.address, accounts, floor, self._rivals, self._dispatcher
         )
@@ -120,6 +128,7 @@ class Ledger:
         host, accounts, router = self._host, self._accounts, Router()
         answer_health(router, self._health)
         self._desk.register(router)
+        self._keeper.register(router)
         self._rivals.register(router)
         router.session(OfferSlots, self._dispatcher.serve)
         async with AsyncExitStack() as stack:
@@ -132,7 +141,7 @@ class Ledger:
                 accounts.map.follow(host, self._store, accounts.chart),
                 watch_for_losses(accounts, self._edge_log, self._survey),
                 keep_expiring(accounts, self._edge_log, lambda: self._tenure.active),
-                self._keeper.run(),
+                self._keeper.run(lambda: self._ready),
                 self._keep_folding(),
                 self._keep_hearing_published(),
                 self._keep_vouching(),

@@ -2,9 +2,11 @@
 
 A checkpoint is a manifest, one file for each book, and packs of pages. Files are written once, under new names, and
 the manifest last, so a crash leaves the old checkpoint or the new one. All of it can be recomputed from the edge logs:
-anything unreadable raises `Corrupt`, and is never repaired.
+anything unreadable raises `Corrupt`, and is never repaired. Since no name is used twice, the files are just as good on
+another ledger's disk.
 """
 
+import re
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import NamedTuple, TypeVar
@@ -26,12 +28,22 @@ T = TypeVar("T")
 
 MANIFEST = "manifest.ledger"
 _SUFFIX = ".ledger"
+FILE_NAME = re.compile(r"(pages|book-\d+)-[0-9a-f]+\.ledger")
 _MAGIC = b"BLDG\x02\0\0\0"  # The fifth byte is the format's version.
 
 
 class Checkpoint(NamedTuple):
     progress: Progress  # `counted` holds the batches that are wholly in these books.
     books: dict[int, tuple[SavedBook, bytes]]  # With what the judge knows of each.
+    frames: int  # Included in all epochs.
+
+
+class Contents(NamedTuple):
+    """One whole checkpoint on the disk."""
+
+    frames: int
+    manifest: bytes
+    files: list[str]
 
 
 class _Extent(NamedTuple):
@@ -44,6 +56,7 @@ class _Manifest(msgspec.Struct):
     meaning: str
     progress: Progress
     book_files: list[str]
+    frames: int
 
 
 class _BookFile(msgspec.Struct):
@@ -55,9 +68,12 @@ class _BookFile(msgspec.Struct):
 class Shelf:
     def __init__(self, disk: Disk, meaning: str, *, restorable: bool = True) -> None:
         """`meaning` stands for all settings that entries depend on. A checkpoint made under others is of no use."""
-        self._disk = disk
-        self._meaning = meaning
+        self.disk = disk
+        self.meaning = meaning
+        self.contents = Contents(0, b"", [])
+        self.readers = 0  # While there are any, no file is removed. Raise it before looking at `contents`.
         self._restorable = restorable
+        self._superseded: set[str] = set()
         self._book_files: dict[int, str] = {}
         self._extents: dict[int, dict[int, _Extent]] = {}
 
@@ -66,12 +82,13 @@ class Shelf:
 
     def restore(self) -> Checkpoint | None:
         if not self._restorable:
-            self._disk.remove(MANIFEST)
-        sizes = self._disk.sizes()
+            self.disk.remove(MANIFEST)
+            self._restorable = True
+        sizes = self.disk.sizes()
         if MANIFEST not in sizes:
             return None
         manifest = self._decode(MANIFEST, _Manifest)
-        if manifest.meaning != self._meaning:
+        if manifest.meaning != self.meaning:
             raise Corrupt("it was made with another geometry, frame rate or screening")
         files = [self._decode(name, _BookFile) for name in manifest.book_files]
         for pack, offset, size in (extent for file in files for extent in file.pages.values()):
@@ -79,7 +96,9 @@ class Shelf:
                 raise Corrupt(f"{pack} is missing or cut short")
         self._book_files = dict(enumerate(manifest.book_files))
         self._extents = {epoch: file.pages for epoch, file in enumerate(files)}
-        return Checkpoint(manifest.progress, {n: (file.book, file.judged) for n, file in enumerate(files)})
+        self.contents = Contents(manifest.frames, _seal(msgspec.msgpack.encode(manifest)), self._files())
+        books = {n: (file.book, file.judged) for n, file in enumerate(files)}
+        return Checkpoint(manifest.progress, books, manifest.frames)
 
     def load(self, keys: Iterable[Key]) -> list[tuple[Key, Table]]:
         pages = []
@@ -99,34 +118,45 @@ class Shelf:
             extents[epoch][number] = _Extent(pack, offset, len(sealed[-1]))
             offset += len(sealed[-1])
         book_files = self._book_files | {epoch: f"book-{epoch}-{stamp}{_SUFFIX}" for epoch in extents}
-        manifest = _Manifest(self._meaning, checkpoint.progress, [book_files[n] for n in sorted(book_files)])
+        names = [book_files[n] for n in sorted(book_files)]
+        manifest = _seal(
+            msgspec.msgpack.encode(_Manifest(self.meaning, checkpoint.progress, names, checkpoint.frames))
+        )
         if sealed:
-            self._disk.replace(pack, *sealed)
+            self.disk.replace(pack, *sealed)
         for epoch, (book, judged) in checkpoint.books.items():
             content = msgspec.msgpack.encode(_BookFile(book, judged, extents[epoch]))
-            self._disk.replace(book_files[epoch], _seal(content))
-        self._disk.replace(MANIFEST, _seal(msgspec.msgpack.encode(manifest)))
+            self.disk.replace(book_files[epoch], _seal(content))
+        self.disk.replace(MANIFEST, manifest)
         superseded = {self._book_files[epoch] for epoch in extents if epoch in self._book_files}
         superseded |= {old.pack for epoch in extents for old in self._extents.get(epoch, {}).values()}
         self._book_files = book_files
         self._extents |= extents
+        self.contents = Contents(checkpoint.frames, manifest, self._files())
+        self._superseded |= superseded.difference(self.contents.files)
         with suppress(OSError):
-            for name in sorted(superseded - self._used()):
-                self._disk.remove(name)
+            while self._superseded and not self.readers:
+                self.disk.remove(min(self._superseded))
+                self._superseded.remove(min(self._superseded))
+
+    def sync(self) -> None:
+        with suppress(OSError):
+            for name in self.contents.files:
+                self.disk.sync(name)
 
     def tidy(self) -> None:
         """Remove what checkpoints that did not finish have left behind."""
         with suppress(OSError, Corrupt):
             # A manifest whose sync failed may be on the disk all the same, and then its files are needed.
-            on_disk = self._decode(MANIFEST, _Manifest).book_files if MANIFEST in self._disk.sizes() else []
-            if on_disk == [self._book_files[n] for n in sorted(self._book_files)]:
-                for name in sorted(self._disk.sizes().keys() - self._used()):
+            on_disk = self._decode(MANIFEST, _Manifest).book_files if MANIFEST in self.disk.sizes() else []
+            if on_disk == [self._book_files[n] for n in sorted(self._book_files)] and not self.readers:
+                for name in sorted(self.disk.sizes().keys() - {MANIFEST, *self.contents.files}):
                     if name.endswith(_SUFFIX):
-                        self._disk.remove(name)
+                        self.disk.remove(name)
 
-    def _used(self) -> set[str]:
+    def _files(self) -> list[str]:
         packs = {extent.pack for pages in self._extents.values() for extent in pages.values()}
-        return {MANIFEST, *self._book_files.values(), *packs}
+        return [*self._book_files.values(), *sorted(packs)]
 
     def _decode(self, name: str, kind: type[T]) -> T:
         try:
@@ -136,7 +166,7 @@ class Shelf:
 
     def _read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         try:
-            sealed = self._disk.read(name, offset, size)
+            sealed = self.disk.read(name, offset, size)
         except OSError as error:
             raise Corrupt(f"{name} cannot be read: {error}") from None
         if sealed[:8] != _MAGIC or sealed[8:16] != xxhash.xxh3_64_digest(sealed[16:]):
