@@ -24,8 +24,8 @@ from beamloop.sim.link import LinkState
 class Rig(Supervisor):
     """`addresses` gives the link its ports: pass the iterator that the cluster's own came from.
 
-    `substitutes` is "module:function". Each process calls `function(host, cluster, node)`, and passes the
-    dictionary that it returns to its role as keyword arguments.
+    `substitutes` is "module:function". Each worker calls `function(host, cluster, node)`, and passes the
+    dictionary that it returns to its role as keyword arguments. Other roles must not pay for its imports.
     """
 
     def __init__(
@@ -65,7 +65,7 @@ class Rig(Supervisor):
         return self
 
     def command(self, node: Node) -> list[str]:
-        return [*self._command(node.name), self._substitutes]
+        return [*self._command(node.name), self._substitutes if node.role == "worker" else ""]
 
     def set_conditions(self, name: str, **changes: Any) -> None:
         self.conditions[name] = replace(self.conditions[name], **changes)
