@@ -1,7 +1,10 @@
 """etcd as a store node's database: commits are transactions, and one watch feeds the node's table.
 
 Every commit also rewrites one key, the tip. A read asks the quorum for the tip's revision, and waits until the table
-has reached it. A node that has been without a quorum for `DOUBT_S` cannot know which disks the next one is made of.
+has reached it. The tip also counts the commits, so a watch that repeats or skips one, as some releases of etcd do, is
+given up and the table loaded again.
+
+A node that has been without a quorum for `DOUBT_S` cannot know which disks the next one is made of.
 """
 
 import asyncio
@@ -142,9 +145,15 @@ class EtcdDatabase:
             revision = max((pair.mod_revision for pair in loaded.kvs), default=0)
             self._loaded = True
             self._apply(gone | {pair.key: pair.value for pair in loaded.kvs}, revision)
+            tip = self._key(_TIP)
+            commits = sum(pair.version for pair in loaded.kvs if pair.key == tip)
             onwards = self._whole | {"start_revision": loaded.header.revision + 1}
             async with aclosing(self._gateway.watch(onwards)) as watch:
                 async for events in watch:
+                    tips = [it.kv.version for it in events if it.kv.key == tip]
+                    if tips != list(range(commits + 1, commits + 1 + len(tips))):
+                        break
+                    commits += len(tips)
                     if events:
                         writes = {it.kv.key: None if it.type == "DELETE" else it.kv.value for it in events}
                         self._apply(writes, events[-1].kv.mod_revision)

@@ -23,6 +23,7 @@ class Pair(msgspec.Struct):
     key: bytes
     value: bytes = b""
     mod_revision: int = 0
+    version: int = 0  # How often it has been written.
 
 
 class Range(msgspec.Struct):
@@ -52,6 +53,7 @@ class Status(msgspec.Struct):
 class Member(msgspec.Struct):
     id: int = msgspec.field(name="ID")
     peer_urls: list[str] = msgspec.field(name="peerURLs")
+    name: str = ""  # Empty until it has started.
     learner: bool = msgspec.field(name="isLearner", default=False)
 
 

@@ -123,7 +123,8 @@ class OwnMember:
         while True:
             with suppress(BeamloopError):
                 for member in await self._change("list"):
-                    if member.learner:
+                    # etcd before 3.4.24 may promote one that has not even started.
+                    if member.learner and member.name:
                         await self._change("promote", ID=str(member.id))
             await asyncio.sleep(LOOK_EVERY_S)
 

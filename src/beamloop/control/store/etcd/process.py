@@ -6,6 +6,7 @@ show the cluster's certificate; without, the store node has already refused any 
 
 import ctypes
 import os
+import re
 import shutil
 import signal
 import socket
@@ -22,6 +23,9 @@ from beamloop.net.credentials import HUTCH_NAME
 HEARTBEAT_MS = 30
 ELECTION_MS = 300
 _SOCKET = "client:0"  # etcd wants even a socket's name to look like host:port.
+_OPTION_VARIABLE = re.compile(
+    "ETCD_(?!UNSUPPORTED_ARCH)"
+)  # Without that one, etcd 3.4 does not start on Arm.
 _LIBC = ctypes.CDLL(None)
 _PR_SET_PDEATHSIG = 1
 
@@ -99,7 +103,7 @@ class EtcdProcess:
                 "peer-cert-allowed-cn": HUTCH_NAME,
             }
         # Variables such as ETCD_NAME would collide with these options.
-        environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+        environment = {name: value for name, value in os.environ.items() if not _OPTION_VARIABLE.match(name)}
         command = [self._program, *(f"--{name}={value}" for name, value in options.items()), *flags]
         (self._folder / _SOCKET).unlink(missing_ok=True)
         self._child = subprocess.Popen(

@@ -1,0 +1,53 @@
+"""etcd's watches have repeated and lost events. Neither may reach a store node's table."""
+
+import asyncio
+
+import pytest
+
+from beamloop.control.store.etcd.database import EtcdDatabase
+from beamloop.control.store.etcd.gateway import Event, Header, Pair, Range, Status
+from beamloop.sim.virtual import World
+
+COMMITS = [(b"p/a", b"1"), (b"p/a", b"2"), (b"p/b", b"3"), (b"p/a", b"4")]
+
+
+def commit(number):
+    return [Pair(*COMMITS[number - 1], number), Pair(b"p/tip", b"", number, number)]
+
+
+class FlawedEtcd:
+    """It holds two commits at first. Its first watch makes the others, and reports the `delivered` ones."""
+
+    def __init__(self, delivered):
+        self.delivered, self.revision = delivered, 2
+
+    async def call(self, path, request, *_):
+        header = Header(revision=self.revision)
+        pairs = {pair.key: pair for number in range(self.revision) for pair in commit(number + 1)}
+        wanted = [pair for key, pair in pairs.items() if "range_end" in request or key == request.get("key")]
+        return Range(header, wanted) if path == "kv/range" else Status(header)
+
+    async def watch(self, request):
+        await asyncio.sleep(0.5)
+        self.revision, delivered, self.delivered = len(COMMITS), self.delivered, []
+        for number in delivered:
+            yield [Event(pair) for pair in commit(number)]
+        await asyncio.Future()
+
+
+@pytest.mark.parametrize("delivered", [[3, 4], [4], [1, 2, 3, 4], [3, 3, 4]])
+def test_the_table_is_whole_and_undoubted_whatever_the_watch_delivers(delivered):
+    world = World()
+    host = world.host("store")
+    database = EtcdDatabase(host, FlawedEtcd(delivered), "p", vouched_for=None)
+
+    async def story():
+        host.spawn(database.run())
+        await database.confirm()
+        database.trust()
+        await asyncio.sleep(1)
+        await database.confirm()
+        assert database.table.entries == {"a": b"4", "b": b"3"}
+        assert not database.doubted()
+
+    world.run(story())
