@@ -15,6 +15,8 @@ from tests.control.bench import Bench
 def bench(monkeypatch):
     bench = Bench(more_knobs={"x_mm": KnobConfig((-9.0, 9.0), pv="m")}, readback_lag_s=0.001)
     fields = {"m.RBV": 0.0, "m.VAL": 0.0, "m.DMOV": 1.0, "m.SET": 0, "m.LLM": -5.0, "m.HLM": 5.0}
+    fields |= {"m.SEVR": 0, "m.SPMG": 3}
+    bench.fields = fields
     bench.written, bench.checking = [], asyncio.Event()
 
     class Record:
@@ -40,6 +42,27 @@ def bench(monkeypatch):
 
     monkeypatch.setattr("beamloop.control.agent.devices.Channels", Record)
     return bench
+
+
+def test_a_record_that_has_lost_its_controller_vouches_for_no_frame(bench):
+    async def story():
+        await asyncio.sleep(1)
+        bench.fields["m.SEVR"], lost_at = 3, bench.world.now()
+        await asyncio.sleep(3)
+        bench.fields |= {"m.SEVR": 0, "m.RBV": 2.0, "m.VAL": 2.0}
+        assert (await bench.settled(0)).setting["x_mm"] == 2.0
+        assert bench.times(bench.map.epochs[0])[1] < lost_at
+
+    bench.run(story)
+
+
+def test_a_paused_record_is_given_no_move_to_make_later(bench):
+    async def story():
+        bench.fields["m.SPMG"] = 1
+        assert "SPMG holds the motor" in (await bench.change(set={"x_mm": 1.0})).warnings[0]
+        assert bench.written == []
+
+    bench.run(story)
 
 
 async def lose_agent_just_before_the_write(bench, fault):

@@ -17,6 +17,9 @@ from beamloop.net.host import Host
 ON_TARGET_QUIET_S = 0.15
 LONGEST_GAP_S = 1.0  # After a longer one, monitor events may have been dropped or still be on their way.
 _WATCHED = ("RBV", "VAL", "DMOV")
+_READ = (*_WATCHED, "SEVR")
+_INVALID = 3  # The alarm severity of a record that has lost its controller. It keeps its last position.
+_HELD = (0, 1)  # Stop and Pause, of the switch SPMG.
 
 
 class Motor:
@@ -53,23 +56,25 @@ class EpicsMotors:
 
     async def open(self) -> None:
         for name, motor in self._motors.items():
-            await self._channels.open(self._fields(name, *_WATCHED, "STOP", "LLM", "HLM", "SET"))
+            await self._channels.open(self._fields(name, *_READ, "STOP", "LLM", "HLM", "SET", "SPMG"))
             for field, channel in zip(_WATCHED, self._fields(name, *_WATCHED), strict=True):
                 self._channels.monitor(
                     channel, partial(self._hear, motor, field), partial(self._disturb, motor)
                 )
 
     async def read(self) -> KnobReading:
-        read = await self._channels.read(
-            *(it for name in self._motors for it in self._fields(name, *_WATCHED))
-        )
+        read = await self._channels.read(*(it for name in self._motors for it in self._fields(name, *_READ)))
+        records = [read[start : start + len(_READ)] for start in range(0, len(read), len(_READ))]
+        for motor, (*_, severity) in zip(self._motors.values(), records, strict=True):
+            if severity == _INVALID:
+                raise Unreachable(f"{motor.knob.pv} has an INVALID alarm. Check its controller.")
         if self._host.now() > self._read_at + LONGEST_GAP_S:
             self._gaps += 1
         self._read_at = self._host.now()
         values: Setting = {}
         moving = tentative = False
-        for index, (name, motor) in enumerate(self._motors.items()):
-            readback, target, done = fields = read[3 * index : 3 * index + 3]
+        for (name, motor), (*fields, _) in zip(self._motors.items(), records, strict=True):
+            readback, target, done = fields
             for field, value in zip(_WATCHED, fields, strict=True):
                 motor.see(field, value, self._host.now(), monitored=False)
             values[name] = readback
@@ -81,7 +86,13 @@ class EpicsMotors:
     async def check(self, targets: Setting) -> None:
         """Raises `Refused` unless all these moves can be made."""
         for name, target in targets.items():
-            low, high, redefining = await self._channels.read(*self._fields(name, "LLM", "HLM", "SET"))
+            low, high, redefining, switch = await self._channels.read(
+                *self._fields(name, "LLM", "HLM", "SET", "SPMG")
+            )
+            if switch in _HELD:
+                raise Refused(
+                    f"{self._motors[name].knob.pv}.SPMG holds the motor, so it could move only later. Switch it to Go."
+                )
             if redefining:
                 raise Refused(
                     f"{self._motors[name].knob.pv}.SET is on, so a move would only redefine the position. "
