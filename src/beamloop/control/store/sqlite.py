@@ -16,8 +16,9 @@ from beamloop.errors import InputError
 
 log = logging.getLogger(__name__)
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 1  # A later one must differ from it in two bits or more, or it is taken for a flipped bit.
 _DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+_WRITE_VERSION = slice(18, 19)  # Of the file's header. Above 2, SQLite takes the file for read-only.
 
 
 def _checksum(key: str, value: bytes) -> bytes:
@@ -33,10 +34,14 @@ class SqliteFile:
     def load(self) -> dict[str, bytes]:
         self.close()
         self._path.parent.mkdir(parents=True, exist_ok=True)
+        with suppress(FileNotFoundError), self._path.open("rb") as file:
+            if file.read(100)[_WRITE_VERSION] > b"\x02":
+                return self._begin_again("its header is wrong")
         try:
             self._connection = connection = sqlite3.connect(self._path, timeout=0, check_same_thread=False)
             connection.execute("PRAGMA locking_mode = EXCLUSIVE")
-            if (version := connection.execute("PRAGMA user_version").fetchone()[0]) > FORMAT_VERSION:
+            version = connection.execute("PRAGMA user_version").fetchone()[0]
+            if version > FORMAT_VERSION and (version ^ FORMAT_VERSION).bit_count() > 1:
                 raise InputError(f"{self._path} has the later format {version}. Upgrade beamloop.")
             connection.executescript(
                 f"""
@@ -53,6 +58,8 @@ class SqliteFile:
             ):
                 return self._begin_again("it fails its checksums")
             return {key: value for key, value, _ in rows}
+        except UnicodeDecodeError:  # SQLite's complaint quotes the damaged schema.
+            return self._begin_again("its schema is unreadable")
         except sqlite3.Error as error:
             if getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF in _DAMAGE:
                 return self._begin_again(str(error))
