@@ -25,30 +25,30 @@ class Clients:
         self.commands: list[Json] = []
         self.epoch = 0  # The newest that any viewer has seen.
         self._world, self._cluster = world, cluster
-        self._feeds: dict[str, Feed] = {}
+        self.feeds: dict[str, Feed] = {}
         self._stale_timers: dict[str, asyncio.TimerHandle] = {}
 
     async def run_api(self, host: Host, cluster: Cluster, node: Node) -> None:
         """An API process without its HTTP. Viewers run inside it, and so share its fate."""
         with closing(open_store(host, cluster)) as store:
-            self._feeds[node.name] = Feed(host, store)
+            self.feeds[node.name] = Feed(host, store)
             try:
-                await self._feeds[node.name].run()
+                await self.feeds[node.name].run()
             finally:
-                del self._feeds[node.name]
+                del self.feeds[node.name]
 
     async def view(self, viewer: str, mean_connection_s: float) -> NoReturn:
         world = self._world
         while True:
-            if running := [name for name in self._feeds if name in world.hosts]:
+            if running := [name for name in self.feeds if name in world.hosts]:
                 name = world.random.choice(running)
-                watching = world.hosts[name].spawn(self._watch(viewer, self._feeds[name]))
+                watching = world.hosts[name].spawn(self._watch(viewer, self.feeds[name]))
                 await asyncio.wait([watching], timeout=world.random.expovariate(1 / mean_connection_s))
                 watching.cancel()
             await asyncio.sleep(0.02)
 
     async def final(self) -> list[Json]:
-        results = await next(iter(self._feeds.values())).epochs()
+        results = await next(iter(self.feeds.values())).epochs()
         return [msgspec.to_builtins(result) for result in results.values()]
 
     async def steer(self, client: str, until_t: float) -> None:

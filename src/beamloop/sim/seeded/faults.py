@@ -25,6 +25,9 @@ _OTHERS = (
     "link_down",
 )
 _WEIGHTS: dict[Role, float] = {"edge": 4, "ledger": 3, "agent": 3, "store": 2}
+_CHANCE_IN_DISASTER: dict[Role, float] = {
+    "store": 0.85, "ledger": 0.85, "agent": 0.5, "api": 0.4, "edge": 0.25, "broker": 0.3, "worker": 0.3,
+}  # fmt: skip
 
 
 class Focus(NamedTuple):
@@ -47,10 +50,27 @@ class Faults:
         for node in self._targets:
             world.disks[node.name].sync_s = focus.sync_s or world.disks[node.name].sync_s
 
-    async def run(self, for_s: float) -> None:
+    async def run(self, for_s: float, disasters: int = 0) -> None:
         async with asyncio.TaskGroup() as faults:
             for _ in range(self._random.choice((1, 2, 3, 5, 8))):
                 faults.create_task(self._one(self._random.uniform(0, for_s)))
+            faults.create_task(self._disasters(disasters, for_s))
+
+    async def _disasters(self, count: int, for_s: float) -> None:
+        """Whole roles go at one instant, with their disks, and often again before all have recovered."""
+        world, random = self._world, self._random
+        for number in range(count):
+            wait_s = random.uniform(0, random.choice((0.1, 0.5, 3.0)) if number else for_s)
+            await asyncio.sleep(early_s := random.uniform(0, wait_s))
+            snapshots = {node.name: world.disks[node.name].snapshot() for node in self._cluster.node}
+            await asyncio.sleep(wait_s - early_s)
+            roles = [role for role, chance in _CHANCE_IN_DISASTER.items() if random.random() < chance]
+            async with asyncio.TaskGroup() as struck:
+                for node in (node for role in roles for node in self._cluster.nodes(role)):
+                    kind = random.choice(
+                        ("power_loss",) + ("wipe", "wipe", "rollback") * (node.role != "edge")
+                    )
+                    struck.create_task(self._strike(kind, node, snapshots[node.name], (0.05, 0.05, 0.3, 1.0)))
 
     async def _one(self, wait_s: float) -> None:
         world, random, nodes = self._world, self._random, self._targets
@@ -62,6 +82,12 @@ class Faults:
         await asyncio.sleep(wait_s - early_s)
         if kind in _DESTROYING and node.role in self._destroyed:
             kind = "power_loss"
+        await self._strike(kind, node, snapshot, (0.05, 0.3, 1.0, 3.0))
+
+    async def _strike(
+        self, kind: str, node: Node, snapshot: dict[str, bytes], lengths_s: tuple[float, ...]
+    ) -> None:
+        world, random = self._world, self._random
         names = [it.name for it in self._cluster.nodes(node.role)] if kind == "blackout" else [node.name]
         if kind in _STOPPING and self._stopped.intersection(names):
             return
@@ -73,7 +99,7 @@ class Faults:
         }
         self.log.append(line)
         with self._stop(kind, node, names, snapshot) if kind in _STOPPING else self._hinder(kind, node):
-            await asyncio.sleep(random.choice((0.05, 0.3, 1.0, 3.0)) * random.uniform(0.5, 1.5))
+            await asyncio.sleep(random.choice(lengths_s) * random.uniform(0.5, 1.5))
         line["until_t"] = world.now()
 
     @contextmanager

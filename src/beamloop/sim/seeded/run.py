@@ -10,6 +10,7 @@ from random import Random
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node, Role
 from beamloop.config.detector import DetectorConfig
@@ -28,11 +29,14 @@ from beamloop.sim.checks.record import Json
 from beamloop.sim.seeded.beamline import Detector
 from beamloop.sim.seeded.clients import Clients
 from beamloop.sim.seeded.faults import Faults, Focus
+from beamloop.sim.seeded.history import Historian
 from beamloop.sim.seeded.standins import CELL, GEOMETRY, ChancyIndexer, OnePixelReducer
 from beamloop.sim.store import VirtualFile
 from beamloop.sim.virtual import World
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
 
+# From this seed on, whole roles are lost at once, frames may be very late, and a viewer watches past epochs.
+HARSH_FROM = 1_000_000
 RATE_HZ = 200.0
 TROUBLE_S = 8.0  # Faults begin, and people steer, during this time.
 RECOVERY_S = 20.0  # After the last fault, results must be fresh again within this time.
@@ -93,9 +97,19 @@ class _Run:
             duplicate_prob=world.random.choice((0, 0.1)),
             late_prob=world.random.choice((0, 0.05)),
         )
+        self._disasters, self._index_s = 0, 0.03
+        if seed >= HARSH_FROM:
+            self._disasters = world.random.choice((1, 1, 2, 3))
+            self._index_s = world.random.choice((0.03, 0.03, 0.3))
+            self._traffic = replace(
+                self._traffic,
+                late_prob=world.random.choice((0.02, 0.1)),
+                late_max_s=world.random.choice((1.0, 4.0, 8.0)),
+            )
         world.link.remote = {node.name for node in cluster.node if node.role in REMOTE_ROLES}
         self._detector = Detector(world, cluster, self._traffic)
         self._clients = Clients(world, cluster)
+        self._historian = Historian(world, self._clients.feeds)
         self._faults = Faults(world, cluster, focus)
         self._stuck: list[str] = []
         self._committed_t: dict[int, float] = {}
@@ -111,6 +125,7 @@ class _Run:
             detector.knobs.actuations,
             self._faults.log,
             final,
+            self._historian.lines,
         )
         script = scenario.Scenario(
             duration_s=record.end_t or 1.0,
@@ -129,6 +144,7 @@ class _Run:
         )
         more = [
             breaches("A result is committed before anyone sees it", early),
+            breaches("Promise 3: no past epoch or window steps backwards", self._historian.breaches),
             breaches("The cluster recovers by itself", self._stuck),
         ]
         return judge(script, record, more), record
@@ -145,7 +161,7 @@ class _Run:
             case "ledger":
                 substitutes = {"geometry": GEOMETRY, "cell": CELL.text()}
             case "worker":
-                substitutes = {"engine": ChancyIndexer(host.random)}
+                substitutes = {"engine": ChancyIndexer(host.random, self._index_s)}
         await run(host, self._cluster, node, **substitutes)
 
     async def _story(self) -> list[Json]:
@@ -155,10 +171,12 @@ class _Run:
         world.host("detector").spawn(detector.run())
         for viewer, mean_connection_s in (("steady", 30.0), ("restless", 0.3)):
             world.host("viewers").spawn(clients.view(viewer, mean_connection_s))
+        if self._disasters:
+            world.host("viewers").spawn(self._historian.run())
         await self._within(RECOVERY_S, "no first result", self._fresh)
         try:
             async with asyncio.timeout(TROUBLE_S + DRAIN_S), asyncio.TaskGroup() as trouble:
-                trouble.create_task(self._faults.run(TROUBLE_S))
+                trouble.create_task(self._faults.run(TROUBLE_S, self._disasters))
                 trouble.create_task(self._meddle())
                 for client in ("operator", "script"):
                     trouble.create_task(clients.steer(client, world.now() + TROUBLE_S))

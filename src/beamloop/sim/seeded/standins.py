@@ -38,8 +38,8 @@ class OnePixelReducer:
 
 
 class ChancyIndexer:
-    def __init__(self, random: Random) -> None:
-        self._random = random
+    def __init__(self, random: Random, mean_s: float) -> None:
+        self._random, self._mean_s = random, mean_s
 
     async def prepare(self) -> None:
         pass
@@ -47,7 +47,7 @@ class ChancyIndexer:
     async def index(self, hit: Hit) -> Table:
         if hit.frame % 397 == 0:
             raise IndexerCrashed("this hit always kills it")
-        await asyncio.sleep(self._random.expovariate(1 / 0.03))
+        await asyncio.sleep(self._random.expovariate(1 / self._mean_s))
         crystals = np.zeros(int(self._random.random() < 0.7), CRYSTAL)
         crystals["basis"], crystals["resolution_a"] = (
             np.diag([79.1, 79.1, 38.0]),

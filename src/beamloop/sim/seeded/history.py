@@ -1,0 +1,67 @@
+"""A viewer that keeps asking any API process for every epoch and its windows, and notes whatever goes back."""
+
+import asyncio
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from typing import NoReturn
+
+import msgspec
+
+from beamloop.api.feed import Feed
+from beamloop.errors import Unreachable
+from beamloop.model.results import Result, Window
+from beamloop.sim.checks.record import Json
+from beamloop.sim.virtual import World
+
+ASK_EVERY_S = 0.1
+PATIENCE_S = 0.3
+
+
+class Historian:
+    """It asks one question at a time, so each answer must hold all that the one before did."""
+
+    def __init__(self, world: World, feeds: Mapping[str, Feed]) -> None:
+        self.lines: list[Json] = []
+        self.breaches: list[str] = []
+        self._world, self._feeds = world, feeds
+        self._held: dict[int, tuple[Result, list[Window]]] = {}
+
+    async def run(self) -> NoReturn:
+        world = self._world
+        while True:
+            await asyncio.sleep(world.random.uniform(0, 2 * ASK_EVERY_S))
+            if running := [name for name in self._feeds if name in world.hosts]:
+                name = world.random.choice(running)
+                asking = world.hosts[name].spawn(self._ask(self._feeds[name]))
+                await asyncio.wait([asking], timeout=PATIENCE_S)
+                asking.cancel()
+
+    async def _ask(self, feed: Feed) -> None:
+        with suppress(Unreachable):
+            answer = {epoch: (result, feed.windows(epoch)) for epoch, result in (await feed.epochs()).items()}
+            t = self._world.now()
+            for epoch, before in self._held.items():
+                changes = _steps_back(*before, *answer[epoch]) if epoch in answer else ["it vanished"]
+                self.breaches += (f"at {t:.2f} s, epoch {epoch}: {change}" for change in changes)
+            for epoch, (result, _) in answer.items():
+                if epoch not in self._held or self._held[epoch][0].version != result.version:
+                    self.lines.append({"viewer": "historian", "t": t, "result": msgspec.to_builtins(result)})
+            self._held = answer
+
+
+def _steps_back(old: Result, old_windows: list[Window], new: Result, windows: list[Window]) -> Iterator[str]:
+    """Counts that fall while the version rises are left to the drills' checks."""
+    if new.version < old.version:
+        yield f"its version fell from {old.version} to {new.version}"
+    if old.end_frame not in (None, new.end_frame) or old.first_frame != new.first_frame:
+        yield "a boundary moved"
+    by_second = {window.second: window for window in windows}
+    for before in old_windows:
+        if (after := by_second.get(before.second)) is None:
+            yield f"window {before.second} vanished"
+        elif (before.first_frame, before.end_frame) != (after.first_frame, after.end_frame):
+            yield f"window {before.second} moved"
+        else:
+            for tier in ("edge", "remote"):
+                if (now := after[tier].included) < (then := before[tier].included):
+                    yield f"window {before.second}'s {tier} coverage fell from {then} to {now}"
