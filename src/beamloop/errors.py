@@ -16,6 +16,10 @@ class Unreachable(BeamloopError, ConnectionError):
     """A peer did not answer. A request that was in flight may or may not have taken effect."""
 
 
+class NotListening(Unreachable):
+    """The peer's machine answers, and says that no process has this port."""
+
+
 class Refused(BeamloopError):
     """A peer received the request and declined it."""
 

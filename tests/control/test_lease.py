@@ -50,6 +50,21 @@ def test_a_standby_takes_over_within_a_second_and_the_old_holder_commits_no_more
     assert {commit[1:] for commit in contest(story)} == {("second", 2)}
 
 
+@pytest.mark.parametrize(("fault", "least_s", "most_s"), [("kill", 0.0, 0.35), ("pause", 0.6, 0.85)])
+def test_only_a_holder_whose_process_has_ended_is_replaced_before_its_lease_expires(fault, least_s, most_s):
+    bench = Bench()
+
+    async def story():
+        await asyncio.sleep(1)
+        first, began = await bench.active_agent(), bench.world.now()
+        getattr(bench.world, fault)(first)
+        while await bench.active_agent() == first:
+            await asyncio.sleep(0.005)
+        assert least_s < bench.world.now() - began < most_s
+
+    bench.run(story)
+
+
 @pytest.mark.parametrize("fault", ["pause", "slow disk"])
 def test_trouble_in_the_store_deposes_nobody(fault):
     async def story(world, _):

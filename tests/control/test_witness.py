@@ -155,6 +155,39 @@ def test_a_damaged_sqlite_file_is_set_aside_and_never_believed(tmp_path, damaged
     file.close()
 
 
+@pytest.mark.parametrize("place", [18, 61, 63, "schema"])
+def test_no_flipped_bit_keeps_sqlite_from_starting(tmp_path, place):
+    path = tmp_path / "control.sqlite"
+    file = SqliteFile(path)
+    file.load()
+    file.write({"key": b"precious"})
+    file.close()
+    data = bytearray(path.read_bytes())
+    data[data.index(b"TABLE") if isinstance(place, str) else place] ^= 0x80
+    path.write_bytes(data)
+    assert file.load() in ({}, {"key": b"precious"})
+    file.write({"key": b"new"})
+    assert file.load() == {"key": b"new"}
+    file.close()
+
+
+def test_a_term_is_not_repeated_when_the_store_is_lost_again_before_any_agent_has_worked(monkeypatch):
+    bench = Bench()
+    world = bench.world
+
+    async def story():
+        monkeypatch.setattr("beamloop.control.agent_node.lead", lambda *_: asyncio.Future())
+        terms = []
+        for name in ("first", "second"):
+            for node in ("store0", "agent0", "agent1"):
+                world.wipe(node)
+                world.start(node)
+            terms.append((await acquire(world.host(name), bench.store, "job")).term)
+        assert terms[1] > terms[0]
+
+    bench.run(story)
+
+
 def test_results_that_may_be_old_are_hidden_when_the_store_opens():
     bench = Bench()
 

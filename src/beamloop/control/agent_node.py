@@ -59,7 +59,7 @@ class Agent:
         ):
             tasks.create_task(self._keep_restoring())
             tasks.create_task(keep_trying(self._read_ahead, READ_AHEAD_EVERY_S))
-            await lead(self._host, self._store, LEASE, self._serve)
+            await lead(self._host, self._store, LEASE, self._serve, self._cluster.nodes("agent"))
 
     async def _serve(self, lease: Lease) -> None:
         host, cluster = self._host, self._cluster

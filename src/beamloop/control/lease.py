@@ -7,14 +7,15 @@ request.
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import NoReturn
 
 import msgspec
 
+from beamloop.config.cluster import Node
 from beamloop.control.store import Store, Writes
-from beamloop.errors import BeamloopError, Unreachable
+from beamloop.errors import BeamloopError, NotListening, Unreachable
 from beamloop.net.host import Host
 
 log = logging.getLogger(__name__)
@@ -23,6 +24,7 @@ PREFIX = "lease/"
 RENEW_S = 0.1
 EXPIRY_S = 0.6
 POLL_S = 0.05
+SUSPECT_S = 0.15  # After this much silence, a standby looks whether the holder still has a process.
 
 # A restored store may have forgotten terms, so it starts them again this far above the highest that is known.
 _TERMS_SKIPPED = 10_000
@@ -45,14 +47,20 @@ def holder_in(entry: bytes) -> Holder:
     return msgspec.json.decode(entry, type=Holder)
 
 
-def ending_all(entries: Mapping[str, bytes], known_term: int) -> Writes:
-    """The writes that end every lease among these entries, and keep all later terms above all earlier ones."""
-    holders = {
-        key: holder_in(it) for key, it in entries.items() if key.startswith(PREFIX) and key != _FLOOR_KEY
-    }
-    highest = max(known_term, int(entries.get(_FLOOR_KEY, 0)), *(holder.term for holder in holders.values()))
-    floor = (highest // _TERMS_SKIPPED + 1) * _TERMS_SKIPPED if highest else 0
-    return {**dict.fromkeys(holders), _FLOOR_KEY: b"%d" % floor}
+def next_floor(entries: Mapping[str, bytes], known_term: int) -> int:
+    """A term above all earlier ones, from which a restored store counts on. 0 if there have been none."""
+    terms = [holder_in(entries[key]).term for key in _leases_in(entries)]
+    highest = max(known_term, int(entries.get(_FLOOR_KEY, 0)), *terms)
+    return (highest // _TERMS_SKIPPED + 1) * _TERMS_SKIPPED if highest else 0
+
+
+def ending_all(entries: Mapping[str, bytes], floor: int) -> Writes:
+    """The writes that end every lease among these entries, and keep all later terms above `floor`."""
+    return {**dict.fromkeys(_leases_in(entries)), _FLOOR_KEY: b"%d" % floor}
+
+
+def _leases_in(entries: Mapping[str, bytes]) -> list[str]:
+    return [key for key in entries if key.startswith(PREFIX) and key != _FLOOR_KEY]
 
 
 def restored_between(earlier_term: int, term: int) -> bool:
@@ -112,20 +120,25 @@ class Lease:
                     await self.commit({})
 
 
-async def acquire(host: Host, store: Store, name: str) -> Lease:
-    """Wait until the lease is free, silent for `EXPIRY_S`, or held by an earlier process of this node."""
+async def acquire(host: Host, store: Store, name: str, rivals: Sequence[Node] = ()) -> Lease:
+    """Wait until the lease is free, silent for `EXPIRY_S`, or held by a process that has ended."""
     key, token = PREFIX + name, host.random.getrandbits(63)
     seen: bytes | None = None
-    silent_s = 0.0
+    silent_s, looked = 0.0, False
     while True:
         try:
             entries = await store.read(keys=[key, _FLOOR_KEY])
             entry, floor = entries.get(key), entries.get(_FLOOR_KEY)
             # Only time in which the store answered counts as silence: the holder could not renew otherwise.
             silent_s = silent_s + POLL_S if entry == seen else 0.0
-            seen = entry
+            looked, seen = looked and entry == seen, entry
             holder = holder_in(entry) if entry else None
-            if holder is None or holder.node in (host.name, _NOBODY) or silent_s >= EXPIRY_S:
+            free = holder is None or holder.node in (host.name, _NOBODY) or silent_s >= EXPIRY_S
+            if holder and not free and silent_s >= SUSPECT_S and not looked:
+                looked = True
+                rival = next((it for it in rivals if it.name == holder.node), None)
+                free = rival is not None and await _has_ended(host, rival)
+            if free:
                 mine = Holder(host.name, (holder.term if holder else int(floor or 0)) + 1, token, 0)
                 if await store.commit({key: entry, _FLOOR_KEY: floor}, {key: msgspec.json.encode(mine)}):
                     return Lease(host, store, name, mine)
@@ -134,13 +147,26 @@ async def acquire(host: Host, store: Store, name: str) -> Lease:
         await asyncio.sleep(POLL_S)
 
 
-async def lead(host: Host, store: Store, name: str, work: Callable[[Lease], Awaitable[None]]) -> NoReturn:
+async def _has_ended(host: Host, node: Node) -> bool:
+    """Silence proves nothing, but a machine that turns the connection away does."""
+    try:
+        async with asyncio.timeout(POLL_S):
+            (await host.connect(node.address)).close()
+    except (BeamloopError, TimeoutError) as error:
+        return isinstance(error, NotListening)
+    return False
+
+
+async def lead(
+    host: Host, store: Store, name: str, work: Callable[[Lease], Awaitable[None]], rivals: Sequence[Node] = ()
+) -> NoReturn:
     """Run `work` whenever this node holds the lease, and cancel it when the lease is lost.
 
+    Each of `rivals` must listen on its address for as long as it holds the lease.
     If `work` returns or lets `Unreachable` escape, it starts again under a new term.
     """
     while True:
-        lease = await acquire(host, store, name)
+        lease = await acquire(host, store, name, rivals)
         log.info("active as %s, term %d", name, lease.term)
         try:
             async with asyncio.TaskGroup() as tasks:

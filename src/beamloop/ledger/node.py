@@ -109,6 +109,7 @@ class Ledger:
     ) -> None:
         self._host = host
         self._address = node.address
+        self._ledgers = cluster.nodes("ledger")
         self._store = store
         self._edge_log = edge_log
         self._floor = floor
@@ -151,7 +152,7 @@ class Ledger:
             while not accounts.following.caught_up():
                 await asyncio.sleep(FOLD_EVERY_S)
             self._ready = True
-            await lead(host, self._store, LEASE, self._tenure.serve)
+            await lead(host, self._store, LEASE, self._tenure.serve, self._ledgers)
 
     async def _keep_folding(self) -> NoReturn:
         while True:

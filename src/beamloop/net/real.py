@@ -13,7 +13,7 @@ from pathlib import Path
 from random import Random
 from typing import Any, TypeVar
 
-from beamloop.errors import BeamloopError, InputError, Unreachable
+from beamloop.errors import BeamloopError, InputError, NotListening, Unreachable
 from beamloop.model.addresses import split_address
 from beamloop.net import handshake
 from beamloop.net.credentials import Credentials
@@ -92,8 +92,9 @@ class RealHost:
                     return connection
         except OSError as error:
             self._complain(address, error)
-            cause = "Connection refused" if isinstance(error, ConnectionRefusedError) else str(error)
-            raise Unreachable(f"Cannot reach {address}: {cause or 'no answer'}.") from None
+            if isinstance(error, ConnectionRefusedError):
+                raise NotListening(f"Cannot reach {address}: Connection refused.") from None
+            raise Unreachable(f"Cannot reach {address}: {str(error) or 'no answer'}.") from None
 
     @asynccontextmanager
     async def listen(

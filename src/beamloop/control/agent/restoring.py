@@ -46,7 +46,11 @@ async def restore(store: Store, witness: Witness, seal: bytes) -> None:
         sequence = writes[SEQUENCE_KEY]
     stored = [source.get(WATERMARK_KEY) for source in (held, *(entry.writes for entry in lacking))]
     mark = newest(testimony.watermark, *(msgspec.json.decode(it, type=Watermark) for it in stored if it))
-    opening = {**lease.ending_all(held, testimony.highest_term), **map_writes([], mark), SEAL_KEY: None}
+    if floor := lease.next_floor(held, testimony.highest_term):
+        await witness.save(
+            Entry(floor, 0, 0, {})
+        )  # A ledger may publish under it before any agent has written.
+    opening = {**lease.ending_all(held, floor), **map_writes([], mark), SEAL_KEY: None}
     opening[RESULTS_HEAD_KEY] = None
     if await store.commit({SEAL_KEY: seal, SEQUENCE_KEY: sequence}, opening):
         log.info("opened the control store, which lacked %d witnessed changes", len(lacking))

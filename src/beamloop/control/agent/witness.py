@@ -30,7 +30,7 @@ RETRY_S = 0.05
 class Entry(msgspec.Struct, frozen=True, tag="entry-1"):
     term: int
     first: int  # The sequence number of the term's first entry.
-    sequence: int  # Counts from 1, through all terms.
+    sequence: int  # Counts from 1, through all terms. 0: no change, only the news that this term is used up.
     writes: dict[str, bytes]
 
 

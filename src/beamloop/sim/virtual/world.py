@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager, closing, suppress
 from random import Random
 from typing import Any, NamedTuple, TypeVar
 
-from beamloop.errors import BeamloopError, InputError, Unreachable
+from beamloop.errors import BeamloopError, InputError, NotListening, Unreachable
 from beamloop.net.host import Connection, Digest, Handler
 from beamloop.net.real import CONNECT_TIMEOUT_S
 from beamloop.sim.virtual.disk import Snapshot, VirtualDisk
@@ -64,7 +64,7 @@ class VirtualHost:
             await asyncio.sleep(1.0)
         self._check_alive()
         if (listener := world.listeners.get(address)) is None:
-            raise Unreachable(f"Cannot reach {address}: Connection refused.")
+            raise NotListening(f"Cannot reach {address}: Connection refused.")
         near, far = self._endpoint(), listener.host._endpoint()
         near.peer, far.peer, far.digest = far, near, listener.digest
         task = listener.host.spawn(_serve(listener.handler, far))
