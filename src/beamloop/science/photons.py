@@ -14,6 +14,7 @@ from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import Geometry
 from beamloop.science.jit import step
 from beamloop.science.masks import ValueLimits
+from beamloop.science.rough import rough_constants
 from beamloop.science.simd import Lanes, bits, load_clipped, where
 
 Array = npt.NDArray[Any]
@@ -81,6 +82,8 @@ class Converter:
             )
         self.scale[:, bad.ravel()] = np.nan
         self.usable = np.isfinite(self.scale[0]).reshape(bad.shape)
+        first_pedestal = self.pedestal[0] if len(self.pedestal) else np.zeros(bad.size, np.float32)
+        self.rough = rough_constants(first_pedestal, self.scale[0])
         # Far below a real pedestal, a zero is what receivers write for a lost packet.
         self._zero_is_flag = calibration is not None and np.mean(self.pedestal[0, ::97] > 100) > 0.5
 
@@ -137,7 +140,7 @@ def to_photons(raw: Lanes, conversion: Conversion, pixel: int) -> Lanes:
     if len(conversion.scale) == 3 and bits(switched):
         # The gain bits are 01 for G1 and 11 for G2. 10 is illegal; a value of zero and 0xFFFF are flags.
         for stage, first, stop in ((1, 0x4000, 0x8000), (2, 0xC000, 0xFFFF)):
-            in_stage = (raw > first) & (raw < stop)
+            in_stage = switched & (raw > first) & (raw < stop)
             if bits(in_stage):
                 place = stage * conversion.scale.shape[1] + pixel
                 photons = where(in_stage, _in_stage(raw - first, conversion, place), photons)

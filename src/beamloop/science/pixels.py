@@ -5,6 +5,7 @@ multiple of 32 pixels, and then the escaped counts as int32. With four bits, 32 
 and then their high halves. The largest symbol stands for the next escaped count, the one below for a masked pixel.
 """
 
+import math
 import struct
 from typing import Any
 
@@ -16,16 +17,24 @@ from beamloop.errors import Corrupt
 from beamloop.model.records import Table
 from beamloop.science.jit import kernel, step
 from beamloop.science.photons import Array, Conversion, Raw, frame_of, raw_lanes, to_photons
+from beamloop.science.rough import FRACTION_BITS, Rough
 from beamloop.science.simd import (
     WIDTH,
+    WORDS,
+    Lanes,
+    above,
+    as_words,
     bits,
-    filled,
+    filled_words,
     lane,
+    load_words,
     lowest_bit,
+    multiply_high,
     places,
     prefetch,
     rounded,
     store,
+    store_nibbles,
     where,
 )
 
@@ -56,7 +65,9 @@ class Compressor:
         self._packed = np.empty((_PACK_BYTES + _symbol_bytes(n_pixels, 8)) // 4 + n_pixels, np.int32)
         self._zstd = zstandard.ZstdCompressor(compression_params=_ZSTD)
 
-    def compress(self, frames: Raw, conversion: Conversion, rows: Table, numbers: Array) -> list[bytes]:
+    def compress(
+        self, frames: Raw, conversion: Conversion, rough: Rough, rows: Table, numbers: Array
+    ) -> list[bytes]:
         """The frames at these places. Each row's `offset` is taken from its pixels before they are rounded.
 
         Small frames are packed, and then compressed, in one call each: every call costs a wait for the GIL.
@@ -64,7 +75,9 @@ class Compressor:
         blobs: list[bytes] = []
         data, layout = self._packed.view(np.uint8), np.empty((len(numbers), 4), np.int64)
         while len(blobs) < len(numbers):
-            count = _pack_frames(frames, conversion, rows, numbers[len(blobs) :], data, self._packed, layout)
+            count = _pack_frames(
+                frames, conversion, rough, rows, numbers[len(blobs) :], data, self._packed, layout
+            )
             parts = layout[:count].tolist()
             views: Any = [data[start:stop].data for start, stop, _, _ in parts]
             bodies: Any = (
@@ -109,7 +122,14 @@ def decompress(blob: bytes | memoryview, shape: tuple[int, int]) -> npt.NDArray[
 
 @kernel(_nrt=False)
 def _pack_frames(
-    frames: Raw, conversion: Conversion, rows: Table, numbers: Array, data: Array, words: Array, layout: Array
+    frames: Raw,
+    conversion: Conversion,
+    rough: Rough,
+    rows: Table,
+    numbers: Array,
+    data: Array,
+    words: Array,
+    layout: Array,
 ) -> int:
     """`data` and `words` are the same memory. Each frame that fits gets (start, stop, depth, escapes) in `layout`."""
     start, groups = 0, -(-conversion.scale.shape[1] // 32)
@@ -120,7 +140,16 @@ def _pack_frames(
         depth = 4 if row["background"] < _MOST_BACKGROUND_FOR_FOUR_BITS else 8
         split = start + 4 * depth * groups
         frame = frame_of(frames, numbers[place])
-        n_escapes = _pack(frame, conversion, row["offset"], depth, data[start:split], words[split // 4 :])
+        n_escapes = _pack(
+            frame,
+            conversion,
+            rough,
+            row["offset"],
+            row["background"],
+            depth,
+            data[start:split],
+            words[split // 4 :],
+        )
         layout[place, 0], layout[place, 1] = start, split + 4 * n_escapes
         layout[place, 2], layout[place, 3] = depth, n_escapes
         start = split + 4 * n_escapes
@@ -129,26 +158,66 @@ def _pack_frames(
 
 @step()
 def _pack(
-    frame: Raw, conversion: Conversion, offset: float, depth: int, symbols: Array, escapes: Array
+    frame: Raw,
+    conversion: Conversion,
+    rough: Rough,
+    offset: float,
+    background: float,
+    depth: int,
+    symbols: Array,
+    escapes: Array,
 ) -> int:
-    n_pixels = conversion.scale.shape[1]
-    escape, masked = (1 << depth) - 1, (1 << depth) - 2
-    n_escapes, previous = 0, filled(0)
-    for pixel in range(0, len(symbols) * 8 // depth, WIDTH):
+    """Counts come from the rough constants wherever the exact ones are sure to round to the same."""
+    masked, n_pixels = (1 << depth) - 2, conversion.scale.shape[1]
+    most = int(min(masked - 1, 4 * abs(background) + 16))
+    origin, step, one = int(rough.pedestal_origin), int(rough.pedestal_step), 1 << FRACTION_BITS
+    # Beyond these values, a word less any pedestal would overflow when it is shifted.
+    reach = (2**15 - 1) >> max(rough.shift, 0)
+    lowest = max(math.ceil(conversion.lowest), math.ceil(rough.highest_pedestal) - reach)
+    span = min(math.floor(conversion.highest), origin + step + reach) - lowest
+    doubt = math.ceil(one * (rough.pedestal_error + rough.gain_error * (most + 2 + abs(offset))) + 1.6)
+    lift = round(one * (0.5 - offset)) + doubt
+    will_do = (
+        len(frame.words) and rough.whole and rough.shift >= 0 and span >= 0 and not len(conversion.bad_values)
+    )
+    n_escapes, rough_until = 0, n_pixels - WORDS if will_do and 8 * doubt < one else -1
+    for pixel in range(0, n_pixels, WORDS):
         prefetch(frame.words, pixel + _AHEAD)
-        prefetch(conversion.pedestal, pixel + _AHEAD)
-        prefetch(conversion.scale, pixel + _AHEAD)
-        counts = rounded(to_photons(raw_lanes(frame, pixel), conversion, pixel) - offset)
-        if pixel + WIDTH > n_pixels:
-            counts = where(places() < n_pixels - pixel, counts, 0)
-        outside = (counts < 0) | (counts >= masked)
-        codes = where(outside, escape, where(counts == counts, counts, masked))
+        sure, codes = False, filled_words(0)
+        if pixel <= rough_until:
+            prefetch(rough.pedestal, pixel + _AHEAD)
+            prefetch(rough.gain, pixel + _AHEAD)
+            value, pedestal, gain = (
+                load_words(frame.words, pixel),
+                load_words(rough.pedestal, pixel),
+                load_words(rough.gain, pixel),
+            )
+            adu = value - origin - pedestal * step
+            photons = multiply_high(adu << rough.shift, gain * rough.gain_step + rough.gain_origin) + lift
+            codes = photons >> FRACTION_BITS
+            unsure = above(value - lowest, span) | above(codes, most) | ((photons & one - 1) < 2 * doubt)
+            sure = not bits((unsure & (pedestal != 0)) | (gain == 0))
+            codes = where(pedestal != 0, codes, masked)
+        if not sure:
+            first, n_escapes = _exact(frame, conversion, offset, pixel, masked, escapes, n_escapes)
+            second, n_escapes = _exact(frame, conversion, offset, pixel + WIDTH, masked, escapes, n_escapes)
+            codes = as_words(first, second)
         if depth == 8:
             store(symbols, pixel, codes)
-        elif pixel & WIDTH:
-            store(symbols, (pixel - WIDTH) >> 1, previous + 16 * codes)
-        previous, left = codes, bits(outside)
-        while left:
-            escapes[n_escapes] = min(max(lane(counts, lowest_bit(left)), -(2.0**30)), 2.0**30)
-            n_escapes, left = n_escapes + 1, left & (left - 1)
+        else:
+            store_nibbles(symbols, pixel >> 1, codes)
     return n_escapes
+
+
+@step(forceinline=True)
+def _exact(
+    frame: Raw, conversion: Conversion, offset: float, pixel: int, masked: int, escapes: Array, n_escapes: int
+) -> tuple[Lanes, int]:
+    counts = rounded(to_photons(raw_lanes(frame, pixel), conversion, pixel) - offset)
+    counts = where(places() < conversion.scale.shape[1] - pixel, counts, 0)
+    outside = (counts < 0) | (counts >= masked)
+    left = bits(outside)
+    while left:
+        escapes[n_escapes] = min(max(lane(counts, lowest_bit(left)), -(2.0**30)), 2.0**30)
+        n_escapes, left = n_escapes + 1, left & (left - 1)
+    return where(outside, masked + 1, where(counts == counts, counts, masked)), n_escapes

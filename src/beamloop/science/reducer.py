@@ -62,7 +62,11 @@ class Reducer:
         frames, rows = np.zeros((1, *self.geometry.shape), np.uint16), np.zeros(1, ROW)
         found = self._finder.find(as_raw(frames), frames.dtype, rows)
         self._compressor().compress(
-            as_raw(frames), self._finder.conversion(frames.dtype), rows, np.zeros(1, np.int64)
+            as_raw(frames),
+            self._finder.conversion(frames.dtype),
+            self._converter.rough,
+            rows,
+            np.zeros(1, np.int64),
         )
         self._judge(0, found[:0], rows[:0])
         self._artefacts.flag_recurring(rows[:0], np.zeros(0, PEAK), 1)
@@ -100,7 +104,9 @@ class Reducer:
         rows["reduction"] = reduction_version(self.digest)
         raw = self._converter.raw(frames)
         details, kept = self._judge(run, self._finder.find(raw, frames.dtype, rows), rows)
-        blobs = self._compressor().compress(raw, self._finder.conversion(frames.dtype), rows, kept)
+        blobs = self._compressor().compress(
+            raw, self._finder.conversion(frames.dtype), self._converter.rough, rows, kept
+        )
         rows["pixel_bytes"][kept] = list(map(len, blobs))
         _seal(rows, details)
         return Records(Kind.FRAMES, run, rows, details, b"".join(blobs))

@@ -1,11 +1,13 @@
-"""Sixteen float32 lanes as one value inside a kernel, with the usual operators. Numbers are spread over the lanes.
+"""Sixteen float32 lanes, or 32 lanes of 16 bits, as one value inside a kernel, with the usual operators.
+
+Numbers are spread over the lanes. Lanes of 16 bits are signed: `+` saturates, while `-`, `*` and `<<` wrap round.
 
 The compiler's own vectoriser widens 16-bit pixels to 64 bits, and gives up on short rows. These are LLVM's portable
 vectors, so they become AVX-512, AVX2 or NEON as the machine allows. Nothing here can be called from Python.
 """
 
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, TypeAlias
 
 from llvmlite import ir
@@ -17,41 +19,61 @@ from numba.extending import lower_builtin, models, register_model, type_callable
 from beamloop.science.jit import stamp_of
 
 WIDTH = 16
+WORDS = 32
 
 Lanes: TypeAlias = Any
-"""Sixteen floats, or the sixteen truth values that comparing them gives."""
+"""Sixteen floats, 32 words, or the truth values that comparing them gives."""
 
-_I32, _I64 = ir.IntType(32), ir.IntType(64)
+_I1, _I8, _I16, _I32, _I64 = map(ir.IntType, (1, 8, 16, 32, 64))
 
 
 class _Vector(types.Type):  # type: ignore[misc]
     pass
 
 
-_FLOATS, _TRUTHS = _Vector("floats"), _Vector("truths")
+_FLOATS, _TRUTHS, _WORDS, _WORD_TRUTHS = map(_Vector, ("floats", "truths", "words", "word_truths"))
 
 
-def _vector_of(element: Any) -> Any:
-    return ir.VectorType(element, WIDTH)
+def _vector_of(element: Any, count: int = WIDTH) -> Any:
+    return ir.VectorType(element, count)
+
+
+_LAYOUTS = {
+    _FLOATS: _vector_of(ir.FloatType()),
+    _TRUTHS: _vector_of(_I1),
+    _WORDS: _vector_of(_I16, WORDS),
+    _WORD_TRUTHS: _vector_of(_I1, WORDS),
+}
 
 
 @register_model(_Vector)
 class _VectorModel(models.PrimitiveModel):  # type: ignore[misc]
     def __init__(self, manager: Any, kind: Any) -> None:
-        super().__init__(manager, kind, _vector_of(ir.FloatType() if kind == _FLOATS else ir.IntType(1)))
+        super().__init__(manager, kind, _LAYOUTS[kind])
 
 
-def _spread(builder: Any, value: Any) -> Any:
-    blank = ir.Constant(_vector_of(value.type), ir.Undefined)
-    one = builder.insert_element(blank, value, _I32(0))
-    return builder.shuffle_vector(one, blank, ir.Constant(_vector_of(_I32), None))
+def _pick(builder: Any, one: Any, other: Any, places: Iterable[int]) -> Any:
+    """These lanes of `one` followed by `other`."""
+    indices = list(places)
+    return builder.shuffle_vector(one, other, ir.Constant(_vector_of(_I32, len(indices)), indices))
+
+
+def _spread(builder: Any, value: Any, count: int) -> Any:
+    blank = ir.Constant(_vector_of(value.type, count), ir.Undefined)
+    return _pick(builder, builder.insert_element(blank, value, _I32(0)), blank, [0] * count)
+
+
+def _numbers_among(*kinds: Any) -> Any:
+    return _WORDS if _WORDS in kinds or _WORD_TRUTHS in kinds else _FLOATS
 
 
 def _lanes(context: Any, builder: Any, signature: Any, values: Any) -> list[Any]:
+    words = _numbers_among(signature.return_type, *signature.args) == _WORDS
+    element, count = (types.int16, WORDS) if words else (types.float32, WIDTH)
     return [
         value
         if isinstance(kind, _Vector)
-        else _spread(builder, context.cast(builder, value, kind, types.float32))
+        else _spread(builder, context.cast(builder, value, kind, element), count)
         for kind, value in zip(signature.args, values, strict=True)
     ]
 
@@ -63,7 +85,7 @@ def _call(builder: Any, name: str, result: Any, *values: Any) -> Any:
 
 def _operator(symbol: Any, operand: Any, result: Any, emit: Callable[..., Any]) -> None:
     type_callable(symbol)(lambda _: lambda left, right: result if operand in (left, right) else None)
-    for pair in ((_Vector, _Vector), (_Vector, types.Number), (types.Number, _Vector)):
+    for pair in ((operand, operand), (operand, types.Number), (types.Number, operand)):
         lower_builtin(symbol, *pair)(lambda *call: emit(call[1], *_lanes(*call)))
 
 
@@ -74,19 +96,27 @@ for _name, _sign in {"lt": "<", "le": "<=", "gt": ">", "ge": ">=", "eq": "==", "
     # As in Python, a comparison with NaN is false, except that NaN differs from everything.
     _compare = ir.IRBuilder.fcmp_unordered if _name == "ne" else ir.IRBuilder.fcmp_ordered
     _operator(getattr(operator, _name), _FLOATS, _TRUTHS, lambda b, x, y, f=_compare, s=_sign: f(b, s, x, y))
-_operator(operator.and_, _TRUTHS, _TRUTHS, ir.IRBuilder.and_)
-_operator(operator.or_, _TRUTHS, _TRUTHS, ir.IRBuilder.or_)
+    _operator(getattr(operator, _name), _WORDS, _WORD_TRUTHS, lambda b, x, y, s=_sign: b.icmp_signed(s, x, y))
+for _name, _emit in {"sub": "sub", "mul": "mul", "lshift": "shl", "rshift": "ashr"}.items():
+    _operator(getattr(operator, _name), _WORDS, _WORDS, getattr(ir.IRBuilder, _emit))
+_operator(operator.add, _WORDS, _WORDS, lambda b, x, y: _call(b, f"sadd.sat.v{WORDS}i16", x.type, x, y))
+for _kind in _TRUTHS, _WORDS, _WORD_TRUTHS:
+    _operator(operator.and_, _kind, _kind, ir.IRBuilder.and_)
+    _operator(operator.or_, _kind, _kind, ir.IRBuilder.or_)
 
 
 def _operation(result: Any) -> Callable[[Callable[..., Any]], Any]:
-    """Turn a function that emits code into one that kernels call, with arguments of any types."""
+    """Turn a function that emits code into one that kernels call, with arguments of any types.
+
+    A `result` of None is floats or words, whichever the arguments are.
+    """
 
     def define(emit: Callable[..., Any]) -> Any:
         def marker(*_: Any) -> Any:
             raise TypeError(f"{emit.__name__} only works inside a kernel")
 
         def typed(_: Any, arguments: Any, __: Any) -> Any:
-            return result(*map(types.unliteral, arguments))
+            return (result or _numbers_among(*arguments))(*map(types.unliteral, arguments))
 
         marker.sources = {stamp_of(__file__)}  # type: ignore[attr-defined]
         template = type(emit.__name__, (AbstractTemplate,), {"key": staticmethod(marker), "generic": typed})
@@ -112,39 +142,94 @@ def _as_floats(builder: Any, stored: Any, dtype: Any) -> Any:
     return (builder.sitofp if dtype.signed else builder.uitofp)(stored, _vector_of(ir.FloatType()))
 
 
-def _read(builder: Any, address: Any, element: Any) -> Any:
-    return builder.load(builder.bitcast(address, _vector_of(element).as_pointer()), align=1)
+def _as_words(builder: Any, stored: Any) -> Any:
+    return builder.zext(stored, _LAYOUTS[_WORDS]) if stored.type.element == _I8 else stored
 
 
-@_operation(_FLOATS)
-def load(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-    """`load(array, index)`: from that place in the flattened array on. All sixteen must exist."""
-    dtype = signature.args[0].dtype
-    address, _, _ = _address(context, builder, signature, values)
-    return _as_floats(builder, _read(builder, address, context.get_data_type(dtype)), dtype)
+def _read(count: int, context: Any, builder: Any, signature: Any, values: Any) -> Any:
+    address = _address(context, builder, signature, values)[0]
+    layout = _vector_of(context.get_data_type(signature.args[0].dtype), count)
+    return builder.load(builder.bitcast(address, layout.as_pointer()), align=1)
 
 
-@_operation(_FLOATS)
-def load_clipped(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-    """Like `load`, with zero for places before the start or past the end."""
-    dtype = signature.args[0].dtype
-    element = context.get_data_type(dtype)
+def _read_clipped(count: int, context: Any, builder: Any, signature: Any, values: Any) -> Any:
+    layout = _vector_of(context.get_data_type(signature.args[0].dtype), count)
     address, index, size = _address(context, builder, signature, values)
-    stored = cgutils.alloca_once(builder, _vector_of(element))
+    stored = cgutils.alloca_once(builder, layout)
     inside = builder.and_(
         builder.icmp_signed(">=", index, _I64(0)),
-        builder.icmp_signed("<=", index, builder.sub(size, _I64(WIDTH))),
+        builder.icmp_signed("<=", index, builder.sub(size, _I64(count))),
     )
     with builder.if_else(inside, likely=True) as (whole, part):
         with whole:
-            builder.store(_read(builder, address, element), stored)
+            builder.store(_read(count, context, builder, signature, values), stored)
         with part:
-            builder.store(ir.Constant(_vector_of(element), None), stored)
-            with cgutils.for_range(builder, _I64(WIDTH)) as loop:  # noqa: SIM117
+            builder.store(ir.Constant(layout, None), stored)
+            with cgutils.for_range(builder, _I64(count)) as loop:  # noqa: SIM117
                 with builder.if_then(builder.icmp_unsigned("<", builder.add(index, loop.index), size)):
                     value = builder.load(builder.gep(address, [loop.index]))
                     builder.store(builder.insert_element(builder.load(stored), value, loop.index), stored)
-    return _as_floats(builder, builder.load(stored), dtype)
+    return builder.load(stored)
+
+
+@_operation(_FLOATS)
+def load(*call: Any) -> Any:
+    """`load(array, index)`: from that place in the flattened array on. All sixteen must exist."""
+    return _as_floats(call[1], _read(WIDTH, *call), call[2].args[0].dtype)
+
+
+@_operation(_FLOATS)
+def load_clipped(*call: Any) -> Any:
+    """Like `load`, with zero for places before the start or past the end."""
+    return _as_floats(call[1], _read_clipped(WIDTH, *call), call[2].args[0].dtype)
+
+
+@_operation(_WORDS)
+def load_words(*call: Any) -> Any:
+    """Like `load`, for 32 elements of 8 or 16 bits."""
+    return _as_words(call[1], _read(WORDS, *call))
+
+
+@_operation(_WORDS)
+def load_words_clipped(*call: Any) -> Any:
+    return _as_words(call[1], _read_clipped(WORDS, *call))
+
+
+@_operation(_WORDS)
+def as_words(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    """`as_words(first, second)`: twice sixteen floats, which must be whole and in range."""
+    return builder.trunc(
+        builder.fptosi(_pick(builder, values[0], values[1], range(WORDS)), _vector_of(_I32, WORDS)),
+        _LAYOUTS[_WORDS],
+    )
+
+
+@_operation(_WORDS)
+def filled_words(*call: Any) -> Any:
+    """`filled_words(number)`."""
+    return _lanes(*call)[0]
+
+
+@_operation(_WORD_TRUTHS)
+def above(*call: Any) -> Any:
+    """`above(one, other)`, with both taken as unsigned."""
+    return call[1].icmp_unsigned(">", *_lanes(*call))
+
+
+@_operation(_WORDS)
+def multiply_high(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    """`multiply_high(one, other)` is `one * other >> 16`, without wrapping."""
+    wide = _vector_of(_I32, WORDS)
+    product = builder.mul(*(builder.sext(value, wide) for value in values))
+    return builder.trunc(builder.ashr(product, ir.Constant(wide, 16)), _LAYOUTS[_WORDS])
+
+
+@_operation(types.none)
+def store_nibbles(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+    """`store_nibbles(bytes, index, words)`: words fill the low halves of 16 bytes, and then their high halves."""
+    low, high = (_pick(builder, values[2], values[2], range(at, at + WIDTH)) for at in (0, WIDTH))
+    pairs = builder.or_(low, builder.shl(high, ir.Constant(high.type, 4)))
+    return _write(context, builder, signature, values, builder.trunc(pairs, _vector_of(_I8)))
 
 
 @_operation(_FLOATS)
@@ -164,9 +249,12 @@ def store(context: Any, builder: Any, signature: Any, values: Any) -> Any:
     """`store(array, index, lanes)`. Into an array of integers, the values must be whole and in range."""
     dtype, lanes = signature.args[0].dtype, values[2]
     if dtype != types.float32:
-        lanes = builder.trunc(
-            builder.fptosi(lanes, _vector_of(_I32)), _vector_of(context.get_data_type(dtype))
-        )
+        whole = builder.fptosi(lanes, _vector_of(_I32)) if signature.args[2] == _FLOATS else lanes
+        lanes = builder.trunc(whole, _vector_of(context.get_data_type(dtype), lanes.type.count))
+    return _write(context, builder, signature, values, lanes)
+
+
+def _write(context: Any, builder: Any, signature: Any, values: Any, lanes: Any) -> Any:
     address, _, _ = _address(context, builder, signature, values)
     builder.store(lanes, builder.bitcast(address, lanes.type.as_pointer()), align=1)
     return context.get_dummy_value()
@@ -192,7 +280,7 @@ def places(*_: Any) -> Any:
     return ir.Constant(_vector_of(ir.FloatType()), list(map(float, range(WIDTH))))
 
 
-@_operation(_FLOATS)
+@_operation(None)
 def where(*call: Any) -> Any:
     """`where(truths, if_true, if_false)`."""
     return call[1].select(*_lanes(*call))
@@ -211,12 +299,11 @@ def multiply_add(*call: Any) -> Any:
     return _call(call[1], f"fmuladd.v{WIDTH}f32", _vector_of(ir.FloatType()), *_lanes(*call))
 
 
-@_operation(_FLOATS)
+@_operation(None)
 def shifted(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """`shifted(before, lanes)`: the last lane of `before`, then all but the last of `lanes`."""
-    return builder.shuffle_vector(
-        *values, ir.Constant(_vector_of(_I32), list(range(WIDTH - 1, 2 * WIDTH - 1)))
-    )
+    count = values[0].type.count
+    return _pick(builder, values[0], values[1], range(count - 1, 2 * count - 1))
 
 
 @_operation(types.float32)
@@ -230,15 +317,14 @@ def total(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """The sum, added in the same order on every machine."""
     lanes, span = values[0], WIDTH
     while span := span // 2:
-        partners = ir.Constant(_vector_of(_I32), [place ^ span for place in range(WIDTH)])
-        lanes = builder.fadd(lanes, builder.shuffle_vector(lanes, lanes, partners))
+        lanes = builder.fadd(lanes, _pick(builder, lanes, lanes, (place ^ span for place in range(WIDTH))))
     return builder.extract_element(lanes, _I32(0))
 
 
 @_operation(types.int64)
 def bits(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """Truth values as a number, with lane 0 in the lowest bit."""
-    return builder.zext(builder.bitcast(values[0], ir.IntType(WIDTH)), _I64)
+    return builder.zext(builder.bitcast(values[0], ir.IntType(values[0].type.count)), _I64)
 
 
 @_operation(types.int64)

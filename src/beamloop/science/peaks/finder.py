@@ -22,7 +22,9 @@ from beamloop.science.peaks.background import (
 from beamloop.science.peaks.measure import Patch, Shape, measure, new_patch
 from beamloop.science.peaks.plan import Plan, make_plan
 from beamloop.science.peaks.scan import ROW_SHIFT, Scan, find_candidates, new_scan
+from beamloop.science.peaks.sieve import Sieve
 from beamloop.science.photons import Array, Conversion, Converter, Raw, frame_of
+from beamloop.science.rough import Rough
 
 MAX_PEAKS = 4096  # For each frame. Beyond it, the weakest are dropped.
 
@@ -35,6 +37,7 @@ _SCAN_MARGIN_SIGMAS = 1.3  # A sharp or a broad spot stands out less in the scan
 class _Workspace(NamedTuple):
     background: Background
     scan: Scan
+    sieve: Sieve
     patch: Patch
     found: Table
 
@@ -58,12 +61,14 @@ class PeakFinder:
         """FOUND in the order of the frames, whose rows get their signals. `dtype` is the one that was sent."""
         if (work := getattr(self._thread, "work", None)) is None:
             background = new_background(len(self._plan.bin_share))
-            work = _Workspace(background, new_scan(self._plan), new_patch(), np.zeros(4 * MAX_PEAKS, FOUND))
+            work = _Workspace(background, *new_scan(self._plan), new_patch(), np.zeros(4 * MAX_PEAKS, FOUND))
             self._thread.work = work
         conversion, sample = self.conversion(dtype), self._conversions[dtype][1]
         parts, done = [], 0
         while done < len(rows):
-            done, n_found = _find(frames, done, conversion, sample, self._plan, self._sigmas, work, rows)
+            done, n_found = _find(
+                frames, done, conversion, sample, self._converter.rough, self._plan, self._sigmas, work, rows
+            )
             parts.append(work.found[:n_found].copy())
         return parts[0] if len(parts) == 1 else np.concatenate(parts)
 
@@ -74,13 +79,14 @@ def _find(
     first: int,
     conversion: Conversion,
     sample: Conversion,
+    rough: Rough,
     plan: Plan,
     sigmas: float,
     work: _Workspace,
     rows: Array,
 ) -> tuple[int, int]:
     """Work from frame `first` until `found` might overflow. Returns the next frame, and how many were found."""
-    background, scan, patch, found = work
+    background, scan, sieve, patch, found = work
     count = 0
     for number in range(first, len(rows)):
         if count + MAX_PEAKS > len(found):
@@ -92,7 +98,7 @@ def _find(
         signal["solvent"] = solvent_height(background)
         signal["n_dark_modules"] = count_dark_panels(frame, conversion, plan, background)
         n_candidates = find_candidates(
-            frame, conversion, plan, background, sigmas - _SCAN_MARGIN_SIGMAS, scan
+            frame, conversion, rough, plan, background, sigmas - _SCAN_MARGIN_SIGMAS, scan, sieve
         )
         for candidate in scan.place[:n_candidates]:
             row, column = candidate >> ROW_SHIFT, candidate & (1 << ROW_SHIFT) - 1

@@ -10,14 +10,13 @@ import numpy as np
 from beamloop.science.geometry import Geometry
 from beamloop.science.jit import kernel
 from beamloop.science.photons import Array, Converter
-from beamloop.science.simd import WIDTH
+from beamloop.science.simd import WIDTH, WORDS
 
 SAMPLES_PER_BIN = 48
-TILE_ROWS = 8  # A tile, which is one vector wide, has one threshold in the scan.
-BAND_ROWS = 32
+CELL_COLUMNS = 4  # A cell, which is one band high, has one limit in the scan.
+GAIN_ROWS = 32
 
 _MAX_BINS = 8192
-_COARSEST_STEP_PHOTONS = 0.4
 _LINE = 32  # Pixels that share a cache line.
 _SAMPLES_PER_LINE_AND_BIN = 3
 _PROBES_PER_BLOCK = 5
@@ -31,13 +30,11 @@ class Plan(NamedTuple):
     sample_pixel: Array
     sample_slot: Array
     slot_pixel: Array
-    tile_bins: Array  # (down, across, 3): k, and the starts of two runs of 2**k bins that cover the tile's.
-    # Constants at an eighth of the size, good enough to pick candidates: a pedestal of one byte, and one scale for
-    # each column of a band. Their rows are padded with masked pixels to whole vectors.
-    rough_pedestal: Array
-    pedestal_origin: np.float32
-    pedestal_step: np.float32
-    rough_scale: Array
+    band_rows: int
+    # (bands, cells), padded to whole vectors: 1 + k * bins + the first of 2**k bins that cover the cell's. 0: none.
+    cell_run: Array
+    levels: int  # Values of k.
+    cell_gain: Array  # (rows / GAIN_ROWS, cells): ADU a photon, relative to the median pixel's.
     probes: Array  # (blocks, probes): the first pixels of short runs, by which a dark module shows.
     probe_bins: Array
     probe_panel: Array
@@ -57,7 +54,9 @@ def make_plan(geometry: Geometry, converter: Converter) -> Plan:
     slots = np.flatnonzero(slot_pixel >= 0)
     slots = slots[np.argsort(slot_pixel.flat[slots])]
 
-    rough_pedestal, origin, step = _rough_pedestal(converter)
+    # The background changes over a share of the detector, so on a small one it changes faster from row to row.
+    band_rows = 4 if n_bins < 400 else 8 if n_bins < 1000 else 16
+    cell_run, levels = _cell_runs(bins, usable, band_rows, n_bins)
     probes, probe_panel = _probes(geometry, usable)
     return Plan(
         bins=bins,
@@ -65,45 +64,26 @@ def make_plan(geometry: Geometry, converter: Converter) -> Plan:
         sample_pixel=slot_pixel.flat[slots].astype(np.uint32),
         sample_slot=slots.astype(np.uint32),
         slot_pixel=slot_pixel.ravel(),
-        tile_bins=_tile_bins(bins, usable),
-        rough_pedestal=rough_pedestal,
-        pedestal_origin=np.float32(origin),
-        pedestal_step=np.float32(step),
-        rough_scale=_rough_scale(converter),
+        band_rows=band_rows,
+        cell_run=cell_run,
+        levels=levels,
+        cell_gain=_cell_gain(converter),
         probes=probes,
         probe_bins=bins.ravel()[probes + WIDTH // 2],
         probe_panel=probe_panel,
     )
 
 
-def _rough_pedestal(converter: Converter) -> tuple[Array, float, float]:
-    """Codes, and the origin and step that make ADU of them. Code 0 hides a pixel from the scan."""
-    usable, known, photons_per_adu = converter.usable, np.zeros(1), 1.0
-    if len(converter.pedestal) and usable.any():
-        known = converter.pedestal[0][usable.ravel()]
-        photons_per_adu = np.median(np.abs(converter.scale[0][usable.ravel()][::7]))
-    low, high = np.quantile(known[::7], [0.0005, 0.9995])
-    low, high = low - (high - low) / 4, high + (high - low) / 4
-    dtype = np.uint8 if (high - low) / 254 * photons_per_adu < _COARSEST_STEP_PHOTONS else np.uint16
-    step = max((high - low) / (np.iinfo(dtype).max - 1), 1e-3)
-    steps = np.rint((known - low) / step) + 1
-    codes = np.zeros((len(usable), -(-usable.shape[1] // WIDTH) * WIDTH), dtype)
-    # The few pixels with a wild pedestal are hidden too. They still count when a peak is measured.
-    codes[:, : usable.shape[1]][usable] = np.where((steps > 0) & (steps <= np.iinfo(dtype).max), steps, 0)
-    return codes, low - step, step
-
-
-def _rough_scale(converter: Converter) -> Array:
-    """The median of each column of a band, so that a pixel with a wild gain does not mislead its neighbours."""
+def _cell_gain(converter: Converter) -> Array:
+    """Medians down the columns, so that a pixel with a wild gain does not mislead its neighbours."""
     rows, columns = converter.usable.shape
-    scale = converter.scale[0].reshape(rows, columns)
-    medians = np.zeros((-(-rows // BAND_ROWS), -(-columns // WIDTH) * WIDTH), np.float32)
+    gain = (converter.rough.photons_per_adu / converter.scale[0]).reshape(rows, columns)
+    medians = np.full((-(-rows // GAIN_ROWS), -(-columns // WORDS) * WORDS), np.nan, np.float32)
     for band, median in enumerate(medians):
-        ordered = np.sort(
-            scale[band * BAND_ROWS : (band + 1) * BAND_ROWS], axis=0
-        )  # Masked pixels come last.
-        median[:columns] = np.nan_to_num(ordered[np.isfinite(ordered).sum(0) // 2, np.arange(columns)])
-    return medians
+        ordered = np.sort(gain[band * GAIN_ROWS : (band + 1) * GAIN_ROWS], axis=0)  # Masked pixels come last.
+        median[:columns] = ordered[np.isfinite(ordered).sum(0) // 2, np.arange(columns)]
+    lowest = np.fmin.reduce(medians.reshape(len(medians), -1, CELL_COLUMNS), 2)
+    return np.asarray(np.nan_to_num(lowest, nan=1.0))
 
 
 @kernel()
@@ -121,17 +101,22 @@ def _draw_sample(bins: Array, usable: Array, lines: Array, filled: Array, slot_p
                 taken += 1
 
 
-def _tile_bins(bins: Array, usable: Array) -> Array:
-    """Each vector of the scan ends the sums that are centred one column to its left."""
-    bands = np.arange(0, bins.shape[0], TILE_ROWS)
-    tiles = np.maximum(np.arange(0, bins.shape[1], WIDTH) - 1, 0)
+def _cell_runs(bins: Array, usable: Array, band_rows: int, n_bins: int) -> tuple[Array, int]:
+    """Each lane of the scan ends the sum that is centred one row up, and one column to its left."""
+    bands, cells = (
+        np.maximum(np.arange(0, size, step) - 1, 0)
+        for size, step in zip(bins.shape, (band_rows, CELL_COLUMNS), strict=True)
+    )
     low, high = (
-        extreme.reduceat(extreme.reduceat(np.where(usable, bins, unused), tiles, 1), bands).astype(np.int64)
+        extreme.reduceat(extreme.reduceat(np.where(usable, bins, unused), cells, 1), bands).astype(np.int64)
         for extreme, unused in ((np.minimum, _MAX_BINS), (np.maximum, 0))
     )
-    low = np.minimum(low, high)
-    level = np.log2(high - low + 1).astype(np.int64)
-    return np.ascontiguousarray(np.stack([level, low, high + 1 - (1 << level)], -1), np.uint16)
+    level = np.ceil(np.log2(np.maximum(high - low + 1, 1))).astype(np.int64)
+    runs = np.full((len(bands), -(-bins.shape[1] // WORDS) * WORDS // CELL_COLUMNS), 0, np.uint32)
+    # A run may be longer than its cell needs, and then sticks out evenly at both ends.
+    first = np.clip((low + high + 1 - (1 << level)) // 2, 0, n_bins - 1)
+    runs[:, : len(cells)] = np.where(low <= high, 1 + level * n_bins + first, 0)
+    return runs, int(level.max()) + 1
 
 
 def _probes(geometry: Geometry, usable: Array) -> tuple[Array, Array]:
