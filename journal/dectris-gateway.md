@@ -27,6 +27,30 @@ the wrong order, and it could as well have had a series' last images saved and n
 that. So a new series now waits until every receiver has reached it or has found its socket empty, and series that wait
 together are put in the order of the detector's own numbers.
 
+## A standby for the counter
+
+The first gateway was a single point of failure: without it there was no count, and the other gateways stopped reading too.
+
+| Option | Why not, or why |
+|---|---|
+| A lease in the control store | Frames need the book to learn their run, so the store would be on the path that saves frames |
+| Every gateway keeps its own book of all sightings | Series ids must be random, because detectors reuse theirs. Two books could disagree on which arming an image belongs to |
+| Move the book into the agent | Saving would stop at every change of agent |
+| **One book, copied 50 times a second; the agent's reads decide whose it is** | Only the book that the agent reads gets runs, so a second leader can do no harm. Chosen |
+
+We began with terms. But a gateway that restarts behind a partition picks a term without knowing the others', and on healing the
+higher term could belong to the book that the agent never saw. "Read by the agent most recently" needs no memory. A leader that
+wakes from a pause refuses the agent until it has asked the others, or a request that lay in its socket would make it the winner.
+
+A receiver tells a new book again whatever has no run yet, and repeats its highest count in every report. The new book takes all
+that it inherits to be late, so a takeover costs one short transition.
+
+A sweep of 50 seeds, with a kill, wipe, pause or cut every few seconds while a knob was turned, found frames under a wrong setting once.
+The fault was older than the standby. The last images of a series arrived after the next series had been listed, and the ledger
+stretched the run's last epoch over them. That is meant for a transition, but here it was a steady epoch opened after a move.
+It now stretches only a transition. Thinking it through found a second: at a slow frame rate an image can lie with a paused
+gateway while the next one arrives on time, and so look punctual. A gap in the numbers now counts as late while any receiver is silent.
+
 ## Full means stop reading
 
 A lane normally drops its oldest frames, because a detector cannot wait. This one has a buffer of its own and cannot

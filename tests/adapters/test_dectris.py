@@ -36,8 +36,8 @@ BLANK = np.zeros((1, 1), np.uint16)
 class Beamline:
     """The detector's socket is a queue. Whoever asks next gets the next message."""
 
-    def __init__(self, buffer_bytes=1 << 30):
-        self.world, self.seen = World(), Published()
+    def __init__(self, buffer_bytes=1 << 30, standby=False, seed=0):
+        self.world, self.seen = World(seed), Published()
         self.queue, self.stalled = deque(), False
         self.jet_um, self.number, self.began = 0.0, 0, None
         self.photon_evs, self.sources = {}, [self._fetch] * 2
@@ -45,7 +45,11 @@ class Beamline:
         names = ["store", "agent", "ledger", "edge0", "edge1"]
         nodes = tuple(Node(name, name.rstrip("01"), f"{name}:1", threads=1) for name in names)
         instrument = InstrumentConfig(
-            "gateway:1", "knobs:1", {"jet_um": KnobConfig((-9, 9))}, counter_lag_s=0.2
+            "gateway:1",
+            "knobs:1",
+            {"jet_um": KnobConfig((-9, 9))},
+            counter_lag_s=0.2,
+            standby_counters=("standby:1",) * standby,
         )
         self.cluster = Cluster(
             DetectorConfig("", RATE_HZ, resend_window_s=1.0), instrument, IndexingConfig(""), nodes
@@ -61,14 +65,15 @@ class Beamline:
                 )
             self.world.start("knobs", self._serve_knobs)
             self.world.start("viewer", self._watch)
-            self.start_gateway("gateway", 0)
+            for place, address in enumerate(self.cluster.instrument.counters):
+                self.start_gateway(address.removesuffix(":1"), 2 * place, place)
             await asyncio.sleep(3)
             await story()
 
         self.world.run(whole())
 
-    def start_gateway(self, name, first_lane):
-        options = {"first_lane": first_lane, "buffer_bytes": self._buffer_bytes}
+    def start_gateway(self, name, first_lane, place=None):
+        options = {"place": place, "first_lane": first_lane, "buffer_bytes": self._buffer_bytes}
         self.world.start(name, lambda host: gateway.run(host, self.cluster, self.sources, **options))
 
     async def expose(self, count, wanted=lambda number: True, series=1):
@@ -261,6 +266,111 @@ def test_a_restarted_gateway_carries_on_the_run_and_what_it_held_is_missing():
     assert set(beamline.photon_evs.values()) == {9500}
 
 
+def harm(world, fault, name):
+    """Returns what undoes it."""
+    if fault == "pause":
+        world.pause(name)
+        return lambda: world.resume(name)
+    if fault.startswith("cut from "):
+        others = {"agent": ["agent"], "gateway": [{"gateway": "standby", "standby": "gateway"}[name]]}
+        world.partition([name], others[fault.removeprefix("cut from ")])
+        return world.heal
+    getattr(world, fault)(name)
+    return lambda: world.start(name)
+
+
+@pytest.mark.parametrize(
+    ("seed", "fault"), list(enumerate(["power_loss", "wipe", "pause", "cut from agent", "cut from gateway"]))
+)
+def test_with_a_standby_either_gateway_can_fail_and_runs_and_settings_stay_right(fault, seed):
+    beamline, moved_at = Beamline(standby=True, seed=seed), {}
+
+    async def story():
+        for series, name in enumerate(["gateway", "standby", "gateway"], 1):
+            beamline.number = 0
+            beamline.queue.append(start(series))
+            await beamline.expose(300 + 7 * seed, series=series)
+            undo = harm(beamline.world, fault, name)
+            await beamline.expose(30, series=series)
+            beamline.jet_um, moved_at[series] = float(series), beamline.number
+            await beamline.expose(370, series=series)
+            now = beamline.seen.current
+            assert (now.kind, now.run, now.setting["jet_um"]) == ("steady", series, series)
+            assert not now.edge.stale or fault == "cut from gateway"
+            undo()
+            await beamline.expose(300 - 7 * seed, series=series)
+            beamline.queue.append(end(series))
+            await asyncio.sleep(2)
+        counts = await beamline.counts_when_final()
+        assert [captured for _, captured in counts] == [1000] * 3
+        died = fault in ("kill", "power_loss", "wipe")  # What it held was not acknowledged.
+        assert all(included >= 1000 - 10 * died for included, _ in counts)
+
+    beamline.run(story)
+    for it in beamline.results:
+        if it.kind == "steady" and it.edge.coverage.captured:
+            after = it.setting["jet_um"] == it.run
+            assert it.first_frame >= moved_at[it.run] if after else it.end_frame <= moved_at[it.run]
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "cut from agent", "cut from gateway"])
+@pytest.mark.parametrize("before_s", [0.0, 3.0])
+def test_a_series_that_begins_while_the_first_gateway_is_away_is_one_run(fault, before_s):
+    beamline = Beamline(standby=True)
+
+    async def story():
+        beamline.queue += [start(), *frames(0, 1), end()]
+        await asyncio.sleep(3)
+        undo, beamline.number = harm(beamline.world, fault, "gateway"), 0
+        await asyncio.sleep(before_s + 0.05)
+        beamline.queue.append(start(2))
+        await beamline.expose(700, series=2)
+        undo()
+        await beamline.expose(300, series=2)
+        beamline.queue.append(end(2))
+        assert await beamline.counts_when_final() == [[2, 2], [1000, 1000]]
+
+    beamline.run(story)
+
+
+def test_an_image_that_lay_with_a_paused_gateway_never_counts_under_the_next_setting():
+    beamline = Beamline(standby=True)
+
+    async def story():
+        beamline.queue += [start(), image(0, BLANK, 0.0)]
+        await asyncio.sleep(3)
+        beamline.world.pause("standby")  # Image 1 is taken now, and stays in its socket.
+        await asyncio.sleep(1)
+        beamline.jet_um = 1.0
+        await asyncio.sleep(2)
+        beamline.queue.append(image(2, BLANK, 6.0))
+        await asyncio.sleep(1)
+        beamline.world.resume("standby")
+        beamline.queue += [image(1, BLANK, 3.0), end()]
+        assert await beamline.counts_when_final() == [[3, 3]]
+
+    beamline.run(story)
+    (holder,) = [it for it in beamline.results if it.first_frame <= 1 < it.end_frame]
+    assert holder.kind == "transition"
+
+
+def test_an_image_that_comes_after_the_next_series_never_joins_a_later_setting():
+    beamline = Beamline()
+
+    async def story():
+        beamline.queue += [start(), *frames(0, 1)]
+        await asyncio.sleep(2)
+        beamline.jet_um = 1.0
+        await asyncio.sleep(2)
+        beamline.queue += [start(2), *frames(0, series=2)]
+        await asyncio.sleep(2)
+        beamline.queue += [*frames(2), end(2)]
+        assert await beamline.counts_when_final() == [[2, 2], [1, 1]]
+        assert "after the next series" in await beamline.alarms()
+
+    beamline.run(story)
+
+
 def test_while_nothing_can_be_saved_frames_wait_in_the_detector_and_none_is_lost():
     beamline = Beamline(buffer_bytes=100)
 
@@ -321,13 +431,23 @@ def test_any_damage_to_a_message_gives_a_message_or_an_input_error(place, junk):
         assert "not Stream V2" in str(error)
 
 
+def test_a_large_chunk_is_not_copied_and_bytes_that_only_look_like_one_are_left_alone():
+    frame = np.random.default_rng(0).poisson(5, (512, 512)).astype("u2")
+    raw = image(1, frame, encoding="bslz4")
+    pixels = parse_message(raw).pixels
+    assert pixels.data.obj is raw
+    assert np.array_equal(expand(pixels.encoding, pixels.data, pixels.shape, pixels.dtype), frame)
+    lookalike = b"\xd9\xdc\xb4\x83\x63lz4\x00\x5a\x00\x00\x00\x01".ljust(64)
+    assert parse_message(image(1, np.frombuffer(lookalike, "u1")[None])).pixels.tobytes() == lookalike
+
+
 def test_the_recorded_messages_are_read_and_their_chunks_left_as_they_came(shared):
     folder = shared / "data/stream2"
     assert isinstance(parse_message((folder / "bslz4_16bit_000011.cbor").read_bytes()), End)
     for name, kind in ("bslz4_16bit_000001", ("bslz4", "uint16")), ("lz4_8bit_000001", ("lz4", "uint8")):
         raw = (folder / f"{name}.cbor").read_bytes()
         frames = [parse_message(raw, channel).pixels for channel in (None, "threshold_2", "difference")]
-        assert {(it.encoding, it.dtype, it.shape, it.data in raw) for it in frames} == {
+        assert {(it.encoding, it.dtype, it.shape, bytes(it.data) in raw) for it in frames} == {
             (*kind, (514, 1030), True)
         }
         low, high, difference = (

@@ -20,10 +20,10 @@ class Monitor:
     def __init__(self, host: Host, cluster: Cluster) -> None:
         self._host = host
         addresses: dict[tuple[str, str], str] = {
-            (node.name, node.role): node.second_address if node.role == "api" else node.address
-            for node in cluster.node
+            (node.name, node.role): node.health_address for node in cluster.node
         }
-        addresses["detector", "gateway"] = cluster.instrument.counter
+        for place, address in enumerate(cluster.instrument.counters):
+            addresses[f"detector{place or ''}", "gateway"] = address
         self._callers = {named: Caller(host, address) for named, address in addresses.items() if address}
         self._reports: list[NodeReport] = []
         self._asked_s = -math.inf

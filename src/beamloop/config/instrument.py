@@ -7,6 +7,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from beamloop.config.section import Section
+from beamloop.model.addresses import split_address
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
 REDUCTION_KNOBS = ("mask", "calibration", "min_peaks", "false_peaks", "lone_pixels")
@@ -47,7 +48,17 @@ class InstrumentConfig(Section, frozen=True):
         None  # Counts the images of the present acquisition, also those that never arrive.
     )
 
+    standby_counters: tuple[str, ...] = ()  # Where further DECTRIS gateways answer for it when they must.
+
+    @property
+    def counters(self) -> tuple[str, ...]:
+        return self.counter, *self.standby_counters
+
     def __post_init__(self) -> None:
+        for address in filter(None, (*self.counters, self.motors)):
+            split_address(address)
+        if len(set(self.counters)) < len(self.counters):
+            raise ValueError("`counter` and each of `standby_counters` need an address of their own")
         # EPICS always lags, and a lag left at 0 would put frames under the wrong setting.
         if self.counter_pv and not self.counter_lag_s:
             raise ValueError("`counter_pv` needs `counter_lag_s`: the PV's update period, plus one exposure")

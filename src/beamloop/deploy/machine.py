@@ -9,13 +9,13 @@ from beamloop.errors import InputError
 def nodes_on(cluster: Cluster, machine: str | None) -> list[Node]:
     """Without `machine`: the nodes whose machine is a name or an address of this one."""
     machines = sorted({machine_of(node) for node in cluster.node})
-    here = [machine] if machine else list(filter(_is_here, machines))
+    here = [machine] if machine else list(filter(is_here, machines))
     if nodes := [node for node in cluster.node if machine_of(node) in here]:
         return nodes
     raise InputError(f"No node belongs on this machine. Choose with --machine, from: {', '.join(machines)}.")
 
 
-def _is_here(machine: str) -> bool:
+def is_here(machine: str) -> bool:
     try:
         with socket.socket() as sock:
             sock.bind((machine, 0))

@@ -32,7 +32,7 @@ cell = {cell}
 
 [instrument]
 counter = {counter}    # Where the detector's gateway or sender answers for the frame counter.
-
+{standby}
 # A knob that a scientist may steer. docs/steering.md has the choices.
 # [instrument.knobs.distance_mm]
 # limits = [80.0, 300.0]
@@ -40,6 +40,7 @@ counter = {counter}    # Where the detector's gateway or sender answers for the 
 [store]
 kind = {store}
 """
+_STANDBY = 'standby_counters = ["{}"]    # A second DECTRIS gateway. Delete this line for another detector.\n'
 
 
 @dataclass(frozen=True)
@@ -89,5 +90,7 @@ def starter_file(
         "store": "etcd" if stores == 3 else "sqlite",
     }
     # JSON writes strings and numbers as TOML does.
-    head = _HEAD.format_map({key: msgspec.json.encode(value).decode() for key, value in values.items()})
+    texts = {key: msgspec.json.encode(value).decode() for key, value in values.items()}
+    standby = "".join(_STANDBY.format(f"{host}:{first_port}") for host in edges[1:2])
+    head = _HEAD.format(**texts, standby=standby)
     return "\n".join([head, *(f"[[node]]\n{msgspec.toml.encode(node).decode()}" for node in nodes)])

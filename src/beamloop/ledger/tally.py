@@ -156,7 +156,7 @@ class Tally:
         index = self._index_at(parcel.run, frame)
         if index < 0 or (epoch := self.books[index].epoch).run != parcel.run or epoch.end_frame is None:
             return None
-        if frame - epoch.end_frame > MAX_UNCOUNTED_S * self.grid.rate_hz:
+        if epoch.kind == "steady" or frame - epoch.end_frame > MAX_UNCOUNTED_S * self.grid.rate_hz:
             return None
         self.books[index].capture(frame + 1 - epoch.first_frame)
         self._first_young = min(self._first_young, index)

@@ -5,7 +5,9 @@ An image's pixels are not decoded. Its type and shape come from its own tags, si
 """
 
 import math
+import re
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Annotated, Any, NamedTuple, cast
 
 import cbor2
@@ -15,6 +17,7 @@ import numpy.typing as npt
 
 from beamloop.edge.protocol import CompressedFrame, PixelType
 from beamloop.errors import InputError
+from beamloop.net.wire import Buffer
 
 _ROW_MAJOR_ARRAY, _COMPRESSED = 40, 56500
 _PIXEL_TYPES: dict[int, PixelType] = {
@@ -27,6 +30,11 @@ _PIXEL_TYPES: dict[int, PixelType] = {
     78: "int32",
     85: "float32",
 }
+
+# In CBOR: the tag of a compressed array, its encoding and element size, then the head of a string of 4-byte length.
+_CHUNK = re.compile(rb"\xd9\xdc\xb4\x83(?:\x65bslz4|\x63lz4)[\x00-\x08](\x5a(....))", re.DOTALL)
+_CHUNK_WITHIN_BYTES = 4096
+_CUT_OUT = 0x626C  # A tag of our own, for the number of a chunk that was cut out.
 
 Pixels = CompressedFrame | npt.NDArray[Any]
 Positive = Annotated[int, msgspec.Meta(gt=0)]
@@ -64,10 +72,10 @@ class Image(NamedTuple):
     pixels: Pixels | InputError  # The frame was captured, even if it cannot be read.
 
 
-def parse_message(raw: bytes, channel: str | None = None) -> Start | Image | End:
+def parse_message(raw: Buffer, channel: str | None = None) -> Start | Image | End:
     """`channel` None: the first that the image has."""
     try:
-        fields = cbor2.loads(raw)
+        fields, chunks = _decoded(memoryview(raw))
         if not isinstance(fields, Mapping):
             raise cbor2.CBORDecodeError("it is not a map")
         message = msgspec.convert(dict(fields), cast(Any, Start | _Image | End))
@@ -79,7 +87,7 @@ def parse_message(raw: bytes, channel: str | None = None) -> Start | Image | End
         return message
     pixels: Pixels | InputError
     try:
-        pixels = _pixels(message.data, channel)
+        pixels = _pixels(message.data, channel, chunks)
     except (ValueError, TypeError) as error:
         pixels = InputError(
             f"Image {message.image_id} cannot be read: {error}. Check the detector's settings."
@@ -87,7 +95,31 @@ def parse_message(raw: bytes, channel: str | None = None) -> Start | Image | End
     return Image(message.key, message.image_id, message.start_time[0] / message.start_time[1], pixels)
 
 
-def _pixels(channels: object, channel: str | None) -> Pixels:
+def _decoded(raw: memoryview) -> tuple[object, list[memoryview]]:
+    """The decoder never sees a large chunk: copying it would take longer than all else that the gateway does."""
+    rest, parts, chunks = raw, list[Buffer](), list[memoryview]()
+    while (head := _CHUNK.search(rest, 0, _CHUNK_WITHIN_BYTES)) and (
+        end := head.end() + int.from_bytes(head[2])
+    ) <= len(rest):
+        parts += rest[: head.start(1)], cbor2.dumps(cbor2.CBORTag(_CUT_OUT, len(chunks)))
+        chunks.append(rest[head.end() : end])
+        rest = rest[end:]
+    if chunks:
+        # Bytes that only looked like a chunk's head lie in some string, and then leave a tag unseen.
+        seen: list[int] = []
+
+        def note(tag: cbor2.CBORTag, _: bool) -> cbor2.CBORTag:
+            seen.append(tag.tag)
+            return tag
+
+        with suppress(cbor2.CBORDecodeError):
+            fields = cbor2.loads(b"".join([*parts, rest]), tag_hook=note)
+            if seen.count(_CUT_OUT) == len(chunks):
+                return fields, chunks
+    return cbor2.loads(bytes(raw)), []
+
+
+def _pixels(channels: object, channel: str | None, chunks: list[memoryview]) -> Pixels:
     if not isinstance(channels, Mapping) or not channels:
         raise ValueError("it has no channels")
     if channel is not None and channel not in channels:
@@ -102,6 +134,8 @@ def _pixels(channels: object, channel: str | None) -> Pixels:
     if getattr(typed.value, "tag", None) != _COMPRESSED:
         return np.frombuffer(typed.value, dtype).reshape(shape)
     encoding, _, chunk = typed.value.value
-    if encoding not in ("bslz4", "lz4") or not isinstance(chunk, bytes):
+    if getattr(chunk, "tag", None) == _CUT_OUT and chunks:
+        chunk = chunks[chunk.value]
+    if encoding not in ("bslz4", "lz4") or not isinstance(chunk, bytes | memoryview):
         raise ValueError("its compression is neither bslz4 nor lz4")
     return CompressedFrame(encoding, shape, dtype, chunk)

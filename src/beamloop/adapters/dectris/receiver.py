@@ -7,10 +7,10 @@ stops reading, and the detector's own buffer takes up the rest.
 import asyncio
 import logging
 import math
-from collections import deque
 from collections.abc import Awaitable, Callable, Iterator, Sequence
+from dataclasses import dataclass
 from itertools import groupby
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NoReturn
 
 import numpy as np
 
@@ -19,9 +19,10 @@ from beamloop.adapters.dectris.series import ReportSightings, SeriesKnown, Sight
 from beamloop.config.cluster import Node
 from beamloop.edge.lane import Lane
 from beamloop.edge.protocol import CompressedFrame
-from beamloop.errors import InputError, Unreachable
+from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.host import Host
+from beamloop.net.wire import Buffer
 
 log = logging.getLogger(__name__)
 
@@ -29,16 +30,22 @@ _BLOCK_BYTES = 8 << 20  # Of expanded pixels, unless one frame is larger.
 _BLOCK_FRAMES = 256
 _PAUSE_S = 0.02
 _TROUBLE_SHOWN_S = 30.0
+_TAKEOVER_S = 1.0
 
-Fetch = Callable[[], Awaitable[list[bytes]]]
+Fetch = Callable[[], Awaitable[Sequence[Buffer]]]
 """The next few messages of the stream, or none after a short wait."""
 
 Report = Callable[[ReportSightings], Awaitable[SeriesKnown]]
 
 
-class _Block(NamedTuple):
-    series_id: str
+@dataclass
+class _Held:
+    """Messages whose series has no run yet."""
+
+    sighting: Sighting
     images: list[Image]
+    series_id: str = ""  # Empty until a book has named it.
+    book: int = 0
 
 
 class Receiver:
@@ -68,7 +75,8 @@ class Receiver:
             on_saved=self._on_saved,
             on_lost=self._on_lost,
         )
-        self._held: deque[_Block] = deque()  # Waiting for their run.
+        self._held: list[_Held] = []
+        self._counted: dict[str, int] = {}
         self._offered_bytes: dict[int, int] = {}  # By the identity of the block's info.
         self._trouble, self._troubled_at = "", -math.inf
 
@@ -97,22 +105,30 @@ class Receiver:
                     batch = await self._fetch()
                     await self._take(batch, drained=not batch)
 
-    async def _take(self, batch: list[bytes], drained: bool) -> None:
-        groups = [list(group) for _, group in groupby(self._parsed(batch), _kind)]
-        self.unsaved_bytes += sum(_size(it) for group in groups for it in group if isinstance(it, Image))
-        known = await self._tell(ReportSightings(self._number, list(map(self._sighting, groups)), drained))
-        for series_id, group in zip(known.ids, groups, strict=True):
-            self._hold(series_id, [it for it in group if isinstance(it, Image)])
-        for _ in range(len(self._held)):
-            block = self._held.popleft()
-            if block.series_id in known.ready:
-                self._offer(block.images, *known.ready[block.series_id])
-            elif block.series_id in known.waiting:
-                self._held.append(block)
-            else:
-                self._give_up(block.images, "Their series was over before the agent had given it a run.")
+    async def _take(self, batch: Sequence[Buffer], drained: bool) -> None:
+        for _, messages in groupby(self._parsed(batch), _kind):
+            group = list(messages)
+            self._held.append(_Held(self._sighting(group), self._readable(group)))
+        unnamed = [it for it in self._held if not it.series_id]
+        sightings = [it.sighting for it in unnamed]
+        known = await self._tell(ReportSightings(self._number, sightings, drained, self._counted))
+        for it, series_id in zip(unnamed, known.ids, strict=True):
+            it.series_id, it.book = series_id, known.book
+            if it.sighting.images:
+                self._counted = {series_id: max(self._counted.get(series_id, 0), it.sighting.numbers[1] + 1)}
+        held, self._held = self._held, []
+        for it in held:
+            if it.series_id in known.ready:
+                for block in _blocks(it.images):
+                    self._offer(block, *known.ready[it.series_id])
+            elif it.series_id in known.waiting:
+                self._held.append(it)
+            elif it.book != known.book:
+                self._held.append(_Held(it.sighting, it.images))
+            elif it.images:
+                self._give_up(it.images, "Their series was over before the agent had given it a run.")
 
-    def _parsed(self, batch: list[bytes]) -> Iterator[Start | Image | End]:
+    def _parsed(self, batch: Sequence[Buffer]) -> Iterator[Start | Image | End]:
         for raw in batch:
             try:
                 yield parse_message(raw, self._channel)
@@ -136,23 +152,23 @@ class Receiver:
         )
 
     async def _tell(self, report: ReportSightings) -> SeriesKnown:
+        began = self._host.now()
         while True:
             try:
                 return await self._report(report)
-            except Unreachable as error:
-                self._complain(f"The first gateway, which serves the counter, does not answer. {error}")
+            except (Unreachable, Refused) as error:
+                if self._host.now() > began + _TAKEOVER_S:
+                    self._complain(f"No gateway serves the frame counter. {error}")
                 await asyncio.sleep(_PAUSE_S)
 
-    def _hold(self, series_id: str, images: list[Image]) -> None:
+    def _readable(self, group: list[Start | Image | End]) -> list[Image]:
+        images = [it for it in group if isinstance(it, Image)]
         self.received += len(images)
-        if not images:
-            return
-        if isinstance(pixels := images[0].pixels, InputError):
-            self._give_up(images, str(pixels))
-            return
-        frame_bytes = math.prod(pixels.shape) * np.dtype(pixels.dtype).itemsize
-        step = min(max(_BLOCK_BYTES // frame_bytes, 1), _BLOCK_FRAMES)
-        self._held += (_Block(series_id, images[at : at + step]) for at in range(0, len(images), step))
+        self.unsaved_bytes += sum(map(_size, images))
+        if images and isinstance(error := images[0].pixels, InputError):
+            self._give_up(images, str(error))
+            return []
+        return images
 
     def _offer(self, images: list[Image], run: int, photon_ev: float) -> None:
         info = np.array(
@@ -192,6 +208,14 @@ def _kind(message: Start | Image | End) -> object:
     if isinstance(pixels := message.pixels, InputError):
         return message.key
     return message.key, getattr(pixels, "encoding", ""), pixels.shape, str(pixels.dtype)
+
+
+def _blocks(images: list[Image]) -> list[list[Image]]:
+    if not images or isinstance(pixels := images[0].pixels, InputError):
+        return []
+    frame_bytes = math.prod(pixels.shape) * np.dtype(pixels.dtype).itemsize
+    step = min(max(_BLOCK_BYTES // frame_bytes, 1), _BLOCK_FRAMES)
+    return [images[at : at + step] for at in range(0, len(images), step)]
 
 
 def _size(image: Image) -> int:

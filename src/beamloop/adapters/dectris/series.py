@@ -14,6 +14,7 @@ from random import Random
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import replace
 
 from beamloop.control.instrument import MAX_SERIES, Series
 from beamloop.net.wire import Message
@@ -60,9 +61,11 @@ class ReportSightings(Message, frozen=True):
     lane: int
     sightings: list[Sighting]
     drained: bool  # It has just found its socket empty.
+    counted: dict[str, int] = {}  # What it has told before of its latest series, perhaps to another book.
 
 
 class SeriesKnown(Message, frozen=True):
+    book: int  # Another number means that another book answers, which may know other series.
     ids: list[str]  # For each sighting, the series that it belongs to.
     ready: dict[str, tuple[int, float]]  # The series whose frames may be sent: their run and photon energy.
     waiting: list[str]  # Those whose frames must be held a little longer.
@@ -76,6 +79,22 @@ class Arming(msgspec.Struct):
     first_frame: int = 0
     start: int = 0
     photon_ev: float = math.nan
+
+
+class Noted(msgspec.Struct, frozen=True):
+    arming: Arming
+    captured: int
+    run: int | None = None
+    ended: bool = False
+    reboots: int = 0
+
+
+class BookCopy(msgspec.Struct, frozen=True):
+    """What another gateway needs in order to carry on."""
+
+    entries: list[Noted]
+    listed: int
+    lanes: list[int]
 
 
 class Lateness:
@@ -140,15 +159,26 @@ class _Progress:
 
 
 class SeriesBook:
-    def __init__(self, counter_lag_s: float, random: Random, resumed: Arming | None = None) -> None:
+    def __init__(self, counter_lag_s: float, random: Random, copy: BookCopy | None, now: float) -> None:
         self._allowed_s = counter_lag_s - _UNSEEN_LAG_S
         self._random = random
+        self._id = random.getrandbits(62)
+        copy = copy or BookCopy([], 0, [])
         self._entries: list[_Entry] = []
-        self._listed = 0  # How many of the entries a reading has shown.
-        self._receivers: dict[int, _Progress] = {}
-        if resumed:
-            self._add(resumed, -math.inf)
-            self._listed = 1
+        self._listed = copy.listed  # How many of the entries a reading has shown.
+        self._receivers = {lane: _Progress(now) for lane in copy.lanes}
+        for it in copy.entries:
+            lateness = Lateness(self._allowed_s, midway=True)
+            lateness.judge(it.captured, _UNKNOWN_DELAY_S, now)
+            self._entries.append(
+                _Entry(
+                    replace(it.arming), lateness, now, now, it.captured, it.run, it.ended, reboots=it.reboots
+                )
+            )
+
+    def copy(self) -> BookCopy:
+        entries = [Noted(it.arming, it.captured, it.run, it.ended, it.reboots) for it in self._entries]
+        return BookCopy(entries, self._listed, list(self._receivers))
 
     @property
     def newest(self) -> Arming | None:
@@ -159,6 +189,10 @@ class SeriesBook:
         progress.heard_at = now
         if report.drained:
             progress.drained_at = now
+        for entry in self._entries:
+            if (captured := report.counted.get(entry.arming.id, 0)) > entry.captured:
+                entry.captured, entry.active_at = captured, now
+                entry.lateness.judge(captured, _UNKNOWN_DELAY_S, now)
         for sighting in report.sightings:
             entry = self._note(sighting, now)
             self._place(entry, progress.reached, bool(sighting.start))
@@ -169,7 +203,8 @@ class SeriesBook:
             for entry in self._entries
             if entry.run is not None and (entry.arming.start or now > entry.known_at + _AWAIT_START_S)
         }
-        return SeriesKnown(ids, ready, [it.arming.id for it in self._entries if it.arming.id not in ready])
+        waiting = [it.arming.id for it in self._entries if it.arming.id not in ready]
+        return SeriesKnown(self._id, ids, ready, waiting)
 
     def assign(self, series_id: str, run: int) -> None:
         for entry in self._entries:
@@ -218,14 +253,18 @@ class SeriesBook:
             entry.received += sighting.images
             entry.active_at = now
             if sighting.numbers[1] >= entry.captured:
+                times_s, skipped = sighting.times_s, sighting.numbers[1] >= entry.captured + sighting.images
+                # The images in between may have lain with a silent receiver since the last one that was seen.
+                if skipped and any(it.heard_at < now - self._allowed_s for it in self._receivers.values()):
+                    times_s = 0.0, times_s[1]
                 entry.captured = sighting.numbers[1] + 1
-                entry.lateness.note(entry.captured, sighting.times_s, now)
+                entry.lateness.note(entry.captured, times_s, now)
                 if entry in self._entries[: max(self._listed - 1, 0)]:
                     self._entries[-1].warnings["stragglers"] = _STRAGGLERS
         return entry
 
     def _add(self, arming: Arming, now: float) -> _Entry:
-        lateness = Lateness(self._allowed_s, midway=math.isinf(now) or arming.first_frame > 0)
+        lateness = Lateness(self._allowed_s, midway=arming.first_frame > 0)
         self._entries.append(entry := _Entry(arming, lateness, now, now, arming.first_frame))
         entry.reboots = self._entries[self._listed - 1].reboots if self._listed else 0
         if len(self._entries) > MAX_SERIES:

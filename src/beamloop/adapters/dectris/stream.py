@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import zmq
 import zmq.asyncio
@@ -43,22 +43,22 @@ class _Puller:
     def __init__(self, context: zmq.asyncio.Context, address: str) -> None:
         self._address = address
         self._socket = socket = context.socket(zmq.PULL)
+        self._at_once: zmq.Socket[bytes] = zmq.Socket.shadow(
+            socket.underlying
+        )  # It needs no future a message.
         socket.rcvhwm, socket.maxmsgsize = _QUEUED_MESSAGES, MAX_MESSAGE_BYTES
         # Nothing is ever sent on it, so a detector that lost power would otherwise never be dialled again.
         socket.tcp_keepalive = socket.tcp_keepalive_idle = socket.tcp_keepalive_intvl = 1
         self._events = socket.get_monitor_socket(zmq.EVENT_DISCONNECTED | zmq.EVENT_CONNECT_RETRIED)
         socket.connect(address)
 
-    async def fetch(self) -> list[bytes]:
-        socket, size = self._socket, 0
-        batch: list[bytes] = []
-        while (
-            len(batch) < _BATCH_MESSAGES
-            and size < _BATCH_BYTES
-            and await socket.poll(0 if batch else _WAIT_MS)
-        ):
-            batch.append(await socket.recv())
-            size += len(batch[-1])
+    async def fetch(self) -> list[memoryview]:
+        batch, size = list[memoryview](), 0
+        if await self._socket.poll(_WAIT_MS):
+            with suppress(zmq.Again):
+                while len(batch) < _BATCH_MESSAGES and size < _BATCH_BYTES:
+                    batch.append(self._at_once.recv(zmq.NOBLOCK, copy=False).buffer)
+                    size += len(batch[-1])
         if not batch:
             await self._redial_if_given_up()
         # A socket that is never empty never suspends its reader, and the lanes need their turn.

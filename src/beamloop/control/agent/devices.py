@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, closing
 
@@ -20,7 +21,7 @@ from beamloop.control.instrument import (
     ReadKnobs,
     Series,
 )
-from beamloop.errors import Refused
+from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Caller, Done
 from beamloop.net.host import Host
 
@@ -32,7 +33,7 @@ class Devices:
     def __init__(self, host: Host, config: InstrumentConfig) -> None:
         self._host = host
         self._config = config
-        self._counter = Caller(host, config.counter)
+        self._counters = deque(Caller(host, address) for address in config.counters)
         self._gateway = Caller(host, config.motors) if config.motors else None
         self._gateway_knobs = [name for name, knob in config.knobs.items() if not knob.pv and not knob.manual]
         self._images = ImageCount(config.counter_lag_s)
@@ -44,7 +45,7 @@ class Devices:
         config = self._config
         records = {name: knob for name, knob in config.knobs.items() if knob.pv}
         async with AsyncExitStack() as stack:
-            for caller in filter(None, (self._counter, self._gateway)):
+            for caller in filter(None, (*self._counters, self._gateway)):
                 stack.enter_context(closing(caller))
             if records or config.counter_pv:
                 self._channels = Channels()
@@ -67,7 +68,7 @@ class Devices:
             await asyncio.sleep(REREAD_S)
 
     async def assign(self, series: str, run: int) -> None:
-        await self._counter.call(AssignRun(series, run), Done, timeout_s=TIMEOUT_S)
+        await self._counters[0].call(AssignRun(series, run), Done, timeout_s=TIMEOUT_S)
 
     async def read_knobs(self, term: int) -> KnobReading:
         """Has a usable value for exactly the configured knobs that have a readback."""
@@ -108,7 +109,11 @@ class Devices:
             await self._tell_gateway(term, order)
 
     async def _list_series(self) -> tuple[Series, ...]:
-        return (await self._counter.call(ReadCounter(), CounterReading, timeout_s=TIMEOUT_S)).series
+        try:
+            return (await self._counters[0].call(ReadCounter(), CounterReading, timeout_s=TIMEOUT_S)).series
+        except BeamloopError:
+            self._counters.rotate(-1)
+            raise
 
     async def _tell_gateway(self, term: int, order: Order) -> None:
         if self._gateway:

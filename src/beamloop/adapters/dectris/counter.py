@@ -1,0 +1,129 @@
+"""A gateway's part in the frame counter: it keeps the book of series, or passes its sightings to the one that does.
+
+A series is on the disk of the gateway that leads before any of its frames is sent.
+"""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from contextlib import suppress
+
+import msgspec
+
+from beamloop.adapters.dectris.lead import ANSWER_WITHIN_S, AskLead, Lead, LeadState
+from beamloop.adapters.dectris.receiver import Receiver
+from beamloop.adapters.dectris.series import Arming, BookCopy, Noted, ReportSightings, SeriesKnown
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.control.instrument import Series, serve_counter
+from beamloop.errors import Refused, Unreachable
+from beamloop.net.calls import Caller, Router
+from beamloop.net.health import Health, answer_health
+from beamloop.net.host import Host
+
+log = logging.getLogger(__name__)
+
+_FILE = "series-1.msgpack"  # The number is the format's version.
+_LOOK_EVERY_S = 0.02
+_REPORT_TIMEOUT_S = 0.5
+
+
+def series_on_disk(host: Host) -> Arming | None:
+    with suppress(OSError, msgspec.DecodeError):
+        return msgspec.msgpack.decode(host.disk.read(_FILE), type=Arming)
+    return None
+
+
+class Counter:
+    def __init__(
+        self,
+        host: Host,
+        config: InstrumentConfig,
+        place: int | None,
+        receivers: Sequence[Receiver],
+        resumed: Arming | None,
+    ) -> None:
+        self._host, self._place, self._receivers = host, place, receivers
+        self._others = {n: Caller(host, address) for n, address in enumerate(config.counters) if n != place}
+        copy = BookCopy([Noted(resumed, resumed.first_frame)], 1, []) if resumed else None
+        self._lead = Lead(place, config.counter_lag_s, host.random, copy, host.now())
+        if not self._others:
+            self._lead.lead_alone(host.now())
+        self._written = msgspec.msgpack.encode(resumed)
+        self._writing = asyncio.Lock()
+        self.router = Router()
+        self.router.call(ReportSightings, lambda report, _: self._note(report))
+        self.router.call(AskLead, self._state)
+        serve_counter(self.router, self._read, self._assign)
+        answer_health(self.router, self._health)
+
+    async def keep_looking(self) -> None:
+        try:
+            while self._others:
+                asked_at, led = self._host.now(), bool(self._lead.book)
+                answers = zip(self._others, await asyncio.gather(*map(self._ask, self._others)), strict=True)
+                self._lead.on_answers({n: state for n, state in answers if state}, asked_at, self._host.now())
+                if led != bool(self._lead.book):
+                    log.info("standing by" if led else "serving the frame counter")
+                if not led and (copy := self._lead.state(asked_at).copy) and copy.entries:
+                    await self._write(copy.entries[-1].arming)
+                await asyncio.sleep(_LOOK_EVERY_S)
+            await asyncio.Future()
+        finally:
+            for caller in self._others.values():
+                caller.close()
+
+    async def report(self, report: ReportSightings) -> SeriesKnown:
+        if self._lead.book:
+            return await self._note(report)
+        if (leader := self._lead.leader) is None:
+            raise Unreachable("None of its addresses answers.")
+        return await self._others[leader].call(report, SeriesKnown, timeout_s=_REPORT_TIMEOUT_S)
+
+    async def _note(self, report: ReportSightings) -> SeriesKnown:
+        if (book := self._lead.book) is None:
+            raise Refused("This gateway is standing by.")
+        known = book.note(report, self._host.now())
+        await self._write(book.newest)
+        return known
+
+    async def _write(self, newest: Arming | None) -> None:
+        async with self._writing:
+            if self._place is not None and (encoded := msgspec.msgpack.encode(newest)) != self._written:
+                self._written = encoded
+                try:
+                    await self._host.offload(self._host.disk.replace, _FILE, encoded)
+                except OSError as error:
+                    log.warning(
+                        "cannot note the series on disk, so a restart would begin a new run: %s", error
+                    )
+
+    async def _ask(self, place: int) -> LeadState | None:
+        with suppress(Unreachable, Refused):
+            return await self._others[place].call(AskLead(), LeadState, timeout_s=ANSWER_WITHIN_S)
+        return None
+
+    async def _state(self, _: AskLead, __: memoryview) -> LeadState:
+        return self._lead.state(self._host.now())
+
+    def _read(self) -> list[Series]:
+        listed = self._lead.book_for_agent(self._host.now()).read(self._host.now())
+        # Without a run nothing can be saved, and only a reading brings one.
+        if all(it.full for it in self._receivers) and all(series.run is not None for series in listed):
+            raise Refused("The gateway is not reading the stream, so it does not know the count.")
+        return listed
+
+    def _assign(self, series_id: str, run: int) -> None:
+        self._lead.book_for_agent(self._host.now()).assign(series_id, run)
+
+    def _health(self) -> Health:
+        receivers, book = self._receivers, self._lead.book
+        gauges: dict[str, float] = {
+            "frames_received_total": sum(it.received for it in receivers),
+            "frames_saved_total": sum(it.saved for it in receivers),
+            "frames_lost_total": sum(it.lost for it in receivers),
+            "unsaved_bytes": sum(it.unsaved_bytes for it in receivers),
+        }
+        alarms = [alarm for it in receivers for alarm in it.alarms]
+        for series in book.read(self._host.now())[-1:] if book else ():
+            alarms += series.warnings
+        return Health(active=bool(book), gauges=gauges, alarms=tuple(dict.fromkeys(alarms)))

@@ -1,0 +1,98 @@
+"""Which gateway keeps the book of series. Pure: what the others answered, and the time, go in.
+
+No election is needed, because only one opinion counts: the book that the agent reads is the one whose series get runs.
+So of two gateways that both lead, the one that was read later stays. The others keep a copy of its book, and one of
+them opens that copy when nobody leads, or when the agent keeps asking it and cannot reach the leader.
+"""
+
+import math
+from collections.abc import Mapping
+from random import Random
+
+from beamloop.adapters.dectris.series import BookCopy, SeriesBook
+from beamloop.errors import Refused
+from beamloop.net.wire import Message
+
+ANSWER_WITHIN_S = 0.25
+_OUT_OF_TOUCH_S = 0.8  # A view of the others that is older than this may be from before a pause.
+_TURN_S = 0.2  # Each gateway waits this much longer than the one before it for somebody to lead.
+_UNREAD_S = 0.4  # The agent reads many times in this while.
+_ASKED_IN_VAIN_S = 1.2
+
+
+class AskLead(Message, frozen=True):
+    pass
+
+
+class LeadState(Message, frozen=True):
+    leading: bool
+    unread_s: float  # Since the agent last read the book that this is a copy of.
+    copy: BookCopy | None
+
+
+class Lead:
+    def __init__(
+        self, place: int | None, counter_lag_s: float, random: Random, copy: BookCopy | None, now: float
+    ) -> None:
+        """`place` is among the counter's addresses. A gateway without one never leads."""
+        self.book: SeriesBook | None = None
+        self.leader: int | None = None  # The place of another gateway that leads.
+        self._place, self._counter_lag_s, self._random, self._copy = place, counter_lag_s, random, copy
+        self._read_at = self._looked_at = self._asked_since = self._asked_at = -math.inf
+        self._led_at = now
+
+    def state(self, now: float) -> LeadState:
+        return LeadState(bool(self.book), now - self._read_at, self.book.copy() if self.book else self._copy)
+
+    def book_for_agent(self, now: float) -> SeriesBook:
+        if self.book is None:
+            if now > self._asked_at + _ASKED_IN_VAIN_S:
+                self._asked_since = now
+            self._asked_at = now
+            raise Refused("This gateway is standing by.")
+        if now > self._looked_at + _OUT_OF_TOUCH_S:
+            raise Refused("This gateway was held up, and another may have taken over.")
+        self._read_at = now
+        return self.book
+
+    def lead_alone(self, now: float) -> None:
+        self._looked_at = math.inf
+        self._open(now)
+
+    def on_answers(self, answers: Mapping[int, LeadState], asked_at: float, now: float) -> None:
+        """By place, from those that answered."""
+        if now > asked_at + _OUT_OF_TOUCH_S:
+            self._led_at = now
+            return
+        self._looked_at = asked_at
+        read_at = {place: asked_at - state.unread_s for place, state in answers.items()}
+        leaders = [place for place, state in answers.items() if state.leading]
+        self.leader = leader = max(leaders, key=lambda place: (read_at[place], -place), default=None)
+        if self.book and not (leader is not None and self._outranked_by(leader, read_at[leader], now)):
+            return
+        self.book = None
+        if leader is not None:
+            self._copy, self._read_at, self._led_at = answers[leader].copy, read_at[leader], now
+            if self._read_at > self._asked_since:
+                self._asked_since = now
+        else:
+            for place, state in answers.items():
+                if state.copy and (self._copy is None or read_at[place] > self._read_at):
+                    self._copy, self._read_at = state.copy, read_at[place]
+        if self._place is None:
+            return
+        if self._asked_at > self._asked_since + _ASKED_IN_VAIN_S:
+            self._read_at = now
+            self._open(now)
+        elif now > self._led_at + _TURN_S * (1 + self._place):
+            self._open(now)
+
+    def _outranked_by(self, place: int, read_at: float, now: float) -> bool:
+        if read_at > self._read_at + _UNREAD_S:
+            return True
+        both_unread = now > self._read_at + _UNREAD_S and read_at >= self._read_at - _UNREAD_S
+        return both_unread and place < (self._place or 0)
+
+    def _open(self, now: float) -> None:
+        self.book = SeriesBook(self._counter_lag_s, self._random, self._copy, now)
+        self._asked_since = self._asked_at = -math.inf
