@@ -106,6 +106,20 @@ def test_the_watermark_does_not_wait_for_one_edge_node(fault):
     bench.run(story)
 
 
+@pytest.mark.parametrize("edge", ["edge0", "edge1", "edge2"])
+def test_a_new_epoch_hardly_waits_for_an_edge_node_that_has_just_fallen_silent(edge):
+    bench = Bench()
+
+    async def story():
+        await bench.send(set={"jet_um": 5.0})
+        await asyncio.sleep(0.28)
+        bench.world.pause(edge)
+        await bench.settled(0)
+        assert bench.world.now() - bench.instrument.motions[0].ended < 0.15
+
+    bench.run(story)
+
+
 def test_the_store_stays_closed_while_both_copies_may_be_missing():
     bench = Bench()
 

@@ -68,7 +68,7 @@ class LogClient:
             list(self._callers), len(nodes)
         )  # The last that succeeded comes first.
 
-    async def save(self, records: Records) -> BatchId:
+    async def save(self, records: Records, hedge_after_s: float = HEDGE_AFTER_S) -> BatchId:
         """Returns once two nodes have synced them. They may also be stored again under other ids.
 
         Raises `Unreachable` when every node has failed. They may then be stored or not, and it is safe to try
@@ -80,7 +80,7 @@ class LogClient:
             return await self._callers[name].call(SaveBatch(), BatchSaved, *parts, timeout_s=CALL_TIMEOUT_S)
 
         name, saved = await first_success(
-            self._savers, save_on, HEDGE_AFTER_S, "No node could save two copies"
+            self._savers, save_on, hedge_after_s, "No node could save two copies"
         )
         self._savers = [name, *(other for other in self._savers if other != name)]
         return saved.batch

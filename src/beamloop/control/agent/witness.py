@@ -22,6 +22,7 @@ from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
 
 SEQUENCE_KEY = "agent/sequence"  # Of the newest entry that the store holds.
+HEDGE_AFTER_S = 0.04  # The watermark waits for each entry, and one that is saved twice costs little.
 WAIT_FOR_ALL_S = 0.3
 GIVE_UP_S = 10.0
 RETRY_S = 0.05
@@ -90,7 +91,7 @@ class Witness:
     async def save(self, entry: Entry) -> None:
         """Returns once it is on two disks. Raises `Unreachable` otherwise."""
         if self._edges:
-            await self._log.save(as_records(entry))
+            await self._log.save(as_records(entry), HEDGE_AFTER_S)
             self._testimony.add(entry)
 
     async def gather(self) -> tuple[Testimony, str | None]:
