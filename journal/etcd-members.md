@@ -82,3 +82,16 @@ Both come from one drill on 14 saturated cores.
   before the pause, so two of three members were out. The store came back sealed, as it should after 2 s without a quorum.
 
 With more CPU to spare, a store node was ready 1.4 to 5 s after its start, most of that before its etcd began. Until then a second loss stops the store.
+
+## Other versions of etcd
+
+No build of 3.5 or 3.6 was at hand (Debian has 3.4.23, and conda-forge 3.4.16), so they have still not been run. Their source was read at
+3.5.16 and 3.6.14, for the options that we pass, the Unix socket, the gateway's JSON and the member calls, and nothing there differs for us.
+The change logs showed faults in released versions, the tested one included:
+
+| In etcd | Fixed in | Our guard |
+|---|---|---|
+| A watch repeats old events after a snapshot, or when it starts at a future revision, as ours does | 3.4.25, 3.4.38 | The tip's version counts commits. A repeat or a gap reloads the table |
+| A watch loses events after a compaction | 3.4.31 | The same. Before, the table would have been wrong for good |
+| A learner that has not started can be promoted | 3.4.24 | Only a learner that has published its name is |
+| 3.4 starts on Arm only with `ETCD_UNSUPPORTED_ARCH` | | That variable is no longer removed with the others |

@@ -58,8 +58,16 @@ stepped back (2 of 5,200 seeds). Opening the store now removes the results' head
 ## Terms
 
 A rebuilt store does not know the ledger's last term. Terms start again at the next multiple of 10,000 above the highest
-that is known. A restorer does not witness that floor: one that lost the race to open the store would leave an entry with a
-high term, which would replace real ones.
+that is known. At first a restorer did not witness that floor, because one that lost the race to open the store would leave an
+entry with a high term, which would replace real ones. But a ledger can publish under the new terms before any agent has written, and a
+second loss then gave out the same terms, and so the same versions. The floor is now witnessed as an entry with sequence number 0, which
+is part of no chain.
+
+## Damage that SQLite does not call damage
+
+Flipping four bits of each used byte of a small file, one at a time, gave 1,764 cases. In 66 the store node could never start: the header
+said read-only (3) or a later format (14), or Python could not decode SQLite's complaint about the schema (49). All are now set aside or
+mended, and no case gives other entries than were written.
 
 ## The watermark has to be synced after all
 

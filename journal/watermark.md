@@ -61,7 +61,7 @@ series, which is why an epoch may hold no frames.
 
 The same 250 ms was first demanded after a stop or a change by hand. Two of 2,240 simulation seeds had a transition with
 0.38 s of settled frames and no fault. In the one that was traced, a second motion began during that wait, so the rest
-between the two was never confirmed. Without a target to miss, the wait is now 100 ms.
+between the two was never confirmed. Without a target to miss, the wait was cut to 100 ms; "Rests between motions" has the present rule.
 
 **Closing the epoch in the commit that accepts a command looked obviously right, and gave frames away.** The motor is
 told only after that commit. With idle disks that is 10 ms. In drills on a busy disk it was 0.14 to 0.38 s, all of it
@@ -88,6 +88,35 @@ new series now waits for that moment, and gateways hold its frames as they do wh
 
 The same work showed that late readbacks from before a change by hand could pass for a rest. They opened a steady epoch
 without frames at the old setting, in most of 20 seeds at a declared lag of 0.4 s. They are now ignored for one lag.
+
+## Rests between motions
+
+Seeds 3942 and 8903 put 0.4 to 0.6 s of settled frames in one transition. In both, a knob is turned by hand twice during a commanded
+move. The check had been relaxed to ignore rests under 0.25 s between two motions, and they failed even so. The design allows 150 ms
+and makes no such exception, so the check counts every rest again. There were three causes:
+
+| Cause | Now |
+|---|---|
+| Each motion of any knob started the lag of every knob touched so far | A knob's lag runs from its own last change |
+| A move that a person had interrupted got the 0.25 s of a motor that pauses | The stamps show more starts than the command explains, so it is a change by hand |
+| Each rest had 100 ms to itself | The rests of a transition share 80 ms |
+
+The other option was to give a rest its own epoch afterwards, when the next motion breaks it. That meets the rule always, but a motor
+whose done flag bounces on the way must give one epoch, and the next verdict would be taken against the bounce. So one case is kept: a
+commanded motor that pauses short of its target has not settled. The price of the strict rule is that a person who jogs a knob in small
+steps opens a short steady epoch every second step or so.
+
+Reading the code for this found a wrong answer. A lag that the instrument announced for one move was forgotten when another knob moved,
+so an epoch could begin before the new sample had arrived.
+
+## The control path's share of a verdict
+
+Under virtual time with 1 ms syncs, an epoch begins 6 ms after the motor settles, and is committed after 14 ms. A verdict then waits for
+a watermark that is 17 ms old on average. That is under 2% of a verdict that takes 1.4 s, so the beat was left alone.
+
+The one large term came with a fault. The watermark waits while a boundary is witnessed, and the witness gave a silent edge node 0.3 s,
+as any client of the log does. It now turns to the next after 40 ms, since an entry that is saved twice is harmless. With each of four
+edge nodes paused 10 ms before the motor settles, the worst time to the new epoch fell from 318 to 116 ms, and with 20 ms syncs from 460 to 248 ms.
 
 ## Reduction versions
 
