@@ -13,7 +13,7 @@ from beamloop.science.cell import read_cell
 from beamloop.science.geometry import Geometry, geometry_for
 from beamloop.science.screening import Finding, Screener
 
-VERSION = 1  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
+VERSION = 2  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
 
 Marks = npt.NDArray[np.uint16]
 Floats = npt.NDArray[np.floating]

@@ -35,6 +35,7 @@ SOLVENT_RING_A = 3.2
 DRIFT_PHOTONS = 0.15
 
 _CORROBORATED = (RowFlag.ARTEFACTS | RowFlag.STREAK).value
+_LANES = 32  # A list of radii is padded to a multiple of this, so that all of it is compared in vector steps.
 _ICE_Q = 1 / np.array(ICE_RINGS_A)
 _NEIGHBOURHOOD_Q = (
     0.04  # Either side of a peak, in 1/angstrom: how far to look for the density that is normal there.
@@ -83,11 +84,11 @@ class Screener:
         return self._views[distance_mm]
 
 
-@kernel(nogil=False)
+@kernel()
 def _screen(
     rows: Table, q: Array, pixel_q: float, sees_solvent: bool, min_peaks: int, findings: Array
 ) -> None:
-    first, radii, aside = 0, np.empty(len(q), np.float32), np.empty(len(q), np.bool_)
+    first, radii, aside = 0, np.empty(len(q) + _LANES, np.float32), np.empty(len(q), np.bool_)
     for number, row in enumerate(rows):
         found = (
             Finding.NO_JET.value * (sees_solvent and row["flags"] & RowFlag.NO_SOLVENT.value != 0)
@@ -99,8 +100,8 @@ def _screen(
         last = first + row["n_peaks"]
         if last > first:
             on_line = _on_a_line(q[first:last], pixel_q, aside[first:last], found & Finding.STREAK.value != 0)
-            left = _sorted_radii(q[first:last], aside[first:last], radii[first:last])
-            on_rings, on_ice, fullest = _on_rings(radii[first : first + left], pixel_q)
+            left = _radii(q[first:last], aside[first:last], radii)
+            on_rings, on_ice, fullest = _on_rings(radii[: -(-left // _LANES) * _LANES], left, pixel_q)
             found |= Finding.STREAK.value if on_line else 0
             if on_rings:
                 found |= Finding.ICE.value if 3 * on_ice >= 2 * on_rings else Finding.SALT.value
@@ -139,55 +140,51 @@ def _on_a_line(q: Array, pixel_q: float, aside: Array, streak_seen: bool) -> int
 
 
 @step()
-def _sorted_radii(q: Array, aside: Array, radii: Array) -> int:
-    """Shell sort: the lists are short, and numba's own sort takes seconds to compile."""
+def _radii(q: Array, aside: Array, radii: Array) -> int:
+    """Of the peaks that are not set aside, then padding. Returns how many peaks."""
     count = 0
     for i in range(len(q)):
         radii[count] = math.sqrt(q[i, 0] ** 2 + q[i, 1] ** 2 + q[i, 2] ** 2)
         count += not aside[i]
-    for gap in (301, 57, 10, 1):
-        for i in range(gap, count):
-            radius, place = radii[i], i
-            while place >= gap and radii[place - gap] > radius:
-                radii[place], place = radii[place - gap], place - gap
-            radii[place] = radius
+    radii[count : count + _LANES] = np.inf
     return count
 
 
 @step()
-def _on_rings(radii: Array, pixel_q: float) -> tuple[int, int, int]:
+def _on_rings(radii: Array, count: int, pixel_q: float) -> tuple[int, int, int]:
     """How many peaks lie on powder rings, on those of ice, and on the fullest. Zeros if that may be chance."""
     crowded = crowded_ice = icy = fullest = 0
-    near_low = near_high = wide_low = wide_high = 0
     icy_by_chance = 0.0
-    for radius in radii:
+    for radius in radii[:count]:
         # A centroid's error, and a little for a geometry that is not perfect.
         width = 0.4 * pixel_q + 0.003 * radius
-        near_low, near_high = _within(radii, radius, width, near_low, near_high)
-        wide_low, wide_high = _within(radii, radius, _NEIGHBOURHOOD_Q, wide_low, wide_high)
-        companions, fullest = near_high - near_low - 1, max(fullest, near_high - near_low)
-        others = max(wide_high - wide_low - 1 - companions, 0.15 * len(radii))
-        expected = others * width / max(_NEIGHBOURHOOD_Q - width, width)
-        on_ice = False
+        near, wide = _within(radii, radius, width)
+        companions, fullest = near - 1, max(fullest, near)
+        expected = max(wide - near, 0.15 * count) * width / max(_NEIGHBOURHOOD_Q - width, width)
+        on_ice, rings_near = False, 0
         for ring in _ICE_Q:
             on_ice |= abs(radius - ring) < width
-            icy_by_chance += (abs(radius - ring) < _NEIGHBOURHOOD_Q) * width / _NEIGHBOURHOOD_Q
-        on_a_ring = companions >= 2 and companions > expected + 2.5 * math.sqrt(expected) + 0.5
-        icy, crowded, crowded_ice = icy + on_ice, crowded + on_a_ring, crowded_ice + (on_a_ring and on_ice)
+            rings_near += abs(radius - ring) < _NEIGHBOURHOOD_Q
+        icy_by_chance += rings_near * width / _NEIGHBOURHOOD_Q
+        on_a_ring = (companions >= 2) & (companions > expected + 2.5 * math.sqrt(expected) + 0.5)
+        icy, crowded, crowded_ice = icy + on_ice, crowded + on_a_ring, crowded_ice + (on_a_ring & on_ice)
     if icy >= 6 and icy > icy_by_chance + 3.5 * math.sqrt(icy_by_chance) + 1:
         others = crowded - crowded_ice
         return icy + (others if others >= 6 else 0), icy, fullest
-    return (crowded, crowded_ice, fullest) if crowded >= 6 and 2 * crowded >= len(radii) else (0, 0, 0)
+    return (crowded, crowded_ice, fullest) if crowded >= 6 and 2 * crowded >= count else (0, 0, 0)
 
 
 @step(forceinline=True)
-def _within(radii: Array, centre: float, reach: float, low: int, high: int) -> tuple[int, int]:
-    """The range of sorted `radii` within `reach` of `centre`. It lies no earlier than the one given."""
-    while radii[low] < centre - reach:
-        low += 1
-    while high < len(radii) and radii[high] <= centre + reach:
-        high += 1
-    return low, high
+def _within(radii: Array, centre: float, width: float) -> tuple[int, int]:
+    """How many lie within `width` of `centre`, and in its neighbourhood.
+
+    Comparing every pair has no branch to mispredict, and is quicker than sorting up to hundreds of peaks.
+    """
+    near = wide = np.int32(0)
+    for i in range(len(radii)):
+        near = np.int32(near + (abs(radii[i] - centre) <= np.float32(width)))
+        wide = np.int32(wide + (abs(radii[i] - centre) <= np.float32(_NEIGHBOURHOOD_Q)))
+    return int(near), int(wide)
 
 
 _WARNINGS = {

@@ -125,7 +125,10 @@ class Geometry:
 
     def xy_mm(self, fs: npt.ArrayLike, ss: npt.ArrayLike, panel: npt.ArrayLike | None = None) -> Floats:
         """(n, 2) positions across the beam. They do not depend on the distance."""
-        return np.stack(self._lab_mm(fs, ss, panel)[:2], -1)
+        column, row = np.asarray(fs, np.float64), np.asarray(ss, np.float64)
+        # One coordinate at a time: numpy is slow along an axis of length three.
+        steps = self._axes_mm.T[:2].take(np.asarray(self._panels_at(fs, ss, panel)), axis=2)
+        return np.stack([column * across + row * down + origin for across, down, origin in steps], -1)
 
     def q(
         self,
@@ -136,11 +139,21 @@ class Geometry:
         panel: npt.ArrayLike | None = None,
     ) -> Floats:
         """(n, 3) scattering vectors. Distance and energy are one value or one a peak; None or NaN: the geometry's."""
-        x, y, z = self._lab_mm(fs, ss, panel)
-        z = z + self._value("distance_mm", distance_mm)
+        from beamloop.science.geometry.scattering import scattering_vectors
+
         per_angstrom = self._value("photon_ev", photon_ev) / EV_ANGSTROM
-        scale = per_angstrom / np.sqrt(x * x + y * y + z * z)
-        return np.stack([x * scale, y * scale, z * scale - per_angstrom], -1)
+        column, row, distance, per_angstrom = (
+            np.array(each, np.float64).ravel()
+            for each in (fs, ss, self._value("distance_mm", distance_mm), per_angstrom)
+        )
+        numbers = np.array(self._panels_at(fs, ss, panel), np.int16).ravel()
+        if len(row) != len(column) or {len(distance), len(per_angstrom), len(numbers)} - {1, len(row)}:
+            raise ValueError("Each argument must hold one value, or one for each peak")
+        if panel is not None and len(numbers) and not -1 <= numbers.min() <= numbers.max() < len(self.panels):
+            raise IndexError(f"The geometry has only {len(self.panels)} panels")
+        return scattering_vectors(column, row, distance, per_angstrom, numbers, self._axes_mm).reshape(
+            *np.shape(fs), 3
+        )
 
     def pixels(
         self, q: npt.ArrayLike, distance_mm: float | None = None, photon_ev: float | None = None
@@ -219,13 +232,10 @@ class Geometry:
             matrix *= 1000 / panel.pixels_per_m
         return axes
 
-    def _lab_mm(self, fs: npt.ArrayLike, ss: npt.ArrayLike, panel: npt.ArrayLike | None) -> list[Floats]:
-        if panel is None:
-            panel = self.panel_of(fs, ss) if len(self.panels) > 1 else 0
-        column, row = np.asarray(fs, np.float64), np.asarray(ss, np.float64)
-        # One coordinate at a time: numpy is slow along an axis of length three.
-        steps = self._axes_mm.T.take(np.asarray(panel), axis=2)
-        return [column * across + row * down + origin for across, down, origin in steps]
+    def _panels_at(self, fs: npt.ArrayLike, ss: npt.ArrayLike, panel: npt.ArrayLike | None) -> npt.ArrayLike:
+        if panel is not None:
+            return panel
+        return self.panel_of(fs, ss) if len(self.panels) > 1 else 0
 
     def _value(self, name: str, given: npt.ArrayLike | None) -> Floats:
         values = np.asarray(np.nan if given is None else given, np.float64)
