@@ -25,7 +25,12 @@ CASES |= {
     # Two edge disks go at once, before the archive has their newest batches.
     "both-copies": {"plan": f"1:kill:{ARCHIVES}:12,9:wipe:edge0+edge1:0.5", "seconds": 20, "beyond": True},
     # Nothing can be trimmed, so every edge disk fills.
-    "full-disks": {"plan": f"0:kill:{ARCHIVES}:22,16:kill:edge1:1", "seconds": 35, "edge_gib": 0.06},
+    "full-disks": {
+        "plan": f"0:kill:{ARCHIVES}:22,16:kill:edge1:1",
+        "seconds": 35,
+        "edge_gib": 0.03,
+        "expect": "refusals",
+    },
     # One edge disk after another is lost, and repaired without the archive.
     "no-link": {"plan": f"0:kill:{ARCHIVES}:40,4:wipe:edge0:0.1,34:wipe:edge1:0.1", "seconds": 42},
     # Hits hang or kill the indexer while workers, brokers and ledgers fail too.
@@ -34,10 +39,12 @@ CASES |= {
         "seconds": 25,
         "rate_hz": 500,
         "poison": True,
+        "expect": "failures",
     },
     # Every API process falls silent, so only the client's own timer can turn a result stale.
     "silent-api": {
         "plan": "3:pause:api0+api1:3,9:kill:api0+api1:2,16:pause:ledger0+ledger1:3",
+        "expect": "staleness",
         "seconds": 20,
     },
 }

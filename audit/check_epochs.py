@@ -80,7 +80,7 @@ def rows_follow_the_mask(record):
             if looks.get(fact.split()[1], wanted) == wanted:
                 others = {key for key in others if key not in disks[fact]}
         warned = any(warning.startswith("reduction:") for warning in result["warnings"])
-        if len(others) > 0.05 * len(keys) + 1 and not warned:
+        if len(others) > 0.05 * result["edge"]["coverage"]["included"] + 1 and not warned:
             yield f"epoch {result['epoch']} has {len(others)} of {len(keys)} rows with another mask, and no warning"
         if record["calm"] and (prompt := others & _reduced_within(record, result)):
             yield f"{len(prompt)} frames were sent and saved during epoch {result['epoch']}, with another mask"

@@ -251,8 +251,19 @@ def service_returns(record):
         if error["status"] != 404 or error["path"].startswith("/epochs"):
             yield f"{error['path']} answered {error['status']} at t={error['t']:.2f}"
     for verb, (code, output) in record["commands"].items():
-        if code:
+        # Both must say so when counted frames are gone.
+        if code != (record["beyond"] and any(lists["lost"] for lists in record["lists"])):
             yield f"beamloop {verb} exited with {code}: {output}"
+
+
+def the_plan_had_its_effect(record):
+    effects = {
+        "refusals": any("lost" in block for block in record["blocks"]),
+        "failures": record["disks"]["hung"] and record["disks"]["crashed"],
+        "staleness": any(each["result"]["edge"]["stale"] for each in record["watched"][:-1]),
+    }
+    if not effects.get(record.get("expect"), True):
+        yield f"there were no {record['expect']}, so the run shows nothing"
 
 
 CHECKS = [
@@ -265,4 +276,5 @@ CHECKS = [
     the_python_client_turns_stale,
     verdicts_point_the_right_way,
     service_returns,
+    the_plan_had_its_effect,
 ]

@@ -12,4 +12,5 @@ def add_load_options(parser):
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60, help="how long faults go on")
     parser.add_argument("--no-retune", action="store_true", help="steer no masks and thresholds")
+    parser.add_argument("--expect", choices=["refusals", "failures", "staleness"], help="or the run is void")
     parser.add_argument("--beyond", action="store_true", help="the faults destroy both copies of frames")

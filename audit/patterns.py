@@ -44,7 +44,7 @@ def _crystal_spots(rng):
 
 
 def poison_of(frame):
-    return {300: "hung", 800: "crashed"}.get(frame % 1009)
+    return {150: "hung", 400: "crashed"}.get(frame % 503)
 
 
 class Patterns:

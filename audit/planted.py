@@ -106,6 +106,7 @@ PLANTS = {
     check_results.the_python_client_turns_stale: _stop_the_timer,
     check_results.verdicts_point_the_right_way: _judge_a_transition,
     check_results.service_returns: lambda record: record.update(settled=False),
+    check_results.the_plan_had_its_effect: lambda record: record.update(expect="refusals", blocks=[]),
     check_epochs.transitions_are_short: _linger,
     check_epochs.retuning_opens_an_epoch: lambda record: _steady(record)["setting"].update(min_peaks=99),
     check_epochs.rows_follow_the_mask: _ignore_the_mask,

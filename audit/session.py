@@ -180,6 +180,7 @@ class Session:
             "faults": self.faults.log,
             "calm": self.faults.calm,
             "beyond": self.options.beyond,
+            "expect": self.options.expect,
             "poison": self.cluster.poison,
             "edges": self.cluster.named("edge"),
             "keepers": self.cluster.named("edge", "archive"),
