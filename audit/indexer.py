@@ -5,6 +5,8 @@ import tempfile
 import time
 from contextlib import contextmanager
 
+import numpy as np
+
 import beamloop
 from audit.patterns import POISON_SPOTS
 
@@ -15,6 +17,8 @@ def fragile(cell, options):
         file.write(cell.text())
         file.flush()
         indexer = beamloop.Indexer(beamloop.read_cell(file.name))
+    # The first call on a machine compiles, which must not count against `timeout_s`.
+    indexer.index(np.random.default_rng(0).uniform(-0.3, 0.3, (30, 3)))
 
     def index(q):
         if len(q) > POISON_SPOTS["crashed"] - 10:
