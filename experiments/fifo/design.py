@@ -5,7 +5,8 @@ from dataclasses import replace
 
 import numpy as np
 
-from beamloop.ledger import judging, peaks
+from beamloop.ledger import judging, tally
+from beamloop.model.records import Kind
 from beamloop.model.results import Call, Verdict
 from beamloop.net.wire import as_bytes
 from beamloop.refine import dispatch, intake, protocol
@@ -64,17 +65,17 @@ def _call(difference: float, variance: float) -> Call:
 
 def _send_whole_hits():
     """Each hit takes as many bytes across the link as the compressed pixels of the latest hits did."""
-    remember, pixel_bytes = peaks.PeakSource.remember, [0]
+    take, pixel_bytes = tally.Tally.take, [0]
 
     def note_size(source, batch, records):
-        if (kept := records.rows["pixel_bytes"]).any():
+        if records.kind == Kind.FRAMES and (kept := records.rows["pixel_bytes"]).any():
             pixel_bytes[0] = int(kept[kept > 0].mean())
-        remember(source, batch, records)
+        take(source, batch, records)
 
     def pack_with_pixels(hits, priority):
-        return *protocol.pack_work(hits, priority), np.zeros(len(hits) * pixel_bytes[0], np.uint8)
+        return *protocol.pack_hits(hits, priority), np.zeros(len(hits.frames) * pixel_bytes[0], np.uint8)
 
-    peaks.PeakSource.remember, dispatch.pack_work = note_size, pack_with_pixels
+    tally.Tally.take, dispatch.pack_hits = note_size, pack_with_pixels
 
 
 def _unpack_without_pixels(work, payload):

@@ -298,7 +298,8 @@ def test_losing_the_store_and_every_ledger_while_a_copy_is_out_of_reach_lowers_n
     hutch.run(story)
 
 
-def test_a_frame_is_not_listed_as_lost_while_a_duplicate_survives():
+@pytest.mark.parametrize("hit", [None, False])
+def test_a_frame_is_not_listed_as_lost_while_a_duplicate_survives_that_is_as_good(hit):
     hutch = Hutch(ledgers=1)
     hutch.indexing, hutch.unsent = False, lambda frames: frames // 100 == 1
 
@@ -313,12 +314,14 @@ def test_a_frame_is_not_listed_as_lost_while_a_duplicate_survives():
         hutch.world.wipe("edge1")
         for name in EDGES[1:]:
             hutch.world.start(name)
-        await hutch.log.save(frame_records(range(100, 150)))
+        await hutch.log.save(frame_records(range(100, 150), hit=hit))
         await asyncio.sleep(0.5)
         hutch.world.wipe("edge0")
         hutch.world.start("edge0")
         await asyncio.sleep(14)
-        assert await listed(hutch, 0, "lost") & set(range(100, 200)) == set(range(150, 200))
+        only_blanks_left = {frame for frame in range(100, 150) if hit is False and is_hit(frame)}
+        lost = await listed(hutch, 0, "lost") & set(range(100, 200))
+        assert lost == set(range(150, 200)) | only_blanks_left
 
     hutch.run(story)
 

@@ -132,3 +132,11 @@ def test_the_winner_is_the_lowest_rank_whatever_the_order_repeats_and_pace_of_th
             indexed += bool(row["flags"]) and outcome["status"] == Status.INDEXED
     assert (book.totals["hits"], book.totals["indexed"]) == (hits, indexed)
     assert book.totals["included"] == len({event[1] for event in events if event[0] == "row"})
+
+
+def test_a_squeezed_book_still_takes_a_late_frame():
+    tally = tally_of([epoch(0, 0, 250)], None, frame_records(np.arange(1, 250), hit=False))
+    book, before = tally.books[0], tally.books[0].slices.copy()
+    assert book.squeeze() and not book.squeeze()
+    take(tally, frame_records([0], hit=False))
+    assert (book.slices[1:] == before[1:]).all() and book.final

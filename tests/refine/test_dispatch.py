@@ -36,11 +36,8 @@ class Scene:
 
     async def vectors(self, epoch, frames):
         await asyncio.sleep(0.003)
-        q = np.zeros((20, 3), np.float32)
-        return [
-            protocol.Hit(1, frame, "cell", q) if self.edge_is_up and frame not in self.gone else None
-            for frame in frames
-        ]
+        found = [frame for frame in frames if self.edge_is_up and frame not in self.gone]
+        return protocol.Hits(1, "cell", found, [20] * len(found), np.zeros((20 * len(found), 3), np.float32))
 
     async def save_outcomes(self, records):
         await asyncio.sleep(0.01)

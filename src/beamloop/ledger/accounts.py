@@ -12,13 +12,12 @@ from beamloop.ledger.capture_clock import CaptureClock, Place
 from beamloop.ledger.floor import Progress
 from beamloop.ledger.following import Following
 from beamloop.ledger.judging import Judge
-from beamloop.ledger.peaks import PeakSource
 from beamloop.ledger.reading import Reader
 from beamloop.ledger.reports import Reports
 from beamloop.ledger.tally import Changes, Tally
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import BatchId, Kind, Records
+from beamloop.model.records import BatchId, Records
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 
@@ -27,7 +26,7 @@ SAVING_SLACK_S = 1.0  # A frame resent at the last moment still has to be saved 
 
 
 class Accounts:
-    def __init__(self, host: Host, cluster: Cluster, reader: Reader, peaks: PeakSource) -> None:
+    def __init__(self, host: Host, cluster: Cluster, reader: Reader) -> None:
         self.map = EpochMap()
         self.clock = CaptureClock()
         self.tally = tally = Tally(Grid.at(cluster.detector.rate_hz), reader)
@@ -39,7 +38,6 @@ class Accounts:
         self.folded_at = host.now()
         self.batches_taken = 0
         self._host = host
-        self._peaks = peaks
         self._expiry_s = cluster.detector.resend_window_s + SAVING_SLACK_S
 
     def restore(self, progress: Progress, books: dict[int, tuple[SavedBook, bytes]]) -> None:
@@ -82,5 +80,3 @@ class Accounts:
     def _take(self, batch: BatchId, records: Records) -> None:
         self.batches_taken += 1
         self.tally.take(batch, records)
-        if records.kind == Kind.FRAMES:
-            self._peaks.remember(batch, records)

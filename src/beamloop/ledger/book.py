@@ -1,7 +1,7 @@
 """One epoch's entries, and the summaries of its slices.
 
-Entries lie in pages of one window each, which may be on disk. Summaries always stay in memory, and `settle` makes
-them agree with the entries again.
+Entries lie in pages of one window each, which may be on disk. Summaries stay in memory, compressed once the epoch
+is done with, and `settle` makes them agree with the entries again.
 
 Remote coverage is a function of the records that only rises with them, so it survives the loss of every ledger.
 A slice with every frame settled is finished by that alone. One that lacks frames takes a pledge, which is a record too.
@@ -11,9 +11,10 @@ import asyncio
 
 import msgspec
 import numpy as np
+import zstandard
 
 from beamloop.ledger import kernels
-from beamloop.ledger.pages import Pages
+from beamloop.ledger.pages import Pages, by_byte, from_by_byte
 from beamloop.model.entries import SLICE, Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
@@ -51,7 +52,8 @@ class Book:
         self.findings = Findings()
         self.newest_full_slice = -1  # The newest slice with most of its frames included.
         self._pages = pages
-        self._slices = np.zeros(0, SLICE)
+        self._open: Table | None = np.zeros(0, SLICE)
+        self._squeezed = b""  # The slices, while `_open` is None.
         self._notes = np.zeros(0, kernels.NOTES)
         self._totals = np.zeros(len(_FIELDS), np.int64)
         self._changed: set[int] = set()
@@ -61,7 +63,7 @@ class Book:
     def restored(cls, saved: SavedBook, grid: Grid, pages: Pages) -> "Book":
         book = cls(saved.epoch, grid, pages)
         book.captured, book.findings = saved.captured, saved.findings
-        book._slices = np.frombuffer(bytearray(saved.slices), SLICE)
+        book._open = np.frombuffer(bytearray(saved.slices), SLICE)
         book._notes = np.frombuffer(bytearray(saved.notes), kernels.NOTES)
         book._totals = _sums(book._slices)
         book._find_full(0, book._slices)
@@ -73,10 +75,27 @@ class Book:
         findings = msgspec.structs.replace(self.findings)
         return SavedBook(self.epoch, self.captured, slices.tobytes(), self.notes.tobytes(), findings)
 
+    def squeeze(self) -> bool:
+        """Compress the slices until they are next used. Returns whether there was anything to do."""
+        if self._open is None or not len(self._open):
+            return False
+        self._squeezed, self._open = zstandard.compress(by_byte(self._open).data, 1), None
+        return True
+
+    @property
+    def _slices(self) -> Table:
+        if self._open is None:
+            self._open, self._squeezed = from_by_byte(zstandard.decompress(self._squeezed), SLICE), b""
+        return self._open
+
+    @property
+    def slice_count(self) -> int:
+        return -(-self.captured // self.grid.slice_frames)
+
     @property
     def slices(self) -> Table:
         """One SLICE for each slice that has begun."""
-        return self._slices[: -(-self.captured // self.grid.slice_frames)]
+        return self._slices[: self.slice_count]
 
     @property
     def notes(self) -> Table:
@@ -116,7 +135,7 @@ class Book:
     def slices_within(self, frames: int) -> int:
         """How many slices lie wholly within this many of its first frames."""
         ended = self.epoch.end_frame is not None and frames >= self.captured
-        return len(self.slices) if ended else frames // self.grid.slice_frames
+        return self.slice_count if ended else frames // self.grid.slice_frames
 
     def marked(self, mark: int) -> Table:
         """For each window, the frames that have this bit in their marks, which is `Mark.LOST` or higher."""
@@ -151,7 +170,7 @@ class Book:
         first, end = self.captured // size, -(-captured // size)
         if end > len(self._slices):
             windows = -(-(end + end // 8) // self.grid.window_slices)
-            self._slices = _grown(self._slices, windows * self.grid.window_slices)
+            self._open = _grown(self._slices, windows * self.grid.window_slices)
             self._notes = _grown(self._notes, windows)
         self._slices["captured"][first:end] = size
         self._slices["captured"][end - 1] = captured - (end - 1) * size

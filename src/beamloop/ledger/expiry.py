@@ -27,10 +27,12 @@ async def keep_expiring(accounts: Accounts, edge_log: LogClient, active: Callabl
         await asyncio.sleep(LOOK_EVERY_S)
         if (place := accounts.past_resending()) is None:
             continue
-        accounts.fold()
         if not leaves_frames_missing(accounts.tally, place):
             accounts.tally.expire(place)
-        if active() and (pledge := pledge_due(accounts.tally, place)):
+        if active() and pledge_due(accounts.tally, place):
+            accounts.fold()  # The frames may have just come.
+            if not (pledge := pledge_due(accounts.tally, place)):
+                continue
             with suppress(Unreachable):
                 await edge_log.save(pledge.records())
             await asyncio.sleep(PLEDGE_EVERY_S - LOOK_EVERY_S)

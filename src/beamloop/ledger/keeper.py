@@ -27,6 +27,7 @@ MOST_TIME_COPYING = 0.005  # An epoch of many hours takes long to copy, and resu
 EVICT_EVERY_S = 3.0
 LOOK_EVERY_S = 0.1
 PAGES_A_LOAD = 16
+SLICES_A_SQUEEZE = 20_000  # A few milliseconds.
 
 
 class Overtaken(Exception):
@@ -41,6 +42,7 @@ class Keeper:
         self._shelf = shelf
         self._lending = lending
         self._borrowed = False
+        self._squeezable: list[int] = []
         self._accounts = accounts
         self._pages = accounts.tally.pages
 
@@ -85,6 +87,17 @@ class Keeper:
             if crowded or self._host.now() >= evicted_at + EVICT_EVERY_S:
                 self._pages.evict()
                 evicted_at = self._host.now()
+                self._squeezable = list(self._accounts.judge.retired)
+            self._squeeze_some()
+
+    def _squeeze_some(self) -> None:
+        accounts, left = self._accounts, SLICES_A_SQUEEZE
+        while self._squeezable and left > 0:
+            if (
+                number := self._squeezable.pop()
+            ) in accounts.judge.retired and number not in accounts.unsaved:
+                book = accounts.tally.books[number]
+                left -= book.squeeze() * book.slice_count
 
     async def _keep_saving(self, ready: Callable[[], bool]) -> NoReturn:
         if self._borrowed:

@@ -45,6 +45,8 @@ def fold_rows(
         if entry.marks == 0:
             news[i] = 1
         elif entry.marks & _LOST:
+            if entry.marks & _STORED_HIT and not marks[i] & _STORED_HIT:
+                continue  # A blank has no peaks or pixels, so it does not make up for a hit.
             if entry.reason == REASON_LOST:
                 entry.status = entry.reason = 0
         else:

@@ -5,6 +5,7 @@ is fitter. One whose checkpoint proves wrong starts again, from another ledger's
 """
 
 import asyncio
+import gc
 import logging
 from contextlib import AsyncExitStack, aclosing, closing, suppress
 from functools import cache
@@ -27,7 +28,6 @@ from beamloop.ledger.floor import PROGRESS_KEY, Floor
 from beamloop.ledger.keeper import Keeper, Overtaken
 from beamloop.ledger.lending import Lending
 from beamloop.ledger.losses import watch_for_losses
-from beamloop.ledger.peaks import PeakSource
 from beamloop.ledger.reading import Reader, reader_for
 from beamloop.ledger.rivals import Fitness, Rivals
 from beamloop.ledger.shelf import Shelf
@@ -85,13 +85,19 @@ def _warm_up(reader: Reader) -> None:
     tally = Tally(Grid.at(1), reader)
     tally.chart([Epoch(0, "steady", 0, 0, 1, {})], None)
     for kind in (Kind.FRAMES, Kind.OUTCOMES):
-        rows, details = np.zeros(1, ROW_TYPE[kind]), np.zeros(0, DETAIL_TYPE[kind])
+        rows, details = np.zeros(1, ROW_TYPE[kind]), np.zeros(int(kind == Kind.FRAMES), DETAIL_TYPE[kind])
+        if len(details):
+            rows["n_peaks"] = 1
         tally.take(BatchId(0, 0), Records(kind, 0, rows, details))
     tally.fold()
-    _warm_up_review()
+    _warm_up_once()
 
 
-_warm_up_review = cache(review.warm_up)
+@cache
+def _warm_up_once() -> None:
+    review.warm_up()
+    # Loading the kernels leaves many objects, and each full collection would walk them for 20 ms.
+    gc.freeze()
 
 
 class Ledger:
@@ -113,11 +119,10 @@ class Ledger:
         self._store = store
         self._edge_log = edge_log
         self._floor = floor
-        peaks = PeakSource(edge_log, reader.geometry)
-        self._accounts = accounts = Accounts(host, cluster, reader, peaks)
+        self._accounts = accounts = Accounts(host, cluster, reader)
         self._survey = Survey(host, cluster.nodes("edge"), accounts)
         self._keeper = Keeper(host, shelf, lending, accounts)
-        self._dispatcher = Dispatcher(host, accounts.judge.review, Backlog(accounts.tally, peaks, edge_log))
+        self._dispatcher = Dispatcher(host, accounts.judge.review, Backlog(accounts.tally, edge_log))
         self._rivals = Rivals(host, _others(cluster, node), len(cluster.nodes("edge")), floor, self._fitness)
         self._tenure = tenure = Tenure(
             host, store, node.address, accounts, floor, self._rivals, self._dispatcher

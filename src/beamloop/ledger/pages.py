@@ -38,6 +38,15 @@ def type_of(key: Key) -> np.dtype[Any]:
     return PLOTS if key[1] == PLOTS_PAGE else ENTRY
 
 
+def by_byte(table: Table) -> Table:
+    """The first byte of every row, then the second, and so on. Neighbours are then alike, and compress well."""
+    return np.ascontiguousarray(table.view(np.uint8).reshape(-1, table.itemsize).T)
+
+
+def from_by_byte(data: bytes, dtype: np.dtype[Any]) -> Table:
+    return np.frombuffer(data, np.uint8).reshape(dtype.itemsize, -1).T.copy().reshape(-1).view(dtype)
+
+
 class Pages:
     def __init__(self, grid: Grid) -> None:
         self.resident: dict[Key, Table] = {}

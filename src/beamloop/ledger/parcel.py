@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 import numpy.typing as npt
 
+from beamloop.ledger.vectors import spans_of
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records, Table
 
 ORIGIN = np.dtype([("stream", "<i8"), ("sequence", "<u4"), ("row", "<u4"), ("first_detail", "<u4")])
@@ -51,6 +52,5 @@ class Parcel:
         """The rows at these places, with their details."""
         rows = self.rows.take(places)
         counts = rows[_DETAIL_COUNT[self.kind]].astype(np.int64)
-        shifts = self.detail_starts[places] - (np.cumsum(counts) - counts)
-        details = self.details.take(np.repeat(shifts, counts) + np.arange(counts.sum()))
+        details = spans_of(self.details, self.detail_starts[places], counts)
         return Records(self.kind, self.run, rows, details)

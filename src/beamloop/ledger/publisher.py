@@ -52,14 +52,14 @@ class Publisher:
         for number, pages in self._due.items():
             if published := self._floor.result(number):
                 self._judge.review.uphold(number, published.verdict)
-            pages.update(range(self._page_of(len(self._tally.books[number].slices) - 1) + 1))
+            pages.update(range(self._page_of(self._tally.books[number].slice_count - 1) + 1))
 
     def note(self, changes: Changes) -> None:
         for number, slices in changes.items():
             pages = self._due.setdefault(number, set())
             pages.update(map(self._page_of, slices))
             # The last window ends with its epoch.
-            pages.add(self._page_of(max(0, len(self._tally.books[number].slices) - 1)))
+            pages.add(self._page_of(max(0, self._tally.books[number].slice_count - 1)))
 
     def covers_floor(self) -> bool:
         """Whether this ledger's map has reached the one behind what was published."""
@@ -174,7 +174,7 @@ class Publisher:
     def _windows(self, book: Book, page: int) -> list[Window]:
         grid = book.grid
         finished = book.captured // grid.window_frames * grid.window_slices
-        end = len(book.slices) if book.epoch.end_frame is not None else finished
+        end = book.slice_count if book.epoch.end_frame is not None else finished
         first = page * WINDOWS_A_KEY * grid.window_slices
         end = min(end, first + WINDOWS_A_KEY * grid.window_slices)
         if end <= first:

@@ -36,15 +36,16 @@ class Reader:
     def cell_of(self, epoch: Epoch) -> str:
         return epoch.cell or self._cell
 
-    def vectors(self, records: Records, epoch: Epoch) -> Floats:
+    def vectors(self, records: Records, epoch: Epoch) -> npt.NDArray[np.float32]:
         """(n, 3) scattering vectors of the peaks, in 1/angstrom."""
         rows, peaks = records.rows, records.details
         photon_ev = rows["photon_ev"].repeat(rows["n_peaks"])
-        return self.geometry.q(peaks["fs"], peaks["ss"], distance_of(epoch), photon_ev)
+        return self.geometry.q(peaks["fs"], peaks["ss"], distance_of(epoch), photon_ev).astype(np.float32)
 
-    def marks(self, records: Records, epoch: Epoch) -> Marks:
+    def marks(self, records: Records, epoch: Epoch, q: Floats) -> Marks:
+        """`q` holds the `vectors` of these records."""
         rows, min_peaks = records.rows, int(epoch.setting.get("min_peaks", self._min_peaks))
-        findings = self._screener.screen(rows, self.vectors(records, epoch), distance_of(epoch), min_peaks)
+        findings = self._screener.screen(rows, q, distance_of(epoch), min_peaks)
         no_beam = rows["monitor"] <= 0
         # A dark frame has no solvent ring either, and says nothing about the jet or the detector.
         findings[no_beam] &= Finding.NOT_A_CRYSTAL.value

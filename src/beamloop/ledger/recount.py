@@ -67,7 +67,8 @@ class Recount:
                     continue
                 records = parcel.records(parcel.waiting[first:end])
                 if parcel.kind == Kind.FRAMES:
-                    ranks = row_rank(records.rows) << np.uint64(16) | self._reader.marks(records, epoch)
+                    marks = self._reader.marks(records, epoch, self._reader.vectors(records, epoch))
+                    ranks = row_rank(records.rows) << np.uint64(16) | marks
                 else:
                     ranks = outcome_rank(records.rows)
                 best = self._best[int(parcel.kind == Kind.OUTCOMES)]

@@ -12,14 +12,13 @@ from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
 import msgspec
-import numpy as np
 import xxhash
 import zstandard
 
 from beamloop.errors import Corrupt
 from beamloop.ledger.book import SavedBook
 from beamloop.ledger.floor import Progress
-from beamloop.ledger.pages import Key, type_of
+from beamloop.ledger.pages import Key, by_byte, from_by_byte, type_of
 from beamloop.model.records import Table
 from beamloop.net.host import Disk
 from beamloop.net.wire import Buffer
@@ -101,20 +100,14 @@ class Shelf:
         return Checkpoint(manifest.progress, books, manifest.frames)
 
     def load(self, keys: Iterable[Key]) -> list[tuple[Key, Table]]:
-        pages = []
-        for key in keys:
-            columns = np.frombuffer(self._read(*self._extents[key[0]][key[1]]), np.uint8)
-            rows = columns.reshape(type_of(key).itemsize, -1).T.copy()
-            pages.append((key, rows.reshape(-1).view(type_of(key))))
-        return pages
+        return [(key, from_by_byte(self._read(*self._extents[key[0]][key[1]]), type_of(key))) for key in keys]
 
     def save(self, stamp: str, checkpoint: Checkpoint, pages: Mapping[Key, Table]) -> None:
         """Add these books and pages to the last checkpoint. Each page's book is among them, and `stamp` is new."""
         extents = {epoch: dict(self._extents.get(epoch, {})) for epoch in checkpoint.books}
         pack, sealed, offset = f"pages-{stamp}{_SUFFIX}", [], 0
         for (epoch, number), page in pages.items():
-            # Byte by byte across the entries, neighbours are nearly equal.
-            sealed.append(_seal(np.ascontiguousarray(page.view(np.uint8).reshape(len(page), -1).T)))
+            sealed.append(_seal(by_byte(page)))
             extents[epoch][number] = _Extent(pack, offset, len(sealed[-1]))
             offset += len(sealed[-1])
         book_files = self._book_files | {epoch: f"book-{epoch}-{stamp}{_SUFFIX}" for epoch in extents}

@@ -17,6 +17,7 @@ from beamloop.ledger.pages import MAX_UNSAVED_BYTES, PLOTS_PAGE, Pages
 from beamloop.ledger.parcel import Parcel
 from beamloop.ledger.pledge import Pledge
 from beamloop.ledger.reading import Reader
+from beamloop.ledger.vectors import RecentVectors
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import Author, BatchId, Kind, Records, Table
@@ -35,6 +36,7 @@ class Tally:
         self.grid = grid
         self.reader = reader
         self.pages = Pages(grid)
+        self.vectors = RecentVectors()
         self.books: list[Book] = []  # `books[n].epoch.number == n`.
         self.expired = Place(-1, 0)  # Absent frames before this are missing, once `expire` has been called.
         self.strays = 0  # Rows of frames that the detector's counter never reached or that no epoch holds.
@@ -141,7 +143,7 @@ class Tally:
         """Finish its slices as far as they have begun. Returns whether all have."""
         begun = True
         for number, first, end in pledge.finished:
-            known = len(self.books[number].slices) if number < len(self.books) else 0
+            known = self.books[number].slice_count if number < len(self.books) else 0
             if first < known:
                 self.books[number].finish(np.arange(first, min(end, known)))
                 self._touched.add(number)
@@ -184,21 +186,28 @@ class Tally:
                 left.append(parcel.waiting[start:end])
             else:
                 places = frames[start:end] - (first + number * size)
-                firsts = self._fold_page(book, page, places, parcel, parcel.waiting[start:end])
+                firsts = self._fold_page(book, number, page, places, parcel, parcel.waiting[start:end])
                 self.wrote(book, number, places)
                 self._draw(book, drawn, parcel, firsts)
             start = end
         parcel.waiting = np.concatenate([*left, parcel.waiting[start:]])
 
     def _fold_page(
-        self, book: Book, page: Table, places: kernels.Places, parcel: Parcel, chosen: kernels.Places
+        self,
+        book: Book,
+        number: int,
+        page: Table,
+        places: kernels.Places,
+        parcel: Parcel,
+        chosen: kernels.Places,
     ) -> kernels.Places:
         """Returns those of `chosen` that are their frame's first record, or its first lattice."""
         records, news = parcel.records(chosen), np.zeros(len(chosen), np.int64)
         if parcel.kind == Kind.FRAMES:
-            marks = self.reader.marks(records, book.epoch)
-            origins = parcel.origins.take(chosen)
+            q, origins = self.reader.vectors(records, book.epoch), parcel.origins.take(chosen)
+            marks = self.reader.marks(records, book.epoch, q)
             book.findings.conflicts += kernels.fold_rows(page, places, records.rows, origins, marks, news)
+            self.vectors.keep((book.epoch.number, number), page, places, origins, records.rows, q)
         else:
             kernels.fold_outcomes(page, places, records.rows, news)
         return chosen.compress(news)

@@ -76,7 +76,7 @@ def _on_coverage(book: Book) -> Iterator[str]:
         return
     width = book.grid.window_slices
     slices = book.slices[: book.expired_slices]
-    if book.expired_slices < len(book.slices):
+    if book.expired_slices < book.slice_count:
         slices = slices[: len(slices) // width * width]
     starts = np.arange(0, len(slices), width)
     captured, included = (np.add.reduceat(slices[name], starts) for name in ("captured", "included"))

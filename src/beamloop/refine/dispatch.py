@@ -8,9 +8,10 @@ is durable, and none needs to be: a successor finds the same hits without an out
 import asyncio
 import heapq
 import logging
-from collections import Counter, deque
-from collections.abc import Iterable, Sequence
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterable
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import NoReturn, Protocol
 
 import numpy as np
@@ -22,14 +23,14 @@ from beamloop.net.host import Connection, Host
 from beamloop.refine.protocol import (
     SILENCE_S,
     VECTOR_BYTES,
-    Hit,
+    Hits,
     OfferSlots,
     Priority,
     Rerank,
     WorkCredit,
     WorkCreditSeen,
     WorkDone,
-    pack_work,
+    pack_hits,
     unpack_outcomes,
 )
 from beamloop.refine.review import Review
@@ -51,44 +52,63 @@ MAX_ABSENT = (
 
 
 class Backlog(Protocol):
-    async def vectors(self, epoch: int, frames: list[int], /) -> Sequence[Hit | None]:
-        """One for each frame: None where no holder answers now."""
+    async def vectors(self, epoch: int, frames: list[int], /) -> Hits:
+        """In the order given, without those of which no holder answers now."""
 
     async def save_outcomes(self, records: Records, /) -> object:
         """Returns once they are on two nodes."""
+
+
+@dataclass(slots=True, eq=False)
+class _Lot:
+    """The hits of one order that are still outstanding."""
+
+    epoch: int
+    priority: Priority
+    count: int
+    bytes_each: int = 0  # On average.
 
 
 class _Broker:
     def __init__(self, connection: Connection) -> None:
         self.connection = connection
         self.credit = WorkCredit(0, 0.0, 0, 0, 0.0)
-        self.hits: dict[
-            tuple[int, int], tuple[int, Priority, int]
-        ] = {}  # (run, frame): epoch, priority, bytes.
+        self.hits: defaultdict[int, dict[int, _Lot]] = defaultdict(dict)  # By run and frame.
         self.outstanding = dict.fromkeys(Priority, 0)
         self.vector_bytes = dict.fromkeys(Priority, 0)
 
-    def add(self, run: int, frame: int, epoch: int, priority: Priority, size: int = 0) -> None:
-        self.remove(run, frame)
-        self.hits[run, frame] = (epoch, priority, size)
-        self.outstanding[priority] += 1
-        self.vector_bytes[priority] += size
+    @property
+    def count(self) -> int:
+        return sum(self.outstanding.values())
 
-    def remove(self, run: int, frame: int) -> tuple[int, Priority] | None:
-        if (known := self.hits.pop((run, frame), None)) is None:
-            return None
-        epoch, priority, size = known
-        self.outstanding[priority] -= 1
-        self.vector_bytes[priority] -= size
-        return epoch, priority
+    def add(self, run: int, order: Order) -> _Lot:
+        self.release(run, sorted(self.hits[run].keys() & order.frames))
+        added = dict.fromkeys(order.frames, lot := _Lot(order.epoch, order.priority, 0))
+        self.hits[run].update(added)
+        self._grow(lot, len(added))
+        return lot
 
-    def release(self, keys: Iterable[tuple[int, int]]) -> list[Order]:
+    def amend(self, lot: _Lot, priority: Priority, bytes_each: int) -> None:
+        self._grow(lot, -(count := lot.count))
+        lot.priority, lot.bytes_each = priority, bytes_each
+        self._grow(lot, count)
+
+    def release(self, run: int, frames: Iterable[int]) -> list[Order]:
         """Remove these hits, and return those that were outstanding."""
-        frames: dict[tuple[int, Priority], list[int]] = {}
-        for run, frame in keys:
-            if known := self.remove(run, frame):
-                frames.setdefault(known, []).append(frame)
-        return [Order(epoch, each, priority) for (epoch, priority), each in frames.items()]
+        hits, by_lot = self.hits[run], defaultdict[_Lot, list[int]](list)
+        for frame in frames:
+            if lot := hits.pop(frame, None):
+                by_lot[lot].append(frame)
+        joined: dict[tuple[int, Priority], list[int]] = {}
+        for lot, gone in by_lot.items():
+            self._grow(lot, -len(gone))
+            joined.setdefault((lot.epoch, lot.priority), []).extend(gone)
+        return [Order(epoch, each, priority) for (epoch, priority), each in joined.items()]
+
+    def _grow(self, lot: _Lot, count: int) -> None:
+        lot.count += count
+        self.outstanding[lot.priority] += count
+        self.vector_bytes[lot.priority] += count * lot.bytes_each
 
     def used(self) -> dict[Priority, int]:
         """The credit that each priority has used up: by its count or by its bytes, whichever is more."""
@@ -116,7 +136,7 @@ class Dispatcher:
         return {
             "brokers": len(self._brokers),
             "slots": sum(broker.credit.slots for broker in self._brokers),
-            "hits_outstanding": sum(len(broker.hits) for broker in self._brokers),
+            "hits_outstanding": sum(broker.count for broker in self._brokers),
             "outcomes_unsaved": self._n_unsaved,
         }
 
@@ -135,7 +155,8 @@ class Dispatcher:
                     raise Corrupt(f"Broker {offer.name} sent {type(message).__name__}.")
         finally:
             self._brokers.remove(broker)
-            self._again += broker.release(list(broker.hits))
+            for run, hits in broker.hits.items():
+                self._again += broker.release(run, list(hits))
 
     async def run(self) -> NoReturn:
         """Give out work until cancelled. Only the ledger that holds the lease runs this."""
@@ -146,14 +167,10 @@ class Dispatcher:
                 self._demote_old_work()
                 self._take_back_due()
                 # The emptiest broker chooses first, so that a trickle of work is spread over all of them.
-                for broker in sorted(
-                    self._brokers, key=lambda each: len(each.hits) / max(each.credit.hits, 1)
-                ):
+                for broker in sorted(self._brokers, key=lambda each: each.count / max(each.credit.hits, 1)):
                     for order in self._choose(broker):
                         run = self._review.samples[order.epoch].book.epoch.run
-                        for frame in order.frames:
-                            broker.add(run, frame, order.epoch, order.priority)
-                        tasks.create_task(self._send(broker, run, order))
+                        tasks.create_task(self._send(broker, run, order, broker.add(run, order)))
                 await asyncio.sleep(ROUND_S)
 
     def _choose(self, broker: _Broker) -> list[Order]:
@@ -196,34 +213,26 @@ class Dispatcher:
                     broker.connection.send(
                         Rerank(book.epoch.run, book.epoch.first_frame, end_frame, Priority.SAMPLE)
                     )
-                    for (run, frame), (epoch, _, size) in list(broker.hits.items()):
-                        if epoch == number:
-                            broker.add(run, frame, epoch, Priority.SAMPLE, size)
+                    for lot in dict.fromkeys(broker.hits[book.epoch.run].values()):
+                        if lot.epoch == number:
+                            broker.amend(lot, Priority.SAMPLE, lot.bytes_each)
 
-    async def _send(self, broker: _Broker, run: int, order: Order) -> None:
-        hits: Sequence[Hit | None] = [None] * len(order.frames)
+    async def _send(self, broker: _Broker, run: int, order: Order, lot: _Lot) -> None:
+        sent: list[int] = []
         try:
             with suppress(BeamloopError, TimeoutError):
                 hits = await self._backlog.vectors(order.epoch, order.frames)
+                if sent := hits.frames:
+                    broker.amend(lot, lot.priority, len(hits.q) * VECTOR_BYTES // len(sent))
+                    broker.connection.send(*pack_hits(hits, lot.priority))
         finally:
-            ready, absent = [], []
-            for frame, hit in zip(order.frames, hits, strict=True):
-                if (run, frame) not in broker.hits:
-                    continue  # The session ended meanwhile, and has handed the hit on.
-                if hit is None:
-                    broker.remove(run, frame)
-                    absent.append(frame)
-                else:
-                    broker.add(run, frame, order.epoch, order.priority, len(hit.q) * VECTOR_BYTES)
-                    ready.append(hit)
-            if ready:
-                broker.connection.send(*pack_work(ready, order.priority))
-            if absent:
-                delay_s = RETRY_S + self._absent[order.epoch] / RETRIES_HZ
-                self._put_off(Order(order.epoch, absent, order.priority), delay_s, absent=True)
+            if len(sent) < len(order.frames):
+                # If the session has ended meanwhile, it has handed them on, and none is outstanding.
+                for absent in broker.release(run, sorted(set(order.frames).difference(sent))):
+                    self._put_off(absent, RETRY_S + self._absent[order.epoch] / RETRIES_HZ, absent=True)
 
     def _receive(self, broker: _Broker, records: Records) -> None:
-        for order in broker.release((records.run, frame) for frame in records.rows["frame"].tolist()):
+        for order in broker.release(records.run, records.rows["frame"].tolist()):
             self._put_off(order, CONFIRM_S, absent=False)
         self._unsaved.append(records)
         self._n_unsaved += len(records.rows)

@@ -100,6 +100,16 @@ class Hit(NamedTuple):
     q: npt.NDArray[np.float32]
 
 
+class Hits(NamedTuple):
+    """Many of one run and cell, with their vectors back to back."""
+
+    run: int
+    cell: str
+    frames: list[int]
+    n_peaks: list[int]
+    q: npt.NDArray[np.float32]
+
+
 class Answer(NamedTuple):
     frame: int
     reason: Reason  # NONE if there are crystals.
@@ -109,10 +119,13 @@ class Answer(NamedTuple):
 
 def pack_work(hits: Sequence[Hit], priority: Priority) -> tuple[Work, Buffer]:
     """The hits share one run and one cell. Use as `connection.send(*pack_work(...))`."""
-    work = Work(
-        hits[0].run, hits[0].cell, priority, [hit.frame for hit in hits], [len(hit.q) for hit in hits]
-    )
-    return work, np.concatenate([hit.q for hit in hits], dtype="<f4")
+    frames, counts = [hit.frame for hit in hits], [len(hit.q) for hit in hits]
+    q = np.concatenate([hit.q for hit in hits], dtype="<f4")
+    return pack_hits(Hits(hits[0].run, hits[0].cell, frames, counts, q), priority)
+
+
+def pack_hits(hits: Hits, priority: Priority) -> tuple[Work, Buffer]:
+    return Work(hits.run, hits.cell, priority, hits.frames, hits.n_peaks), hits.q
 
 
 def unpack_work(work: Work, payload: Buffer) -> list[Hit]:
