@@ -1,11 +1,14 @@
-"""What the repair of archived batches costs live frames, on edge nodes that have little to spare.
+"""How long a repair takes on edge nodes that have little or nothing to spare, and what it costs live frames.
 
     python benchmarks/repair_under_load.py --data /dev/shm
+    taskset -c 0-3 python benchmarks/repair_under_load.py --data /dev/shm --archived no --batches 4000
 
-edge0 shares `batches` with the others, which are told that the archive has them. It is wiped as the beam starts.
+edge0 shares `batches` with the others, and is wiped once the beam runs. With `archived`, they are told that the archive
+has those, and so copy them without pixels.
 """
 
 import asyncio
+import math
 import multiprocessing
 import random
 import shutil
@@ -30,28 +33,33 @@ from beamloop.storage.client import LogClient
 from beamloop.storage.protocol import AskHoldings, Holdings
 
 BATCH_BYTES = 150_000
+WIPE_AFTER_S = 2.0
 
 
-async def wipe_and_wait(supervisor, archived):
+async def wipe_and_wait(supervisor, shared, archived):
     cluster = supervisor.cluster
     host, edges = host_in(cluster, "benchmark"), cluster.nodes("edge")
     for node in edges:
         with closing(Caller(host, node.address)) as caller:
             await caller.call(AskHoldings(archived), Holdings, timeout_s=5)
-    began, client = time.monotonic(), LogClient(host, edges)
+    await asyncio.sleep(WIPE_AFTER_S)
+    began, client, back_s = time.monotonic(), LogClient(host, edges), None
     await supervisor.stop("edge0", kill=True)
     await asyncio.to_thread(shutil.rmtree, folder_of(cluster, "edge0"))
     supervisor.start("edge0")
-    while not archived <= held_twice(one.batches for one in (await client.holdings()).values() if one):
-        await asyncio.sleep(0.25)
-    return time.monotonic() - began
+    while True:
+        holdings = await client.holdings(timeout_s=5)
+        back_s = back_s or (holdings["edge0"] and time.monotonic() - began)
+        if shared <= held_twice(one.batches for one in holdings.values() if one):
+            return back_s or math.nan, time.monotonic() - began
+        await asyncio.sleep(0.1)
 
 
 async def measure(cluster_file, options):
     spawn, loop = multiprocessing.get_context("spawn"), asyncio.get_running_loop()
     async with Supervisor(cluster_file) as supervisor:
         cluster, size_bytes = supervisor.cluster, options.batches * BATCH_BYTES / (options.edges - 1)
-        archived = BatchSet.union(
+        shared = BatchSet.union(
             fill(cluster, ["edge0", f"edge{place}"], place, size_bytes, BATCH_BYTES)
             for place in range(1, options.edges)
         )
@@ -64,16 +72,20 @@ async def measure(cluster_file, options):
                 for number in range(options.edges)
             ]
             await asyncio.to_thread(barrier.wait, 180)
-            took_s = await wipe_and_wait(supervisor, archived)
+            archived = shared if options.archived == "yes" else BatchSet()
+            back_s, took_s = await wipe_and_wait(supervisor, shared, archived)
             delays_s = np.concatenate([lane[0] for lane in await asyncio.gather(*lanes)])
-    print(f"{len(archived)} batches back to two copies after {took_s:.1f} s, seed {options.seed}")
+    print(f"edge0 answered after {back_s:.1f} s, seed {options.seed}")
+    print(f"{len(shared)} batches back to two copies after {took_s:.1f} s")
     print(f"acknowledged {len(delays_s)} of {options.rate * options.seconds}: {in_ms(delays_s)}")
     print(f"{np.sum(delays_s > 0.5)} frames took over 0.5 s")
 
 
 if __name__ == "__main__":
     beam = {"side": 256, "rate": 10000, "hits": 0.6, "seconds": 15, "gain_stages": 1}
-    options = parse_options(__doc__, edges=4, batches=12000, seed=random.getrandbits(31), **beam)
+    options = parse_options(
+        __doc__, edges=4, batches=12000, archived="yes", seed=random.getrandbits(31), **beam
+    )
     with tempfile.TemporaryDirectory(dir=options.data) as folder:
         addresses = free_addresses()
         nodes = local_nodes({"edge": options.edges}, addresses, threads=2)

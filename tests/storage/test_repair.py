@@ -73,7 +73,14 @@ def test_a_busy_node_repairs_what_the_archive_lacks_first_and_the_rest_in_a_smal
     monkeypatch,
 ):
     site = Site(edges=2, archives=2)
-    read, reads = Log.read, []
+    read, choose, reads = Log.read, Log.choose, []
+
+    async def choose_while_busy(log, wanted, *, pixels, **limits):
+        began, (segment, entries) = log.host.now(), await choose(log, wanted, pixels=pixels, **limits)
+        if pixels:
+            await asyncio.sleep(0.003 * len(entries := entries[:20]))
+            reads.append((pixels, began, log.host.now()))
+        return segment, entries
 
     async def read_while_busy(log, wanted, *, pixels, max_bytes):
         began = log.host.now()
@@ -90,6 +97,7 @@ def test_a_busy_node_repairs_what_the_archive_lacks_first_and_the_rest_in_a_smal
         await site.beam(2)
         await site.flush()
         monkeypatch.setattr(Log, "read", read_while_busy)
+        monkeypatch.setattr(Log, "choose", choose_while_busy)
         wipe(site.world, None)
         await asyncio.sleep(2)
         holders = site.holders()

@@ -5,6 +5,7 @@ Only subclasses of `Message` can be decoded, and each is validated against its a
 """
 
 import struct
+from collections.abc import Iterable
 from typing import Any, NamedTuple, TypeAlias
 
 import msgspec
@@ -62,13 +63,19 @@ def encode(message: Message, payload: tuple[Buffer, ...], call: int) -> list[mem
     fields = _FIELDS.pack(_MAGIC, VERSION, call, len(body), payload_bytes)
     # The payload starts on a multiple of 8 bytes, so that arrays in it are aligned.
     body += bytes(-len(body) % 8)
-    checksum = xxhash.xxh3_64(fields + body)
+    checksum = checksum_of([fields + body, *parts])
+    return [memoryview(fields + checksum.to_bytes(8) + body), *parts]
+
+
+def checksum_of(parts: Iterable[Buffer]) -> int:
+    """XXH3 of flat bytes, joined."""
+    checksum = xxhash.xxh3_64()
     for part in parts:
         # xxhash gives up the GIL above 64 KiB. For a small frame, winning it back takes far longer than the hash.
         step = len(part) if len(part) > 1 << 20 else 64 << 10
         for start in range(0, len(part), step):
             checksum.update(part[start : start + step])
-    return [memoryview(fields + checksum.digest() + body), *parts]
+    return checksum.intdigest()
 
 
 def bytes_after(header: Buffer) -> int:

@@ -7,7 +7,6 @@ can be read, kept and trusted without the pixels. docs/storage.md gives the layo
 
 import struct
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +14,7 @@ import xxhash
 
 from beamloop.errors import Corrupt, InputError
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records
-from beamloop.net.wire import Buffer, as_bytes
+from beamloop.net.wire import Buffer, as_bytes, checksum_of
 
 VERSION = 1
 MAGIC = b"BLOG"
@@ -74,11 +73,11 @@ class OtherVersion(Corrupt):
     """
 
 
-@dataclass(frozen=True, slots=True)
-class Batch:
+class Batch(NamedTuple):
     header: Header
     table: Buffer
-    pixels: tuple[Buffer, ...] = ()
+    pixels: tuple[Buffer, ...]
+    stored: tuple[Buffer, ...]  # All of it, in as few parts as it came in.
 
     @classmethod
     def of(cls, batch: BatchId, pieces: Sequence[Records]) -> "Batch":
@@ -89,8 +88,10 @@ class Batch:
         table = b"".join(rows + details)
         sizes = [sum(map(len, parts)) for parts in (rows, details, pixels)]
         kind, run = pieces[0].kind, pieces[0].run
-        header = Header(kind, True, *batch, run, sizes[0], sizes[1], sizes[2], _hash([table]), _hash(pixels))
-        return cls(header, table, pixels)
+        header = Header(
+            kind, True, *batch, run, sizes[0], sizes[1], sizes[2], checksum_of([table]), checksum_of(pixels)
+        )
+        return cls(header, table, pixels, (header.pack(), table, *pixels))
 
     @classmethod
     def parse(cls, data: Buffer, header: Header | None = None) -> "Batch":
@@ -102,20 +103,21 @@ class Batch:
         table = view[HEADER_BYTES : header.table_end]
         if len(view) < header.table_end or xxhash.xxh3_64_intdigest(table) != header.table_checksum:
             raise Corrupt(f"Batch {header.id} is cut short or fails its checksum.")
-        return cls(header, table, (view[header.table_end : header.size_bytes],) if header.pixel_bytes else ())
+        pixels = (view[header.table_end : header.size_bytes],) if header.pixel_bytes else ()
+        return cls(header, table, pixels, (view[: header.size_bytes],))
 
     def pixels_intact(self) -> bool:
         present = sum(map(len, self.pixels)) == self.header.pixel_bytes
-        return present and (not self.header.whole or _hash(self.pixels) == self.header.pixel_checksum)
+        return present and (not self.header.whole or checksum_of(self.pixels) == self.header.pixel_checksum)
 
     def without_pixels(self) -> "Batch":
         """The table is copied, so that it does not keep a large buffer alive."""
-        if not self.header.pixel_bytes:
-            return replace(self, table=bytes(self.table))
-        return Batch(self.header._replace(whole=False, pixel_bytes=0), bytes(self.table))
+        header = self.header._replace(whole=False, pixel_bytes=0) if self.header.pixel_bytes else self.header
+        stored = header.pack() + self.table
+        return Batch(header, memoryview(stored)[HEADER_BYTES:], (), (stored,))
 
     def parts(self) -> list[Buffer]:
-        return [self.header.pack(), self.table, *self.pixels]
+        return list(self.stored)
 
     def records(self) -> Records:
         """Read-only views. `bulk` is empty unless this copy is whole."""
@@ -155,10 +157,3 @@ def select_rows(records: Records, chosen: Sequence[int]) -> Records:
     return Records(
         records.kind, records.run, rows[list(chosen)], np.concatenate([records.details[:0], *details]), bulk
     )
-
-
-def _hash(parts: Sequence[Buffer]) -> int:
-    checksum = xxhash.xxh3_64()
-    for part in parts:
-        checksum.update(part)
-    return checksum.intdigest()

@@ -10,11 +10,17 @@ T = TypeVar("T")
 
 
 async def first_success(
-    names: Sequence[str], attempt: Callable[[str], Coroutine[Any, Any, T]], patience_s: float, failure: str
+    names: Sequence[str],
+    attempt: Callable[[str], Coroutine[Any, Any, T]],
+    patience_s: float,
+    failure: str,
+    *,
+    at_once: int = 1,
 ) -> tuple[str, T]:
     """Try each name in turn: the next starts when one fails or `patience_s` has passed, and slow ones keep running.
 
     The patience doubles for each that is still running, since the delay is then more likely to be the caller's own.
+    The first `at_once` start together.
 
     Raises `Unreachable` with `failure` and every node's reason once all have failed.
     """
@@ -23,9 +29,10 @@ async def first_success(
     reasons = []
     try:
         while untried or running:
-            if untried:
+            for _ in range(min(at_once, len(untried))):
                 name = untried.pop()
                 running[asyncio.create_task(attempt(name))] = name
+            at_once = 1
             wait_s = patience_s * 2 ** (len(running) - 1)
             await asyncio.wait(
                 running, timeout=wait_s if untried else None, return_when=asyncio.FIRST_COMPLETED

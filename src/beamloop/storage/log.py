@@ -114,9 +114,10 @@ class Log:
         """Checked copies of some of `wanted`: at least one, if there is any. With `pixels`, only whole ones."""
         found: list[Batch] = []
         while wanted := wanted & (self.whole if pixels else self.batches):
-            order = self.segments if oldest_first else reversed(self.segments)
-            segment = next(one for one in order if (one.whole if pixels else one.batches).overlaps(wanted))
-            batches = await self.read_from(segment, wanted, pixels=pixels, max_bytes=max_bytes)
+            segment, entries = await self.choose(
+                wanted, pixels=pixels, max_bytes=max_bytes, oldest_first=oldest_first
+            )
+            batches = await self.read_entries(segment, entries, pixels=pixels)
             found += batches
             max_bytes -= sum(batch.header.size_bytes for batch in batches)
             if max_bytes <= 0 or len(found) >= MAX_READ_BATCHES:
@@ -124,16 +125,20 @@ class Log:
             wanted -= BatchSet.of(batch.header.id for batch in batches)
         return found
 
-    async def read_from(
-        self, segment: Segment, wanted: BatchSet, *, pixels: bool, max_bytes: int
-    ) -> list[Batch]:
-        """The first few of `wanted` in one segment."""
+    async def choose(
+        self, wanted: BatchSet, *, pixels: bool, max_bytes: int, oldest_first: bool = False
+    ) -> tuple[Segment, Table]:
+        """The first few of `wanted` in the newest segment that has any. There must be one."""
+        order = self.segments if oldest_first else reversed(self.segments)
+        segment = next(one for one in order if (one.whole if pixels else one.batches).overlaps(wanted))
+        return segment, await self.choose_in(segment, wanted, pixels=pixels, max_bytes=max_bytes)
+
+    async def choose_in(self, segment: Segment, wanted: BatchSet, *, pixels: bool, max_bytes: int) -> Table:
         entries = await self.entries(segment)
-        entries = entries[files.among(entries, wanted & (segment.whole if pixels else segment.batches))]
-        entries = entries[entries["whole"] | (not pixels)][:MAX_READ_BATCHES]
+        chosen = files.among(entries, wanted & (segment.whole if pixels else segment.batches))
+        entries = entries[np.flatnonzero(chosen & entries["whole"] if pixels else chosen)[:MAX_READ_BATCHES]]
         sizes = entries["table_end"].astype(np.int64) + entries["pixel_bytes"] * pixels
-        entries = entries[: np.searchsorted(np.cumsum(sizes), max_bytes) + 1]
-        return await self.read_entries(segment, entries, pixels=pixels)
+        return entries[: np.searchsorted(np.cumsum(sizes), max_bytes) + 1]
 
     async def read_entries(self, segment: Segment, entries: Table, *, pixels: bool) -> list[Batch]:
         """What can be neither read nor mended is left out, and no longer vouched for."""

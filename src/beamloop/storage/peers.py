@@ -1,8 +1,8 @@
 """What a node knows of the others that keep a log of the same tier, and whom it would give a second copy."""
 
 import asyncio
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import closing, contextmanager
+from collections.abc import Iterable, Sequence
+from contextlib import closing
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -33,6 +33,7 @@ class Peer:
     asked_at: float = 0.0  # When that was asked for.
     reachable: bool = False
     shunned_until: float = 0.0
+    copied_at: float = 0.0  # When it last confirmed a second copy.
 
     @property
     def accepting(self) -> bool:
@@ -82,14 +83,6 @@ class Peers:
     def shun(self, name: str) -> None:
         self.by_name[name].shunned_until = self._host.now() + SHUN_S
 
-    @contextmanager
-    def shunned_on_failure(self, name: str) -> Iterator[None]:
-        try:
-            yield
-        except BeamloopError:
-            self.shun(name)
-            raise
-
     async def run(self) -> None:
         await asyncio.gather(*map(self._poll, self.by_name.values()))
 
@@ -99,8 +92,10 @@ class Peers:
             while True:
                 asked_at = self._host.now()
                 try:
-                    peer.holdings = await caller.call(AskHoldings(), Holdings, timeout_s=POLL_TIMEOUT_S)
-                    peer.asked_at, peer.reachable = asked_at, True
+                    holdings = await caller.call(AskHoldings(), Holdings, timeout_s=POLL_TIMEOUT_S)
+                    if peer.holdings and not peer.reachable:
+                        self.shun(peer.node.name)  # It is busy starting, or with what piled up meanwhile.
+                    peer.holdings, peer.asked_at, peer.reachable = holdings, asked_at, True
                 except BeamloopError:
                     if peer.reachable:
                         peer.copies.close()

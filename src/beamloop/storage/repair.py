@@ -3,26 +3,29 @@
 The node that has the data pushes it, so it does not matter whether the other was wiped, rolled back, damaged or lost
 for good, or whether it knows. A copy in the same rack or machine counts only while no other has room.
 
-What the archive lacks is copied first, and as fast as it can be. What the archive holds twice comes after live frames.
+What the archive lacks is copied first, newest first, and as fast as it can be: copying never stops for the next
+comparison. What the archive holds twice comes after live frames.
 """
 
 import asyncio
-from contextlib import closing
-from typing import NoReturn
+import math
+from contextlib import ExitStack, closing
 
+from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller, Done, keep_trying
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.log import Log
-from beamloop.storage.peers import Peer, Peers
+from beamloop.storage.peers import SHUN_S, Peer, Peers
 from beamloop.storage.protocol import CopyBatches
+from beamloop.storage.segment import ids_of
 from beamloop.storage.upkeep import Upkeep
+from beamloop.storage.writer import Writer
 
 SETTLE_S = 0.25  # Longer than a second copy is normally under way.
-ROUND_S = 2.0  # Then it looks again, so that new batches do not wait behind a whole disk.
-# On a node that is short of CPU, each step of a copy waits its turn. Several at once get a larger share.
+# On a node that is short of CPU, each step of a copy waits its turn. Large ones, several at once, get a larger share.
 COPIES_AT_ONCE = 4
-CHUNK_BYTES = 4 << 20  # Frames that share a sync with these wait until they are written.
+CHUNK_BYTES = 8 << 20  # Frames that share a sync with these wait until they are written.
 COPY_TIMEOUT_S = 5.0
 # Archived batches are read for only this share of the time. Reads are slow when the processor or the disk is busy.
 ARCHIVED_SHARE = 0.15
@@ -31,59 +34,88 @@ LONGEST_REST_S = 1.0
 
 
 class Repair:
-    def __init__(self, log: Log, peers: Peers, upkeep: Upkeep) -> None:
-        self._log, self._peers, self._upkeep = log, peers, upkeep
+    def __init__(self, log: Log, peers: Peers, upkeep: Upkeep, writer: Writer) -> None:
+        self._log, self._peers, self._upkeep, self._writer = log, peers, upkeep, writer
         self._host = log.host
         self.alone = BatchSet()  # Known to have no second copy.
         self.repaired_batches = 0
+        self._under_way = BatchSet()
+        self._copied = BatchSet()  # Since the comparison began, so the peers' answers may not show them yet.
+        self._failed_at: dict[Peer, float] = {}
+        self._choosing = asyncio.Lock()
+        self._compared = asyncio.Event()
 
-    async def run(self) -> NoReturn:
-        await keep_trying(self._round, pause_s=0)
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(COPIES_AT_ONCE):
+                tasks.create_task(keep_trying(self._copy_quickly, pause_s=0))
+            tasks.create_task(keep_trying(self._copy_gently, pause_s=0))
+            while True:
+                await self._compare()
 
-    async def _round(self) -> None:
-        held = self._log.batches.copy()
+    async def _compare(self) -> None:
+        held, self._copied = self._log.batches - self._writer.under_way, BatchSet()
         await asyncio.sleep(SETTLE_S)
         await self._peers.asked_again()
-        keepers = self._peers.keepers()
-        if (elsewhere := self._peers.vouched_for(keepers)) is None:
-            return
-        self.alone = (held - elsewhere) & self._log.batches
-        now = self._host.now()
-        takers = sorted(
-            (peer for peer in keepers if peer.accepting), key=lambda peer: now < peer.shunned_until
-        )
-        if not self.alone or not takers:
-            return
-        peer, until = takers[0], now + ROUND_S
-        async with asyncio.TaskGroup() as tasks:
-            for part in filter(None, (self.alone - self._upkeep.archived).split(COPIES_AT_ONCE)):
-                tasks.create_task(self._copy_quickly(part, peer, until))
-        await self._copy_gently(self.alone, peer, until)
+        if (elsewhere := self._peers.vouched_for(self._peers.keepers())) is not None:
+            self.alone = (held - elsewhere - self._copied) & self._log.batches
+            if self.alone:
+                self._compared.set()
+                self._compared.clear()
 
-    async def _copy_quickly(self, part: BatchSet, peer: Peer, until: float) -> None:
-        with closing(Caller(self._host, peer.node.address)) as caller:
-            while self._host.now() < until and (part := (part & self._log.batches) - self._upkeep.archived):
-                with_pixels = part & self._log.whole
-                batches = await self._log.read(
-                    with_pixels or part, pixels=bool(with_pixels), max_bytes=CHUNK_BYTES
-                )
-                part -= await self._send(batches, peer, caller)
+    async def _copy_quickly(self) -> None:
+        await self._compared.wait()
+        with ExitStack() as stack:
+            callers: dict[Peer, Caller] = {}
+            while peer := self._taker():
+                async with self._choosing:
+                    if not (wanted := self._urgent() - self._under_way):
+                        return
+                    with_pixels = wanted & self._log.whole
+                    pixels = bool(with_pixels)
+                    segment, entries = await self._log.choose(
+                        with_pixels or wanted, pixels=pixels, max_bytes=CHUNK_BYTES
+                    )
+                    self._under_way.update(chosen := ids_of(entries))
+                if peer not in callers:
+                    callers[peer] = stack.enter_context(closing(Caller(self._host, peer.node.address)))
+                try:
+                    batches = await self._log.read_entries(segment, entries, pixels=pixels)
+                    await self._send(batches, peer, callers[peer])
+                finally:
+                    self._under_way -= chosen
 
-    async def _copy_gently(self, part: BatchSet, peer: Peer, until: float) -> None:
-        with closing(Caller(self._host, peer.node.address)) as caller:
-            while (began := self._host.now()) < until and (
-                part := part & self._log.batches & self._upkeep.archived
-            ):
-                batches = await self._log.read(part, pixels=False, max_bytes=ARCHIVED_CHUNK_BYTES)
-                rest_s = (self._host.now() - began) * (1 / ARCHIVED_SHARE - 1)
-                part -= await self._send(batches, peer, caller)
-                await asyncio.sleep(min(rest_s, LONGEST_REST_S))
+    async def _copy_gently(self) -> None:
+        await self._compared.wait()
+        if peer := self._taker():
+            with closing(Caller(self._host, peer.node.address)) as caller:
+                while (
+                    peer is self._taker()
+                    and not self._urgent()
+                    and (wanted := self.alone & self._log.batches)
+                ):
+                    began = self._host.now()
+                    batches = await self._log.read(wanted, pixels=False, max_bytes=ARCHIVED_CHUNK_BYTES)
+                    rest_s = (self._host.now() - began) * (1 / ARCHIVED_SHARE - 1)
+                    await self._send(batches, peer, caller)
+                    await asyncio.sleep(min(rest_s, LONGEST_REST_S))
 
-    async def _send(self, batches: list[Batch], peer: Peer, caller: Caller) -> BatchSet:
+    def _urgent(self) -> BatchSet:
+        return (self.alone - self._upkeep.archived) & self._log.batches
+
+    def _taker(self) -> Peer | None:
+        lately = self._host.now() - SHUN_S
+        takers = (peer for peer in self._peers.keepers() if peer.accepting)
+        return min(takers, key=lambda peer: self._failed_at.get(peer, -math.inf) > lately, default=None)
+
+    async def _send(self, batches: list[Batch], peer: Peer, caller: Caller) -> None:
         payload = [piece for batch in batches for piece in batch.parts()]
-        with self._peers.shunned_on_failure(peer.node.name):
+        try:
             await caller.call(CopyBatches(), Done, *payload, timeout_s=COPY_TIMEOUT_S)
+        except BeamloopError:
+            self._failed_at[peer] = self._host.now()
+            raise
         copied = BatchSet.of(batch.header.id for batch in batches)
         self.alone -= copied
+        self._copied.update(copied)
         self.repaired_batches += len(batches)
-        return copied

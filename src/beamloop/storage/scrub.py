@@ -34,7 +34,8 @@ async def scrub(log: Log) -> NoReturn:
 
 async def _read(log: Log, segment: Segment, unread: BatchSet, *, pixels: bool) -> None:
     async def read_some() -> BatchSet:
-        batches = await log.read_from(segment, unread, pixels=pixels, max_bytes=CHUNK_BYTES)
+        entries = await log.choose_in(segment, unread, pixels=pixels, max_bytes=CHUNK_BYTES)
+        batches = await log.read_entries(segment, entries, pixels=pixels)
         return BatchSet.of(batch.header.id for batch in batches)
 
     while (unread := unread & (segment.whole if pixels else segment.batches)) and segment in log.segments:

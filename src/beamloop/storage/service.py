@@ -43,7 +43,7 @@ class Storage:
         self.peers = Peers(host, node, nodes)
         self.writer = Writer(self.log, self.peers, nodes.index(node))
         self._upkeep = Upkeep(self.log)
-        self._repair = Repair(self.log, self.peers, self._upkeep)
+        self._repair = Repair(self.log, self.peers, self._upkeep, self.writer)
         self.pulling = False
         self.opened = asyncio.Event()
         self.router = Router()

@@ -8,13 +8,15 @@ import asyncio
 import itertools
 from collections.abc import Sequence
 
-from beamloop.errors import Refused
+from beamloop.errors import BeamloopError, Refused
 from beamloop.model.records import BatchId, Kind, Records
 from beamloop.net.calls import Done
+from beamloop.net.wire import Buffer
 from beamloop.storage.batch import Batch
+from beamloop.storage.batchset import BatchSet
 from beamloop.storage.hedge import abandon, first_success
 from beamloop.storage.log import Log
-from beamloop.storage.peers import Peers
+from beamloop.storage.peers import Peer, Peers
 from beamloop.storage.protocol import CopyBatches
 from beamloop.storage.streams import new_stream
 
@@ -22,6 +24,8 @@ from beamloop.storage.streams import new_stream
 # writes.
 LEAST_PATIENCE_S = 0.1
 MOST_PATIENCE_S = 2.0
+# A full network makes copies late, but they keep coming. A partner that confirms none for this long has stopped.
+SILENCE_S = 0.25
 COPY_TIMEOUT_S = 5.0
 MAX_PARTNERS_TRIED = 12
 HASH_IN_PLACE_BYTES = 1 << 20
@@ -32,6 +36,7 @@ class Writer:
         """`place` is the node's, among those of its tier."""
         self._log = log
         self._peers = peers
+        self.under_way = BatchSet()
         self._copy_s = 0.0  # How much longer than this node's own sync a second copy has lately taken.
         self._streams = {kind: new_stream(log.host.random, kind, place) for kind in Kind}
         self._sequences = {kind: itertools.count() for kind in Kind}
@@ -61,26 +66,44 @@ class Writer:
         if not partners:
             raise Refused(self.trouble)
 
-        async def copy_to(name: str) -> None:
-            began = self._log.host.now()
-            with self._peers.shunned_on_failure(name):
-                await self._peers.by_name[name].copies.call(
-                    CopyBatches(), Done, *parts, timeout_s=COPY_TIMEOUT_S
-                )
-            self._copy_s += 0.2 * (self._log.host.now() - began - self._log.sync_s - self._copy_s)
-
         async def next_partner(name: str) -> None:
             if name == partners[0]:
                 await first_copy
             else:
                 self._peers.shun(partners[partners.index(name) - 1])
-                await copy_to(name)
+                await self._copy_to(name, parts)
 
-        first_copy = asyncio.create_task(copy_to(partners[0]))
+        first_copy = asyncio.create_task(self._copy_to(partners[0], parts))
+        for batch in batches:
+            self.under_way.add(batch.header.id)
         try:
             await self._log.append(batches)
             # When every copy is slow, the network is full, and more copies would only make that last.
             patience_s = min(max(3 * self._copy_s, LEAST_PATIENCE_S), MOST_PATIENCE_S)
-            await first_success(partners, next_partner, patience_s, "No node took a second copy")
+            await self._wait_for(first_copy, self._peers.by_name[partners[0]], patience_s)
+            if not first_copy.done() or first_copy.exception():
+                failure, at_once = "No node took a second copy", 1 if first_copy.done() else 2
+                await first_success(partners, next_partner, patience_s, failure, at_once=at_once)
         finally:
             abandon(first_copy)
+            for batch in batches:
+                self.under_way.discard(batch.header.id)
+
+    async def _wait_for(self, copy: asyncio.Task[None], partner: Peer, patience_s: float) -> None:
+        began = now = self._log.host.now()
+        silence_s = SILENCE_S + self._log.sync_s
+        while not copy.done():
+            if now >= (until := min(began + patience_s, max(began, partner.copied_at) + silence_s)):
+                return
+            await asyncio.wait([copy], timeout=until - now)
+            now = max(self._log.host.now(), until)
+
+    async def _copy_to(self, name: str, parts: Sequence[Buffer]) -> None:
+        partner, began = self._peers.by_name[name], self._log.host.now()
+        try:
+            await partner.copies.call(CopyBatches(), Done, *parts, timeout_s=COPY_TIMEOUT_S)
+        except BeamloopError:
+            self._peers.shun(name)
+            raise
+        partner.copied_at = self._log.host.now()
+        self._copy_s += 0.2 * (partner.copied_at - began - self._log.sync_s - self._copy_s)

@@ -1,0 +1,81 @@
+"""Which partner gets a second copy, and when, in virtual time."""
+
+import asyncio
+
+from beamloop.config.cluster import Node
+from beamloop.sim.virtual import World
+from beamloop.storage.service import Storage
+from tests.storage.site import records_for
+
+
+class Tier:
+    def __init__(self, n_nodes):
+        self.world, self.storages = World(0), {}
+        self.nodes = [Node(f"edge{n}", "edge", f"edge{n}:1") for n in range(n_nodes)]
+
+    async def start(self):
+        for node in self.nodes:
+            self.world.start(node.name, lambda host, node=node: self._run(host, node))
+        await asyncio.sleep(1)
+
+    async def _run(self, host, node):
+        self.storages[node.name] = storage = Storage(host, node, self.nodes)
+        await storage.run()
+
+    async def save_for(self, seconds):
+        """On edge0, 50 times a second. Returns the longest that a save took."""
+
+        async def save():
+            began = self.world.now()
+            await self.storages["edge0"].writer.save([records_for(0, 4)])
+            return self.world.now() - began
+
+        saves = []
+        for _ in range(round(50 * seconds)):
+            saves.append(asyncio.create_task(save()))
+            await asyncio.sleep(0.02)
+        return max(await asyncio.gather(*saves))
+
+
+def test_a_partner_that_stops_is_left_quickly_even_when_copies_have_been_slow():
+    tier = Tier(3)
+
+    async def story():
+        await tier.start()
+        for name in ("edge1", "edge2"):
+            tier.world.disks[name].sync_s = 0.15
+        await tier.save_for(8)
+        partner, other = tier.storages["edge0"].peers.partners()
+        tier.world.pause(partner)
+        tier.world.disks[other].sync_s = 0.001
+        return await tier.save_for(2)
+
+    assert tier.world.run(story()) < 0.3
+
+
+def test_repair_does_not_add_to_copies_that_are_merely_slow():
+    tier = Tier(2)
+
+    async def story():
+        await tier.start()
+        tier.world.disks["edge1"].sync_s = 0.8
+        await tier.save_for(5)
+
+    tier.world.run(story())
+    assert tier.storages["edge0"].gauges()["repaired_batches_total"] == 0
+
+
+def test_a_partner_that_has_just_come_back_is_given_time_to_start():
+    tier, firsts = Tier(3), []
+
+    async def story():
+        await tier.start()
+        tier.world.kill("edge1")
+        await asyncio.sleep(5)
+        tier.world.start("edge1")
+        for wait_s in (2, 2):
+            await asyncio.sleep(wait_s)
+            firsts.append(tier.storages["edge0"].peers.partners()[0])
+
+    tier.world.run(story())
+    assert firsts == ["edge2", "edge1"]
