@@ -118,3 +118,17 @@ def test_a_cluster_serves_recounts_and_exports_the_same(folder, expected, lost):
             assert not supervisor.crashes
 
     asyncio.run(serve())
+
+
+@pytest.mark.system
+def test_an_export_by_several_processes_gives_the_same(folder, expected):
+    script = (
+        "from beamloop.adapters.export import helpers, source; from beamloop.cli.main import main\n"
+        "helpers._BYTES_EACH, source._BYTES_A_GROUP, helpers.os.sched_getaffinity = 1, 1, lambda _: (0, 1)\n"
+        "main(['export', '--out', 'several'])"
+    )
+    subprocess.run([sys.executable, "-c", script], cwd=folder, check=True)
+    assert exported_hits(folder / "several") == expected["hits"]
+    run(folder, "export")
+    for path in (folder / "export").glob("*.stream"):
+        assert path.read_text() == (folder / "several" / path.name).read_text()

@@ -15,6 +15,7 @@ def node(
     slots: Annotated[
         int, typer.Option(min=1, help="For a worker that is not listed: hits indexed at once.")
     ] = 1,
+    log_only: Annotated[bool, typer.Option("--log-only", hidden=True)] = False,
 ) -> None:
     """Run one node in the foreground, with its log on standard error."""
     import os
@@ -23,7 +24,7 @@ def node(
     from beamloop.config.cluster import REMOTE_ROLES, Node
     from beamloop.config.file import read_cluster
     from beamloop.deploy.process import run_process
-    from beamloop.deploy.roles import program_of
+    from beamloop.deploy.roles import program_of, serve_log
     from beamloop.errors import InputError
     from beamloop.net.access import host_in
 
@@ -38,5 +39,6 @@ def node(
     if len(matching) != 1:
         raise InputError(f"Say which {role} to run: --name {' or '.join(listed.name for listed in of_role)}.")
     chosen = matching[0]
-    host, run = host_in(cluster, chosen.name, chosen.role in REMOTE_ROLES), program_of(chosen.role)
+    host = host_in(cluster, chosen.name, chosen.role in REMOTE_ROLES)
+    run = serve_log if log_only else program_of(chosen.role)
     run_process(chosen.name, lambda: run(host, cluster, chosen), None if role == "worker" else host.folder)

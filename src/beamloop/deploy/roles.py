@@ -4,7 +4,9 @@ from collections.abc import Callable, Coroutine
 from importlib import import_module
 from typing import Any
 
-from beamloop.config.cluster import Role
+from beamloop.config.cluster import Cluster, Node, Role
+from beamloop.net.health import Health, answer_health
+from beamloop.net.host import Host
 
 Run = Callable[..., Coroutine[Any, Any, None]]
 """`run(host, cluster, node)`, until it is cancelled."""
@@ -19,6 +21,15 @@ _MODULE_OF: dict[Role, str] = {
     "worker": "refine.worker_node",
     "archive": "archive.node",
 }
+
+
+async def serve_log(host: Host, cluster: Cluster, node: Node) -> None:
+    """An edge node that only answers for what it has stored, and so has no kernels to load or compile."""
+    from beamloop.storage.service import Storage
+
+    storage = Storage(host, node, cluster.nodes("edge"))
+    answer_health(storage.router, Health)
+    await storage.run()
 
 
 def program_of(role: Role) -> Run:

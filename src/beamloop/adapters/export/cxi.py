@@ -4,18 +4,16 @@ Pixels are photon counts, with zero and a set mask where there is none. Peak pos
 only HDF5's own filters, so that no reader needs a plug-in.
 """
 
-import zlib
-from collections.abc import Sequence
-from concurrent.futures import Executor
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from beamloop.adapters.export.source import Hit
 from beamloop.errors import require
 from beamloop.model.epochs import Epoch
+from beamloop.model.records import Table
 from beamloop.science.geometry import Geometry
 from beamloop.science.photons import Array
 from beamloop.science.pixels import MASKED, decompress
@@ -38,17 +36,41 @@ def geometry_text(geometry: Geometry, energy_varies: bool) -> str:
     )
 
 
+class Events(NamedTuple):
+    rows: Table
+    peaks: Table
+    photon_ev: Array
+    n_crystals: Array
+    findings: Array
+    frames: list[tuple[bytes, bytes]]
+
+
+def deflated_frames(blobs: Iterable[memoryview], shape: tuple[int, int]) -> Iterator[tuple[bytes, bytes]]:
+    """The chunk of each frame's counts and of its mask, as HDF5's shuffle and deflate would give them."""
+    deflate = require("isal.isal_zlib", "files").compress
+    planes, mask = np.empty((4, *shape), np.uint8), np.zeros((2, *shape), np.bool_)
+    mask_chunk = b""
+    for blob in blobs:
+        counts = decompress(blob, shape)
+        masked = counts == MASKED
+        if not (mask_chunk and np.array_equal(masked, mask[0])):
+            mask[0] = masked
+            mask_chunk = deflate(mask, 1)
+        np.putmask(counts, masked, 0)
+        for byte, plane in enumerate(planes):
+            np.right_shift(counts, 8 * byte, out=plane, casting="unsafe")
+        yield deflate(planes, 1), mask_chunk
+
+
 class CxiWriter:
-    def __init__(
-        self, path: Path, epoch: Epoch, geometry: Geometry, most_peaks: int, threads: Executor
-    ) -> None:
+    def __init__(self, path: Path, epoch: Epoch, geometry: Geometry, most_peaks: int) -> None:
         self._file = file = require("h5py", "files").File(path, "w")
-        self._shape, self._threads, self._most_peaks = geometry.shape, threads, most_peaks
+        self._most_peaks = most_peaks
         file["cxi_version"] = 160
         file[f"{_OURS}/epoch"], file[f"{_OURS}/run"] = epoch.number, epoch.run
         file[_OURS].attrs.update(epoch.setting)
         file["/entry_1/instrument_1/detector_1/distance"] = (geometry.distance_mm or 0) / 1000
-        self._stacks = []
+        self._stacks = {}
         for name, dtype, shape, rows_a_chunk in (
             (DATA, "<i4", geometry.shape, 1),
             (MASK, "<u2", geometry.shape, 1),
@@ -65,39 +87,29 @@ class CxiWriter:
             stack.attrs["axes"] = ":".join(
                 ["experiment_identifier", *(("y", "x") if len(shape) == 2 else ())]
             )
-            self._stacks.append(stack)
+            self._stacks[name] = stack
 
-    def write(self, hits: Sequence[Hit], photon_ev: Array, findings: Array) -> None:
-        file, first = self._file, len(self._stacks[0])
-        for stack in self._stacks:
-            stack.resize(first + len(hits), axis=0)
-        for event, chunks in enumerate(self._threads.map(self._chunks, hits), first):
-            for stack, chunk in zip(self._stacks, chunks, strict=False):
-                stack.id.write_direct_chunk((event, 0, 0), chunk)
+    def write(self, events: Events) -> None:
+        stacks, rows, first = self._stacks, events.rows, len(self._stacks[DATA])
+        for stack in stacks.values():
+            stack.resize(first + len(rows), axis=0)
+        for event, (counts, mask) in enumerate(events.frames, first):
+            stacks[DATA].id.write_direct_chunk((event, 0, 0), counts)
+            stacks[MASK].id.write_direct_chunk((event, 0, 0), mask)
+        filled = np.arange(self._most_peaks) < rows["n_peaks"][:, None]
+        padded = np.zeros(filled.shape, np.float32)
         for name, field in _PEAK_FIELDS.items():
-            padded = np.zeros((len(hits), self._most_peaks), np.float32)
-            for row, hit in zip(padded, hits, strict=True):
-                row[: len(hit.peaks)] = hit.peaks[field]
-            file[f"{PEAKS}/{name}"][first:] = padded
-        file[f"{PEAKS}/nPeaks"][first:] = [len(hit.peaks) for hit in hits]
-        file[PHOTON_ENERGY][first:] = photon_ev
-        for name in ("frame", "time_s"):
-            file[f"{_OURS}/{name}"][first:] = [hit.row[name] for hit in hits]
-        file[f"{_OURS}/n_crystals"][first:] = [len(hit.crystals) for hit in hits]
-        file[f"{_OURS}/findings"][first:] = findings
+            padded[filled] = events.peaks[field]
+            stacks[f"{PEAKS}/{name}"][first:] = padded
+        for name, column in {
+            f"{PEAKS}/nPeaks": rows["n_peaks"],
+            PHOTON_ENERGY: events.photon_ev,
+            f"{_OURS}/frame": rows["frame"],
+            f"{_OURS}/time_s": rows["time_s"],
+            f"{_OURS}/n_crystals": events.n_crystals,
+            f"{_OURS}/findings": events.findings,
+        }.items():
+            stacks[name][first:] = column
 
     def close(self) -> None:
         self._file.close()
-
-    def _chunks(self, hit: Hit) -> list[bytes]:
-        """HDF5 would shuffle and deflate on one thread."""
-        counts = decompress(hit.pixels, self._shape)
-        masked = counts == MASKED
-        counts[masked] = 0
-        chunks = []
-        for image in (counts.astype("<i4", copy=False), masked.astype("<u2")):
-            deflater = zlib.compressobj(1, strategy=zlib.Z_RLE)
-            chunks.append(
-                deflater.compress(image.view(np.uint8).reshape(image.size, -1).T.tobytes()) + deflater.flush()
-            )
-        return chunks

@@ -4,7 +4,8 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from beamloop.adapters.export.epoch_files import whole_file, write_epoch
-from beamloop.adapters.export.source import Source, open_source
+from beamloop.adapters.export.helpers import helpers_for
+from beamloop.adapters.export.source import Source, open_source, work_bytes
 from beamloop.adapters.export.tables import write_csv, write_report
 from beamloop.errors import BeamloopError, InputError, require
 from beamloop.model.epochs import Epoch
@@ -20,8 +21,8 @@ async def export(
 ) -> dict[int, int]:
     """Write the epochs with these `numbers`, or those of `run`, or all. Returns the hits written for each."""
     if pixels:
-        require("h5py", "files")
-    written: dict[int, int] = {}
+        for module in "h5py", "isal":
+            require(module, "files")
     progress("Reading the epochs")
     async with open_source(cluster_file) as source:
         listed = _chosen(source, numbers, run)
@@ -34,15 +35,7 @@ async def export(
                     write(results, source.cluster.detector.rate_hz, path)
             progress("Finding the hits")
             await source.find_hits(steady)
-            for epoch in steady:
-
-                def say(count: int, epoch: Epoch = epoch) -> None:
-                    progress(f"Epoch {epoch.number}: {count:,} of {len(source.winners(epoch)):,} hits")
-
-                any_hits = len(source.winners(epoch)) > 0
-                written[epoch.number] = (
-                    await write_epoch(source, epoch, folder, pixels, say) if any_hits else 0
-                )
+            written = await _write_epochs(source, steady, folder, pixels, progress)
         except OSError as error:
             if isinstance(error, BeamloopError):
                 raise
@@ -58,6 +51,21 @@ async def export(
             f"The files in {folder} lack hits that no node could give: {'; '.join(short)}. "
             "Bring back the edge and archive nodes that `beamloop status` calls silent, and export again."
         )
+    return written
+
+
+async def _write_epochs(
+    source: Source, epochs: list[Epoch], folder: Path, pixels: bool, progress: Callable[[str], None]
+) -> dict[int, int]:
+    written = dict.fromkeys((epoch.number for epoch in epochs), 0)
+    with helpers_for(sum(int(work_bytes(source.winners(it)["row"], pixels).sum()) for it in epochs)) as helpers:
+        for epoch in epochs:
+
+            def say(count: int, epoch: Epoch = epoch) -> None:
+                progress(f"Epoch {epoch.number}: {count:,} of {len(source.winners(epoch)):,} hits")
+
+            if len(source.winners(epoch)):
+                written[epoch.number] = await write_epoch(source, epoch, folder, pixels, helpers, say)
     return written
 
 

@@ -2,14 +2,14 @@
 
 import asyncio
 from collections import defaultdict, deque
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import aclosing, asynccontextmanager, closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
-from beamloop.adapters.winners import Winners, crystals_of
+from beamloop.adapters.winners import Winners
 from beamloop.config.cluster import Cluster
 from beamloop.control import epoch_map
 from beamloop.control.store import open_store
@@ -18,22 +18,31 @@ from beamloop.deploy.supervisor import Supervisor
 from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
 from beamloop.ledger import published
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import BatchId, Kind, RowFlag, Table
+from beamloop.model.records import BatchId, Kind, Records, RowFlag, Table
 from beamloop.model.results import Result
 from beamloop.net.access import folder_of, host_in
+from beamloop.science.photons import Array
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
 
 _STORE_PATIENCE_S = 30.0
-_FETCHES_AHEAD = 8
-_MOST_BYTES_A_FETCH = 16 << 20
+_FETCHES_AHEAD = 16
+_BYTES_A_GROUP = 4 << 20  # Also the most of one fetch, unless a single hit is larger.
+_BYTES_A_HIT = 8 << 10  # Its peaks and lattices are about as much work as this many bytes of pixels.
 
 
-class Hit(NamedTuple):
-    row: np.void
+class Hits(NamedTuple):
+    """Peaks, pixels and crystals follow the order of the rows, back to back."""
+
+    rows: Table
     peaks: Table
-    pixels: bytes  # Empty if they were not asked for.
+    pixels: Array  # Bytes. Empty if they were not asked for.
+    n_crystals: Array
     crystals: Table
+
+
+def work_bytes(rows: Table, pixels: bool) -> Array:
+    return np.asarray(rows["pixel_bytes"].astype(np.int64) * pixels + _BYTES_A_HIT)
 
 
 class Source:
@@ -97,20 +106,33 @@ class Source:
         first, end = np.searchsorted(frames["row"]["frame"], (epoch.first_frame, self.map.final_end(epoch)))
         return frames[first:end]
 
-    async def hits(self, epoch: Epoch, pixels: bool) -> AsyncIterator[list[Hit]]:
-        """In the order in which they are stored, which is close to that of their frames."""
-        winners, crystals = self.winners(epoch), self._tables[epoch.run][1]
-        by_batch: defaultdict[BatchId, list[int]] = defaultdict(list)
+    async def hits(self, epoch: Epoch, pixels: bool) -> AsyncGenerator[Hits, None]:
+        """In groups, in the order in which they are stored, which is close to that of their frames."""
+        parts, size_bytes = list[tuple[Table, Records]](), 0
+        async with aclosing(self._fetched(epoch, pixels)) as fetched:
+            async for winners, records in fetched:
+                if records is None:
+                    continue  # The export goes on, and ends by saying how many hits it lacks.
+                parts.append((winners, records))
+                if (size_bytes := size_bytes + len(records.bulk) + _BYTES_A_HIT * len(winners)) >= _BYTES_A_GROUP:
+                    yield _joined(parts, self._tables[epoch.run][1])
+                    parts, size_bytes = [], 0
+        if parts:
+            yield _joined(parts, self._tables[epoch.run][1])
+
+    async def _fetched(self, epoch: Epoch, pixels: bool) -> AsyncGenerator[tuple[Table, Records | None], None]:
+        winners = self.winners(epoch)
+        sizes = work_bytes(winners["row"], pixels).tolist()
+        by_batch: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
         for place, batch in enumerate(winners[["stream", "sequence"]].tolist()):
-            by_batch[BatchId(*batch)].append(place)
-        fetches: deque[asyncio.Task[list[Hit]]] = deque()
+            by_batch[batch].append(place)
+        fetches: deque[asyncio.Task[tuple[Table, Records | None]]] = deque()
         try:
             for batch, places in by_batch.items():
-                portions = (
-                    np.cumsum(winners["row"]["pixel_bytes"][places], dtype=np.int64) // _MOST_BYTES_A_FETCH
-                )
-                for portion in np.split(winners[places], np.flatnonzero(np.diff(portions)) + 1):
-                    fetches.append(asyncio.create_task(self._fetch(batch, portion, crystals, pixels)))
+                step = max(1, _BYTES_A_GROUP // max(sizes[place] for place in places))
+                for first in range(0, len(places), step):
+                    portion = winners[places[first : first + step]]
+                    fetches.append(asyncio.create_task(self._fetch(BatchId(*batch), portion, pixels)))
                     if len(fetches) > _FETCHES_AHEAD:
                         yield await fetches.popleft()
             while fetches:
@@ -119,22 +141,27 @@ class Source:
             for fetch in fetches:
                 fetch.cancel()
 
-    async def _fetch(self, batch: BatchId, winners: Table, crystals: Table, pixels: bool) -> list[Hit]:
+    async def _fetch(self, batch: BatchId, winners: Table, pixels: bool) -> tuple[Table, Records | None]:
         holders = [name for name, whole in self._holders.items() if batch in whole]
-        try:
-            records = await self._log.fetch(batch, winners["place"].tolist(), pixels=pixels, holders=holders)
-        except BeamloopError:
-            return []  # The export goes on, and ends by saying how many hits it lacks.
-        rows, bulk = records.rows, memoryview(records.bulk)
-        peaks = np.split(records.details, np.cumsum(rows["n_peaks"], dtype=np.int64))
-        ends = np.cumsum(rows["pixel_bytes"], dtype=np.int64)
-        return [
-            Hit(row, own, bytes(bulk[end - row["pixel_bytes"] : end]), crystals_of(winner, crystals))
-            for row, own, end, winner in zip(rows, peaks, ends, winners, strict=False)
-        ]
+        places = winners["place"].tolist()
+        with suppress(BeamloopError):
+            return winners, await self._log.fetch(batch, places, pixels=pixels, holders=holders)
+        return winners, None
 
     def close(self) -> None:
         self._log.close()
+
+
+def _joined(parts: list[tuple[Table, Records]], crystals: Table) -> Hits:
+    def join(tables: list[Table]) -> Table:
+        """Far quicker than `concatenate`, which compares the fields of every part."""
+        return np.frombuffer(b"".join(table.tobytes() for table in tables), tables[0].dtype)
+
+    winners, records = join([it for it, _ in parts]), [it for _, it in parts]
+    counts = winners["n_crystals"].astype(np.int64)
+    places = np.repeat(winners["first_crystal"] - (np.cumsum(counts) - counts), counts) + np.arange(counts.sum())
+    pixels = np.frombuffer(b"".join(it.bulk for it in records), np.uint8)
+    return Hits(winners["row"].copy(), join([it.details for it in records]), pixels, counts, crystals[places])
 
 
 @asynccontextmanager
@@ -152,7 +179,8 @@ async def open_source(cluster_file: Path) -> AsyncIterator[Source]:
             )
     async with supervisor:
         if stopped:
-            supervisor.start_all(keepers)
+            for node in keepers:
+                supervisor.start(node.name, supervisor.command(node) + ["--log-only"] * (node.role == "edge"))
             while not all(await asyncio.gather(*map(supervisor.health, keepers))):
                 for name, last_words in supervisor.crashes:
                     raise BeamloopError(f"{name} could not start: {last_words}")

@@ -1,0 +1,91 @@
+"""Turns hits into the bytes of an epoch's files. It touches none of them, so many processes can do it at once."""
+
+from functools import lru_cache
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from beamloop.adapters.export.cxi import Events, deflated_frames, geometry_text
+from beamloop.adapters.export.source import Hits
+from beamloop.config.cluster import Cluster
+from beamloop.model.epochs import Epoch
+from beamloop.science.cell import parse_cell, read_cell
+from beamloop.science.geometry import geometry_for
+from beamloop.science.photons import Array
+from beamloop.science.screening import Finding, Screener
+from beamloop.science.stream import Chunk, ChunkFormat, StreamCrystal
+
+
+class Subject(msgspec.Struct, frozen=True):
+    cluster: Cluster
+    epoch: Epoch
+    energy_varies: bool
+    pixels: bool
+
+    @property
+    def stem(self) -> str:
+        return f"epoch_{self.epoch.number:04d}"
+
+
+class Rendered(NamedTuple):
+    stream: bytes
+    events: Events | None
+
+
+class Renderer:
+    def __init__(self, subject: Subject) -> None:
+        cluster, epoch = subject.cluster, subject.epoch
+        distance_mm = epoch.setting.get("distance_mm")
+        self.geometry = geometry_for(cluster).supplied(None if distance_mm is None else float(distance_mm))
+        self.geometry.require_complete()
+        self.geometry_text = geometry_text(self.geometry, subject.energy_varies)
+        cell = parse_cell(epoch.cell) if epoch.cell else read_cell(cluster.path(cluster.indexing.cell))
+        self.format = ChunkFormat(self.geometry_text, cell)
+        self._subject, self._screener = subject, Screener(self.geometry)
+        self._min_peaks = int(epoch.setting.get("min_peaks", cluster.detector.min_peaks))
+
+    def render(self, hits: Hits, first_event: int) -> Rendered:
+        rows, peaks, epoch = hits.rows, hits.peaks, self._subject.epoch
+        photon_ev = np.where(np.isnan(rows["photon_ev"]), np.float64(self.geometry.photon_ev), rows["photon_ev"])
+        q = self.geometry.q(peaks["fs"], peaks["ss"], None, np.repeat(photon_ev, rows["n_peaks"]))
+        findings = self._screener.screen(rows, q, None, self._min_peaks)
+        crystals = [
+            StreamCrystal(basis, limit_a)
+            for basis, limit_a in zip(
+                hits.crystals["basis"].astype(np.float64), hits.crystals["resolution_a"].tolist(), strict=True
+            )
+        ]
+        chunks = []
+        spans = zip(_spans(rows["n_peaks"]), _spans(hits.n_crystals), strict=True)
+        for place, (own_peaks, own_crystals) in enumerate(spans):
+            fields = {
+                "hit": "0" if findings[place] & Finding.NOT_A_CRYSTAL.value else "1",
+                "photon_energy_eV": f"{photon_ev[place]:f}",
+                "header/int/run": str(epoch.run),
+                "header/int/epoch": str(epoch.number),
+                "header/int/frame": str(rows["frame"][place]),
+            }
+            name, event = f"{self._subject.stem}.cxi", f"//{first_event + place}"
+            chunks.append(Chunk(name, event, peaks[own_peaks], fields, crystals[own_crystals]))
+        stream = self.format.text(chunks, first_event + 1, q).encode()
+        if not self._subject.pixels:
+            return Rendered(stream, None)
+        blobs = (hits.pixels.data[span] for span in _spans(rows["pixel_bytes"]))
+        frames = list(deflated_frames(blobs, self.geometry.shape))
+        return Rendered(stream, Events(rows, peaks, photon_ev, hits.n_crystals, findings, frames))
+
+
+def render(subject: bytes, hits: Hits, first_event: int) -> Rendered:
+    """`subject` is in MessagePack, so that each process prepares for an epoch once."""
+    return _renderer(subject).render(hits, first_event)
+
+
+@lru_cache(2)
+def _renderer(subject: bytes) -> Renderer:
+    return Renderer(msgspec.msgpack.decode(subject, type=Subject))
+
+
+def _spans(sizes: Array) -> list[slice]:
+    ends = np.cumsum(sizes, dtype=np.int64).tolist()
+    return list(map(slice, [0, *ends[:-1]], ends))
