@@ -27,7 +27,12 @@ def whole_file(path: Path) -> Iterator[Path]:
 
 
 async def write_epoch(
-    source: Source, epoch: Epoch, folder: Path, pixels: bool, helpers: Helpers, progress: Callable[[int], None]
+    source: Source,
+    epoch: Epoch,
+    folder: Path,
+    pixels: bool,
+    helpers: Helpers,
+    progress: Callable[[int], None],
 ) -> int:
     """Returns how many hits the files hold."""
     rows = source.winners(epoch)["row"]
@@ -56,7 +61,7 @@ async def write_epoch(
             async for hits in groups:
                 pending.append(asyncio.wrap_future(helpers.pool.submit(render, encoded, hits, count)))
                 count += len(hits.rows)
-                while len(pending) > 2 * helpers.count or (pending and pending[0].done()):
+                while len(pending) > 2 * helpers.size or (pending and pending[0].done()):
                     # On a thread, so that a slow disk cannot make the fetches in flight time out.
                     await asyncio.to_thread(write, await pending.popleft())
                     progress(count)

@@ -17,7 +17,7 @@ _BYTES_EACH = 16 << 20  # Of stored hits. Less does not repay the start of a pro
 
 class Helpers(NamedTuple):
     pool: Executor
-    count: int
+    size: int
 
 
 @contextmanager
@@ -29,7 +29,9 @@ def helpers_for(size_bytes: int) -> Iterator[Helpers]:
     try:
         yield Helpers(pool, count)
     except BrokenExecutor:
-        raise BeamloopError("A process of the export was killed. Check the memory, and export again.") from None
+        raise BeamloopError(
+            "A process of the export was killed. Check the memory, and export again."
+        ) from None
     finally:
         pool.shutdown(cancel_futures=True)
 

@@ -47,7 +47,9 @@ class Renderer:
 
     def render(self, hits: Hits, first_event: int) -> Rendered:
         rows, peaks, epoch = hits.rows, hits.peaks, self._subject.epoch
-        photon_ev = np.where(np.isnan(rows["photon_ev"]), np.float64(self.geometry.photon_ev), rows["photon_ev"])
+        photon_ev = np.where(
+            np.isnan(rows["photon_ev"]), np.float64(self.geometry.photon_ev), rows["photon_ev"]
+        )
         q = self.geometry.q(peaks["fs"], peaks["ss"], None, np.repeat(photon_ev, rows["n_peaks"]))
         findings = self._screener.screen(rows, q, None, self._min_peaks)
         crystals = [

@@ -58,7 +58,9 @@ async def _write_epochs(
     source: Source, epochs: list[Epoch], folder: Path, pixels: bool, progress: Callable[[str], None]
 ) -> dict[int, int]:
     written = dict.fromkeys((epoch.number for epoch in epochs), 0)
-    with helpers_for(sum(int(work_bytes(source.winners(it)["row"], pixels).sum()) for it in epochs)) as helpers:
+    with helpers_for(
+        sum(int(work_bytes(source.winners(it)["row"], pixels).sum()) for it in epochs)
+    ) as helpers:
         for epoch in epochs:
 
             def say(count: int, epoch: Epoch = epoch) -> None:

@@ -114,13 +114,17 @@ class Source:
                 if records is None:
                     continue  # The export goes on, and ends by saying how many hits it lacks.
                 parts.append((winners, records))
-                if (size_bytes := size_bytes + len(records.bulk) + _BYTES_A_HIT * len(winners)) >= _BYTES_A_GROUP:
+                if (
+                    size_bytes := size_bytes + len(records.bulk) + _BYTES_A_HIT * len(winners)
+                ) >= _BYTES_A_GROUP:
                     yield _joined(parts, self._tables[epoch.run][1])
                     parts, size_bytes = [], 0
         if parts:
             yield _joined(parts, self._tables[epoch.run][1])
 
-    async def _fetched(self, epoch: Epoch, pixels: bool) -> AsyncGenerator[tuple[Table, Records | None], None]:
+    async def _fetched(
+        self, epoch: Epoch, pixels: bool
+    ) -> AsyncGenerator[tuple[Table, Records | None], None]:
         winners = self.winners(epoch)
         sizes = work_bytes(winners["row"], pixels).tolist()
         by_batch: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
@@ -159,7 +163,9 @@ def _joined(parts: list[tuple[Table, Records]], crystals: Table) -> Hits:
 
     winners, records = join([it for it, _ in parts]), [it for _, it in parts]
     counts = winners["n_crystals"].astype(np.int64)
-    places = np.repeat(winners["first_crystal"] - (np.cumsum(counts) - counts), counts) + np.arange(counts.sum())
+    places = np.repeat(winners["first_crystal"] - (np.cumsum(counts) - counts), counts) + np.arange(
+        counts.sum()
+    )
     pixels = np.frombuffer(b"".join(it.bulk for it in records), np.uint8)
     return Hits(winners["row"].copy(), join([it.details for it in records]), pixels, counts, crystals[places])
 
