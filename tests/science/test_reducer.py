@@ -83,9 +83,10 @@ def test_negative_and_huge_counts_are_stored_whatever_the_shape(rng):
     assert (decompress(records.bulk, shape) == frame).all()
 
 
-@pytest.fixture(scope="module")
-def blob():
-    return Reducer(GEOMETRY).reduce(1, [hit(np.random.default_rng(0))], numbered(1)).bulk
+@pytest.fixture(scope="module", params=[0.1, 1], ids=["two bits", "four bits"])
+def blob(request):
+    frame = hit(np.random.default_rng(0), mean=request.param * WATER)
+    return Reducer(GEOMETRY).reduce(1, [frame], numbered(1)).bulk
 
 
 @settings(deadline=None)

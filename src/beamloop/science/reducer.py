@@ -62,11 +62,7 @@ class Reducer:
         frames, rows = np.zeros((1, *self.geometry.shape), np.uint16), np.zeros(1, ROW)
         found = self._finder.find(as_raw(frames), frames.dtype, rows)
         self._compressor().compress(
-            as_raw(frames),
-            self._finder.conversion(frames.dtype),
-            self._converter.rough,
-            rows,
-            np.zeros(1, np.int64),
+            as_raw(frames), self._finder.conversion(frames.dtype), rows, np.zeros(1, np.int64)
         )
         self._judge(0, found[:0], rows[:0])
         self._artefacts.flag_recurring(rows[:0], np.zeros(0, PEAK), 1)
@@ -104,12 +100,9 @@ class Reducer:
         rows["reduction"] = reduction_version(self.digest)
         raw = self._converter.raw(frames)
         details, kept = self._judge(run, self._finder.find(raw, frames.dtype, rows), rows)
-        blobs = self._compressor().compress(
-            raw, self._finder.conversion(frames.dtype), self._converter.rough, rows, kept
-        )
-        rows["pixel_bytes"][kept] = list(map(len, blobs))
+        pixels = self._compressor().compress(raw, self._finder.conversion(frames.dtype), rows, kept)
         _seal(rows, details)
-        return Records(Kind.FRAMES, run, rows, details, b"".join(blobs))
+        return Records(Kind.FRAMES, run, rows, details, pixels)
 
     def _judge(self, run: int, found: Table, rows: Table) -> tuple[Table, Array]:
         """Finish the rows. Returns the peaks of the hits, and the places of the frames whose pixels are kept."""
@@ -126,7 +119,7 @@ class Reducer:
 
     def _compressor(self) -> Compressor:
         if not hasattr(self._thread, "compressor"):
-            self._thread.compressor = Compressor(self.geometry.shape[0] * self.geometry.shape[1])
+            self._thread.compressor = Compressor(self._converter.usable.size, self._converter.rough)
         compressor: Compressor = self._thread.compressor
         return compressor
 

@@ -36,6 +36,9 @@ class Rough(NamedTuple):
     gain_error: float  # Likewise, for each photon.
     shift: int
     photons_per_adu: float  # Of the median pixel.
+    unit_shift: (
+        int  # Shifted right by this, a word counts in eighths to quarters of a photon, if it is that fine.
+    )
     whole: bool  # Whether 16-bit arithmetic will do: the pedestals are whole, and a photon raises the value.
 
 
@@ -78,6 +81,7 @@ def rough_constants(pedestal: Array, scale: Array) -> Rough:
         ),
         shift=shift,
         photons_per_adu=usual,
+        unit_shift=max(math.ceil(-math.log2(8 * abs(usual))), 0),
         whole=whole,
     )
 

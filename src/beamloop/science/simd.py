@@ -8,6 +8,7 @@ vectors, so they become AVX-512, AVX2 or NEON as the machine allows. Nothing her
 
 import operator
 from collections.abc import Callable, Iterable
+from functools import reduce
 from typing import Any, TypeAlias
 
 from llvmlite import ir
@@ -224,12 +225,20 @@ def multiply_high(_: Any, builder: Any, __: Any, values: Any) -> Any:
     return builder.trunc(builder.ashr(product, ir.Constant(wide, 16)), _LAYOUTS[_WORDS])
 
 
-@_operation(types.none)
-def store_nibbles(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-    """`store_nibbles(bytes, index, words)`: words fill the low halves of 16 bytes, and then their high halves."""
-    low, high = (_pick(builder, values[2], values[2], range(at, at + WIDTH)) for at in (0, WIDTH))
-    pairs = builder.or_(low, builder.shl(high, ir.Constant(high.type, 4)))
-    return _write(context, builder, signature, values, builder.trunc(pairs, _vector_of(_I8)))
+def _store_narrow(depth: int) -> Any:
+    def store_narrow(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        """`(bytes, index, words)`: the words fill the lowest `depth` bits of each byte, then the next, and so on."""
+        words, count = values[2], WORDS * depth // 8
+        parts = [_pick(builder, words, words, range(at, at + count)) for at in range(0, WORDS, count)]
+        packed = reduce(
+            builder.or_, (builder.shl(part, part.type(depth * n)) for n, part in enumerate(parts))
+        )
+        return _write(context, builder, signature, values, builder.trunc(packed, _vector_of(_I8, count)))
+
+    return _operation(types.none)(store_narrow)
+
+
+store_bit_pairs, store_nibbles = _store_narrow(2), _store_narrow(4)
 
 
 @_operation(_FLOATS)
@@ -309,7 +318,8 @@ def shifted(_: Any, builder: Any, __: Any, values: Any) -> Any:
 @_operation(types.float32)
 def lane(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """`lane(lanes, place)`."""
-    return builder.extract_element(*values)
+    value = builder.extract_element(*values)
+    return builder.sitofp(value, ir.FloatType()) if value.type == _I16 else value
 
 
 @_operation(types.float32)

@@ -4,7 +4,6 @@ It reads the frame and one byte a pixel, and adds up 32 pixels at a time, in 16-
 What it cannot judge, such as a pixel that has switched gain, saturates its sums, and so is always marked.
 """
 
-import math
 from typing import NamedTuple
 
 import numpy as np
@@ -36,7 +35,7 @@ HIGHEST_LIMIT = 28000  # A saturated sum stays over this, though its other pixel
 
 _SATURATED = 2**15 - 1
 _LOWEST = (HIGHEST_LIMIT - _SATURATED) // 8 + 1
-_UNITS = 8  # For a photon: at most this many, and over half as many if the detector has the digits.
+_UNITS = 8  # For a photon, where the pixels are not words.
 _AHEAD = 4096  # Pixels.
 
 
@@ -64,13 +63,10 @@ def new_sieve(plan: Plan) -> Sieve:
 
 
 @step()
-def _shift(rough: Rough) -> int:
-    return max(math.ceil(-math.log2(abs(rough.photons_per_adu) * _UNITS)), 0)
-
-
-@step()
 def units_a_photon(frame: Raw, rough: Rough) -> float:
-    return 1 / (rough.photons_per_adu * (1 << _shift(rough))) if len(frame.words) and rough.whole else _UNITS
+    return (
+        1 / (rough.photons_per_adu * (1 << rough.unit_shift)) if len(frame.words) and rough.whole else _UNITS
+    )
 
 
 @step(forceinline=True)
@@ -99,7 +95,7 @@ def _highest_count(conversion: Conversion) -> float:
 @step()
 def _sift_words(frame: Raw, conversion: Conversion, rough: Rough, plan: Plan, band: int, sieve: Sieve) -> int:
     rows, columns = plan.bins.shape
-    shift, step = _shift(rough), int(rough.pedestal_step)
+    shift, step = rough.unit_shift, int(rough.pedestal_step)
     origin = int(rough.pedestal_origin) - (1 << shift >> 1)  # So that the shift rounds.
     highest, ceiling = int(_highest_count(conversion)), min(int(conversion.highest), _SATURATED + origin)
     lowest, count = int(conversion.lowest), 0
