@@ -1,7 +1,7 @@
 """The one pass over every pixel: it marks the 3 x 3 sums that may be over the threshold.
 
 It reads the frame and one byte a pixel, and adds up 32 pixels at a time, in 16-bit units of a fraction of a photon.
-What it cannot judge, such as a pixel that has switched gain, saturates its sums, and so is always marked.
+A sum that is too high for those saturates, and so is always marked.
 """
 
 from typing import NamedTuple
@@ -10,7 +10,7 @@ import numpy as np
 
 from beamloop.science.jit import step
 from beamloop.science.peaks.plan import CELL_COLUMNS, GAIN_ROWS, Plan
-from beamloop.science.photons import Array, Conversion, Raw, raw_lanes
+from beamloop.science.photons import Array, Conversion, Raw, raw_lanes, to_photons
 from beamloop.science.rough import Rough
 from beamloop.science.simd import (
     WIDTH,
@@ -21,6 +21,7 @@ from beamloop.science.simd import (
     bits,
     filled_words,
     load,
+    load_clipped,
     load_words,
     load_words_clipped,
     lowest_bit,
@@ -47,6 +48,7 @@ class Sieve(NamedTuple):
     rows: Array  # (2, columns): the last two rows, each pixel added to the two before it.
     limits: Array  # For each column of the band.
     cells: Array  # The same memory, a cell to an element.
+    mended: Array
 
 
 def new_sieve(plan: Plan) -> Sieve:
@@ -59,6 +61,7 @@ def new_sieve(plan: Plan) -> Sieve:
         rows=rows[:2],
         limits=rows[2],
         cells=rows[2].view(np.uint64),
+        mended=np.zeros(WORDS, np.int16),
     )
 
 
@@ -106,11 +109,28 @@ def _sift_words(frame: Raw, conversion: Conversion, rough: Rough, plan: Plan, ba
             prefetch(frame.words, pixel + _AHEAD)
             prefetch(rough.pedestal, pixel + _AHEAD)
             value, code = load_words_clipped(frame.words, pixel), load_words(rough.pedestal, pixel)
-            units = where(above(value, ceiling), _SATURATED, (value - origin - code * step) >> shift)
-            units = where((code != 0) & above(highest - lowest + 1, value - lowest), units, 0)
+            known = (code != 0) & above(highest - lowest + 1, value - lowest)
+            units = where(known, (value - origin - code * step) >> shift, 0)
+            beyond = known & above(value, ceiling)
+            if bits(beyond):
+                _exact_units(frame, conversion, pixel, 1 / (1 << shift), sieve.mended)
+                units = where(beyond, load_words(sieve.mended, 0), units)
             pairs, count = _add(units, before, pairs, row, column, plan, sieve, count)
             before = units
     return count
+
+
+@step()
+def _exact_units(frame: Raw, conversion: Conversion, first: int, units_an_adu: float, units: Array) -> None:
+    """For words that have switched gain, or are too high for 15 bits: what the first stage would have given."""
+    for pixel in range(first, first + WORDS, WIDTH):
+        adu = to_photons(raw_lanes(frame, pixel), conversion, pixel) / load_clipped(conversion.scale, pixel)
+        store(units, pixel - first, where(adu == adu, _clamped(adu * units_an_adu), 0))
+
+
+@step(forceinline=True)
+def _clamped(units: Lanes) -> Lanes:
+    return where(units < _SATURATED, where(units > _LOWEST, rounded(units), _LOWEST), _SATURATED)
 
 
 @step()
@@ -134,14 +154,8 @@ def _units(frame: Raw, conversion: Conversion, rough: Rough, pixel: int) -> Lane
     if len(frame.wide):
         prefetch(frame.wide, pixel + _AHEAD)
     value, code = raw_lanes(frame, pixel), load(rough.pedestal, pixel)
-    units = rounded(
-        (value - rough.pedestal_origin - code * rough.pedestal_step) * (_UNITS * rough.photons_per_adu)
-    )
-    units = where(
-        (units < _SATURATED) & (value <= conversion.highest),
-        where(units > _LOWEST, units, _LOWEST),
-        _SATURATED,
-    )
+    adu = value - rough.pedestal_origin - code * rough.pedestal_step
+    units = where(value <= conversion.highest, _clamped(adu * (_UNITS * rough.photons_per_adu)), _SATURATED)
     return where((code != 0) & (value >= conversion.lowest) & (value <= _highest_count(conversion)), units, 0)
 
 
