@@ -1,10 +1,11 @@
 """Three-gain calibration and peak finding on one core, side by side with OM's peakfinder8.
 
-    python -m benchmarks.peak_finding [--om PYTHON] [--real FOLDER] [--only CASE]
+    python -m benchmarks.peak_finding [--om PYTHON] [--real FOLDER] [--only CASE] [--rounds N]
 
 PYTHON is the interpreter of an environment with `ondamonitor==23.8.3` and `numpy<2`. FOLDER holds the thaumatin
 `frames`, `geom` and `cell`. Every run draws new frames, far more than the cache holds. OM's normal mode is run over
-a grid of thresholds, and given the one with the best recall that finds at most one false peak a frame.
+a grid of thresholds on frames of their own, and given the one with the best recall that finds at most one false peak a
+frame. Then the finders take turns on new frames. Times are CPU times, and their range is over the rounds.
 """
 
 import argparse
@@ -42,18 +43,16 @@ CASES = {
     "weak and broad": (make.water, 60, 1.6),
     "ice rings": (lambda geometry: make.water(geometry) + ice_rings(geometry), 50, 0.9),
     "bright, polarised": (lambda geometry: 6 * make.water(geometry) * polarised(geometry), 100, 0.9),
+    "switching gain": (lambda geometry: 10 * make.water(geometry), 150, 0.9),
     "nearly empty": (lambda geometry: 0.05 * make.water(geometry), 15, 0.9),
 }
 
 
 def time_ours(reducer, frames):
     reducer.find_peaks(frames[:1])
-    seconds, peaks = [], []
-    for _ in range(3):
-        began = time.perf_counter()
-        peaks = [reducer.find_peaks(frame[None])[0] for frame in frames]
-        seconds.append((time.perf_counter() - began) / len(frames))
-    return seconds, peaks
+    began = time.thread_time()
+    peaks = [reducer.find_peaks(frame[None])[0] for frame in frames]
+    return (time.thread_time() - began) / len(frames), peaks
 
 
 def run_om(python, settings, geometry, frames, good, **constants):
@@ -72,41 +71,65 @@ def run_om(python, settings, geometry, frames, good, **constants):
     ]
 
 
-def score(peaks, truth):
-    """Recall, false peaks a frame, and the median error in pixels."""
-    distances, false = zip(*map(make.match, peaks, truth), strict=True)
-    distances = np.concatenate(distances)
-    return np.mean(distances <= 2), np.mean(false), np.median(distances[distances <= 2])
+class Tally:
+    def __init__(self):
+        self.distances, self.false, self.seconds = [], [], []
+
+    def add(self, seconds, peaks, truth):
+        self.seconds.append(seconds)
+        for distances, false in map(make.match, peaks, truth):
+            self.distances += list(distances)
+            self.false.append(false)
+        return self
+
+    def recall(self):
+        return np.mean(np.array(self.distances) <= 2)
+
+    def __str__(self):
+        error = np.median([distance for distance in self.distances if distance <= 2])
+        return (
+            f"{1000 * min(self.seconds):5.2f} to {1000 * max(self.seconds):5.2f} ms  recall {self.recall():.3f}  "
+            f"error {error:.2f} px  false {sum(self.false):3} in {len(self.false)} frames"
+        )
 
 
-def show(name, seconds, scores):
-    times = "/".join(f"{1000 * value:.2f}" for value in np.atleast_1d(seconds))
-    print(
-        f"  {name:28} {times:>16} ms  recall {scores[0]:.3f}  false {scores[1]:6.2f}  error {scores[2]:.2f} px"
-    )
-
-
-def synthetic(name, rng, om):
+def synthetic(name, rng, om, rounds):
     background, photons, width = CASES[name]
     geometry = make.detector(SIDE)
     calibration, mean = make.jungfrau(rng, geometry.shape), background(geometry)
     bad = rng.random(geometry.shape) < 0.003
-    truth = [make.scattered(rng, geometry.shape, SPOTS) for _ in range(FRAMES)]
-    lit = (make.add_spots(mean, at, rng.lognormal(np.log(photons), 0.7, SPOTS), width) for at in truth)
-    frames = np.array([make.jungfrau_words(rng, rng.poisson(one), calibration) for one in lit])
-    print(name)
-    seconds, peaks = time_ours(beamloop.Reducer(geometry, calibration, bad), frames)
-    show("beamloop", seconds, score(peaks, truth))
+    reducer = beamloop.Reducer(geometry, calibration, bad)
+    constants = {"pedestal": calibration.pedestal, "scale": calibration.photons_per_adu()}
+
+    def draw():
+        truth = [make.scattered(rng, geometry.shape, SPOTS) for _ in range(FRAMES)]
+        lit = (make.add_spots(mean, at, rng.lognormal(np.log(photons), 0.7, SPOTS), width) for at in truth)
+        return np.array([make.jungfrau_words(rng, rng.poisson(one), calibration) for one in lit]), truth
+
+    settings = {}
     if om:
-        constants = {"pedestal": calibration.pedestal, "scale": calibration.photons_per_adu()}
-        grid = run_om(om, OM_GRID, geometry, frames, ~bad, **constants)
-        scores = [score(found, truth) for _, found in grid]
-        best = max(range(len(grid)), key=lambda i: (-max(scores[i][1], 1), scores[i][0]))
+        frames, truth = draw()
+        grid = [Tally().add(*run, truth) for run in run_om(om, OM_GRID, geometry, frames, ~bad, **constants)]
+        best = max(range(len(grid)), key=lambda i: (-max(np.mean(grid[i].false), 1), grid[i].recall()))
         _, threshold, snr = OM_GRID[best]
-        show(f"OM, threshold {threshold}, SNR {snr}", grid[best][0], scores[best])
-        ((fast_s, found),) = run_om(om, [(True, threshold, snr)], geometry, frames, ~bad, **constants)
-        show("OM, fast mode", fast_s, score(found, truth))
-        print(f"  {fast_s / max(seconds):.1f} to {fast_s / min(seconds):.1f} times OM's fast mode")
+        settings = {
+            f"OM, threshold {threshold}, SNR {snr}": OM_GRID[best],
+            "OM, fast": (True, threshold, snr),
+        }
+    tallies = {finder: Tally() for finder in ("beamloop", *settings)}
+    for _ in range(rounds):
+        frames, truth = draw()
+        runs = [time_ours(reducer, frames)]
+        if om:
+            runs += run_om(om, list(settings.values()), geometry, frames, ~bad, **constants)
+        for tally, run in zip(tallies.values(), runs, strict=True):
+            tally.add(*run, truth)
+    print(name, *(f"  {finder:28} {tally}" for finder, tally in tallies.items()), sep="\n")
+    if om:
+        ratios = np.divide(tallies["OM, fast"].seconds, tallies["beamloop"].seconds)
+        print(
+            f"  {ratios.min():.1f} to {ratios.max():.1f} times OM's fast mode, median {np.median(ratios):.1f}"
+        )
 
 
 def real(folder, om):
@@ -116,8 +139,7 @@ def real(folder, om):
     geometry = beamloop.read_geometry(folder / "geom" / "thaumatin_pilatus6m.geom")
     frames = np.array([fabio.open(str(path)).data for path in sorted(folder.glob("frames/thau*"))])
     indexer = beamloop.Indexer(beamloop.read_cell(folder / "cell" / "thaumatin.cell"))
-    seconds, ours = time_ours(beamloop.Reducer(geometry), frames)
-    finds = {"beamloop": (np.median(seconds), ours)}
+    finds = {"beamloop": time_ours(beamloop.Reducer(geometry), frames)}
     if om:
         settings = [(False, 3.5, 4), (False, 3.5, 5), (False, 3.5, 6), (True, 3.5, 5)]
         answers = run_om(om, settings, geometry, frames, frames.min(0) >= 0)
@@ -139,10 +161,11 @@ def main():
     parser.add_argument("--om")
     parser.add_argument("--real", type=Path)
     parser.add_argument("--only", choices=[*CASES, "real"])
+    parser.add_argument("--rounds", type=int, default=10, help=f"Each has {FRAMES} new frames.")
     options = parser.parse_args()
     for name in CASES:
         if options.only in (None, name):
-            synthetic(name, np.random.default_rng(), options.om)
+            synthetic(name, np.random.default_rng(), options.om, options.rounds)
     if options.real:
         real(options.real, options.om)
 

@@ -45,11 +45,11 @@ def main(folder):
         finder.set_bad_pixel_map(case["good"])
         seconds, peaks = [], []
         for frame in (case["frames"][0], *case["frames"]):
-            began = time.perf_counter()
+            began = time.thread_time()
             found = finder.find_peaks(
                 data=calibrated(frame, case["pedestal"], case["scale"]) if "scale" in case else frame
             )
-            seconds.append(time.perf_counter() - began)
+            seconds.append(time.thread_time() - began)
             peaks.append([found["fs"], found["ss"]])
         answers.append({"seconds": seconds[1:], "peaks": peaks[1:]})
     (folder / "om.json").write_text(json.dumps(answers))
