@@ -34,7 +34,8 @@ def pack(ticket: int, run: int, info: Table, pixels: Pixels) -> tuple[FrameBlock
         parts: list[Buffer] = [as_bytes(frame.data) for frame in frames]
         encoding, chunk_bytes = first.encoding, [len(part) for part in parts]
     else:
-        parts = [np.ascontiguousarray(frame, dtype.newbyteorder("<")) for frame in frames]
+        wanted = dtype.newbyteorder("<")
+        parts = [frame.astype(wanted, order="C", copy=False) for frame in frames]
     block = FrameBlock(
         ticket, run, len(info), (rows, columns), _type_name(dtype), encoding, tuple(chunk_bytes)
     )

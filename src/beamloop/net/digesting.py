@@ -65,12 +65,12 @@ class DigestingConnection:
         header, reused = np.empty(wire.HEADER_BYTES, np.uint8), np.empty(0, np.uint8)
         fields, descriptor = header[: wire.FIELD_BYTES], self._socket.fileno()
         while self._room.acquire() and not self._inbox.ended:
-            if not pumps.receive(descriptor, fields[:0], header)[0]:
+            if not pumps.receive(descriptor, fields[:0], header, 0)[0]:
                 return
             size = wire.bytes_after(header)
             if size > len(reused):
                 reused = np.empty(size, np.uint8)
-            whole, checksum = pumps.receive(descriptor, fields, reused[:size])
+            whole, checksum = pumps.receive(descriptor, fields, reused[:size], wire.bytes_in_pieces(header))
             if not whole:
                 return
             packet = wire.decode(header.data, reused[:size].data, checksum)

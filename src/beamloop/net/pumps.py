@@ -16,6 +16,8 @@ import numpy as np
 import numpy.typing as npt
 from numba.core.types import CPointer, ExternalFunction, intc, intp, uint64
 
+from beamloop.net.wire import PIECE_BYTES
+
 CHUNK_BYTES = 512 << 10  # It is hashed while it is still in the core's own cache.
 NO_PIPE = (-1, -1)
 _MAX_SPANS = 1024  # Linux's IOV_MAX.
@@ -81,20 +83,33 @@ def send(spans: Any, pipe: tuple[int, int], sock: int) -> bool:
     return True
 
 
-@numba.njit("Tuple((boolean, uint64))(intc, uint8[::1], uint8[::1])", nogil=True, cache=True)  # type: ignore[untyped-decorator]
-def receive(sock: int, fields: Any, rest: Any) -> tuple[bool, int]:
-    """Fill `rest` from a blocking socket. Returns whether all of it came, and the XXH3 of `fields` and `rest`."""
-    state, filled = _new_hash(), 0
-    _reset_hash(state)
-    _update_hash(state, fields.ctypes.data, len(fields))
-    while filled < len(rest):
-        address = rest[filled:].ctypes.data
-        count = _recv(sock, address, min(len(rest) - filled, CHUNK_BYTES), _WAITALL)
+@numba.njit  # type: ignore[untyped-decorator]
+def _fill(sock: int, left: Any, state: int) -> bool:
+    while len(left):
+        count = _recv(sock, left.ctypes.data, min(len(left), CHUNK_BYTES), _WAITALL)
         if count > 0:
-            _update_hash(state, address, count)
-            filled += count
+            _update_hash(state, left.ctypes.data, count)
+            left = left[count:]
         elif count == 0 or _errno()[0] != _EINTR:
-            break
-    checksum = _finish_hash(state)
-    _free_hash(state)
-    return filled == len(rest), checksum
+            return False
+    return True
+
+
+@numba.njit("Tuple((boolean, uint64))(intc, uint8[::1], uint8[::1], intp)", nogil=True, cache=True)  # type: ignore[untyped-decorator]
+def receive(sock: int, fields: Any, rest: Any, bytes_in_pieces: int) -> tuple[bool, int]:
+    """Fill `rest` from a blocking socket. Returns whether all of it came, and the checksum that `wire` defines."""
+    packet, piece, piece_sum = _new_hash(), _new_hash(), np.empty(1, np.uint64)
+    _reset_hash(packet)
+    _update_hash(packet, fields.ctypes.data, len(fields))
+    start = len(rest) - bytes_in_pieces
+    whole = _fill(sock, rest[:start], packet)
+    while whole and start < len(rest):
+        _reset_hash(piece)
+        whole = _fill(sock, rest[start : start + PIECE_BYTES], piece)
+        piece_sum[0] = _finish_hash(piece)
+        _update_hash(packet, piece_sum.ctypes.data, 8)
+        start += PIECE_BYTES
+    checksum = _finish_hash(packet)
+    _free_hash(packet)
+    _free_hash(piece)
+    return whole, checksum

@@ -9,11 +9,15 @@ from collections.abc import Iterable
 from typing import Any, NamedTuple, TypeAlias
 
 import msgspec
+import numpy as np
+import numpy.typing as npt
 import xxhash
 
 from beamloop.errors import Corrupt
 
 VERSION = 1
+# The same but for the checksum, which takes the XXH3 of each piece of the payload in place of its bytes.
+IN_PIECES, PIECE_BYTES = 2, 1 << 20
 MAX_BODY_BYTES = 16 << 20
 MAX_PAYLOAD_BYTES = 256 << 20
 MAX_UNSENT_BYTES = 512 << 20
@@ -46,25 +50,44 @@ class Packet(NamedTuple):
     call: int = 0  # Pairs a reply with its request. 0 outside calls.
 
 
+class Summed(np.ndarray[Any, np.dtype[Any]]):
+    """An array that carries the checksums of its pieces. One that is derived from it has none."""
+
+    sums = b""
+
+
 def as_bytes(part: Buffer) -> memoryview:
     view = memoryview(part)
     return view.cast("B") if view.nbytes else memoryview(b"")
 
 
+def summed(array: npt.NDArray[Any]) -> Summed:
+    """A read-only view that is hashed now, and not each time that it is sent. `array` must not change."""
+    view = np.ascontiguousarray(array).view(Summed)
+    view.flags.writeable = False
+    view.sums = _piece_sums(as_bytes(view))
+    return view
+
+
 def encode(message: Message, payload: tuple[Buffer, ...], call: int) -> list[memoryview]:
     """The pieces to write, in order. The payload is not copied."""
     body = msgspec.msgpack.encode((type(message).__name__, message))
-    parts = [view for view in map(as_bytes, payload) if view.nbytes]
+    parts = list(map(as_bytes, payload))
     payload_bytes = sum(map(len, parts))
     if len(body) > MAX_BODY_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
         raise ValueError(
             f"{type(message).__name__} is too large to send: {len(body)} + {payload_bytes} bytes"
         )
-    fields = _FIELDS.pack(_MAGIC, VERSION, call, len(body), payload_bytes)
+    known = [part.sums if isinstance(part, Summed) else b"" for part in payload]
+    in_pieces = any(known) and not any(len(part) % PIECE_BYTES for part in parts[:-1])
+    fields = _FIELDS.pack(_MAGIC, IN_PIECES if in_pieces else VERSION, call, len(body), payload_bytes)
     # The payload starts on a multiple of 8 bytes, so that arrays in it are aligned.
     body += bytes(-len(body) % 8)
-    checksum = checksum_of([fields + body, *parts])
-    return [memoryview(fields + checksum.to_bytes(8) + body), *parts]
+    hashed = (
+        [sums or _piece_sums(part) for part, sums in zip(parts, known, strict=True)] if in_pieces else parts
+    )
+    checksum = checksum_of([fields + body, *hashed]).to_bytes(8, "big")
+    return [memoryview(fields + checksum + body), *filter(len, parts)]
 
 
 def checksum_of(parts: Iterable[Buffer]) -> int:
@@ -83,13 +106,19 @@ def bytes_after(header: Buffer) -> int:
     magic, version, _, body_bytes, payload_bytes = _FIELDS.unpack_from(header)
     if magic != _MAGIC:
         raise Corrupt("The peer does not speak beamloop's protocol. Check the address.")
-    if version != VERSION:
+    if version not in (VERSION, IN_PIECES):
         raise Corrupt(
-            f"The peer speaks wire version {version} and this node {VERSION}. Upgrade the older one."
+            f"The peer speaks wire version {version} and this node {IN_PIECES}. Upgrade the older one."
         )
     if body_bytes > MAX_BODY_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
         raise Corrupt(f"A packet of {body_bytes} + {payload_bytes} bytes is over the limit.")
     return int(body_bytes + -body_bytes % 8 + payload_bytes)
+
+
+def bytes_in_pieces(header: Buffer) -> int:
+    """How many bytes at the end of the packet enter its checksum piece by piece."""
+    _, version, _, _, payload_bytes = _FIELDS.unpack_from(header)
+    return int(payload_bytes) if version == IN_PIECES else 0
 
 
 def decode(header: Buffer, rest: memoryview, checksum: int | None = None) -> Packet:
@@ -97,7 +126,9 @@ def decode(header: Buffer, rest: memoryview, checksum: int | None = None) -> Pac
     _, _, call, body_bytes, _ = _FIELDS.unpack_from(header)
     if checksum is None:
         running = xxhash.xxh3_64(header[:FIELD_BYTES])
-        running.update(rest)
+        split = len(rest) - bytes_in_pieces(header)
+        running.update(rest[:split])
+        running.update(_piece_sums(rest[split:]))
         checksum = running.intdigest()
     if checksum != int.from_bytes(header[FIELD_BYTES:HEADER_BYTES]):
         raise Corrupt("A packet failed its checksum.")
@@ -109,3 +140,8 @@ def decode(header: Buffer, rest: memoryview, checksum: int | None = None) -> Pac
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise Corrupt(f"A message is malformed: {error}") from None
     return Packet(message, rest[body_bytes + -body_bytes % 8 :], call)
+
+
+def _piece_sums(data: memoryview) -> bytes:
+    pieces = (data[start : start + PIECE_BYTES] for start in range(0, len(data), PIECE_BYTES))
+    return b"".join(xxhash.xxh3_64_intdigest(piece).to_bytes(8, "little") for piece in pieces)

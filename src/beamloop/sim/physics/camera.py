@@ -70,13 +70,12 @@ class Camera:
         return words
 
     def render_to_send(self, frames: Table) -> Image | list[Image]:
-        """Like `render`, but several large frames come as a list, in which the blank ones are not copied."""
-        if len(frames) == 1 or self.sensor.mask.size < _LARGE_PIXELS:
+        """Like `render`, but large frames come as a list, in which the blank ones are not copied or hashed again."""
+        if self.sensor.mask.size < _LARGE_PIXELS:
             return self.render(frames)
-        images = []
+        images: list[Image] = []
         for _, pool, entries in self._backgrounds(frames):
-            words = pool.words(entries)
-            images += [words[entry] for entry in entries.tolist()]
+            images += map(pool.to_send, entries.tolist())
         for place in {*self._marks(frames), *np.flatnonzero(frames["crystals"]).tolist()}:
             images[place] = self.render(frames[place : place + 1])[0]
         return images
