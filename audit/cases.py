@@ -37,7 +37,7 @@ CASES |= {
     "poison": {
         "plan": "4:kill:worker0:2,8:pause:worker1:4,12:kill:broker0+ledger0:1,18:pause:broker1:3",
         "seconds": 25,
-        "rate_hz": 500,
+        "rate_hz": 400,
         "poison": True,
         "expect": "failures",
     },

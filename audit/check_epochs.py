@@ -40,23 +40,44 @@ def transitions_are_short(record):
                 yield f"transition {epoch} holds {settled_s:.3f} s of settled frames beyond the declared lags"
 
 
+def turns_by_hand_are_warned_of(record):
+    """A steady epoch at a setting that no command asked for must have a `readback` warning."""
+    armings, before = armings_by_run(record), None
+    for result in (each for each in record["final"] if each["kind"] == "steady" and each["run"] in armings):
+        first_t = armings[result["run"]].time_of(result["first_frame"])
+        move = [each for each in record["moves"] if each["began"] <= first_t][-1]
+        turned = move["by_hand"] and abs(move["after"]["jet_um"] - move["before"]["jet_um"]) > 0.01
+        news = before and before["setting"]["jet_um"] != result["setting"]["jet_um"]
+        warned = any(warning.startswith("readback:") for warning in result["warnings"])
+        if turned and news and frames_in(result) and not warned:
+            yield f"epoch {result['epoch']} follows a turn by hand, but warns only of {result['warnings']}"
+        before = result
+
+
 def _reduction(setting):
     values = {knob: setting.get(knob) for knob in REDUCTION_KNOBS}
     return values | {"mask": MASK if values["mask"] == MASK else None}
 
 
 def retuning_opens_an_epoch(record):
-    """Each steady epoch shows what the settled commands before it had set."""
+    """Each steady epoch shows what the commands before it had set. A stopped one is made or not, for good."""
     changes = [each for each in accepted_commands(record) if retunes(each["command"])]
-    for result in record["final"]:
-        wanted = {}
-        for change in changes:
-            if change["state"] == "settled" and change["command"]["epoch"] < result["epoch"]:
-                wanted |= change["command"]["set"]
-        if result["kind"] == "steady" and _reduction(result["setting"]) != _reduction(wanted):
-            yield f"epoch {result['epoch']} shows {result['setting']}, but the settled commands set {wanted}"
+    stopped = [each for each in changes if "stopped" in each.get("failure", "")]
+    possible, waiting = [{}], list(changes)
+    for result in (each for each in record["final"] if each["kind"] == "steady"):
+        while waiting and waiting[0]["command"]["epoch"] < result["epoch"]:
+            change = waiting.pop(0)
+            made = [values | change["command"]["set"] for values in possible]
+            if change["state"] == "settled":
+                possible = made
+            elif change in stopped:
+                possible += made
+        if fitting := [each for each in possible if _reduction(each) == _reduction(result["setting"])]:
+            possible = fitting
+        else:
+            yield f"epoch {result['epoch']} shows {result['setting']}, but the commands set {possible[0]}"
     for change in changes:
-        if record["calm"] and change["state"] != "settled":
+        if record["calm"] and change["state"] != "settled" and change not in stopped:
             yield f"{change['command']} is {change['state']}, although nothing failed"
 
 
@@ -103,4 +124,4 @@ def _reduced_within(record, result):
     }
 
 
-CHECKS = [transitions_are_short, retuning_opens_an_epoch, rows_follow_the_mask]
+CHECKS = [transitions_are_short, turns_by_hand_are_warned_of, retuning_opens_an_epoch, rows_follow_the_mask]

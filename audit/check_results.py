@@ -89,6 +89,25 @@ def history_is_fixed(record):
             yield f"epoch {epoch}: version {result['version']} had two contents"
 
 
+def what_is_settled_stays(record):
+    """A closed epoch never opens. Only a late frame shortens the missing list, or reopens a final epoch."""
+    results = sorted(
+        (view["result"] for view in _distinct(record)), key=lambda each: (each["epoch"], each["version"])
+    )
+    for before, after in itertools.pairwise(results):
+        if before["epoch"] == after["epoch"]:
+            was, now = before["edge"], after["edge"]
+            arrived = now["coverage"]["included"] - was["coverage"]["included"]
+            rules = {
+                "opened again": before["state"] != "open" and after["state"] == "open",
+                "misses fewer frames than arrived": was["missing"] - now["missing"] > arrived,
+                "is no longer final": before["state"] == "final" != after["state"]
+                and not (arrived or now["hits"] != was["hits"] or record["beyond"]),
+            }
+            for rule in filter(rules.get, rules):
+                yield f"epoch {after['epoch']} {rule}, from version {before['version']} to {after['version']}"
+
+
 def epochs_hold_one_setting(record):
     armings, moves = armings_by_run(record), [Move(**move) for move in record["moves"]]
     widest = {}
@@ -269,6 +288,7 @@ def the_plan_had_its_effect(record):
 CHECKS = [
     never_backwards,
     history_is_fixed,
+    what_is_settled_stays,
     epochs_hold_one_setting,
     runs_are_minted_once,
     counts_are_possible,

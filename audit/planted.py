@@ -99,7 +99,22 @@ def _judge_a_transition(record):
         view["result"]["verdict"]["yield"] = "better"
 
 
+def _turn_unnoticed(record):
+    for move in record["moves"]:
+        move["by_hand"] = True
+    for result in record["final"]:
+        result["warnings"] = []
+
+
+def _open_again(record):
+    result = _last_view(record)
+    later = result | {"version": result["version"] + 1, "state": "open"}
+    record["views"].append(record["views"][-1] | {"result": later})
+
+
 PLANTS = {
+    check_epochs.turns_by_hand_are_warned_of: _turn_unnoticed,
+    check_results.what_is_settled_stays: _open_again,
     check_storage.one_blank_in_a_thousand_is_kept: lambda record: record["disks"]["blank pixels"].clear(),
     check_storage.blocks_are_saved_whole: _drop_half_a_block,
     check_loss.losses_are_listed: _hide_a_loss,
