@@ -118,7 +118,7 @@ class Supervisor:
         deadline, self._gave_up = time.monotonic() + timeout_s, ""
         while waiting:
             progress([node.name for node in waiting])
-            await asyncio.sleep(0.2)
+            await asyncio.sleep(0.1)
             answers = dict(zip(waiting, await asyncio.gather(*map(self.health, waiting)), strict=True))
             if self._gave_up:
                 raise BeamloopError(self._gave_up)

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, suppress
 from typing import Any, NoReturn, TypeVar
 
 from beamloop.errors import BeamloopError, Corrupt, Refused, Unreachable
@@ -168,9 +168,22 @@ async def session(
 
 async def keep_trying(attempt: Callable[[], Awaitable[None]], pause_s: float = 0.1) -> NoReturn:
     """Run `attempt` for ever, with a pause after it ends or a peer fails it, also from within a task group."""
+
+    async def once() -> None:
+        await attempt()
+
     while True:
+        # A task group that is cancelled just as its peer fails raises only that failure. `wait` keeps the two apart.
+        running = asyncio.create_task(once())
         try:
-            await attempt()
+            await asyncio.wait([running])
+        except asyncio.CancelledError:
+            running.cancel()
+            with suppress(BeamloopError, TimeoutError, ExceptionGroup):
+                await running
+            raise
+        try:
+            running.result()
         except* (Unreachable, Refused, Corrupt, TimeoutError) as errors:
             log.debug("trying again: %s", errors.exceptions[0])
         await asyncio.sleep(pause_s)

@@ -38,6 +38,7 @@ def open_hdf5(path: Path, geometry: Geometry | None) -> FrameFile:
     def frames() -> Iterator[Array]:
         with _opened(path) as file:
             always_bad, saturation = nxmx.bad_pixels(file), nxmx.saturation(file)
+            maps = None
             for name, count in zip(names, counts, strict=True):
                 dataset = file[name]
                 for number in range(count):
@@ -46,7 +47,9 @@ def open_hdf5(path: Path, geometry: Geometry | None) -> FrameFile:
                     if always_bad is not None:
                         bad |= always_bad.reshape(frame.shape)
                     if geometry and geometry.shape == frame.shape:
-                        _add_masks(file, number, geometry, frame, bad)
+                        maps = maps or [_Map(file, geometry, it) for it in geometry.maps_in_data_files()]
+                        for one in maps:
+                            bad |= one.fails(number, frame)
                     yield flagged(frame, bad)
 
     def own_geometry() -> Geometry:
@@ -128,17 +131,26 @@ def _header(file: Any, header: HeaderValue) -> Array:
     return header.convert(np.ravel(file[header.path][()])) if header.path in file else np.array([np.nan])
 
 
-def _add_masks(file: Any, number: int, geometry: Geometry, frame: Array, bad: Array) -> None:
-    """The geometry's masks and saturation maps in the data file: one for all frames, or one for each."""
-    for source in geometry.maps_in_data_files():
-        kind = "mask" if isinstance(source, MaskSource) else "saturation_map"
+class _Map:
+    """One of the geometry's masks or saturation maps in the data file: for all frames, or with an image for each."""
+
+    def __init__(self, file: Any, geometry: Geometry, source: Any) -> None:
         if source.dataset not in file:
+            kind = "mask" if isinstance(source, MaskSource) else "saturation_map"
             raise InputError(
                 f"The geometry names the {kind} {source.dataset}, which {file.filename} lacks. "
                 f"Correct or remove the geometry's {kind} lines."
             )
-        values = _frame(file[source.dataset], number, geometry.n_slabs)
-        fails = failing(values, source) if isinstance(source, MaskSource) else frame > values
+        self._source, self._dataset, self._n_slabs = source, file[source.dataset], geometry.n_slabs
+        self._varies = self._dataset.ndim > (3 if geometry.n_slabs > 1 else 2)
+        self._values: Array | None = None
+        self._applies = np.zeros(geometry.shape, np.bool_)
         for panel in geometry.panels:
-            if source in (*panel.masks, panel.saturation):
-                bad[panel.area] |= fails[panel.area]
+            self._applies[panel.area] = source in (*panel.masks, panel.saturation)
+
+    def fails(self, number: int, frame: Array) -> Array:
+        is_mask = isinstance(self._source, MaskSource)
+        if self._varies or self._values is None:
+            values = _frame(self._dataset, number, self._n_slabs)
+            self._values = failing(values, self._source) if is_mask else values
+        return np.asarray(self._applies & (self._values if is_mask else frame > self._values))

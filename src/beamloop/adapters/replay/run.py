@@ -1,32 +1,27 @@
 """Plays the detector: a frame counter, and one lane that waits for the cluster, as a real detector would not."""
 
 import asyncio
-import itertools
 import secrets
 import time
-from collections.abc import Callable, Iterator
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import aclosing, suppress
 from pathlib import Path
 
-import numpy as np
 from msgspec.structs import replace
 
 from beamloop.adapters.files import FrameFile
+from beamloop.adapters.replay.blocks import blocks_of
 from beamloop.api.client import Client, connect
 from beamloop.control.instrument import Series, serve_counter
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.edge.lane import Lane
 from beamloop.errors import BeamloopError, InputError, Unreachable
-from beamloop.model.records import FRAME_INFO, Table
 from beamloop.model.results import Result
 from beamloop.net.access import host_in
 from beamloop.net.calls import Router
 from beamloop.science.geometry import geometry_for
-from beamloop.science.photons import Array
-from beamloop.science.reducer import reducer_for
 
 PATIENCE_S = 240.0  # For any sign of progress. The indexer may have to be compiled first.
-_BLOCK_BYTES = 2 << 20
 _BLOCKS_IN_FLIGHT = 8
 _POLL_S = 0.05
 
@@ -45,27 +40,27 @@ async def replay(cluster_file: Path, files: list[FrameFile], progress: Progress)
     supervisor = Supervisor(cluster_file)
     cluster, total = supervisor.cluster, sum(map(len, files))
     host = host_in(cluster, "replay")
-    async with host.listen(cluster.instrument.counter, router), supervisor:
+    reading = aclosing(blocks_of(files, geometry_for(cluster).shape))
+    async with host.listen(cluster.instrument.counter, router), supervisor, reading as blocks:
         progress("Starting the cluster")
-        supervisor.start_all(node for node in cluster.node if node.role != "edge")
-        await asyncio.to_thread(reducer_for, cluster)  # Compiled once here, the edge nodes only load it.
-        supervisor.start_all(cluster.nodes("edge"))
+        supervisor.start_all()
+        block = await anext(blocks, None)  # The next ones are read while the nodes start.
         await supervisor.wait_ready()
         while (run := series.run) is None:
             await asyncio.sleep(_POLL_S)
 
         losses: list[str] = []
-        blocks = _blocks(files, geometry_for(cluster).shape)
         window_s = cluster.detector.resend_window_s
         async with Lane(
             host, cluster.nodes("edge"), 0, window_s, on_lost=lambda *lost: losses.append(lost[2])
         ) as lane:
-            while not losses and (block := await asyncio.to_thread(next, blocks, None)):
+            while block and not losses:
                 info, pixels = block
                 series = replace(series, captured=int(info["frame"][-1]) + 1)
                 lane.offer(run, info, pixels)
                 progress(f"Sent {series.captured:,} of {total:,} frames")
                 await lane.flush(_BLOCKS_IN_FLIGHT)
+                block = await anext(blocks, None)
             await lane.flush()
         if losses:
             raise BeamloopError(f"Frames could not be saved: {losses[0]}")
@@ -74,26 +69,6 @@ async def replay(cluster_file: Path, files: list[FrameFile], progress: Progress)
             await _until(client, supervisor, progress, lambda result: result.edge.coverage.included == total)
             series = replace(series, ended=True)
             return await _until(client, supervisor, progress, lambda result: result.state == "final")
-
-
-def _blocks(files: list[FrameFile], shape: tuple[int, int]) -> Iterator[tuple[Table, list[Array]]]:
-    first, began_s = 0, time.monotonic()
-    for file in files:
-        frames, done = file.frames(), 0
-        for frame in frames:
-            if frame.shape != shape:
-                raise InputError(
-                    f"The frames of {file.path} are {frame.shape[0]} x {frame.shape[1]} pixels, but the geometry "
-                    f"describes {shape[0]} x {shape[1]}. Use this detector's geometry."
-                )
-            pixels = [frame, *itertools.islice(frames, min(_BLOCK_BYTES // frame.nbytes, 255))]
-            info = np.zeros(len(pixels), FRAME_INFO)
-            info["frame"] = first + np.arange(len(pixels))
-            info["time_s"], info["monitor"] = time.monotonic() - began_s, np.nan
-            photon_ev = file.photon_ev[done : done + len(pixels)]
-            info["photon_ev"] = np.where(np.isfinite(photon_ev) & (photon_ev > 0), photon_ev, np.nan)
-            first, done = first + len(pixels), done + len(pixels)
-            yield info, pixels
 
 
 async def _until(

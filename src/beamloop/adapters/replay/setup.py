@@ -2,7 +2,9 @@
 
 import os
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -43,7 +45,8 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
     given = (
         read_geometry(request.geometry, request.distance_mm, request.photon_ev) if request.geometry else None
     )
-    files = [open_frames(path, given) for path in request.files]
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
+        files = list(threads.map(partial(open_frames, geometry=given), request.files))
     if not (n_frames := sum(map(len, files))):
         raise InputError("Those files hold no frames.")
     geometry = given or parse_geometry(files[0].own_geometry().text()).supplied(
