@@ -127,7 +127,7 @@ def test_the_scrub_gives_parity_to_segments_of_the_first_release_and_leaves_them
 
     async def story():
         await (log := Log(host)).open()
-        scrubbing = host.spawn(scrub.scrub(log))
+        scrubbing = host.spawn(scrub.Scrub(log, scrub.EDGE_SHARE).run())
         await asyncio.sleep(5)
         scrubbing.cancel()
         return log.segments

@@ -1,7 +1,6 @@
 """Sending a log to one follower: new batches at once, older ones in between, and each of them once."""
 
 import asyncio
-from contextlib import suppress
 from typing import NoReturn
 
 from beamloop.net.host import Connection
@@ -30,16 +29,16 @@ class Feed:
             while True:
                 await connection.drain()
                 batches = self._take_live()
-                if backlog := of_streams(self._log.batches, self._follows) - self._done:
+                if backlog := of_streams(self._log.batches - self._done, self._follows):
                     batches += await self._take_old(backlog)
                 connection.send(
-                    Followed(caught_up=not backlog), *(part for batch in batches for part in batch.parts())
+                    Followed(caught_up=not backlog), *(part for batch in batches for part in batch.stored)
                 )
                 if not backlog:
                     await asyncio.sleep(self._pause_s)
-                    with suppress(TimeoutError):
-                        async with asyncio.timeout(HEARTBEAT_S):
-                            await self._arrived.wait()
+                    heartbeat = asyncio.get_running_loop().call_later(HEARTBEAT_S, self._arrived.set)
+                    await self._arrived.wait()
+                    heartbeat.cancel()
         finally:
             self._log.listeners.remove(self._hear)
 

@@ -40,6 +40,7 @@ class Parity:
         self._groups = np.zeros(_STRIPE_BYTES, np.uint8)
         # Bytes gather here, one page for each group, so that the GIL is given up once a stripe and not once a part.
         self._stripe = np.empty(_STRIPE_BYTES, np.uint8)
+        self._pages = _pages_of(self._stripe)
         self.add(parts)
 
     def add(self, parts: Iterable[Buffer]) -> None:
@@ -52,7 +53,7 @@ class Parity:
                     stripe[filled : filled + len(taken)] = taken
                     self._size_bytes += len(taken)
                     if filled + len(taken) == _STRIPE_BYTES:
-                        self._checksums += _checksums_of(self._stripe)
+                        self._checksums += map(xxhash.xxh3_64_intdigest, self._pages)
                         self._groups ^= self._stripe
 
     def pack(self) -> bytes:
@@ -145,10 +146,14 @@ def _n_groups(size_bytes: int) -> int:
     return min(1 << (max(_n_pages(size_bytes) - 1, 0) // PAGES_A_GROUP).bit_length(), MOST_GROUPS)
 
 
+def _pages_of(data: _Bytes) -> list[Buffer]:
+    view = as_bytes(data)
+    return [view[at : at + PAGE_BYTES] for at in range(0, len(view), PAGE_BYTES)]
+
+
 def _checksums_of(data: _Bytes) -> list[int]:
     """The last page is filled up with zeros."""
-    view = as_bytes(data)
-    pages: list[Buffer] = [view[at : at + PAGE_BYTES] for at in range(0, len(view), PAGE_BYTES)]
+    pages = _pages_of(data)
     pages[-1:] = [bytes(page).ljust(PAGE_BYTES, b"\0") for page in pages[-1:]]
     return list(map(xxhash.xxh3_64_intdigest, pages))
 

@@ -16,41 +16,49 @@ from beamloop.storage.segment import Segment
 
 T = TypeVar("T")
 
-SHARE = 0.05
+EDGE_SHARE = 0.01
+ARCHIVE_SHARE = 0.05
 CHUNK_BYTES = 4 << 20
 REST_S = 4.0  # Between sweeps, and the most between chunks.
 
 
-async def scrub(log: Log) -> NoReturn:
-    while True:
-        await asyncio.sleep(REST_S)
-        # A sweep of a large archive takes days. If each began at one end, restarts could starve the other.
-        first = log.host.random.randrange(len(log.segments) + 1)
-        for segment in log.segments[first:] + log.segments[:first]:
-            await _read(log, segment, segment.whole.copy(), pixels=True)
-            await _read(log, segment, segment.batches - segment.whole, pixels=False)
-            await _paced(log, _check_parity(log, segment))
+class Scrub:
+    def __init__(self, log: Log, share: float) -> None:
+        self._log, self._host, self._share = log, log.host, share
 
+    async def run(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(REST_S)
+            segments = self._log.segments
+            # A sweep of a large archive takes weeks. If each began at one end, restarts could starve the other.
+            first = self._host.random.randrange(len(segments) + 1)
+            for segment in segments[first:] + segments[:first]:
+                await self._read(segment, segment.whole.copy(), pixels=True)
+                await self._read(segment, segment.batches - segment.whole, pixels=False)
+                await self._paced(self._check_parity(segment))
 
-async def _read(log: Log, segment: Segment, unread: BatchSet, *, pixels: bool) -> None:
-    async def read_some() -> BatchSet:
-        entries = await log.choose_in(segment, unread, pixels=pixels, max_bytes=CHUNK_BYTES)
-        batches = await log.read_entries(segment, entries, pixels=pixels)
-        return BatchSet.of(batch.header.id for batch in batches)
+    async def _read(self, segment: Segment, unread: BatchSet, *, pixels: bool) -> None:
+        log = self._log
 
-    while (unread := unread & (segment.whole if pixels else segment.batches)) and segment in log.segments:
-        unread -= await _paced(log, read_some())
+        async def read_some() -> BatchSet:
+            entries = await log.choose_in(segment, unread, pixels=pixels, max_bytes=CHUNK_BYTES)
+            return BatchSet.of(
+                one.header.id for one in await log.read_entries(segment, entries, pixels=pixels)
+            )
 
+        while (unread := unread & (segment.whole if pixels else segment.batches)) and segment in log.segments:
+            unread -= await self._paced(read_some())
 
-async def _check_parity(log: Log, segment: Segment) -> None:
-    if segment in log.segments and not (segment.parity or segment.recovered or segment.damaged):
-        entries = await log.entries(segment)
-        with suppress(OSError):
-            segment.parity = await log.host.offload(files.renew_parity, log.host.disk, segment, entries)
+    async def _check_parity(self, segment: Segment) -> None:
+        if segment in self._log.segments and not (segment.parity or segment.recovered or segment.damaged):
+            entries = await self._log.entries(segment)
+            with suppress(OSError):
+                segment.parity = await self._host.offload(
+                    files.renew_parity, self._host.disk, segment, entries
+                )
 
-
-async def _paced(log: Log, work: Awaitable[T]) -> T:
-    began = log.host.now()
-    result = await work
-    await asyncio.sleep(min((log.host.now() - began) * (1 / SHARE - 1), REST_S))
-    return result
+    async def _paced(self, work: Awaitable[T]) -> T:
+        began = self._host.now()
+        result = await work
+        await asyncio.sleep(min((self._host.now() - began) * (1 / self._share - 1), REST_S))
+        return result

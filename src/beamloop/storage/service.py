@@ -26,7 +26,7 @@ from beamloop.storage.protocol import (
     SaveBatch,
 )
 from beamloop.storage.repair import Repair
-from beamloop.storage.scrub import scrub
+from beamloop.storage.scrub import ARCHIVE_SHARE, EDGE_SHARE, Scrub
 from beamloop.storage.upkeep import Upkeep
 from beamloop.storage.writer import Writer
 
@@ -64,7 +64,8 @@ class Storage:
             tasks.create_task(self.peers.run())
             tasks.create_task(self._upkeep.run())
             tasks.create_task(self._repair.run())
-            tasks.create_task(scrub(self.log))
+            share = ARCHIVE_SHARE if self._node.role == "archive" else EDGE_SHARE
+            tasks.create_task(Scrub(self.log, share).run())
 
     def gauges(self) -> dict[str, float]:
         return {
