@@ -4,6 +4,7 @@ import asyncio
 import socket
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import Any, Protocol, cast
 
 import uvicorn
 from starlette.types import ASGIApp
@@ -27,6 +28,18 @@ _HEADERS = [
     ("x-content-type-options", "nosniff"),
     ("cache-control", "no-cache"),
 ]
+
+
+OUTLET = "beamloop.outlet"  # The key of an `Outlet` in each request's scope.
+
+
+class Outlet(Protocol):
+    def offer(self, chunk: bytes) -> bool:
+        """Add to a response whose head has been sent, if the connection has room. It saves ASGI's task and checks."""
+
+
+def chunk(body: bytes) -> bytes:
+    return b"%x\r\n%b\r\n" % (len(body), body)
 
 
 class _Protocol(HttpToolsProtocol):
@@ -53,7 +66,14 @@ class _Protocol(HttpToolsProtocol):
 
     def on_headers_complete(self) -> None:
         self._end_head()
+        cast(Any, self.scope)[OUTLET] = self
         super().on_headers_complete()
+
+    def offer(self, chunk: bytes) -> bool:
+        if self.flow.write_paused or self.transport.is_closing():
+            return False
+        self.transport.write(chunk)
+        return True
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._end_head()

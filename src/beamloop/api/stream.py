@@ -1,17 +1,19 @@
 """Server-sent events: each result is encoded once, and the same bytes go to every viewer.
 
-A viewer has no queue. When its connection has room again it gets the newest event, so a slow reader
-costs one waiting task and delays nobody.
+A viewer has no queue and no task. One loop writes to every connection that has room, so a slow reader skips results
+and delays nobody.
 """
 
 import asyncio
+from dataclasses import dataclass, field
 from typing import NoReturn
 
 import msgspec
 from starlette.responses import Response
-from starlette.types import Message, Receive, Scope, Send
+from starlette.types import Receive, Scope, Send
 
 from beamloop.api.feed import Feed
+from beamloop.api.server import OUTLET, Outlet, chunk
 from beamloop.api.wording import headline
 from beamloop.errors import Unreachable
 from beamloop.model.results import Result
@@ -20,28 +22,42 @@ from beamloop.net.host import Host
 KEEP_ALIVE_S = 0.25
 MAX_VIEWERS = 4096  # On one API process. Further ones get 503, and try another.
 
-_KEEP_ALIVE: Message = {"type": "http.response.body", "body": b": alive\n\n", "more_body": True}
+_KEEP_ALIVE = chunk(b": alive\n\n")
 _HEADERS = [
     (b"content-type", b"text/event-stream"),
     (b"x-accel-buffering", b"no"),
 ]
 
 
+@dataclass(eq=False, slots=True)
+class _Viewer:
+    outlet: Outlet
+    sent: tuple[int, bool]
+    let_go: asyncio.Event = field(default_factory=asyncio.Event)
+
+
 class Broadcast:
     def __init__(self, host: Host, feed: Feed) -> None:
-        self.viewers = 0
         self._host = host
         self._feed = feed
-        self._newest: tuple[tuple[int, bool], Message] = ((-1, False), _KEEP_ALIVE)
-        self._tick = asyncio.Event()
+        self._viewers: set[_Viewer] = set()
+
+    @property
+    def viewers(self) -> int:
+        return len(self._viewers)
 
     async def run(self) -> NoReturn:
         while True:
             await self._feed.news(KEEP_ALIVE_S)
-            if (result := self._feed.held()) and _place(result) > self._newest[0]:
-                self._newest = _place(result), self._event(result)
-            self._tick.set()
-            self._tick.clear()
+            if not self._viewers or (result := self._feed.held()) is None:
+                continue
+            place, event, cut_off = _place(result), self._event(result), self._feed.cut_off
+            for viewer in self._viewers:
+                if viewer.outlet.offer(event if place > viewer.sent else _KEEP_ALIVE):
+                    viewer.sent = max(viewer.sent, place)
+                # A viewer is told that its result is stale, and then let go if another process may do better.
+                if cut_off and viewer.sent[1]:
+                    viewer.let_go.set()
 
     async def open(self) -> Response:
         if self.viewers >= MAX_VIEWERS:
@@ -49,34 +65,27 @@ class Broadcast:
         await self._feed.current()
         return _Events(self)
 
-    async def serve(self, send: Send) -> None:
+    async def serve(self, outlet: Outlet, send: Send) -> None:
         await send({"type": "http.response.start", "status": 200, "headers": _HEADERS})
         first = self._feed.held()
         if first is None:
             raise AssertionError("a stream opens only once there is a result")
-        sent = _place(first)
-        self.viewers += 1
+        viewer = _Viewer(outlet, _place(first) if outlet.offer(self._event(first)) else (-1, False))
+        self._viewers.add(viewer)
         try:
-            await send(self._event(first))
-            # A viewer is told that its result is stale, and then let go if another process may do better.
-            while not (sent[1] and self._feed.cut_off):
-                if self._newest[0] <= sent:
-                    await self._tick.wait()
-                place, event = self._newest
-                await send(event if place > sent else _KEEP_ALIVE)
-                sent = max(sent, place)
-            await send({"type": "http.response.body"})
+            await viewer.let_go.wait()
         finally:
-            self.viewers -= 1
+            self._viewers.remove(viewer)
+        await send({"type": "http.response.body"})
 
-    def _event(self, result: Result) -> Message:
+    def _event(self, result: Result) -> bytes:
         body = b"id: %d\nclock: %.4f\nheadline: %b\ndata: %b\n\n" % (
             result.version,
             self._host.now(),
             msgspec.json.encode(headline(result)),
             msgspec.json.encode(result),
         )
-        return {"type": "http.response.body", "body": body, "more_body": True}
+        return chunk(body)
 
 
 class _Events(Response):
@@ -86,7 +95,7 @@ class _Events(Response):
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         async with asyncio.TaskGroup() as tasks:
-            serving = tasks.create_task(self._broadcast.serve(send))
+            serving = tasks.create_task(self._broadcast.serve(scope[OUTLET], send))
             while (await receive())["type"] != "http.disconnect":
                 pass
             serving.cancel()
