@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from scipy.spatial.transform import Rotation
 
 from beamloop.errors import Corrupt, InputError
 from beamloop.model.records import ROW, RowFlag, reduction_version
@@ -157,6 +158,32 @@ def test_one_frame_is_enough_for_ice_but_one_crystal_with_a_circle_of_spots_stay
     assert findings(Reducer(GEOMETRY).reduce(1, [ice], numbered(1))) == [Finding.ICE | Finding.NOT_A_CRYSTAL]
     circles = rng.poisson(add_spots(WATER, on_rings(rng, [3.67], 15), 200), (5, 256, 256))
     assert findings(Reducer(GEOMETRY).reduce(1, circles, numbered(5))) == [Finding.ICE] * 5
+
+
+def test_crystals_that_all_lie_along_one_axis_stay_hits_although_their_spots_lie_on_circles(rng):
+    hkl = np.mgrid[-33:34, -33:34, -4:1].reshape(3, -1).T / [79.1, 79.1, 38.0]
+    frames = []
+    for angle in rng.uniform(0, 7, 30):
+        q = Rotation.from_rotvec([*rng.normal(0, 1e-3, 2), 0]).apply(hkl)
+        q = Rotation.from_rotvec([0, 0, angle]).apply(q)
+        inverse_a = PHOTON_EV / 12398.42
+        q = q[abs(np.linalg.norm(q + np.array([0, 0, inverse_a]), axis=1) - inverse_a) < 5e-4]
+        at = np.column_stack(GEOMETRY.pixels(q[q[:, 2] < -0.01]))
+        frames.append(
+            rng.poisson(add_spots(WATER, rng.permutation(at[np.isfinite(at[:, 0])])[:24], 400, 0.6))
+        )
+    records = Reducer(GEOMETRY).reduce(1, frames, numbered(30))
+    records.rows["flags"] |= RowFlag.ARTEFACTS.value  # As when there is real salt too.
+    assert (records.rows["n_peaks"] >= 12).all()
+    assert not any(found & Finding.NOT_A_CRYSTAL for found in findings(records))
+
+
+def test_a_streak_does_not_vouch_for_rings(rng):
+    records = Reducer(GEOMETRY).reduce(
+        1, [rng.poisson(add_spots(WATER, on_rings(rng, [4.6], 15), 200))], numbered(1)
+    )
+    records.rows["flags"] |= RowFlag.STREAK.value
+    assert findings(records) == [Finding.SALT | Finding.STREAK]
 
 
 def test_weak_patterns_are_never_screened_out_by_chance(rng):

@@ -3,7 +3,8 @@
 A frame's findings are a pure function of its row, its peaks and its epoch, so a recount agrees. Screening only changes
 what is counted: the frame's peaks and pixels stay stored. Peaks are set aside only in a frame that has far more of
 them on rings, or on one line through the beam, than a crystal would put there. A crystal that lies along an axis
-can mimic one ring or a line, so those discount a hit only if its row says that other frames showed the like.
+can mimic rings or a line. So those discount a hit only if its row says that other frames showed the like, and rings
+only if its peaks lie on no lattice.
 """
 
 import math
@@ -16,6 +17,7 @@ import numpy.typing as npt
 from beamloop.model.records import RowFlag, Table
 from beamloop.science.geometry import EV_ANGSTROM, Geometry
 from beamloop.science.jit import kernel, step
+from beamloop.science.laue import MOST_PEAKS, has_rows
 from beamloop.science.photons import Array
 
 
@@ -34,8 +36,9 @@ ICE_RINGS_A = (3.897, 3.669, 3.441, 2.671, 2.249, 2.072, 1.948, 1.918, 1.883)
 SOLVENT_RING_A = 3.2
 DRIFT_PHOTONS = 0.15
 
-_CORROBORATED = (RowFlag.ARTEFACTS | RowFlag.STREAK).value
 _LANES = 32  # A list of radii is padded to a multiple of this, so that all of it is compared in vector steps.
+# Log likelihood ratios for a lattice. One powder in a few thousand reaches the first.
+_EVIDENCE_OVER_SALT, _EVIDENCE_OVER_ICE = 19.5, 25.0
 _ICE_Q = 1 / np.array(ICE_RINGS_A)
 _NEIGHBOURHOOD_Q = (
     0.04  # Either side of a peak, in 1/angstrom: how far to look for the density that is normal there.
@@ -89,6 +92,7 @@ def _screen(
     rows: Table, q: Array, pixel_q: float, sees_solvent: bool, min_peaks: int, findings: Array
 ) -> None:
     first, radii, aside = 0, np.empty(len(q) + _LANES, np.float32), np.empty(len(q), np.bool_)
+    room = np.empty((2, MOST_PEAKS), np.float32)
     for number, row in enumerate(rows):
         found = (
             Finding.NO_JET.value * (sees_solvent and row["flags"] & RowFlag.NO_SOLVENT.value != 0)
@@ -111,7 +115,13 @@ def _screen(
             nearly_all = 3 * others < 2 * min_peaks and n_peaks > others + 5 and 5 * others <= n_peaks - 2
             # No crystal puts that many on the rings of ice, unless a circle of its own falls on one of them.
             plainly_ice = on_ice >= 9 and 5 * on_ice >= 4 * n_peaks and 3 * fullest <= 2 * on_ice
-            if nearly_all and (plainly_ice or row["flags"] & _CORROBORATED):
+            recurs = row["flags"] & RowFlag.ARTEFACTS.value or (
+                on_line and row["flags"] & RowFlag.STREAK.value
+            )
+            enough = _EVIDENCE_OVER_ICE if plainly_ice else _EVIDENCE_OVER_SALT
+            if nearly_all and not on_line and has_rows(q[first:last], pixel_q, enough, room):
+                found &= ~(Finding.ICE.value | Finding.SALT.value)
+            elif nearly_all and (plainly_ice or recurs):
                 found |= Finding.NOT_A_CRYSTAL.value
         if found & Finding.STREAK.value:  # Its own knots recur, and pass for stuck pixels.
             found &= ~Finding.HOT_PIXELS.value
