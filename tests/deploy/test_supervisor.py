@@ -36,7 +36,7 @@ def cluster_file(tmp_path):
     [
         ("rate_hz", "rate", "unknown field `rate`"),
         ('"edge1"', '"edge0"', "2 nodes are called edge0"),
-        ('"edge1"', '"../edge1"', "matching regex"),
+        ('"edge1"', '"../edge1"', "cannot name a node"),
         ('role = "agent"', 'role = "worker"', 'role = "agent"'),
         ('address = "127.0.0.1:', 'address = "127.0.0.1;', "is not an address"),
         ("[detector]", "[detector", "line"),

@@ -132,3 +132,13 @@ def test_an_export_by_several_processes_gives_the_same(folder, expected):
     run(folder, "export")
     for path in (folder / "export").glob("*.stream"):
         assert path.read_text() == (folder / "several" / path.name).read_text()
+
+
+@pytest.mark.system
+def test_a_stream_is_never_left_beside_the_pixels_of_other_hits(folder):
+    run(folder, "export", "--epoch", "0")
+    run(folder, "export", "--epoch", "0", "--no-pixels")
+    (folder / "export/epoch_0000.cxi").rename(folder / "export/epoch_0002.cxi")
+    with pytest.raises(AssertionError, match="holds other hits"):
+        run(folder, "export", "--epoch", "2", "--no-pixels")
+    assert not (folder / "export/epoch_0002.stream").exists()

@@ -1,5 +1,6 @@
 """The cluster file: one description of both sites, shared by every node."""
 
+import re
 from collections import Counter
 from pathlib import Path
 from typing import Annotated, Literal
@@ -9,7 +10,7 @@ from msgspec import Meta
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig, StoreConfig
-from beamloop.config.section import Section
+from beamloop.config.section import Positive, Section
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import InputError
 from beamloop.model.addresses import split_address
@@ -19,7 +20,7 @@ REMOTE_ROLES: frozenset[Role] = frozenset({"broker", "worker", "archive"})
 
 
 class Node(Section, frozen=True):
-    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
+    name: str
     role: Role
     # host:port. The next port is reserved too: an edge node takes frames there, and etcd meets its peers.
     address: str = ""
@@ -27,7 +28,7 @@ class Node(Section, frozen=True):
     rack: str | None = None
     slots: Annotated[int, Meta(ge=1)] = 1  # Worker: hits indexed at once.
     threads: Annotated[int, Meta(ge=1)] = 2  # Edge: frames reduced at once.
-    disk_gib: float | None = None  # Edge and archive: the most that it may store.
+    disk_gib: Positive | None = None  # Edge and archive: the most that it may store.
 
     def __post_init__(self) -> None:
         if self.address:
@@ -65,6 +66,10 @@ class Cluster(Section, frozen=True):
         listening = [node for node in self.node if node.address]
         ports = [node.address for node in listening] + [node.second_address for node in listening]
         for name, count in Counter(node.name for node in self.node).items():
+            if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}", name):
+                raise InputError(
+                    f"{name!r} cannot name a node's folder. Use up to 64 of A-Z, a-z, 0-9 and _.-"
+                )
             if count > 1:
                 raise InputError(f"{count} nodes are called {name}. Give each a name of its own")
         for address, count in Counter(ports).items():

@@ -1,6 +1,6 @@
 """`[detector]`: what the frames are, and how they are reduced."""
 
-from beamloop.config.section import Section
+from beamloop.config.section import Positive, Section
 from beamloop.errors import InputError
 
 
@@ -21,16 +21,16 @@ class Thresholds(Section, frozen=True):
 
 class DetectorConfig(Section, frozen=True):
     geometry: str  # A CrystFEL .geom file.
-    rate_hz: float  # Mean frame rate. Time slices and windows are cut by frame number at this rate.
+    rate_hz: Positive  # Mean frame rate. Time slices and windows are cut by frame number at this rate.
     # These two replace the geometry's values, or supply those that it lacks.
     distance_mm: float | None = None
-    photon_ev: float | None = None
+    photon_ev: Positive | None = None
     calibration: str | None = None  # An .npz with `pedestal` and `gain`. None: pixels are photon counts.
     mask: str | None = None  # An .npy that is true for bad pixels.
     min_peaks: int = 12
     false_peaks: float = 0.05
     lone_pixels: bool = False
-    resend_window_s: float = 5.0
+    resend_window_s: Positive = 5.0
 
     @property
     def thresholds(self) -> Thresholds:

@@ -1,6 +1,10 @@
 """The base of every table in the cluster file."""
 
+from typing import Annotated
+
 import msgspec
+
+Positive = Annotated[float, msgspec.Meta(gt=0, le=1e9)]  # The limit also keeps out inf and nan.
 
 
 class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

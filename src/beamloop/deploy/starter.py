@@ -32,7 +32,8 @@ cell = {cell}
 
 [instrument]
 counter = {counter}    # Where the detector's gateway or sender answers for the frame counter.
-{standby}
+{standby}# counter_lag_s = 0.25    # How old its count may be. A DECTRIS gateway needs this: see docs/dectris.md.
+
 # A knob that a scientist may steer. docs/steering.md has the choices.
 # [instrument.knobs.distance_mm]
 # limits = [80.0, 300.0]

@@ -62,6 +62,11 @@ def deflated_frames(blobs: Iterable[memoryview], shape: tuple[int, int]) -> Iter
         yield deflate(planes, 1), mask_chunk
 
 
+def frames_in(path: Path) -> Array:
+    with require("h5py", "files").File(path) as file:
+        return np.asarray(file[f"{_OURS}/frame"])
+
+
 class CxiWriter:
     def __init__(self, path: Path, epoch: Epoch, geometry: Geometry, most_peaks: int) -> None:
         self._file = file = require("h5py", "files").File(path, "w")

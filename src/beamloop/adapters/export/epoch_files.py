@@ -9,10 +9,11 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from beamloop.adapters.export.cxi import CxiWriter
+from beamloop.adapters.export.cxi import CxiWriter, frames_in
 from beamloop.adapters.export.helpers import Helpers
 from beamloop.adapters.export.render import Rendered, Renderer, Subject, render
 from beamloop.adapters.export.source import Source
+from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
 
 
@@ -38,6 +39,7 @@ async def write_epoch(
     rows = source.winners(epoch)["row"]
     subject = Subject(source.cluster, epoch, bool(np.isfinite(rows["photon_ev"]).any()), pixels)
     renderer, encoded, count = Renderer(subject), msgspec.msgpack.encode(subject), 0
+    frames: list[int] = []
     with ExitStack() as stack:
 
         def begin(ending: str) -> Path:
@@ -61,10 +63,17 @@ async def write_epoch(
             async for hits in groups:
                 pending.append(asyncio.wrap_future(helpers.pool.submit(render, encoded, hits, count)))
                 count += len(hits.rows)
+                frames += hits.rows["frame"].tolist()
                 while len(pending) > 2 * helpers.size or (pending and pending[0].done()):
                     # On a thread, so that a slow disk cannot make the fetches in flight time out.
                     await asyncio.to_thread(write, await pending.popleft())
                     progress(count)
         while pending:
             await asyncio.to_thread(write, await pending.popleft())
+        older = folder / f"{subject.stem}.cxi"
+        if not pixels and older.exists() and frames_in(older).tolist() != frames:
+            raise InputError(
+                f"{older} holds other hits than this export, so the stream would point at the wrong frames. "
+                "Export with pixels, or into another folder."
+            )
     return count

@@ -3,6 +3,8 @@
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+import numpy as np
+
 from beamloop.adapters.export.epoch_files import whole_file, write_epoch
 from beamloop.adapters.export.helpers import helpers_for
 from beamloop.adapters.export.source import Source, open_source, work_bytes
@@ -44,11 +46,19 @@ async def export(
             ) from None
     counted = {result.epoch: result.edge.hits for result in results}
     expected = {e.number: max(counted.get(e.number, 0), len(source.winners(e))) for e in steady}
-    if short := [
+    short = [
         f"epoch {n} has {written[n]:,} of {count:,}" for n, count in expected.items() if written[n] < count
-    ]:
+    ]
+    for epoch in steady:
+        found, result = (
+            np.count_nonzero(source.winners(epoch)["n_crystals"]),
+            source.results.get(epoch.number),
+        )
+        if result and found < result.remote.indexed:
+            short.append(f"epoch {epoch.number} has the lattices of {found:,} of {result.remote.indexed:,}")
+    if short:
         raise BeamloopError(
-            f"The files in {folder} lack hits that no node could give: {'; '.join(short)}. "
+            f"The files in {folder} lack hits or lattices that no node could give: {'; '.join(short)}. "
             "Bring back the edge and archive nodes that `beamloop status` calls silent, and export again."
         )
     return written
