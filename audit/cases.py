@@ -5,6 +5,7 @@ ARCHIVES = "archive0+archive1+archive2"
 AGENTS = "agent0+agent1"
 READERS = "ledger0+ledger1+api0+api1"
 SHORT = {"seconds": 20, "no_retune": True}
+BOTH_COPIES = {"plan": f"1:kill:{ARCHIVES}:12,9:wipe:edge0+edge1:0.5", "seconds": 20, "beyond": True}
 
 # Plans that have found a breach.
 CASES = {
@@ -16,6 +17,10 @@ CASES = {
     # A watermark that was shown must outlive the store's disk and the edge nodes' memory together.
     "lost-watermark": SHORT
     | {"plan": ",".join(f"{at_s}:kill:{EDGES}+{AGENTS}:0.1,{at_s}:wipe:store0:0.1" for at_s in (4, 12))},
+    # A turn by hand must be warned of, also in the middle of another change.
+    "meddling": {"plan": "", "seconds": 40, "meddle": True},
+    # A hit that is destroyed must be listed, although a blank of the same number is left.
+    "hidden-hit": BOTH_COPIES | {"contradict": 0.2},
 }
 
 # Plans for promises that random faults do not reach.
@@ -23,7 +28,7 @@ CASES |= {
     # The length of transitions is judged only without faults.
     "calm": {"plan": "", "seconds": 40},
     # Two edge disks go at once, before the archive has their newest batches.
-    "both-copies": {"plan": f"1:kill:{ARCHIVES}:12,9:wipe:edge0+edge1:0.5", "seconds": 20, "beyond": True},
+    "both-copies": BOTH_COPIES,
     # Nothing can be trimmed, so every edge disk fills.
     "full-disks": {
         "plan": f"0:kill:{ARCHIVES}:22,16:kill:edge1:1",

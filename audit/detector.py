@@ -16,7 +16,8 @@ def hit_chance(setting):
 
 
 class Detector:
-    def __init__(self, rng, patterns, counter, motors):
+    def __init__(self, rng, patterns, counter, motors, contradict):
+        self._contradict = contradict
         self._rng, self._patterns, self._counter, self._motors = rng, patterns, counter, motors
         self._next_frame = {}
         self._tickets = {}
@@ -65,7 +66,7 @@ class Detector:
             self._later(delay_s, arming, part, hits, 0)
             if fate > 0.95:
                 self._later(rng.choice([0.0, 1.0, 8.0]), arming, part, hits, 1)
-            elif fate > 0.945:
+            elif fate > 0.95 - self._contradict:
                 self._later(rng.choice([0.0, 1.0, 8.0]), arming, part[:1], [not hits[0]], 1)
 
     def _later(self, delay_s, *offer):

@@ -43,7 +43,7 @@ class Session:
         self.retuning_rng, self.watcher = rng("retuning"), Watcher(cluster)
         self.counter = Counter(rng("counter"), cluster.settings["detector"]["rate_hz"])
         self.motors, patterns = Motors(rng("motors")), Patterns(options.seed, cluster.poison)
-        self.detector = Detector(rng("detector"), patterns, self.counter, self.motors)
+        self.detector = Detector(rng("detector"), patterns, self.counter, self.motors, options.contradict)
         self.clients = Clients(rng("clients"), http, cluster.urls)
         self.faults = faults(rng("faults"), cluster, self.clients)
 
@@ -69,6 +69,16 @@ class Session:
             await asyncio.sleep(self.rng.expovariate(1 / 5))
             turn = self.motors.turn_by_hand
             self.rng.choice([turn, turn, turn, self.counter.arm, lambda: self.detector.fall_silent(2.0)])()
+
+    async def _meddle(self):
+        """Turns a knob by hand just as a command arrives."""
+        seen = 0
+        while self.options.meddle:
+            await asyncio.sleep(0.02)
+            fresh, seen = self.clients.tries[seen:], len(self.clients.tries)
+            if fresh and self.rng.random() < 0.4:
+                await asyncio.sleep(self.rng.uniform(0, 0.1))
+                self.motors.turn_by_hand()
 
     async def _settled(self):
         results = await self.clients.list_epochs()
@@ -106,11 +116,12 @@ class Session:
         steering = [group.create_task(clients.steer()) for _ in range(2)]
         if not options.no_retune:
             steering.append(group.create_task(clients.retune(self.retuning_rng)))
-        mischief = group.create_task(self._mischief())
+        mischief = [group.create_task(loop()) for loop in (self._mischief, self._meddle)]
         with self.watcher:
             await asyncio.sleep(3)
             await self.faults.run(options)
-            mischief.cancel()
+            for task in mischief:
+                task.cancel()
             recovered = await _until(self._fresh, SETTLE_S)
         clients.steering = False
         self.counter.end()
