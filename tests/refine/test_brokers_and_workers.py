@@ -15,6 +15,7 @@ from beamloop.net.calls import Router, receive_within
 from beamloop.refine import broker_node, worker_node
 from beamloop.refine.broker import MAX_TRIES
 from beamloop.refine.engine import IndexerCrashed
+from beamloop.refine.homing import ASK_EVERY_S
 from beamloop.refine.protocol import (
     SILENCE_S,
     Hit,
@@ -55,7 +56,7 @@ class Site:
         self.crashes = lambda worker, frame: False
         self.tries = Counter()
         self.unsent = {priority: [] for priority in Priority}
-        self.outstanding = {}
+        self.outstanding, self.credits = {}, {}
         self.outcomes, self.crystals, self.answered_at = {}, {}, {}
         nodes = [Node("ledger", "ledger", "ledger:1")]
         nodes += [Node(f"broker{i}", "broker", f"broker{i}:1") for i in range(brokers)]
@@ -103,7 +104,7 @@ class Site:
             while True:
                 message, payload, _ = await receive_within(broker, SILENCE_S)
                 if isinstance(message, WorkCredit):
-                    credit = message
+                    credit = self.credits[broker] = message
                     broker.send(WorkCreditSeen(message.stamp))
                 else:
                     self._note(unpack_outcomes(message, payload), held)
@@ -300,3 +301,25 @@ def test_a_broker_whose_last_worker_has_left_gives_its_hits_back():
         await site.answered(range(4))
 
     site.run(story)
+
+
+def test_workers_spread_over_the_brokers_that_are_up_and_return_to_one_that_is_back():
+    site = Site(workers=24, brokers=3, cost_s=0.5)
+
+    def slots():
+        return sorted(site.credits[broker].slots for broker in site.outstanding)
+
+    async def story():
+        site.submit(range(1000))
+        assert slots() == [8, 8, 8]
+        site.world.kill("broker0")
+        await asyncio.sleep(3)
+        assert sum(slots()) == 24
+        assert max(slots()) < 16
+        site.world.start("broker0")
+        await asyncio.sleep(ASK_EVERY_S[1] + 1)
+        assert slots() == [8, 8, 8]
+        await site.answered(range(1000))
+
+    site.run(story)
+    site.assert_true_answers(range(1000))

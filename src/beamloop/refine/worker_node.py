@@ -4,19 +4,16 @@ It keeps nothing on disk, so it may be started, killed or moved at any time.
 """
 
 import asyncio
-import itertools
 import logging
-import zlib
 
 import numpy as np
 
 from beamloop.config.cluster import Cluster, Node
-from beamloop.errors import InputError
 from beamloop.model.records import CRYSTAL, Reason
-from beamloop.net.calls import keep_trying
 from beamloop.net.host import Host
 from beamloop.refine.backlog import Backlog, Job, Key
 from beamloop.refine.engine import Engine, IndexerCrashed, OtherLattice, engine_for
+from beamloop.refine.homing import keep_taking, preferred_brokers
 from beamloop.refine.intake import Intake
 from beamloop.refine.plugin_engine import PluginEngine
 from beamloop.refine.protocol import MISHAPS, Answer, Rerank, WorkCredit
@@ -26,19 +23,13 @@ log = logging.getLogger(__name__)
 
 
 async def run(host: Host, cluster: Cluster, node: Node, *, engine: Engine | None = None) -> None:
-    addresses = [broker.address for broker in cluster.nodes("broker")]
-    if not addresses:
-        raise InputError('The cluster has workers but no broker. Add a node with role = "broker".')
-    # Workers spread themselves over the brokers, and move on to the next when theirs is lost.
-    brokers = itertools.islice(
-        itertools.cycle(addresses), zlib.crc32(node.name.encode()) % len(addresses), None
-    )
+    brokers = preferred_brokers(cluster, node)
     engine = engine or engine_for(host, cluster, node)
     try:
         await engine.prepare()
         async with asyncio.TaskGroup() as tasks:
             worker = _Worker(host, engine, node.slots, cluster.indexing.timeout_s, tasks)
-            await keep_trying(lambda: worker.intake.take_from(next(brokers)))
+            await keep_taking(host, worker.intake, brokers)
     finally:
         if isinstance(engine, PluginEngine):
             await engine.close()
