@@ -13,7 +13,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from beamloop.verdicts import rates, wander
+from beamloop.verdicts import moves, rates, wander
 from beamloop.verdicts.estimate import Standard
 from beamloop.verdicts.evidence import STANDARDS
 from beamloop.verdicts.tally import TALLY
@@ -59,21 +59,25 @@ class BatchMeans:
 class Learned:
     """The product's design, with other settings."""
 
-    def __init__(self, odds=STANDARDS["hit_rate"].odds, best_fit=False, **model):
-        self.standard, self.best_fit, self.model = Standard(odds, 0.7), best_fit, model
+    def __init__(self, odds=STANDARDS["hit_rate"].odds, best_fit=False, jet=None, **settings):
+        self.standard, self.best_fit = Standard(odds, 0.7), best_fit
+        self.jet, self.settings, self.moves = jet or {}, settings, None
 
     def study(self, tallies, earlier):
-        if isinstance(self.model, dict):
-            rates.JET = self.model = replace(wander.JET, **self.model)
-        prior = self.model.after_move(earlier.belief if earlier else self.model.first_belief)
-        jet = rates.study_jet(tallies, prior, 0.0, TICK_S)
+        if self.moves is None:
+            rates.JET = moves.JET = replace(wander.JET, **self.jet)
+            rates.MOVES = self.moves = moves.Moves(**self.settings)
+        memory = earlier.memory if earlier else moves.Memory(moves.JET.first_belief)
+        jet = rates.study_jet(tallies, memory, 0.0, TICK_S)
         if self.best_fit:
-            errors = self.model.errors(1.0 * (jet.belief == jet.belief.max()), len(tallies), TICK_S)
+            errors = moves.JET.errors(
+                1.0 * (jet.memory.belief == jet.memory.belief.max()), len(tallies), TICK_S
+            )
             return jet._replace(hit_rate=replace(jet.hit_rate, errors=errors))
         return jet
 
     def direction(self, new, old):
-        call, _ = self.standard.call(new.hit_rate.times(old.hit_rate.inverse()), 0.1, "undecided")
+        call, _ = self.standard.call(new.hit_rate.over(old.hit_rate), 0.1, "undecided")
         return {"better": 1, "worse": -1}.get(call, 0)
 
 
@@ -83,14 +87,16 @@ DESIGNS = {
     "batch means, 1 s": BatchMeans(1.0),
     "ours": Learned(),
     "best fit only": Learned(best_fit=True),
-    "nothing kept across moves": Learned(fresh_start=1.0, roughening=0.0),
-    "no drift": Learned(drifts={0.0: 1}),
-    "roughening 0": Learned(roughening=0.0),
-    "roughening 0.05": Learned(roughening=0.05),
-    "roughening 0.2": Learned(roughening=0.2),
-    "roughening 0.5": Learned(roughening=0.5),
-    "odds 10": Learned(odds=10),
-    "odds 60": Learned(odds=60),
+    "nothing kept across moves": Learned(jet={"fresh_start": 1.0}, wariness=0.0),
+    "no drift": Learned(jet={"drifts": {0.0: 1}}),
+    "no roughening": Learned(least_fear=0.0, wariness=0.0),
+    "a fixed fear of 0.02": Learned(haste=0.0, wariness=0.0),
+    "a fixed fear of 0.1": Learned(haste=0.0, least_fear=0.1, wariness=0.0),
+    "a fixed fear of 0.5": Learned(haste=0.0, least_fear=0.5, wariness=0.0),
+    "no wariness": Learned(wariness=0.0),
+    "patience 0.6 and 1 s": Learned(patience_s=(0.6, 1.0)),
+    "patience 1.5 and 2.5 s": Learned(patience_s=(1.5, 2.5)),
+    "patience 3 and 5 s": Learned(patience_s=(3.0, 5.0)),
 }
 
 
@@ -125,14 +131,16 @@ def tallies_of(jet: Jet, setting: Setting):
     return tallies
 
 
-def play(design, case: Case, run: int) -> list[tuple[float | None, bool]]:
+def play(design, case: Case, run: int, seed: int) -> list[tuple[float | None, bool]]:
     """For each change: the time to its verdict if one is due, and whether a wrong one was ever given."""
-    random = np.random.default_rng([run, *case.name.encode()])
+    random = np.random.default_rng([seed, run, *case.name.encode()])
     jet, setting = (
         Jet(random, SLICE_FRAMES / TICK_S),
         replace(case.start, hit_prob=case.hit_probs[run % len(case.hit_probs)]),
     )
-    old, changes = design.study(tallies_of(jet, setting), None), []
+    old, changes = None, []
+    for _ in range(1 + run % (case.quiet_moves + 1)):
+        old = design.study(tallies_of(jet, setting), old)
     for _ in range(case.changes_a_run):
         before, setting = setting, case.step(setting, random)
         tallies, due, calls, count = (
@@ -154,6 +162,7 @@ def play(design, case: Case, run: int) -> list[tuple[float | None, bool]]:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m experiments.verdict_designs")
     parser.add_argument("--changes", type=int, default=1000)
+    parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--shard", default="0/1", help="I/N: every Nth design, from number I")
     options = parser.parse_args()
     shard, shards = map(int, options.shard.split("/"))
@@ -163,7 +172,7 @@ def main() -> None:
             cells = []
             for case in CASES:
                 runs = range(math.ceil(options.changes * case.share / case.changes_a_run))
-                jobs = [pool.submit(play, design, case, run) for run in runs]
+                jobs = [pool.submit(play, design, case, run, options.seed) for run in runs]
                 times_s, wrong = zip(*(change for job in jobs for change in job.result()), strict=True)
                 if times_s[0] is None:
                     cells.append(f"{np.mean(wrong):.1%}")

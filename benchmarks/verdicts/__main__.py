@@ -22,6 +22,8 @@ def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
         if times_s:
             median, p99, judged = np.quantile(times_s, [0.5, 0.99, case.quantile], method="higher")
             cells.append(f"{metric.rstrip('_')} {median:.2f} / {p99:.2f} / {max(times_s):.2f} s")
+            if never := sum(map(math.isinf, times_s)):
+                cells[-1] += f" ({never} never)"
             met &= math.isfinite(p99)
             if case.targets_s and metric != "index_rate":
                 met &= judged <= case.targets_s[metric == "yield_"]

@@ -30,8 +30,22 @@ def clumps(setting: Setting, _: np.random.Generator) -> Setting:
     return replace(setting, hit_prob=setting.hit_prob * factor, index_prob=setting.index_prob / factor**2)
 
 
+def more_hits_only(setting: Setting, _: np.random.Generator) -> Setting:
+    """Twice the hits and the same yield, and back."""
+    factor = 2 if setting.index_prob > 0.5 else 0.5
+    return replace(setting, hit_prob=setting.hit_prob * factor, index_prob=setting.index_prob / factor)
+
+
 def roughen(setting: Setting, _: np.random.Generator) -> Setting:
     return replace(setting, sigma=0.3 if setting.sigma == 0.1 else 0.1)
+
+
+def roughen_and_slow(setting: Setting, _: np.random.Generator) -> Setting:
+    return replace(setting, sigma=0.3, tau_s=3)
+
+
+def twofold_and_rough(setting: Setting, random: np.random.Generator) -> Setting:
+    return roughen(twofold_hits(setting, random), random)
 
 
 def lose_hits(setting: Setting, _: np.random.Generator) -> Setting:
@@ -40,6 +54,14 @@ def lose_hits(setting: Setting, _: np.random.Generator) -> Setting:
 
 def darken_lane(setting: Setting, _: np.random.Generator) -> Setting:
     return replace(setting, dark_share=0.4 - setting.dark_share)
+
+
+def lose_most_hits(setting: Setting, _: np.random.Generator) -> Setting:
+    return replace(setting, lost_hits=0.9 - setting.lost_hits)
+
+
+def lose_hits_and_lanes(setting: Setting, random: np.random.Generator) -> Setting:
+    return replace(lose_hits(setting, random), dark_share=0.125 - setting.dark_share)
 
 
 def twofold_as_lanes_fail(setting: Setting, random: np.random.Generator) -> Setting:
@@ -56,6 +78,7 @@ class Case:
     hit_probs: tuple[float, ...] = (0.02, 0.0375, 0.08, 0.15, 0.32, 0.6)
     rate_hz: float = 10_000
     changes_a_run: int = 14
+    quiet_moves: int = 0  # Up to this many moves that change nothing come first, unwatched.
     share: float = 1.0  # Of the number of changes that its suite asks for.
     targets_s: tuple[float, float] | None = None  # For hit rate and yield.
     quantile: float = 0.99
@@ -75,14 +98,15 @@ SPEED = [
     Case("10% over 3 s", _SLOW, twofold_hits, targets_s=(2, 3)),
     Case("10% over 3 s, expensive", _SLOW, twofold_hits, EXPENSIVE, targets_s=(2, 5)),
     Case("30% over 0.5 s", _ROUGH, twofold_hits, targets_s=(3, 3), quantile=0.5),
-    Case("indexing rate alone", _USUAL, twofold_indexing),
-    Case("indexing rate alone, expensive", _USUAL, twofold_indexing, EXPENSIVE),
-    Case("hits up, yield down", _USUAL, clumps, hit_probs=_BELOW_HALF),
-    Case("hits up, yield down, expensive", _USUAL, clumps, EXPENSIVE, _BELOW_HALF),
+    Case("10% and 30% in turn", _jet(seconds=30), twofold_and_rough),
+    Case("indexing rate alone", _USUAL, twofold_indexing, targets_s=(1.5, 2)),
+    Case("indexing rate alone, expensive", _USUAL, twofold_indexing, EXPENSIVE, targets_s=(1.5, 4)),
+    Case("hits up, yield down", _USUAL, clumps, hit_probs=_BELOW_HALF, targets_s=(1.5, 2)),
+    Case("hits up, yield down, expensive", _USUAL, clumps, EXPENSIVE, _BELOW_HALF, targets_s=(1.5, 4)),
     Case("a small, expensive centre", _USUAL, twofold_hits, replace(EXPENSIVE, slots=128)),
     Case("brown-out, expensive", _USUAL, twofold_hits, _BROWN_OUT, targets_s=(2.5, 5)),
     Case("dark lanes, blocks of 4", _jet(block_frames=4), twofold_as_lanes_fail),
-    Case("dark lanes, frames in turn", _jet(block_frames=1, lanes_in_turn=16), twofold_as_lanes_fail),
+    Case("dark lanes, frames in turn", _jet(block_frames=1, lanes_in_turn=True), twofold_as_lanes_fail),
     Case("dark lanes, frames at random", _jet(block_frames=1), twofold_as_lanes_fail),
     Case("edge crash", replace(_USUAL, late_share=0.4), twofold_hits, targets_s=(2.5, 3)),
     Case("ledger failover, expensive", replace(_USUAL, failover=True), twofold_hits, EXPENSIVE),
@@ -99,6 +123,8 @@ TRUST = [
         for tau_s in (0.05, 0.5, 3)
         for afresh in (False, True)
     ),
+    Case("the same yield, 10% over 3 s", _SLOW, more_hits_only, hit_probs=_BELOW_HALF),
+    Case("the same yield, 30% over 3 s", _jet(sigma=0.3, tau_s=3), more_hits_only, hit_probs=_BELOW_HALF),
     Case("drop-outs", _jet(dropout_gap_s=2)),
     Case("repeated crystals", _jet(repeat_frames=8)),
     Case("pulse trains", _jet(train_hz=10, slot_factors=(1.5, 1.2, 1.0, 0.8, 0.5))),
@@ -108,6 +134,8 @@ TRUST = [
     Case("slow successes", _jet(), indexer=SLOW_SUCCESSES),
     Case("slow failures, ledger failover", _jet(failover=True), indexer=SLOW_FAILURES),
     Case("only hits go missing", _jet(), lose_hits),
+    Case("most hits go missing, frames at random", _jet(block_frames=1), lose_most_hits),
+    Case("hits go missing as lanes go dark", _jet(block_frames=1), lose_hits_and_lanes),
     Case("a lane goes dark", _jet(), darken_lane),
     Case("60 s epochs", _jet(seconds=60), changes_a_run=7, share=0.4),
 ]
@@ -115,6 +143,14 @@ TRUST = [
 OPEN = [
     Case("the move roughens the jet", _jet(), roughen, share=2),
     Case("the move roughens a slow jet", _jet(tau_s=3), roughen, share=2),
+    *(
+        Case(f"the first move to {name}", _jet(tau_s=tau_s), step, changes_a_run=1, quiet_moves=4)
+        for name, tau_s, step in [
+            ("roughen the jet", 0.5, roughen),
+            ("roughen a slow jet", 3, roughen),
+            ("roughen and slow it", 0.5, roughen_and_slow),
+        ]
+    ),
     Case("drift of 15% a minute, at random", _jet(seconds=30, drift=0.02)),
     Case("drift of 40% a minute, at random", _jet(seconds=30, drift=0.05)),
 ]

@@ -7,6 +7,7 @@ from scipy.signal import lfilter
 
 STEP_S = 0.005
 MAX_HIT_PROB = 0.98
+LANES = 16
 
 
 @dataclass(frozen=True)
@@ -28,7 +29,7 @@ class Setting:
     lost_blanks: float = 0.0
     block_frames: int = 16
     dark_share: float = 0.0  # Of the blocks, which never arrive.
-    lanes_in_turn: int = 0  # Blocks go to this many lanes in turn. 0: at random.
+    lanes_in_turn: bool = False  # Otherwise each block goes to one of the `LANES` at random.
     late_share: float = 0.0  # Of the blocks in the first `late_s`, which arrive only when that has passed.
     late_s: float = 0.6
     failover: bool = False  # The ledger dies in the first two seconds.
@@ -40,6 +41,7 @@ class Frames:
     hit: np.ndarray
     indexable: np.ndarray
     resolution_a: np.ndarray
+    lane: np.ndarray
     ready_s: np.ndarray  # When the frame leaves the detector, from the start of the setting. Infinite: never.
 
 
@@ -47,6 +49,7 @@ class Jet:
     def __init__(self, random: np.random.Generator, rate_hz: float) -> None:
         self.random, self.rate_hz = random, rate_hz
         self.wander, self.drifted = random.normal(), 0.0
+        self.lots_in_turn = (random.spawn(1)[0].permutation(LANES) + 0.5) / LANES
 
     def frames(self, setting: Setting, seconds: float) -> Frames:
         random, count = self.random, round(seconds * self.rate_hz)
@@ -60,8 +63,8 @@ class Jet:
         begins = random.random(count) < 1 / setting.repeat_frames
         crystal = np.maximum.accumulate(np.where(begins, np.arange(count), 0))
         hit = (random.random(count) < np.minimum(chance, MAX_HIT_PROB))[crystal] & runs[steps]
-        lots = random.permutation(np.linspace(0.01, 0.99, setting.lanes_in_turn))
-        lots = np.resize(lots, count) if setting.lanes_in_turn else random.random(count)
+        # A block's lot decides its lane, and whether it is late or dark.
+        lots = np.resize(self.lots_in_turn, count) if setting.lanes_in_turn else random.random(count)
         block = lots[np.arange(count) // setting.block_frames]
         ready_s = np.where(block < setting.late_share, np.maximum(ready_s, setting.late_s), ready_s)
         lost = random.random(count) < np.where(hit, setting.lost_hits, setting.lost_blanks)
@@ -70,6 +73,7 @@ class Jet:
             hit,
             (random.random(count) < setting.index_prob)[crystal],
             setting.resolution_a * np.exp(0.1 * random.normal(size=count))[crystal],
+            (block * LANES).astype(int),
             np.where(lost | (block > 1 - setting.dark_share), np.inf, ready_s),
         )
 

@@ -111,7 +111,7 @@ class Shift:
         self._open(kind)
         first, count = self._captured, len(frames.hit)
         rows = np.zeros(count, ROW)
-        rows["frame"], rows["monitor"] = first + np.arange(count), 1
+        rows["frame"], rows["monitor"], rows["lane"] = first + np.arange(count), 1, frames.lane
         rows["flags"] = frames.hit * RowFlag.HIT.value + ~frames.jet * RowFlag.NO_SOLVENT.value
         places = rows["frame"] % _RING_FRAMES
         self.indexable[places], self.resolution_a[places] = frames.indexable, frames.resolution_a

@@ -37,8 +37,9 @@ def play(case: Case, run: int, seed: int) -> list[Change]:
     random = np.random.default_rng([seed, run, *case.name.encode()])
     shift = Shift(case.indexer, int(random.integers(1 << 62)), case.rate_hz)
     setting = replace(case.start, hit_prob=case.hit_probs[run % len(case.hit_probs)])
-    for _ in shift.run(setting):
-        pass
+    for _ in range(1 + run % (case.quiet_moves + 1)):
+        for _ in shift.run(setting):
+            pass
     changes = []
     for _ in range(case.changes_a_run):
         changes.append(Change(setting, setting := case.step(setting, random)))

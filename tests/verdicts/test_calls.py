@@ -5,6 +5,7 @@ from itertools import groupby
 import numpy as np
 import pytest
 from numba.core.dispatcher import Dispatcher
+from scipy.signal import lfilter
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import InputError
@@ -267,11 +268,12 @@ def test_lanes_that_go_dark_or_come_back_at_the_move_leave_a_twofold_change_visi
     assert verdict.hit_rate == verdict.yield_ == ("worse" if dark_epoch else "better")
 
 
-def test_losing_nearly_every_hit_is_not_taken_for_a_dark_lane():
+@pytest.mark.parametrize("share", [0.02, 0.6])
+def test_losing_nearly_every_hit_is_not_taken_for_a_dark_lane(share):
     review = Review(GRID)
-    finished(review, 0, 0.02, seconds=16)
-    lost = flags(0.02, 16, 1) & flags(0.97, 16, 7)
-    assert "worse" not in calls(finished(review, 1, 0.02, seconds=16, arrived=~lost).report().verdict)
+    finished(review, 0, share, seconds=16)
+    lost = flags(share, 16, 1) & flags(0.97, 16, 7)
+    assert "worse" not in calls(finished(review, 1, share, seconds=16, arrived=~lost).report().verdict)
 
 
 @pytest.mark.parametrize(("sharp_share", "best"), [(0.2, 0), (0.1, 1)])
@@ -301,3 +303,54 @@ def test_slow_lanes_that_lose_more_in_one_epoch_leave_a_twofold_change_visible()
     finished(review, 0, 0.02, seconds=16, arrived=flags(0.91, 16, 8))
     verdict = finished(review, 1, 0.01, seconds=3, arrived=flags(0.89, 3, 9)).report().verdict
     assert verdict.hit_rate == verdict.yield_ == "worse"
+
+
+def dealt(review, number, hit_share, seconds, dark_lanes=0, lost_hits=0.0):
+    """An epoch whose frames go one by one to sixteen lanes, at random."""
+    hand, hits = Hand(review, number, number * 1_000_000), flags(hit_share, seconds, number)
+    lanes = np.random.default_rng([2, number]).integers(16, size=len(hits))
+    hand.capture(hits, (lanes >= dark_lanes) & ~(hits & flags(lost_hits, seconds, 7)))
+    hand.write(hand.book.epoch.first_frame + np.arange(len(hits)), lane=lanes)
+    return hand.report().verdict
+
+
+@pytest.mark.parametrize("dark_epoch", [0, 1])
+def test_a_dark_lane_is_known_by_its_number_when_its_loss_could_have_been_the_hits(dark_epoch):
+    review = Review(GRID)
+    dealt(review, 0, 0.16 if dark_epoch else 0.08, 10, dark_lanes=0 if dark_epoch else 2)
+    verdict = dealt(review, 1, 0.08 if dark_epoch else 0.16, 2, dark_lanes=2 if dark_epoch else 0)
+    assert verdict.hit_rate == ("worse" if dark_epoch else "better")
+
+
+@pytest.mark.parametrize("hit_share", [0.02, 0.16, 0.6])
+@pytest.mark.parametrize("dark_lanes", [0, 2])
+def test_a_dark_lane_does_not_excuse_the_hits_that_other_lanes_lose(hit_share, dark_lanes):
+    review = Review(GRID)
+    dealt(review, 0, hit_share, 10)
+    assert "worse" not in calls(dealt(review, 1, hit_share, 10, dark_lanes, lost_hits=0.6))
+
+
+def test_a_first_swing_that_a_rough_jet_could_make_is_not_called():
+    review = Review(GRID)
+    finished(review, 0, 0.05, seconds=20)
+    hand = Hand(review, 1, 900_000)
+    for tick, share in enumerate([0.09] * 10 + [0.06, 0.035, 0.03, 0.045, 0.065, 0.04] * 5):
+        hand.capture(flags(share, 0.05, tick + 1))
+        report = hand.report()
+        assert report.verdict.hit_rate == "undecided"
+        assert report.hit_rate.low < 0.05
+
+
+def test_a_shift_whose_jet_has_been_rough_and_slow_waits_longer():
+    def seconds_to_call(earlier_swing):
+        review = Review(GRID)
+        for number, swing in enumerate([earlier_swing] * 3 + [0.0] * 2):
+            hand = Hand(review, number, number * 1_000_000)
+            walk = lfilter([1], [1, -0.98], 0.2 * np.random.default_rng(number).normal(size=400))
+            hand.capture(flags(0.05 * np.exp(swing * walk).repeat(500), 20, number))
+        hand = Hand(review, 5, 5_000_000)
+        while hand.report().verdict.hit_rate != "better":
+            hand.capture(flags(0.085, 0.05, hand.book.captured))
+        return hand.book.captured / GRID.rate_hz
+
+    assert seconds_to_call(0.35) > 1.3 * seconds_to_call(0.0)

@@ -19,7 +19,7 @@ from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.entries import Grid
 from beamloop.model.results import Interval, Verdict
 from beamloop.refine.sample import Book, Sample, compile_kernels
-from beamloop.verdicts.evidence import STANDARDS, Evidence, judge, weigh
+from beamloop.verdicts.evidence import STANDARDS, Evidence, judge, upgrade, weigh
 from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.tally import TALLY
 
@@ -38,7 +38,7 @@ class Report:
 
 
 class _Checkpoint(msgspec.Struct, frozen=True):
-    version: Literal[1]  # Raise it when a tally, the evidence or a grid of wander changes.
+    version: Literal[1, 2]  # Raise it when a tally, the evidence or a grid of wander changes.
     steady: bool
     evidence: bytes
     verdict: Verdict
@@ -65,7 +65,7 @@ class Review:
         if number not in self.samples:
             self.samples[number] = sample = Sample(book)
             self._enter(number, book.epoch.kind == "steady")
-            known = self._restored.pop(number, _Checkpoint(1, False, b"", Verdict()))
+            known = self._restored.pop(number, _Checkpoint(2, False, b"", Verdict()))
             tallies = np.frombuffer(known.tallies, TALLY)[: len(book.slices)]
             sample.adopt(tallies)
         self.samples[number].book = book
@@ -138,7 +138,7 @@ class Review:
 
     def pending_among(self, number: int, frames: list[int]) -> list[int]:
         sample = self.samples.get(number)
-        return [frame for frame in frames if sample.is_pending(frame)] if sample else []
+        return sample.pending_among(frames) if sample else []
 
     def retire(self, number: int) -> None:
         """Keep only the evidence. A later `update` reads the whole epoch again."""
@@ -149,7 +149,7 @@ class Review:
 
     def checkpoint(self, number: int) -> bytes:
         saved = self._restored.get(number) or _Checkpoint(
-            1, self._is_steady(number), self._weighed(number).encode(), self.last_verdict(number)
+            2, self._is_steady(number), self._weighed(number).encode(), self.last_verdict(number)
         )
         if sample := self.samples.get(number):
             saved = replace(saved, tallies=sample.tallies.tobytes())
@@ -157,6 +157,8 @@ class Review:
 
     def restore(self, number: int, checkpoint: bytes) -> None:
         saved = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
+        if saved.version == 1:  # Its tallies are counted again from the entries.
+            saved = _Checkpoint(2, saved.steady, upgrade(saved.evidence), saved.verdict)
         self._enter(number, saved.steady)
         self._evidence[number] = Evidence.decode(saved.evidence)
         self._verdicts[number] = saved.verdict

@@ -94,6 +94,11 @@ class Sample:
         place = tickets[row] - self._front if row < len(tickets) else -1
         return bool(place >= 0 and not self._sent[place]["status"])
 
+    def pending_among(self, frames: list[int]) -> list[int]:
+        first_frame, numbers = self.book.first_frame_of(0), np.array(frames, np.int64)
+        indices = (numbers - first_frame) // (self.book.first_frame_of(1) - first_frame)
+        return [frame for frame in numbers[self._pending[indices] > 0].tolist() if self.is_pending(frame)]
+
     def adopt(self, tallies: Table) -> None:
         """Start from a predecessor's work, so that slices that have not changed since need not be read."""
         slices = self.book.slices

@@ -22,6 +22,12 @@ HOLDING_ODDS = 3.0
 # For an epoch's own intervals. Nobody waits for those, so they are wide enough for all four to hold together.
 INTERVAL_ODDS = 100.0
 
+# Where the truth may lie if it is not the value tested: a weight, and a distance either way and a spread in units of
+# `Standard.effect`. Changes between the small and the twofold look most like a rough jet, and can wait. The broadest
+# part is for counts so small that errors dwarf the rest.
+_ELSEWHERE = ((0.05, 0.0, 0.2), (0.04, 0.0, 1.0), (0.7, 1.0, 0.07), (0.17, 1.9, 0.45), (0.04, 0.0, 4.0))
+_NEGLIGIBLE = 1e-6  # The weight of a rung.
+
 
 class Side(NamedTuple):
     """How far the truth may lie from the value in one direction."""
@@ -56,8 +62,10 @@ class Estimate:
             self.none_seen or other.none_seen,
         )
 
-    def inverse(self) -> "Estimate":
-        return Estimate(-self.log_value, self.above, self.below, self.errors)
+    def over(self, reference: "Estimate") -> "Estimate":
+        """What the move before `reference` may have done to the jet is no longer in question."""
+        errors = reference.errors._replace(feared=reference.errors.at_move)
+        return self.times(Estimate(-reference.log_value, reference.above, reference.below, errors))
 
     def with_scattered_share(self, share: float) -> "Estimate":
         below, above = self.below.with_scattered_share(share), self.above.with_scattered_share(share)
@@ -73,7 +81,7 @@ class Standard:
     higher_is_better: bool = True
 
     def interval(self, estimate: Estimate) -> Interval:
-        return self._limits(estimate, estimate.errors.of_level, INTERVAL_ODDS)
+        return self._limits(estimate, estimate.errors.of_level, estimate.errors.of_level, INTERVAL_ODDS)
 
     def call(self, ratio: Estimate, margin: float, standing: Call) -> tuple[Call, Interval]:
         """The call on a ratio of two epochs, given the last one, and limits that agree with it."""
@@ -83,50 +91,70 @@ class Standard:
             "better": up if self.higher_is_better else down,
             "worse": down if self.higher_is_better else up,
         }
-        limits = self._limits(ratio, ratio.errors.at_move, self.odds)
+        mixtures = ratio.errors.feared, ratio.errors.at_move
+        limits = self._limits(ratio, *mixtures, self.odds)
         for call, (low, high) in claims.items():
             if low <= limits.low and limits.high <= high:
                 return call, limits
         if standing in claims:
-            (low, high), loose = claims[standing], self._limits(ratio, ratio.errors.at_move, HOLDING_ODDS)
+            (low, high), loose = claims[standing], self._limits(ratio, *mixtures, HOLDING_ODDS)
             if low <= loose.low and loose.high <= high:
                 # Limits hold at all times at once, so what they have ruled out before may stay ruled out.
                 return standing, Interval(limits.value, max(limits.low, low), min(limits.high, high))
         return "undecided", limits
 
-    def _limits(self, estimate: Estimate, mixture: Floats, odds: float) -> Interval:
-        low, high = (
-            side.unknown + side.scattered + _radius(mixture, LADDER, side.variance, self.effect, odds)
-            for side in (estimate.below, estimate.above)
-        )
+    def _limits(self, estimate: Estimate, feared: Floats, expected: Floats, odds: float) -> Interval:
+        def reach(side: Side) -> float:
+            bound = side.unknown + side.scattered
+            # Of a real change, only what lies beyond the bound is left to find.
+            effect = max(self.effect - bound, self.effect / 2)
+            return bound + _radius(feared, expected, LADDER, side.variance, effect, odds)
+
+        low, high = reach(estimate.below), reach(estimate.above)
         centre = estimate.log_value
         return Interval(math.exp(centre), math.exp(centre - low), math.exp(centre + high))
 
 
 @kernel()
-def _radius(weights: Floats, ladder: Floats, counting: float, effect: float, odds: float) -> float:
+def _radius(
+    feared: Floats, expected: Floats, ladder: Floats, counting: float, effect: float, odds: float
+) -> float:
     """The least error at which the likelihood ratio reaches `odds`, rounded up by at most 0.4%."""
-    inside, outside = 1e-4, 30.0
-    for _ in range(12):
+    # The ratio may dip again beyond `effect`, so the search climbs from an error of a usual size.
+    median = np.searchsorted(np.cumsum(expected), 0.5)
+    outside = 1.5 * np.sqrt(ladder[median] + counting)
+    while outside < 30 and not _is_ruled_out(outside, feared, expected, ladder, counting, effect, odds):
+        outside *= 1.25
+    inside = outside / 1.25
+    for _ in range(6):
         error = np.sqrt(inside * outside)
-        here = elsewhere = 0.0
-        for rung in range(len(weights)):
-            if weights[rung] > 1e-6:
-                variance = ladder[rung] + counting
-                here += weights[rung] * _density(error, variance)
-                # "Elsewhere" is most likely one `effect` away. The broadest part is for counts so small that errors
-                # dwarf that.
-                narrow = variance + 0.04 * effect**2
-                elsewhere += weights[rung] * (
-                    0.3 * (_density(error - effect, narrow) + _density(error + effect, narrow))
-                    + 0.3 * _density(error, variance + effect**2)
-                    + 0.1 * _density(error, variance + 16 * effect**2)
-                )
-        if elsewhere >= odds * here:
+        if _is_ruled_out(error, feared, expected, ladder, counting, effect, odds):
             outside = error
         else:
             inside = error
-    return outside
+    return float(outside)
+
+
+@kernel()
+def _is_ruled_out(
+    error: float,
+    feared: Floats,
+    expected: Floats,
+    ladder: Floats,
+    counting: float,
+    effect: float,
+    odds: float,
+) -> bool:
+    here = elsewhere = 0.0
+    for rung in range(len(feared)):
+        if feared[rung] > _NEGLIGIBLE:
+            variance = ladder[rung] + counting
+            here += feared[rung] * _density(error, variance)
+            for weight, distance, spread in _ELSEWHERE:
+                wider = variance + (spread * effect) ** 2
+                both = _density(error - distance * effect, wider) + _density(error + distance * effect, wider)
+                elsewhere += expected[rung] * weight * both / 2
+    return elsewhere >= odds * here
 
 
 @kernel()

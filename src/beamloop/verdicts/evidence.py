@@ -16,30 +16,36 @@ from beamloop.model.records import Table
 from beamloop.model.results import Call, Interval, Verdict
 from beamloop.verdicts.estimate import Estimate, Standard
 from beamloop.verdicts.headline import headline
+from beamloop.verdicts.loss import Delivery, suspect_share
+from beamloop.verdicts.moves import Memory
 from beamloop.verdicts.outcomes import Outcomes
-from beamloop.verdicts.rates import BLOCK_LOSS_FACTOR, study_jet
+from beamloop.verdicts.rates import study_jet
 from beamloop.verdicts.wander import CRYSTALS, JET, Floats
 
-# The four metrics share one allowance of 5% false verdicts. Most of it goes to the two that people wait for.
+# The four metrics share one allowance of 5% false verdicts. Most of it goes to the hit rate, which comes first.
 STANDARDS = {
-    "hit_rate": Standard(odds=25.0, effect=0.7),
+    "hit_rate": Standard(odds=15.0, effect=0.7),
     "index_rate": Standard(odds=100.0, effect=0.7),
-    "yield": Standard(odds=25.0, effect=0.7),
+    "yield": Standard(odds=30.0, effect=0.7),
     "resolution": Standard(odds=100.0, effect=0.15, higher_is_better=False),
 }
+# Once one of its two factors has been called, the change has an effect, and yield gets an allowance to itself.
+YIELD_AFTER_A_FACTOR = Standard(odds=6.0, effect=0.7)
 
-BLIND_LOSS = 2.0  # Times the hit rate. See `_suspect_shares`.
-
-_MODELS = {"hit_rate": JET, "index_rate": CRYSTALS, "resolution": CRYSTALS}
-_FIRST_BELIEFS = {metric: model.first_belief for metric, model in _MODELS.items()}
+_FIRST_BELIEFS = {
+    "hit_rate": JET.first_belief,
+    "index_rate": CRYSTALS.first_belief,
+    "resolution": CRYSTALS.first_belief,
+}
 
 
 @dataclass(frozen=True, slots=True)
 class Evidence:
     estimates: dict[str, Estimate] = field(default_factory=dict)  # Only the metrics that have data.
     beliefs: dict[str, Floats] = field(default_factory=lambda: _FIRST_BELIEFS)
+    deceptive: float = 0.0  # See `moves.Memory`.
     repeat: float = 0.5  # See `rates.Jet`.
-    scattered: float = 0.0  # Share of frames that went missing one by one.
+    delivery: Delivery = field(default_factory=Delivery)
 
     def interval(self, metric: str) -> Interval | None:
         if metric not in self.estimates:
@@ -62,16 +68,26 @@ class Evidence:
         return msgspec.msgpack.decode(data, type=Evidence, dec_hook=floats)
 
 
+def upgrade(data: bytes) -> bytes:
+    """Encoded evidence of release 0.1.0, which knew no lanes and no feared mixture."""
+    old = msgspec.msgpack.decode(data)
+    for estimate in old["estimates"].values():
+        estimate["errors"].append(estimate["errors"][1])
+    hit_rate = math.exp(old["estimates"]["hit_rate"]["log_value"]) if old["estimates"] else 0.0
+    old["delivery"] = Delivery(hit_rate, old.pop("scattered"))
+    return msgspec.msgpack.encode(old, enc_hook=np.ndarray.tobytes)
+
+
 def weigh(tallies: Table, sent: Table, earlier: Evidence, slice_s: float) -> Evidence:
     """`earlier` is the evidence of the steady epoch before, or an empty one."""
-    priors = {metric: model.after_move(earlier.beliefs[metric]) for metric, model in _MODELS.items()}
-    jet = study_jet(tallies, priors["hit_rate"], earlier.repeat, slice_s)
+    memory = Memory(earlier.beliefs["hit_rate"], earlier.deceptive)
+    jet = study_jet(tallies, memory, earlier.repeat, slice_s)
     if jet is None:
-        return Evidence(beliefs=earlier.beliefs, repeat=earlier.repeat)
+        return Evidence(beliefs=earlier.beliefs, deceptive=earlier.deceptive, repeat=earlier.repeat)
     outcomes = Outcomes(tallies, sent, jet, slice_s)
     index_rate, resolution = (
-        outcomes.index_rate(priors["index_rate"]),
-        outcomes.resolution(priors["resolution"]),
+        outcomes.index_rate(CRYSTALS.after_move(earlier.beliefs["index_rate"])),
+        outcomes.resolution(CRYSTALS.after_move(earlier.beliefs["resolution"])),
     )
     estimates = {"hit_rate": jet.hit_rate}
     if index_rate.estimate:
@@ -80,29 +96,12 @@ def weigh(tallies: Table, sent: Table, earlier: Evidence, slice_s: float) -> Evi
         estimates["yield"] = jet.hit_rate  # No yield can exceed the hit rate.
     if resolution.estimate:
         estimates["resolution"] = resolution.estimate
-    beliefs = {"hit_rate": jet.belief, "index_rate": index_rate.belief, "resolution": resolution.belief}
-    return Evidence(estimates, beliefs, jet.repeat, jet.scattered)
-
-
-def _suspect_shares(evidence: Evidence, reference: Evidence) -> tuple[float, float]:
-    """How much of each epoch's scattered loss could fake a change, by having picked hits.
-
-    Loss that both suffer alike cannot. Nor can a loss far beyond all the hits that either has: that is mostly
-    blanks, so it is a lane's, and counts like a loss in blocks.
-    """
-    pair = evidence, reference
-    if not all(each.estimates for each in pair):
-        return 0.0, 0.0
-    common = min(each.scattered for each in pair)
-    rates = [math.exp(each.estimates["hit_rate"].log_value) for each in pair]
-    shares = []
-    for each, rate in zip(pair, rates, strict=True):
-        excess = each.scattered - common
-        suspect = (
-            excess * (BLOCK_LOSS_FACTOR - 1) * rate if each.scattered > BLIND_LOSS * max(rates) else excess
-        )
-        shares.append(suspect / each.scattered if excess else 0.0)
-    return shares[0], shares[1]
+    beliefs = {
+        "hit_rate": jet.memory.belief,
+        "index_rate": index_rate.belief,
+        "resolution": resolution.belief,
+    }
+    return Evidence(estimates, beliefs, jet.memory.deceptive, jet.repeat, jet.delivery)
 
 
 def judge(evidence: Evidence, reference: Evidence, standing: Verdict, config: VerdictConfig) -> Verdict:
@@ -110,15 +109,18 @@ def judge(evidence: Evidence, reference: Evidence, standing: Verdict, config: Ve
 
     `standing` is the last verdict on the same pair. Its calls are kept while the evidence still leans their way.
     """
-    excess, reference_excess = _suspect_shares(evidence, reference)
+    excess = suspect_share(evidence.delivery, reference.delivery)
+    reference_excess = suspect_share(reference.delivery, evidence.delivery)
     calls: dict[str, Call] = dict.fromkeys(STANDARDS, "undecided")
     change = {}
     for metric, standard in STANDARDS.items():
         if metric in evidence.estimates and metric in reference.estimates:
+            if metric == "yield" and {calls["hit_rate"], calls["index_rate"]} & {"better", "worse"}:
+                standard = YIELD_AFTER_A_FACTOR
             margin = config.resolution_margin if metric == "resolution" else config.rate_margin
             new = evidence.estimates[metric].with_scattered_share(excess)
             old = reference.estimates[metric].with_scattered_share(reference_excess)
-            calls[metric], change[metric] = standard.call(new.times(old.inverse()), margin, standing[metric])
+            calls[metric], change[metric] = standard.call(new.over(old), margin, standing[metric])
     return Verdict(
         standing.against,
         calls["hit_rate"],

@@ -8,11 +8,10 @@ from scipy.special import betaincinv, ndtr
 
 from beamloop.model.records import Table
 from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
+from beamloop.verdicts.loss import BLOCK_LOSS_FACTOR, Delivery
+from beamloop.verdicts.moves import MOVES, Memory
 from beamloop.verdicts.wander import JET, Floats
 
-# Hits and blanks of a batch are saved or refused together, so frames that go missing in blocks are taken to have a hit
-# rate within this factor of their neighbours'.
-BLOCK_LOSS_FACTOR = 1.25
 # A slice with this much more scattered loss than is usual for its epoch is still arriving, and waits.
 UNUSUAL_SCATTER = 0.05
 EARLIER_HITS = 4  # What the epoch before says about repeated crystals counts as much as this many hits.
@@ -24,11 +23,11 @@ class Jet(NamedTuple):
     """What the edge alone says about an epoch."""
 
     hit_rate: Estimate
-    belief: Floats
+    memory: Memory
     repeat: float  # The chance that a frame shows the same crystal, or the same gap, as the one before.
     dispersion: float  # Variance of a count of hits, over what independent frames would give.
-    scattered: float  # Share of frames that went missing one by one.
-    hidden_hits: float  # Share of hits that this loss could hide.
+    delivery: Delivery
+    hidden_hits: float  # Share of hits that the frames missing one by one could hide.
 
 
 def counting_limits(share: float, trials: float) -> tuple[float, float]:
@@ -58,7 +57,7 @@ def share_series(successes: Floats, trials: Floats, dispersion: float) -> tuple[
     return successes / (share * np.maximum(trials, 1)) - 1, noise
 
 
-def study_jet(tallies: Table, prior: Floats, earlier_repeat: float, slice_s: float) -> Jet | None:
+def study_jet(tallies: Table, earlier: Memory, earlier_repeat: float, slice_s: float) -> Jet | None:
     """None until there is a usable frame."""
     frames, hits = tallies["frames"].astype(np.float64), tallies["hits"].astype(np.float64)
     if not frames.any():
@@ -70,7 +69,7 @@ def study_jet(tallies: Table, prior: Floats, earlier_repeat: float, slice_s: flo
     rate = float(hits.sum()) / total
     repeat = _repeat_chance(tallies, rate, earlier_repeat)
     dispersion = (1 + repeat) / (1 - repeat)
-    belief = JET.learn(prior, *share_series(hits, frames, dispersion), slice_s)
+    likelihood = JET.likelihood(*share_series(hits, frames, dispersion), slice_s)
     blocked, scattered = (float(frames @ tallies[name]) / total for name in ("blocked", "scattered"))
     trials = total / dispersion
     centre = log_share(rate, trials)
@@ -85,10 +84,13 @@ def study_jet(tallies: Table, prior: Floats, earlier_repeat: float, slice_s: flo
         variance_out_to(math.log(high) - centre),
         math.log1p(scattered * math.expm1(-centre)),
     )
-    error = JET.errors(belief, effective_count(frames), slice_s)
+    error, memory = MOVES.learn(earlier, likelihood, rate * trials, effective_count(frames), slice_s)
     hidden_hits = scattered / (scattered + (1 - scattered) * math.exp(centre))
+    captured = total / (1 - blocked - scattered)
+    lanes = tallies["lanes"].sum(axis=0, where=frames[:, None] > 0) / captured
+    delivery = Delivery(math.exp(centre), scattered, blocked, captured, lanes)
     return Jet(
-        Estimate(centre, below, above, error, rate == 0), belief, repeat, dispersion, scattered, hidden_hits
+        Estimate(centre, below, above, error, rate == 0), memory, repeat, dispersion, delivery, hidden_hits
     )
 
 

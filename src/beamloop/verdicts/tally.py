@@ -12,6 +12,7 @@ from beamloop.science.jit import kernel
 
 KEPT_RESOLUTIONS = 32
 SHORT_GAP_FRAMES = 3
+LANES = 32  # Lanes whose numbers differ by this are counted together.
 LONGEST_PERIOD = 128  # Of a pattern of loss, in frames. Dealing frames to lanes in turn gives one.
 
 TALLY = np.dtype(
@@ -28,6 +29,11 @@ TALLY = np.dtype(
         ("measured", "<i4"),  # Indexed, with a resolution.
         ("log_resolution", "<f4"),  # Mean over those.
         ("resolutions", "<u2", (KEPT_RESOLUTIONS,)),  # Codes of an evenly spaced choice of those, then zeros.
+        (
+            "lanes",
+            "<u2",
+            (LANES,),
+        ),  # Frames by lane, of those dealt in runs short enough to go missing one by one.
     ],
     align=True,
 )
@@ -81,13 +87,29 @@ def count_slice(tallies: Table, index: int, entries: Table, sampled: npt.NDArray
     for place in range(KEPT_RESOLUTIONS):
         tally["resolutions"][place] = codes[place * measured // kept] if place < kept else 0
     tally["blocked"], tally["scattered"] = _missing_shares(entries)
+    _count_lanes(tally["lanes"], entries)
+
+
+@kernel()
+def _count_lanes(counts: npt.NDArray[np.uint16], entries: Table) -> None:
+    counts[:] = 0
+    run = lane = 0
+    for row in range(len(entries) + 1):
+        usable = row < len(entries) and entries[row]["marks"] & _USABLE != 0
+        if not usable or entries[row]["lane"] != lane:
+            if run <= SHORT_GAP_FRAMES:
+                counts[lane % LANES] += run
+            run = 0
+        if usable:
+            run, lane = run + 1, int(entries[row]["lane"])
 
 
 @kernel()
 def _missing_shares(entries: Table) -> tuple[float, float]:
     """Crystals arrive at random, so loss that picks hits leaves single frames missing, in no pattern."""
     absent = np.zeros(len(entries), np.bool_)
-    missing = scattered = gaps = singles = gap = 0
+    short = np.zeros(SHORT_GAP_FRAMES + 1, np.int64)  # Gaps, by their length.
+    missing = gap = 0
     for row in range(len(entries)):
         absent[row] = entries[row]["marks"] & _INCLUDED == 0
         if absent[row]:
@@ -95,12 +117,17 @@ def _missing_shares(entries: Table) -> tuple[float, float]:
             gap += 1
         elif gap:
             if gap <= SHORT_GAP_FRAMES and gap < row:
-                scattered += gap
-                gaps += 1
-                singles += gap == 1
+                short[gap] += 1
             gap = 0
-    if gaps >= 6 and (singles == 0 or _is_periodic(absent, missing)):
-        scattered = 0
+    scattered = 0.0
+    if missing and (short.sum() < 6 or (short[1] and not _is_periodic(absent, missing))):
+        # Where many single frames go missing, some longer gaps are only several of them in a row.
+        goes_on = min(short[2:].sum() / max(short[1:-1].sum(), 1) + 0.1, 0.8)
+        frames = share = 0.0
+        for length in range(1, len(short)):
+            frames += length * short[length]
+            share += length * goes_on ** (length - 1) * (1 - goes_on) ** 2
+        scattered = min(frames / share, missing)
     size = max(len(entries), 1)
     return (missing - scattered) / size, scattered / size
 

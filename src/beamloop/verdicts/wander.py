@@ -34,16 +34,22 @@ _SUM_RUNGS = _rungs(np.add.outer(LADDER, LADDER))
 
 
 class Errors(NamedTuple):
-    """Two mixtures for one mean."""
+    """Three mixtures for one mean."""
 
     of_level: Floats  # From the epoch's own mean level.
     at_move: Floats  # From the level at the epoch's start or end, where it meets its neighbour.
+    # The same, with more weight on the jets that could fake a change. A call must rule out all of it, so it may add up
+    # to more than 1.
+    feared: Floats
 
     def plus(self, other: "Errors") -> "Errors":
         """For the sum, or the difference, of two independent means."""
-        return Errors(
-            _add(self.of_level, other.of_level, _SUM_RUNGS), _add(self.at_move, other.at_move, _SUM_RUNGS)
-        )
+        return Errors(*(_add(own, theirs, _SUM_RUNGS) for own, theirs in zip(self, other, strict=True)))
+
+
+def posterior(prior: Floats, likelihood: Floats) -> Floats:
+    belief = prior * likelihood
+    return np.asarray(belief / belief.sum())
 
 
 @dataclass(eq=False)
@@ -54,45 +60,40 @@ class WanderModel:
     times_s: dict[float, float]
     drifts: dict[float, float]  # Relative to the level, for each square root of a second.
     fresh_start: float  # The chance that a move changes the wander so that the past says nothing about it.
-    roughening: float = 0.0  # The chance that it makes the wander about three times as large, and fast.
 
     def __post_init__(self) -> None:
         axes = self.sizes, self.times_s, self.drifts
-        size, self._time_s, drift = (each.ravel() for each in np.meshgrid(*map(list, axes), indexing="ij"))
-        self._variance, self._drift = size**2, drift**2
+        self.size, self.time_s, self.drift = (
+            each.ravel() for each in np.meshgrid(*map(list, axes), indexing="ij")
+        )
         weights = np.einsum("i,j,k", *(list(axis.values()) for axis in axes)).ravel()
         self.first_belief: Floats = weights / weights.sum()
-        # From each point (a row) to each point (a column).
-        rougher = np.exp(-0.5 * (np.log(size / (3 * np.maximum(size, 0.05))[:, None]) / 0.4) ** 2)
-        rougher *= (
-            np.exp(-0.5 * np.log(self._time_s / 0.35) ** 2) * (self._time_s <= 1) * (drift == drift[:, None])
-        )
-        self._move = (
-            (1 - self.fresh_start - self.roughening) * np.eye(len(size))
-            + self.fresh_start * self.first_belief
-            + self.roughening * rougher / rougher.sum(axis=1, keepdims=True)
-        )
         self._rungs_for = lru_cache(maxsize=256)(self._work_out_rungs)
 
     def after_move(self, belief: Floats) -> Floats:
-        return np.asarray(belief @ self._move)
+        return (1 - self.fresh_start) * belief + self.fresh_start * self.first_belief
+
+    def likelihood(self, values: Floats, noise: Floats, slice_s: float) -> Floats:
+        """Of each grid point, given one value a slice, each with its counting variance (infinite: not seen)."""
+        decay, steps = np.exp(-slice_s / self.time_s), self.drift**2 * slice_s
+        fit = _log_likelihoods(values[-FIT_SLICES:], noise[-FIT_SLICES:], self.size**2, decay, steps)
+        return np.asarray(np.exp(fit - fit.max()))
 
     def learn(self, prior: Floats, values: Floats, noise: Floats, slice_s: float) -> Floats:
-        """The belief after seeing one value a slice, each with its counting variance (infinite: not seen)."""
-        decay, steps = np.exp(-slice_s / self._time_s), self._drift * slice_s
-        fit = _log_likelihoods(values[-FIT_SLICES:], noise[-FIT_SLICES:], self._variance, decay, steps)
-        belief = prior * np.exp(fit - fit.max())
-        return np.asarray(belief / belief.sum())
+        return posterior(prior, self.likelihood(values, noise, slice_s))
 
     def errors(self, belief: Floats, n_slices: float, slice_s: float, scale: float = 1.0) -> Errors:
         """For a mean over `n_slices`. Gaps between them only lower the variance that wander leaves."""
         both = self._rungs_for(max(round(n_slices), 1), slice_s, scale)
-        return Errors(*(np.asarray(np.bincount(rungs, belief, len(LADDER)), np.float64) for rungs in both))
+        of_level, at_move = (
+            np.asarray(np.bincount(rungs, belief, len(LADDER)), np.float64) for rungs in both
+        )
+        return Errors(of_level, at_move, at_move)
 
     def _work_out_rungs(self, n: int, slice_s: float, scale: float) -> tuple[Rungs, Rungs]:
-        decay = np.exp(-slice_s / self._time_s)
+        decay = np.exp(-slice_s / self.time_s)
         share = (1 + decay) / (n * (1 - decay)) - 2 * decay * (1 - decay**n) / (n * (1 - decay)) ** 2
-        wandered, drifted = self._variance * share, self._drift * min(n * slice_s, MAX_DRIFT_S) / 3
+        wandered, drifted = self.size**2 * share, self.drift**2 * min(n * slice_s, MAX_DRIFT_S) / 3
         return _rungs(wandered * scale**2), _rungs((wandered + drifted) * scale**2)
 
 
@@ -101,7 +102,6 @@ JET = WanderModel(
     times_s=dict.fromkeys([0.02, 0.06, 0.2, 0.5, 1.0, 2.0, 4.0], 1),
     drifts={0.0: 6, 0.008: 2, 0.02: 1, 0.05: 1},
     fresh_start=0.005,
-    roughening=0.35,
 )
 # The quality of the crystals mostly holds still.
 CRYSTALS = WanderModel(

@@ -1,0 +1,66 @@
+"""How much of the frames that went missing one by one could fake a change, by having been picked for their content.
+
+Three kinds of loss cannot:
+
+- what both epochs suffer alike;
+- what a failing lane loses. Frames are dealt to lanes before anyone has seen them, so every lane carries the same hit
+  rate, and a lane that has lost far more than all its hits cannot hide more than its share of them;
+- beyond that, a loss far above all the hits that either epoch has, since that is mostly blanks.
+
+The last two count like a loss in blocks.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from beamloop.verdicts.tally import LANES
+from beamloop.verdicts.wander import Floats
+
+# Hits and blanks of a batch are saved or refused together, so frames that go missing in blocks are taken to have a hit
+# rate within this factor of their neighbours'.
+BLOCK_LOSS_FACTOR = 1.25
+BLIND_LOSS = 2.0  # Times the hit rate.
+# A lane is failing if it delivers less than this share of its blanks alone, and that by this many deviations.
+FAILING_SHARE, FAILING_DEVIATIONS = 0.75, 6.0
+UNSURE_DEVIATIONS = (
+    1.5  # Nobody knows exactly how many frames it was dealt, so this much of its loss stays suspect.
+)
+
+
+class Delivery(NamedTuple):
+    """What arrived of one epoch."""
+
+    hit_rate: float = 0.0
+    scattered: float = 0.0  # Share of frames that went missing one by one.
+    blocked: float = 0.0  # Share that went missing in blocks or in a pattern.
+    frames: float = 0.0  # Captured, with beam and jet.
+    lanes: Floats = np.zeros(LANES)  # The share of those that each lane delivered one by one.
+
+
+def suspect_share(own: Delivery, other: Delivery) -> float:
+    """Of the scattered loss of `own`, in a comparison with `other`."""
+    excess = own.scattered - other.scattered
+    if excess <= 0:
+        return 0.0
+    most_hits = max(own.hit_rate, other.hit_rate)
+    chance = 1 / max(own.frames, 1) + 1 / max(
+        other.frames, 1
+    )  # Variance of a change in a share, over the share.
+    blanks = other.lanes * (1 - most_hits)
+    failing = own.lanes < np.minimum(
+        FAILING_SHARE * blanks, blanks - FAILING_DEVIATIONS * np.sqrt(chance * other.lanes)
+    )
+    usual, left = float(other.lanes[failing].sum()), float(own.lanes[failing].sum())
+    lost = (
+        (usual - left - UNSURE_DEVIATIONS * math.sqrt(chance * usual))
+        * own.scattered
+        / (own.scattered + own.blocked)
+    )
+    blind = min(max(lost, 0), excess)
+    if own.scattered - blind > BLIND_LOSS * most_hits:
+        blind = excess
+    # What a failing lane still delivers may be its blanks, which would lower the rate seen.
+    suspect = excess - blind + own.hit_rate * (blind * (BLOCK_LOSS_FACTOR - 1) + left / max(1 - usual, 1e-9))
+    return min(suspect, excess) / own.scattered
