@@ -1,112 +1,189 @@
-"""Time to verdict on real processes, sockets and disks: a drill of twofold changes, with one in four of no effect.
+"""Time to verdict on real processes, sockets and disks: drills of twofold changes, with one in six of no effect.
 
-python -m benchmarks.verdict_drill [--expensive] [--changes N] [--folder DIR] [--seed N]
+    python -m benchmarks.verdict_drill [--expensive] [--changes N] [--drills N] [--pool FILE] [--folder DIR] [--seed N]
 
-It needs about 14 cores, and 1 GB in the folder for each change.
+Each drill adds a line to the --pool file, and the figures are of all its lines. So files from several machines can be
+joined with `cat`, and read with `--drills 0`. A drill needs 8 cores, and 0.5 GB in the folder for each change.
 """
 
 import argparse
 import math
-import re
 import secrets
 import sys
 import tempfile
-from itertools import pairwise
 from pathlib import Path
 from random import Random
 
+import msgspec
 import numpy as np
 import tomli_w
 import uvloop
 
+from beamloop.sim.checks.expectations import Timing
+from beamloop.sim.checks.record import Record
 from beamloop.sim.drill.judge import judge_drill
 from beamloop.sim.drill.runner import run_drill
 from beamloop.sim.record import Seen, read_lines
 from beamloop.sim.scenario import Scenario, parse_scenario
 
 FIRST_S, EVERY_S = 15.0, 7.0
-HIT_PROBS = (0.02, 0.04, 0.08, 0.16, 0.3, 0.6)
+LADDERS = ((0.02, 0.04, 0.08, 0.16, 0.32), (0.0375, 0.075, 0.15, 0.3, 0.6))  # Of hit rates.
 COSTS = {"cost_ok_s": [0.4, 0.5], "cost_fail_s": [1.2, 0.5]}
 
 
-def scenario_of(changes: int, expensive: bool, seed: int) -> Scenario:
-    random, level, settings = Random(seed), 1, [{"id": "S0", "at_s": 0.0}]
-    for number in range(1, changes + 1):
-        step = (
-            0 if number % 4 == 0 else random.choice([s for s in (-1, 1) if 0 <= level + s < len(HIT_PROBS)])
-        )
-        level += step
-        expect = {name: {"verdict": "none"} for name in ("hit", "index", "yield")}
-        if step:
-            call = "better" if step > 0 else "worse"
-            expect["hit"] = {"verdict": call, "by_s": 1.5}
-            expect["yield"] = {"verdict": call, "by_s": 4.0 if expensive else 2.0}
-        move = {"by": "operator", "knob": "jet_um", "value": float(number % 100), "move_s": 0.3}
-        settings.append(
-            {"id": f"S{number}", "at_s": FIRST_S + EVERY_S * (number - 1), **move}
-            | {"truth": {"hit_prob": HIT_PROBS[level]}, "expect": expect}
-        )
-    sample = {"hit_prob": HIT_PROBS[1], "wander_sigma": 0.1, "wander_tau_s": 0.5, "index_ok": [0.7, 0.5]}
+class Drill(msgspec.Struct):
+    seed: int
+    expensive: bool
+    timings: list[Timing]
+    without_effect: int
+    false: int
+    remarks: list[str]  # Checks that failed, and what each late verdict waited for.
+    promises_kept: bool
+
+
+def drill_options(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument(
+        "--expensive", action="store_true", help="1,024 slots that each take about 0.7 s a hit"
+    )
+    parser.add_argument("--folder", type=Path, help="where the temporary files go")
+    parser.add_argument("--seed", type=int, default=secrets.randbits(31))
+    return parser
+
+
+def move_to(number: int, at_s: float, hit_prob: float) -> dict:
+    move = {"by": "operator", "knob": "jet_um", "value": float(number % 100), "move_s": 0.3}
+    return {"id": f"S{number}", "at_s": at_s, "truth": {"hit_prob": hit_prob}} | move
+
+
+def scenario_of(options: argparse.Namespace, hit_prob: float, moves: list[dict], **more) -> Scenario:
+    sample = {"hit_prob": hit_prob, "wander_sigma": 0.1, "wander_tau_s": 0.5, "index_ok": [0.7, 0.5]}
     fields = {
-        "name": "twofold-changes",
-        "seed": seed,
-        "duration_s": FIRST_S + EVERY_S * changes,
-        "drain_s": 200,
+        "name": "changes",
+        "seed": options.seed,
+        "drain_s": 400,
         "detector": {
             "rate_hz": 10_000,
             "adu_per_photon": 30,
             "pedestal_adu": [1000, 40],
             "read_noise_adu": 4.0,
         },
-        "nodes": {"edge": 4, "remote": 8, "slots_per_remote": 128 if expensive else 1},
+        "nodes": {"edge": 4, "remote": 8, "slots_per_remote": 128 if options.expensive else 1},
         "traffic": {"lane_weights": [4, 3, 2, 1]},
         "link": {"mbit_s": 1638, "round_trip_ms": 40},
-        "sample": sample | (COSTS if expensive else {}),
-        "setting": settings,
-        "checks": {"max_wrong_verdicts": math.ceil(0.05 * changes), "min_on_time_share": 0.99},
+        "sample": sample | (COSTS if options.expensive else {}),
+        "setting": [{"id": "S0", "at_s": 0.0}, *moves],
     }
-    return parse_scenario(tomli_w.dumps(fields))
+    return parse_scenario(tomli_w.dumps(fields | more))
 
 
-def busy_share(scenario: Scenario, out: Path) -> float | None:
-    """The share of slot time that was used while hits were shed, from the outcomes that viewers saw come in."""
-    ok_s, fail_s = (median * math.exp(sigma**2 / 2) for median, sigma in COSTS.values())
-    latest, polls = {}, {}
-    for seen in read_lines(out, "history", Seen):
-        latest[seen.result.epoch] = seen.result.remote
-        work_s = sum(r.indexed * ok_s + (r.hits_refined - r.indexed) * fail_s for r in latest.values())
-        polls[int(seen.t)] = seen.t, work_s, sum(remote.hits_shed for remote in latest.values())
-    slots = scenario.nodes.remote * scenario.nodes.slots_per_remote
-    spans = [(b[1] - a[1], b[0] - a[0]) for a, b in pairwise(polls.values()) if min(a[2], b[2]) > 2 * slots]
-    return (
-        sum(work_s for work_s, _ in spans) / (slots * sum(span_s for _, span_s in spans)) if spans else None
+def twofold_changes(options: argparse.Namespace) -> Scenario:
+    random, moves = Random(options.seed), []
+    ladder = random.choice(LADDERS)
+    level = first = random.randrange(len(ladder))
+    for number in range(1, options.changes + 1):
+        step = random.choice([s for s in (-1, 1) if 0 <= level + s < len(ladder)]) if number % 6 else 0
+        level += step
+        expect = {name: {"verdict": "none"} for name in ("hit", "index", "yield")}
+        if step:
+            call = "better" if step > 0 else "worse"
+            expect["hit"] = {"verdict": call, "by_s": 1.5}
+            expect["yield"] = {"verdict": call, "by_s": 4.0 if options.expensive else 2.0}
+        moves.append(move_to(number, FIRST_S + EVERY_S * (number - 1), ladder[level]) | {"expect": expect})
+    # The shares of late and of false verdicts are judged over the pool.
+    checks = {"max_wrong_verdicts": 3 * options.changes, "min_on_time_share": 0.0}
+    return scenario_of(
+        options, ladder[first], moves, duration_s=FIRST_S + EVERY_S * options.changes, checks=checks
     )
+
+
+def run_one(options: argparse.Namespace) -> Drill:
+    scenario = twofold_changes(options)
+    with tempfile.TemporaryDirectory(dir=options.folder) as folder:
+        uvloop.run(run_drill(scenario, out := Path(folder)))
+        report, record = judge_drill(scenario, out), Record.read(out)
+        results = read_lines(out, "results", Seen)
+    remarks = [f"{check.name}: {check.detail}" for check in report.checks if check.status == "failed"]
+    false = 0
+    for place, setting in enumerate(scenario.setting[1:], 1):
+        own = [seen for seen in results if record.setting_of.get(seen.result.epoch) == place]
+        calls = {
+            seen.result.verdict[name]
+            for seen in own
+            for name in ("hit_rate", "index_rate", "yield", "resolution")
+        }
+        false += setting.expect.hit.verdict == "none" and bool(calls & {"better", "worse"})
+        settled_t = record.truth["t"][record.truth["setting"] == place].min()
+        for timing in report.verdicts:
+            if timing.setting == setting.id and seconds(timing) > timing.deadline_s:
+                held = [seen for seen in own if seen.t <= settled_t + timing.deadline_s]
+                remarks.append(
+                    f"{timing.setting} {timing.metric} took {seconds(timing):.2f} s. {state(held, timing)}"
+                )
+    return Drill(
+        options.seed, options.expensive, report.verdicts, options.changes // 6, false, remarks, report.passed
+    )
+
+
+def state(held: list[Seen], timing: Timing) -> str:
+    """Tells a verdict that waited for frames or outcomes from one that waited for the jet."""
+    if not held:
+        return "At its deadline the epoch had no result."
+    edge, remote, verdict = held[-1].result.edge, held[-1].result.remote, held[-1].result.verdict
+    return (
+        f"At its deadline {edge.coverage.included:,} of {edge.coverage.captured:,} frames were in, {edge.age_s:.2f} s "
+        f"old, with {edge.hits:,} hits and {remote.hits_refined:,} outcomes; {verdict.change.get(timing.metric)}"
+    )
+
+
+def seconds(timing: Timing) -> float:
+    return math.inf if timing.seconds is None else timing.seconds
+
+
+def summarise(drills: list[Drill]) -> bool:
+    """For drills with one indexer. Returns whether they met the targets."""
+    print(f"{len(drills)} drills with the {'expensive' if drills[0].expensive else 'built-in'} indexer")
+    for drill in drills:
+        for remark in drill.remarks:
+            print(f"  seed {drill.seed}: {remark}")
+    met = all(drill.promises_kept for drill in drills)
+    for metric in ("hit_rate", "yield"):
+        timings = [timing for drill in drills for timing in drill.timings if timing.metric == metric]
+        times_s, deadline_s = np.array([seconds(timing) for timing in timings]), timings[0].deadline_s
+        median, p99, worst = np.quantile(times_s, [0.5, 0.99, 1], method="higher")
+        print(
+            f"  {metric}: median {median:.2f}, p99 {p99:.2f}, worst {worst:.2f} s; "
+            f"{(times_s > deadline_s).sum()} of {len(times_s)} over {deadline_s:g} s"
+        )
+        met &= p99 <= deadline_s
+    false, without_effect = (
+        sum(drill.false for drill in drills),
+        sum(drill.without_effect for drill in drills),
+    )
+    print(f"  false verdicts on {false} of {without_effect} changes without effect")
+    return met and false <= math.ceil(0.05 * without_effect)
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="python -m benchmarks.verdict_drill")
-    parser.add_argument(
-        "--expensive", action="store_true", help="1,024 slots that each take about 0.7 s a hit"
-    )
-    parser.add_argument("--changes", type=int, default=32)
-    parser.add_argument("--folder", type=Path, help="where the temporary files go")
-    parser.add_argument("--seed", type=int, default=secrets.randbits(31))
+    parser = drill_options(__doc__)
+    parser.add_argument("--changes", type=int, default=18, help="in each drill")
+    parser.add_argument("--drills", type=int, default=1)
+    parser.add_argument("--pool", type=Path)
     options = parser.parse_args()
-    scenario = scenario_of(options.changes, options.expensive, options.seed)
-    with tempfile.TemporaryDirectory(dir=options.folder) as out:
-        uvloop.run(run_drill(scenario, Path(out)))
-        report = judge_drill(scenario, Path(out))
-        busy = busy_share(scenario, Path(out)) if options.expensive else None
-    print(f"seed {options.seed}")
-    print(*(line for line in report.lines() if not re.match(r" *passed  S\d", line)), sep="\n")
-    for metric in ("hit_rate", "yield"):
-        times_s = [each.seconds or math.inf for each in report.verdicts if each.metric == metric]
-        print(
-            f"{metric}: median {np.median(times_s):.2f} s, worst {max(times_s):.2f} s, all {sorted(times_s)}"
-        )
-    if busy is not None:
-        print(f"slots busy while hits were shed: {busy:.1%}")
-    return 0 if report.passed else 1
+    drills = []
+    for _ in range(options.drills):
+        drills.append(run_one(options))
+        options.seed += 1
+        if options.pool:
+            with options.pool.open("ab") as pool:
+                pool.write(msgspec.json.encode(drills[-1]) + b"\n")
+    if options.pool:
+        drills = msgspec.json.Decoder(Drill).decode_lines(options.pool.read_bytes())
+    kinds = sorted({drill.expensive for drill in drills})
+    met = [summarise([drill for drill in drills if drill.expensive == kind]) for kind in kinds]
+    return 0 if met and all(met) else 1
 
 
 if __name__ == "__main__":

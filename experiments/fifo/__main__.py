@@ -1,22 +1,15 @@
 import argparse
 import math
-import os
 from pathlib import Path
 
 import uvloop
 from msgspec.structs import replace
 
-from beamloop.sim import stage
 from beamloop.sim.checks.record import Record
 from beamloop.sim.drill.runner import run_drill
-from beamloop.sim.launch import Rig
 from beamloop.sim.record import Seen, read_lines
 from beamloop.sim.scenario import Scenario, read_scenario
-
-
-class UsualRig(Rig):
-    def command(self, node):
-        return [*super().command(node)[:-1], "experiments.fifo.design:substitutes"]
+from benchmarks.substitution import substitute_in_every_node
 
 
 def print_verdicts(scenario: Scenario, out: Path) -> None:
@@ -58,7 +51,7 @@ def main() -> None:
     if not options.ours:
         # The pixels travel with the hits, so they need not cross the link a second time.
         scenario = replace(scenario, nodes=replace(scenario.nodes, archive=0))
-        os.environ["PYTHONPATH"], stage.Rig = str(Path.cwd()), UsualRig
+        substitute_in_every_node("experiments.fifo.design:substitutes")
     uvloop.run(run_drill(scenario, options.out))
     print_verdicts(scenario, options.out)
 
