@@ -7,9 +7,11 @@ import asyncio
 import logging
 import socket
 import threading
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 import numpy as np
+import numpy.typing as npt
 
 from beamloop.errors import BeamloopError
 from beamloop.net import pumps, wire
@@ -19,6 +21,9 @@ from beamloop.net.inbox import Inbox
 log = logging.getLogger(__name__)
 
 MAX_WAITING_PACKETS = 256  # Beyond this, the socket is not read.
+
+# The buffers that no connection is using, latest last. Fresh memory is slow, and most connections are idle.
+_spare: list[npt.NDArray[np.uint8]] = []
 
 
 class DigestingConnection:
@@ -62,16 +67,26 @@ class DigestingConnection:
                 self._loop.call_soon_threadsafe(self._socket.close)
 
     def _read_packets(self) -> None:
-        header, reused = np.empty(wire.HEADER_BYTES, np.uint8), np.empty(0, np.uint8)
+        header = np.empty(wire.HEADER_BYTES, np.uint8)
         fields, descriptor = header[: wire.FIELD_BYTES], self._socket.fileno()
         while self._room.acquire() and not self._inbox.ended:
             if not pumps.receive(descriptor, fields[:0], header, 0)[0]:
                 return
-            size = wire.bytes_after(header)
-            if size > len(reused):
-                reused = np.empty(size, np.uint8)
-            whole, checksum = pumps.receive(descriptor, fields, reused[:size], wire.bytes_in_pieces(header))
-            if not whole:
-                return
-            packet = wire.decode(header.data, reused[:size].data, checksum)
-            self._loop.call_soon_threadsafe(self._inbox.put, self._digest(packet))
+            with _buffer(wire.bytes_after(header)) as rest:
+                whole, checksum = pumps.receive(descriptor, fields, rest, wire.bytes_in_pieces(header))
+                if not whole:
+                    return
+                digested = self._digest(wire.decode(header.data, rest.data, checksum))
+            self._loop.call_soon_threadsafe(self._inbox.put, digested)
+
+
+@contextmanager
+def _buffer(size_bytes: int) -> Iterator[npt.NDArray[np.uint8]]:
+    try:
+        buffer = _spare.pop()
+    except IndexError:
+        buffer = np.empty(0, np.uint8)
+    if len(buffer) < size_bytes:
+        buffer = np.empty(4 * size_bytes, np.uint8)  # Blocks vary in size, and unused pages cost nothing.
+    yield buffer[:size_bytes]
+    _spare.append(buffer)
