@@ -15,7 +15,7 @@ from beamloop.science.geometry import Geometry
 from beamloop.science.jit import step
 from beamloop.science.masks import ValueLimits
 from beamloop.science.rough import rough_constants
-from beamloop.science.simd import Lanes, bits, load_clipped, where
+from beamloop.science.simd import Lanes, bits, load_clipped, prefetch, where
 
 Array = npt.NDArray[Any]
 
@@ -145,6 +145,15 @@ def to_photons(raw: Lanes, conversion: Conversion, pixel: int) -> Lanes:
                 place = stage * conversion.scale.shape[1] + pixel
                 photons = where(in_stage, _in_stage(raw - first, conversion, place), photons)
     return photons
+
+
+@step(forceinline=True)
+def prefetch_constants(conversion: Conversion, pixel: int) -> None:
+    """Those of the first two stages."""
+    for stage in range(min(len(conversion.scale), 2)):
+        prefetch(conversion.scale, stage * conversion.scale.shape[1] + pixel)
+        if len(conversion.pedestal):
+            prefetch(conversion.pedestal, stage * conversion.scale.shape[1] + pixel)
 
 
 @step(forceinline=True)

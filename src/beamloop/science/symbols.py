@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from beamloop.science.jit import step
-from beamloop.science.photons import Array, Conversion, Raw, raw_lanes, to_photons
+from beamloop.science.photons import Array, Conversion, Raw, prefetch_constants, raw_lanes, to_photons
 from beamloop.science.rough import FRACTION_BITS, Rough
 from beamloop.science.simd import (
     WIDTH,
@@ -31,7 +31,7 @@ from beamloop.science.simd import (
 
 LISTED = 3  # With two bits, the symbol that stands for the next one in a list of bytes.
 
-_AHEAD = 4096  # Pixels.
+_AHEAD, _EXACT_AHEAD = 4096, 256  # Pixels.
 
 
 class Escapes(NamedTuple):
@@ -112,6 +112,7 @@ def pack(
 def _exact(
     frame: Raw, conversion: Conversion, offset: float, pixel: int, masked: int, escapes: Array, n_escapes: int
 ) -> tuple[Lanes, int]:
+    prefetch_constants(conversion, pixel + _EXACT_AHEAD)
     counts = rounded(to_photons(raw_lanes(frame, pixel), conversion, pixel) - offset)
     counts = where(places() < conversion.scale.shape[1] - pixel, counts, 0)
     outside = (counts < 0) | (counts >= masked)

@@ -137,11 +137,14 @@ def _smooth(background: Background) -> None:
         count, mean, variance = _pooled(running, b, widest)
         if count < SAMPLES_PER_BIN:
             count, mean, variance = _pooled(running, b, 8 * widest)
+        sharp = False
         for reach in range(1, -1, -1):
             near_count, near_mean, near_variance = _pooled(running, b, reach)
             noise = max(min(variance, near_variance), mean, LEAST_VARIANCE)
-            if near_count >= 16 and (near_mean - mean) ** 2 * near_count > 12 * noise:
-                count, mean, variance = near_count, near_mean, near_variance
+            differs = (near_mean - mean) ** 2 * near_count > 12 * noise
+            # On a ring, even three bins would flatten the crest.
+            if near_count >= 16 and (differs or (sharp and near_mean > mean)):
+                count, mean, variance, sharp = near_count, near_mean, near_variance, True
         photon_noise = max(mean, LEAST_VARIANCE)
         noisier = variance > photon_noise and (variance - photon_noise) ** 2 * count > 8 * photon_noise**2
         background.mean[b] = mean

@@ -1,6 +1,6 @@
 """Lists the places where a 3 x 3 sum stands out from the radial background. `measure` decides which are peaks.
 
-The sieve marks sums that may be over the threshold. Only those are worked out exactly.
+The sieve marks sums that may be over the threshold. Its rough sums will do here too, unless they have saturated.
 """
 
 from typing import NamedTuple
@@ -58,7 +58,7 @@ def find_candidates(
     sieve: Sieve,
 ) -> int:
     """How many candidates are now in `scan`. Where there are too many to hold, the threshold rises."""
-    units = units_a_photon(frame, rough)
+    units = np.float32(units_a_photon(frame, rough))
     while True:
         _set_thresholds(background, sigmas, scan.thresholds)
         count = 0
@@ -98,7 +98,7 @@ def _list_marked(
     plan: Plan,
     sieve: Sieve,
     n_marked: int,
-    units: float,
+    units: np.float32,
     scan: Scan,
     count: int,
 ) -> int:
@@ -113,16 +113,18 @@ def _list_marked(
             column = first + lane
             if not 0 < column < columns - 1:
                 continue
-            threshold = scan.thresholds[np.uint64(1 + bins[np.uint64(column)])]
-            limit = min(threshold * gains[np.uint64(column // CELL_COLUMNS)] * units, HIGHEST_LIMIT)
-            if sieve.sums[np.uint64(mark * WORDS + lane)] <= limit:
-                continue
-            pixel, place = row * columns + column, (row << ROW_SHIFT) + column
-            if pixel + 1 >= exact_from + WIDTH:
-                exact_from = pixel - 1
-                _add_up(frame, conversion, exact_from, columns, scan.exact)
-            height = scan.exact[np.uint64(pixel + 1 - exact_from)]
-            if height > threshold:
+            gain, height = (
+                gains[np.uint64(column // CELL_COLUMNS)],
+                np.float32(sieve.sums[np.uint64(mark * WORDS + lane)]),
+            )
+            if height > HIGHEST_LIMIT:
+                pixel = row * columns + column
+                if pixel + 1 >= exact_from + WIDTH:
+                    exact_from = pixel - 1
+                    _add_up(frame, conversion, exact_from, columns, scan.exact)
+                height = scan.exact[np.uint64(pixel + 1 - exact_from)] * gain * units
+            if height > scan.thresholds[np.uint64(1 + bins[np.uint64(column)])] * gain * units:
+                place = (row << ROW_SHIFT) + column
                 beside = place == last_place + 1
                 count -= beside & rising & (height > last_height)
                 rising = not beside or height > last_height

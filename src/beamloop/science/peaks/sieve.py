@@ -10,7 +10,7 @@ import numpy as np
 
 from beamloop.science.jit import step
 from beamloop.science.peaks.plan import CELL_COLUMNS, GAIN_ROWS, Plan
-from beamloop.science.photons import Array, Conversion, Raw, raw_lanes, to_photons
+from beamloop.science.photons import Array, Conversion, Raw, prefetch_constants, raw_lanes, to_photons
 from beamloop.science.rough import Rough
 from beamloop.science.simd import (
     WIDTH,
@@ -113,7 +113,7 @@ def _sift_words(frame: Raw, conversion: Conversion, rough: Rough, plan: Plan, ba
             units = where(known, (value - origin - code * step) >> shift, 0)
             beyond = known & above(value, ceiling)
             if bits(beyond):
-                _exact_units(frame, conversion, pixel, 1 / (1 << shift), sieve.mended)
+                _exact_units(frame, conversion, pixel, columns, 1 / (1 << shift), sieve.mended)
                 units = where(beyond, load_words(sieve.mended, 0), units)
             pairs, count = _add(units, before, pairs, row, column, plan, sieve, count)
             before = units
@@ -121,9 +121,12 @@ def _sift_words(frame: Raw, conversion: Conversion, rough: Rough, plan: Plan, ba
 
 
 @step()
-def _exact_units(frame: Raw, conversion: Conversion, first: int, units_an_adu: float, units: Array) -> None:
+def _exact_units(
+    frame: Raw, conversion: Conversion, first: int, columns: int, units_an_adu: float, units: Array
+) -> None:
     """For words that have switched gain, or are too high for 15 bits: what the first stage would have given."""
     for pixel in range(first, first + WORDS, WIDTH):
+        prefetch_constants(conversion, pixel + columns)  # Such pixels come in patches.
         adu = to_photons(raw_lanes(frame, pixel), conversion, pixel) / load_clipped(conversion.scale, pixel)
         store(units, pixel - first, where(adu == adu, _clamped(adu * units_an_adu), 0))
 
