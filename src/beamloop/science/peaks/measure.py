@@ -40,9 +40,9 @@ class Shape(IntEnum):
 
 
 _NEAR, _FAR = 4, 7  # How far a patch reaches. `_FAR` is also the row and the column of its centre.
-_WINDOW_PIXELS = (
-    3.6  # Where the centroid's window falls to zero. It is close to a Gaussian of a third of that.
-)
+_CLOSE_CALL_SIGMAS = 1.0
+# Where the centroid's window falls to zero. It is close to a Gaussian of a third of that.
+_WINDOW_PIXELS = 3.6
 
 
 class Patch(NamedTuple):
@@ -69,17 +69,22 @@ def measure(
 ) -> tuple[Shape, float, float, float]:
     """Shape, fs, ss and intensity of what lies there."""
     _load(frame, conversion, plan, background, row, column, _NEAR, patch)
-    level, noise = _surroundings(patch)
+    level, noise = _surroundings(patch, _NEAR)
     _allow_for(level, noise, _NEAR, patch)
     top_y, top_x = _brightest(patch)
+    if not _stands_out(patch, top_y, top_x, sigmas + _CLOSE_CALL_SIGMAS):
+        if not _stands_out(patch, top_y, top_x, sigmas):
+            return Shape.NOTHING, 0.0, 0.0, 0.0
+        # Most false peaks owe their height to a rim that is low by chance. A wider one has less noise.
+        _load(frame, conversion, plan, background, row, column, _FAR, patch)
+        wide_level, wide_noise = _surroundings(patch, _FAR)
+        level, noise = max(level, wide_level), max(noise, wide_noise)
+        _allow_for(level, noise, _NEAR, patch)
+        if not _stands_out(patch, top_y, top_x, sigmas):
+            return Shape.NOTHING, 0.0, 0.0, 0.0
     centre, centre_variance = _box(patch, _FAR - 1, _FAR - 1, 3)
     intensity, variance = _disc(patch, 5)
-    significant = _exceeds(centre, centre_variance, sigmas) or _exceeds(intensity, variance, sigmas)
-    for corner in range(4):
-        significant = significant or _exceeds(
-            *_box(patch, top_y - corner // 2, top_x - corner % 2, 2), sigmas
-        )
-    if not significant or _on_a_slope(patch, centre, top_y, top_x):
+    if _on_a_slope(patch, centre, top_y, top_x):
         return Shape.NOTHING, 0.0, 0.0, 0.0
 
     top, top_variance = _box(patch, top_y, top_x, 1)
@@ -147,12 +152,24 @@ def _exceeds(excess: float, variance: float, sigmas: float) -> bool:
 
 
 @step()
-def _surroundings(patch: Patch) -> tuple[float, float]:
+def _stands_out(patch: Patch, top_y: int, top_x: int, sigmas: float) -> bool:
+    if _exceeds(*_box(patch, _FAR - 1, _FAR - 1, 3), sigmas) or _exceeds(*_disc(patch, 5), sigmas):
+        return True
+    significant = False
+    for corner in range(4):
+        significant = significant or _exceeds(
+            *_box(patch, top_y - corner // 2, top_x - corner % 2, 2), sigmas
+        )
+    return significant
+
+
+@step()
+def _surroundings(patch: Patch, reach: int) -> tuple[float, float]:
     """What the patch's rim adds to the radial background's level and variance, for each pixel."""
     limit, level, count, modelled, spread = np.inf, 0.0, 0.0, 0.0, 0.0
     for _ in range(5):
         counts = sums = variances = squares = filled(0)
-        for down in range(-_NEAR, _NEAR + 1):
+        for down in range(-reach, reach + 1):
             excess, variance = _row(patch, down)
             inner = _NEAR - 1 if abs(down) < _NEAR - 1 else 0
             kept = (variance > 0) & (excess <= limit) & (magnitude(places() - _FAR) >= inner)
