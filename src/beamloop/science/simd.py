@@ -166,10 +166,13 @@ def _read_clipped(count: int, context: Any, builder: Any, signature: Any, values
             builder.store(_read(count, context, builder, signature, values), stored)
         with part:
             builder.store(ir.Constant(layout, None), stored)
-            with cgutils.for_range(builder, _I64(count)) as loop:  # noqa: SIM117
-                with builder.if_then(builder.icmp_unsigned("<", builder.add(index, loop.index), size)):
-                    value = builder.load(builder.gep(address, [loop.index]))
-                    builder.store(builder.insert_element(builder.load(stored), value, loop.index), stored)
+            # A copy, since the compiler would unroll a loop over the lanes at every use.
+            first, stop = (
+                _call(builder, "smin.i64", _I64, _call(builder, "smax.i64", _I64, end, _I64(0)), _I64(count))
+                for end in (builder.neg(index), builder.sub(size, index))
+            )
+            target, source = (builder.gep(builder.bitcast(at, address.type), [first]) for at in (stored, address))
+            cgutils.raw_memcpy(builder, target, source, builder.sub(stop, first), context.get_abi_sizeof(layout.element))
     return builder.load(stored)
 
 
