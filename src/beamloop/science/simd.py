@@ -171,8 +171,12 @@ def _read_clipped(count: int, context: Any, builder: Any, signature: Any, values
                 _call(builder, "smin.i64", _I64, _call(builder, "smax.i64", _I64, end, _I64(0)), _I64(count))
                 for end in (builder.neg(index), builder.sub(size, index))
             )
-            target, source = (builder.gep(builder.bitcast(at, address.type), [first]) for at in (stored, address))
-            cgutils.raw_memcpy(builder, target, source, builder.sub(stop, first), context.get_abi_sizeof(layout.element))
+            target, source = (
+                builder.gep(builder.bitcast(at, address.type), [first]) for at in (stored, address)
+            )
+            cgutils.raw_memcpy(
+                builder, target, source, builder.sub(stop, first), context.get_abi_sizeof(layout.element)
+            )
     return builder.load(stored)
 
 
@@ -192,11 +196,6 @@ def load_clipped(*call: Any) -> Any:
 def load_words(*call: Any) -> Any:
     """Like `load`, for 32 elements of 8 or 16 bits."""
     return _as_words(call[1], _read(WORDS, *call))
-
-
-@_operation(_WORDS)
-def load_words_clipped(*call: Any) -> Any:
-    return _as_words(call[1], _read_clipped(WORDS, *call))
 
 
 @_operation(_WORDS)

@@ -102,11 +102,7 @@ def _draw_sample(bins: Array, usable: Array, lines: Array, filled: Array, slot_p
 
 
 def _cell_runs(bins: Array, usable: Array, band_rows: int, n_bins: int) -> tuple[Array, int]:
-    """Each lane of the scan ends the sum that is centred one row up, and one column to its left."""
-    bands, cells = (
-        np.maximum(np.arange(0, size, step) - 1, 0)
-        for size, step in zip(bins.shape, (band_rows, CELL_COLUMNS), strict=True)
-    )
+    bands, cells = np.arange(0, bins.shape[0], band_rows), np.arange(0, bins.shape[1], CELL_COLUMNS)
     low, high = (
         extreme.reduceat(extreme.reduceat(np.where(usable, bins, unused), cells, 1), bands).astype(np.int64)
         for extreme, unused in ((np.minimum, _MAX_BINS), (np.maximum, 0))

@@ -127,7 +127,7 @@ def _list_marked(
                 place = (row << ROW_SHIFT) + column
                 beside = place == last_place + 1
                 count -= beside & rising & (height > last_height)
-                rising = not beside or height > last_height
+                rising = not beside or bool(height > last_height)
                 scan.place[count], scan.height[count] = place, height
                 count, last_place, last_height = count + rising, place, height
     return count
