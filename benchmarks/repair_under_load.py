@@ -33,7 +33,7 @@ from beamloop.storage.client import LogClient
 from beamloop.storage.protocol import AskHoldings, Holdings
 
 BATCH_BYTES = 150_000
-WIPE_AFTER_S = 2.0
+WIPE_AFTER_S = 4.0
 
 
 async def wipe_and_wait(supervisor, shared, archived):

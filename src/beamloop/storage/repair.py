@@ -27,6 +27,7 @@ SETTLE_S = 0.25  # Longer than a second copy is normally under way.
 COPIES_AT_ONCE = 4
 CHUNK_BYTES = 8 << 20  # Frames that share a sync with these wait until they are written.
 COPY_TIMEOUT_S = 5.0
+FEW_BATCHES = 16
 # Archived batches are read for only this share of the time. Reads are slow when the processor or the disk is busy.
 ARCHIVED_SHARE = 0.15
 ARCHIVED_CHUNK_BYTES = 512 << 10
@@ -44,6 +45,11 @@ class Repair:
         self._failed_at: dict[Peer, float] = {}
         self._choosing = asyncio.Lock()
         self._compared = asyncio.Event()
+
+    @property
+    def pressing(self) -> bool:
+        """Whether confirmed batches that have one copy anywhere are being copied, and more than a few are left."""
+        return bool(self._under_way) and len(self._urgent()) > FEW_BATCHES
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:

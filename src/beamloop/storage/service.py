@@ -43,7 +43,7 @@ class Storage:
         self.peers = Peers(host, node, nodes)
         self.writer = Writer(self.log, self.peers, nodes.index(node))
         self._upkeep = Upkeep(self.log)
-        self._repair = Repair(self.log, self.peers, self._upkeep, self.writer)
+        self.repair = Repair(self.log, self.peers, self._upkeep, self.writer)
         self.pulling = False
         self.opened = asyncio.Event()
         self.router = Router()
@@ -63,7 +63,7 @@ class Storage:
             tasks.create_task(self.log.commit_forever())
             tasks.create_task(self.peers.run())
             tasks.create_task(self._upkeep.run())
-            tasks.create_task(self._repair.run())
+            tasks.create_task(self.repair.run())
             share = ARCHIVE_SHARE if self._node.role == "archive" else EDGE_SHARE
             tasks.create_task(Scrub(self.log, share).run())
 
@@ -73,8 +73,8 @@ class Storage:
             "stored_bytes": self.log.space.used_bytes,
             "disk_room_bytes": self.log.space.room_bytes,
             "disk_time_left_s": self.log.space.time_left_s,
-            "single_copy_batches": len(self._repair.alone),
-            "repaired_batches_total": self._repair.repaired_batches,
+            "single_copy_batches": len(self.repair.alone),
+            "repaired_batches_total": self.repair.repaired_batches,
             "trimmed_bytes_total": self._upkeep.trimmed_bytes,
             "sync_s": self.log.sync_s,
             "mended_batches_total": self.log.mended_batches,
@@ -91,9 +91,9 @@ class Storage:
             alarms.append(
                 f"disk: It will be full in about {left_s / 60:.0f} minutes. Check the archive and the link."
             )
-        if self._repair.alone:
+        if self.repair.alone:
             alarms.append(
-                f"copies: {len(self._repair.alone)} batches have one copy, until repair has made another."
+                f"copies: {len(self.repair.alone)} batches have one copy, until repair has made another."
             )
         return alarms
 
