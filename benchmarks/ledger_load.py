@@ -1,6 +1,7 @@
 """The ledger's CPU and latency behind many real edge nodes, with its scheduler sending every hit.
 
     python benchmarks/ledger_load.py --rate 35000 --edges 64 --hits 0.02
+    python benchmarks/ledger_load.py --rate 10000 --edges 4 --hits 0.6 --seconds 120 --wipe-gap-s 9
 
 Lanes are uneven. Frames have no pixels, and a stand-in broker answers each hit after 50 ms. The edge nodes share a
 few processes. Every epoch's final counts are checked against the truth.
@@ -18,7 +19,7 @@ from pathlib import Path
 
 import numpy as np
 import uvloop
-from ledger_rig import Truth, Watcher, cpu_s, helpers, make_cluster, memory_mb, until
+from ledger_rig import Truth, Watcher, cpu_s, helpers, make_cluster, memory_mb, until, wipe
 from msgspec.structs import replace
 
 from beamloop.control.epoch_map import map_writes
@@ -33,7 +34,6 @@ from beamloop.net.calls import keep_trying, session
 from beamloop.refine.protocol import OfferSlots, Work, WorkCredit, WorkDone
 
 BLOCK_FRAMES = 8
-EPOCH_S = 5
 
 
 class Reducer(Truth):
@@ -65,7 +65,7 @@ async def edges_and_lanes(cluster, options, share, began):
             lanes[lane_of[block]].offer(1, info, pixels)
 
 
-async def broker(cluster, truth):
+async def broker(cluster, ledger, truth):
     def answer(frames):
         records = truth.outcomes(np.array(frames))
         connection.send(WorkDone(1, [0.01] * len(frames)), records.rows, records.details)
@@ -75,7 +75,7 @@ async def broker(cluster, truth):
             connection.send(WorkCredit(1000, 0.01, 8000, 1 << 26, 0.0))
             await asyncio.sleep(0.1)
 
-    host, ledger = host_in(cluster, "broker"), cluster.nodes("ledger")[0]
+    host = host_in(cluster, "broker")
     async with (
         session(host, ledger.address, OfferSlots("broker")) as connection,
         asyncio.TaskGroup() as tasks,
@@ -91,7 +91,7 @@ async def chart(store, options, began, epochs):
         captured = min(options.frames, max(0, int((time.monotonic() - began.value) * options.rate)))
         last = epochs[-1]
         if (
-            captured - last.first_frame >= EPOCH_S * options.rate
+            captured - last.first_frame >= options.epoch_s * options.rate
             or last.first_frame < captured == options.frames
         ):
             epochs[-1:] = (
@@ -100,6 +100,26 @@ async def chart(store, options, began, epochs):
             )
         await store.commit({}, map_writes(epochs[-2:], Watermark(1, captured, captured, 0.0, beat)))
         await asyncio.sleep(0.05)
+
+
+async def measure_cpu(pids, seconds):
+    before = {name: cpu_s(pid) for name, pid in pids.items()}
+    await asyncio.sleep(seconds)
+    for name, pid in pids.items():
+        print(f"{name}: {(cpu_s(pid) - before[name]) / seconds:.2f} cores, {memory_mb(pid):.0f} MB")
+
+
+async def wipe_both(supervisor, cluster, options, watcher):
+    await asyncio.sleep(options.seconds - options.wipe_gap_s - 20)
+    standby, active = sorted(cluster.nodes("ledger"), key=lambda node: node.address == watcher.head.ledger)
+    await wipe(supervisor, cluster, standby.name)
+    await asyncio.sleep(options.wipe_gap_s)
+    began = time.monotonic()
+    await wipe(supervisor, cluster, active.name)
+    await asyncio.sleep(0.05)
+    version = watcher.head.version
+    await until(lambda: watcher.head.version > version and not watcher.current.edge.stale)
+    print(f"fresh again {time.monotonic() - began:.2f} s after the active ledger was wiped")
 
 
 async def measure(folder, cluster, options, began, store_pid):
@@ -119,22 +139,24 @@ async def measure(folder, cluster, options, began, store_pid):
         pids = {"store": store_pid, "ledger": supervisor.processes["ledger0"].pid}
         with closing(open_store(host_in(cluster, "bench"), cluster)) as store:
             began.value = time.monotonic() + 0.5
-            work = chart(store, options, began, epochs), watcher.run(store, note)
-            tasks = [*map(asyncio.create_task, (*work, keep_trying(partial(broker, cluster, truth))))]
+            work = [chart(store, options, began, epochs), watcher.run(store, note)]
+            work += [keep_trying(partial(broker, cluster, node, truth)) for node in cluster.nodes("ledger")]
+            tasks = [*map(asyncio.create_task, work)]
             await asyncio.sleep(0.5)
-            before = {name: cpu_s(pid) for name, pid in pids.items()}
-            await asyncio.sleep(options.seconds)
-            for name, pid in pids.items():
-                cores = (cpu_s(pid) - before[name]) / options.seconds
-                print(f"{name}: {cores:.2f} cores, {memory_mb(pid):.0f} MB")
+            if options.wipe_gap_s:
+                await wipe_both(supervisor, cluster, options, watcher)
+            else:
+                await measure_cpu(pids, options.seconds)
             await until(lambda: epochs[-1].first_frame == options.frames)
             await until(lambda: all(map(watcher.is_final, range(len(epochs) - 1))))
             for task in tasks:
                 task.cancel()
     for number in range(len(epochs) - 1):
         truth.check(watcher.results[number])
-    p50, p99 = np.percentile(np.concatenate(waits_s), [50, 99]) * 1000
-    print(f"capture to committed result: p50 {p50:.0f} ms, p99 {p99:.0f} ms; all counts right")
+    p50, p99, most = np.percentile(np.concatenate(waits_s), [50, 99, 100]) * 1000
+    print(
+        f"capture to committed result: p50 {p50:.0f} ms, p99 {p99:.0f} ms, most {most:.0f} ms; all counts right"
+    )
 
 
 def serve_edges(*arguments):
@@ -147,6 +169,10 @@ def main():
     parser.add_argument("--edges", type=int, default=64)
     parser.add_argument("--hits", type=float, default=0.02)
     parser.add_argument("--seconds", type=int, default=20)
+    parser.add_argument("--epoch-s", type=float, default=5)
+    parser.add_argument(
+        "--wipe-gap-s", type=float, help="wipe a standby, and this much later the active ledger"
+    )
     parser.add_argument("--processes", type=int, default=11, help="for the edge nodes")
     parser.add_argument("--folder", default="/dev/shm")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
@@ -155,7 +181,7 @@ def main():
     print(options)
     began = multiprocessing.Value("d", 0.0)
     with tempfile.TemporaryDirectory(dir=options.folder) as folder:
-        cluster = make_cluster(Path(folder), options.rate, options.edges)
+        cluster = make_cluster(Path(folder), options.rate, options.edges, 2 if options.wipe_gap_s else 1)
         shares = np.array_split(np.arange(options.edges), min(options.processes, options.edges))
         calls = [(serve_edges, cluster, options, share.tolist(), began) for share in shares]
         with helpers(cluster, *calls) as store_pid:

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 from contextlib import aclosing, contextmanager
 from multiprocessing import Process
 from pathlib import Path
@@ -19,17 +20,17 @@ from beamloop.control import store_node
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.ledger.published import PREFIX, Published
 from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, Kind, Reason, Records, RowFlag, Status
-from beamloop.net.access import host_in
+from beamloop.net.access import folder_of, host_in
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
 
 CELL = Cell.from_space_group((79.1, 79.1, 38.0, 90, 90, 90), "P43212").text()
 
 
-def make_cluster(folder, rate_hz, edges):
+def make_cluster(folder, rate_hz, edges, ledgers=1):
     (folder / "detector.geom").write_text(tiled_geometry((256, 256), 0.4, 100.0, 9537.0).text())
     (folder / "protein.cell").write_text(CELL)
-    nodes = local_nodes({"edge": edges}, free_addresses(), threads=1)
+    nodes = local_nodes({"edge": edges, "ledger": ledgers}, free_addresses(), threads=1)
     detector = DetectorConfig("detector.geom", rate_hz)
     cluster = Cluster(detector, InstrumentConfig("127.0.0.1:1"), IndexingConfig("protein.cell"), nodes)
     write_cluster(cluster, folder / "cluster.toml")
@@ -120,6 +121,12 @@ async def until(condition, within_s=120):
     async with asyncio.timeout(within_s):
         while not condition():
             await asyncio.sleep(0.01)
+
+
+async def wipe(supervisor, cluster, name):
+    await supervisor.stop(name, kill=True)
+    await asyncio.to_thread(shutil.rmtree, folder_of(cluster, name))
+    supervisor.start(name)
 
 
 def cpu_s(pid):

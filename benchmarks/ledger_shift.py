@@ -4,7 +4,8 @@
 
 Two stand-in edge logs make each batch from its id, so the rows need no disk. Epochs have uneven lengths, a batch in
 twenty comes twice, and each hit's outcome follows two seconds of frames later. At the end the ledger is killed and
-started again, and every epoch's counts are checked against the truth.
+started again, a standby joins with an empty disk and takes over,
+and every epoch's counts are checked against the truth.
 """
 
 import argparse
@@ -125,10 +126,22 @@ async def time_queries(caller, bounds, numbers):
     return ", ".join(f"{name} {np.median(each) * 1000:.1f}" for name, each in times.items())
 
 
+async def time_standby(supervisor, cluster, watcher):
+    standby, began = cluster.nodes("ledger")[1], time.monotonic()
+    supervisor.start_all([standby])
+    while not ((health := await supervisor.health(standby)) and health.ready):
+        await asyncio.sleep(0.05)
+    print(f"standby with an empty disk, ready after {time.monotonic() - began:.1f} s")
+    began = time.monotonic()
+    await supervisor.stop("ledger0", kill=True)
+    await until(lambda: watcher.head.ledger == standby.address)
+    print(f"active ledger killed, first result after {time.monotonic() - began:.1f} s")
+
+
 async def measure(folder, cluster, options, blocks):
     bounds, watcher, host = draw_bounds(options), Watcher(), host_in(cluster, "bench")
     async with Supervisor(folder / "cluster.toml") as supervisor:
-        supervisor.start_all(cluster.nodes("ledger"))
+        supervisor.start_all(cluster.nodes("ledger")[:1])
         await supervisor.wait_ready()
         pid, began = supervisor.processes["ledger0"].pid, time.monotonic()
         with closing(open_store(host, cluster)) as store:
@@ -154,6 +167,7 @@ async def measure(folder, cluster, options, blocks):
                 print("oldest epochs, ms:", await time_queries(caller, bounds, steady[:20]))
                 print("newest epochs, ms:", await time_queries(caller, bounds, steady[-20:]))
             print(f"after the restart: {memory_mb(supervisor.processes['ledger0'].pid):.0f} MB")
+            await time_standby(supervisor, cluster, watcher)
             for task in tasks:
                 task.cancel()
         if supervisor.crashes:
@@ -177,7 +191,7 @@ def main():
     print(options)
     blocks = multiprocessing.Value("q", 0)
     with tempfile.TemporaryDirectory(dir=options.folder) as folder:
-        cluster = make_cluster(Path(folder), RATE_HZ, edges=2)
+        cluster = make_cluster(Path(folder), RATE_HZ, edges=2, ledgers=2)
         with helpers(
             cluster, *((serve_log, cluster, node, options, blocks) for node in cluster.nodes("edge"))
         ):

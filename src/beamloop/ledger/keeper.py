@@ -5,6 +5,7 @@ in memory, and when it cannot be read, `Corrupt` ends this ledger's state and th
 """
 
 import asyncio
+import ctypes
 import logging
 from collections.abc import Callable
 from typing import NoReturn
@@ -88,9 +89,10 @@ class Keeper:
                 self._pages.evict()
                 evicted_at = self._host.now()
                 self._squeezable = list(self._accounts.judge.retired)
-            self._squeeze_some()
+            if self._squeeze_some() and not self._squeezable:
+                await self._host.offload(_release_free_memory)
 
-    def _squeeze_some(self) -> None:
+    def _squeeze_some(self) -> bool:
         accounts, left = self._accounts, SLICES_A_SQUEEZE
         while self._squeezable and left > 0:
             if (
@@ -98,6 +100,7 @@ class Keeper:
             ) in accounts.judge.retired and number not in accounts.unsaved:
                 book = accounts.tally.books[number]
                 left -= book.squeeze() * book.slice_count
+        return left < SLICES_A_SQUEEZE
 
     async def _keep_saving(self, ready: Callable[[], bool]) -> NoReturn:
         if self._borrowed:
@@ -138,6 +141,12 @@ class Keeper:
             if self.trouble:
                 self.trouble = ""
                 await self._host.offload(self._shelf.tidy)
+
+
+def _release_free_memory() -> None:
+    """What is kept of each epoch lies scattered among pages long freed, so glibc's heap cannot shrink by itself."""
+    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        trim(0)
 
 
 async def _require_some_of(counted: BatchSet, edge_log: LogClient) -> None:

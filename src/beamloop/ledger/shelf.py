@@ -14,6 +14,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 import xxhash
 import zstandard
+from msgspec.structs import astuple
 
 from beamloop.errors import Corrupt
 from beamloop.ledger.book import SavedBook
@@ -45,7 +46,7 @@ class Contents(NamedTuple):
     files: list[str]
 
 
-class _Extent(NamedTuple):
+class _Extent(msgspec.Struct, frozen=True, array_like=True, gc=False):
     pack: str
     offset: int
     size: int
@@ -90,9 +91,9 @@ class Shelf:
         if manifest.meaning != self.meaning:
             raise Corrupt("it was made with another geometry, frame rate or screening")
         files = [self._decode(name, _BookFile) for name in manifest.book_files]
-        for pack, offset, size in (extent for file in files for extent in file.pages.values()):
-            if sizes.get(pack, 0) < offset + size:
-                raise Corrupt(f"{pack} is missing or cut short")
+        for extent in (extent for file in files for extent in file.pages.values()):
+            if sizes.get(extent.pack, 0) < extent.offset + extent.size:
+                raise Corrupt(f"{extent.pack} is missing or cut short")
         self._book_files = dict(enumerate(manifest.book_files))
         self._extents = {epoch: file.pages for epoch, file in enumerate(files)}
         self.contents = Contents(manifest.frames, _seal(msgspec.msgpack.encode(manifest)), self._files())
@@ -100,7 +101,10 @@ class Shelf:
         return Checkpoint(manifest.progress, books, manifest.frames)
 
     def load(self, keys: Iterable[Key]) -> list[tuple[Key, Table]]:
-        return [(key, from_by_byte(self._read(*self._extents[key[0]][key[1]]), type_of(key))) for key in keys]
+        return [
+            (key, from_by_byte(self._read(*astuple(self._extents[key[0]][key[1]])), type_of(key)))
+            for key in keys
+        ]
 
     def save(self, stamp: str, checkpoint: Checkpoint, pages: Mapping[Key, Table]) -> None:
         """Add these books and pages to the last checkpoint. Each page's book is among them, and `stamp` is new."""
