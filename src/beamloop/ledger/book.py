@@ -79,7 +79,8 @@ class Book:
         """Compress the slices until they are next used. Returns whether there was anything to do."""
         if self._open is None or not len(self._open):
             return False
-        self._squeezed, self._open = zstandard.compress(by_byte(self._open).data, 1), None
+        # Copied, because zstandard keeps the room that the worst case would have needed.
+        self._squeezed, self._open = bytes(memoryview(zstandard.compress(by_byte(self._open).data, 1))), None
         return True
 
     @property
