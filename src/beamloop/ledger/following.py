@@ -28,6 +28,7 @@ class Following:
         take: Callable[[BatchId, Records], None],
         full: Callable[[], bool],
     ) -> None:
+        self.pause_s = min(MAX_PAUSE_S, len(nodes) / PACKETS_A_SECOND)  # Between one node's deliveries.
         self._host = host
         self._nodes = nodes
         self._reports = reports
@@ -74,11 +75,11 @@ class Following:
 
     async def _follow(self, node: Node) -> None:
         name, reports = node.name, self._reports
-        pause_s, wanted = min(MAX_PAUSE_S, len(self._nodes) / PACKETS_A_SECOND), partial(reports.report, name)
+        wanted = partial(reports.report, name)
         while True:
             self._repeat.discard(name)
             self._current.discard(name)
-            deliveries = follow(self._host, node, reports.accepted, pause_s=pause_s, wanted=wanted)
+            deliveries = follow(self._host, node, reports.accepted, pause_s=self.pause_s, wanted=wanted)
             async with aclosing(deliveries):
                 async for batches, caught_up in deliveries:
                     self._heard_at[name] = self._host.now()
@@ -89,7 +90,8 @@ class Following:
                         break
                     if caught_up:
                         self._current.add(name)
-                    # A backlog arrives without a pause, and must not keep results from being published.
-                    await asyncio.sleep(0)
+                    else:
+                        # A backlog arrives without a pause, and must not keep results from being published.
+                        await asyncio.sleep(0)
                     while self._full():
                         await asyncio.sleep(FULL_PAUSE_S)

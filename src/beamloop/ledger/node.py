@@ -36,7 +36,7 @@ from beamloop.ledger.tally import Tally
 from beamloop.ledger.tenure import Tenure
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records
+from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records, Status
 from beamloop.net.calls import Router
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
@@ -50,6 +50,7 @@ log = logging.getLogger(__name__)
 
 LEASE = "ledger"
 FOLD_EVERY_S = 0.025
+TIMER_S = 0.002  # How early a timer may fire.
 VOUCH_EVERY_S = 1.0
 READ_BEAT_EVERY_S = 0.04
 
@@ -85,9 +86,11 @@ def _warm_up(reader: Reader) -> None:
     tally = Tally(Grid.at(1), reader)
     tally.chart([Epoch(0, "steady", 0, 0, 1, {})], None)
     for kind in (Kind.FRAMES, Kind.OUTCOMES):
-        rows, details = np.zeros(1, ROW_TYPE[kind]), np.zeros(int(kind == Kind.FRAMES), DETAIL_TYPE[kind])
-        if len(details):
+        rows, details = np.zeros(1, ROW_TYPE[kind]), np.zeros(1, DETAIL_TYPE[kind])
+        if kind == Kind.FRAMES:
             rows["n_peaks"] = 1
+        else:
+            rows["status"], rows["n_crystals"], details["basis"] = Status.INDEXED, 1, np.eye(3)
         tally.take(BatchId(0, 0), Records(kind, 0, rows, details))
     tally.fold()
     _warm_up_once()
@@ -160,10 +163,14 @@ class Ledger:
             await lead(host, self._store, LEASE, self._tenure.serve, self._ledgers)
 
     async def _keep_folding(self) -> NoReturn:
+        """Each commit folds too, so this only fills the gaps."""
+        accounts = self._accounts
         while True:
-            if self._host.now() - self._accounts.folded_at >= FOLD_EVERY_S / 2:
-                self._accounts.fold()
-            await asyncio.sleep(FOLD_EVERY_S * (1 if self._tenure.active else 2))
+            every_s = max(FOLD_EVERY_S * (1 if self._tenure.active else 2), accounts.following.pause_s)
+            if (wait_s := accounts.folded_at + every_s - self._host.now()) < TIMER_S:
+                accounts.fold()
+                wait_s = every_s
+            await asyncio.sleep(wait_s)
 
     async def _keep_hearing_published(self) -> None:
         async with aclosing(self._store.watch(published.PREFIX, PROGRESS_KEY)) as updates:

@@ -29,9 +29,9 @@ class Parcel:
     def of(cls, batches: Sequence[tuple[BatchId, Records]]) -> "Parcel":
         kind, run = batches[0][1].kind, batches[0][1].run
         # Joining bytes is ten times as fast as concatenating structured arrays.
-        rows = np.frombuffer(bytearray().join(part.rows.tobytes() for _, part in batches), ROW_TYPE[kind])
+        rows = np.frombuffer(bytearray().join([part.rows.tobytes() for _, part in batches]), ROW_TYPE[kind])
         details = np.frombuffer(
-            bytearray().join(part.details.tobytes() for _, part in batches), DETAIL_TYPE[kind]
+            bytearray().join([part.details.tobytes() for _, part in batches]), DETAIL_TYPE[kind]
         )
         ids = [batch for batch, _ in batches]
         sizes = np.array([len(part.rows) for _, part in batches])
@@ -39,7 +39,9 @@ class Parcel:
         counts = rows[_DETAIL_COUNT[kind]]
         starts = np.cumsum(counts, dtype=np.int64) - counts
         origins = np.empty(len(rows), ORIGIN)
-        origins["stream"], origins["sequence"] = np.repeat(np.array(ids, np.int64).T, sizes, axis=1)
+        origins["stream"], origins["sequence"] = np.repeat(
+            np.array([*zip(*ids, strict=True)], np.int64), sizes, axis=1
+        )
         origins["row"] = np.arange(len(rows)) - first_rows
         origins["first_detail"] = starts - starts[first_rows]
         return cls(kind, run, ids, rows, origins, details, starts, np.argsort(rows["frame"], kind="stable"))

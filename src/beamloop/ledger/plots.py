@@ -4,6 +4,7 @@ Each frame is drawn at most once, when its first record or first lattice arrives
 is not drawn again: these are pictures, and no count or verdict rests on them.
 """
 
+import math
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -16,6 +17,7 @@ from beamloop.model.records import Records, Table
 from beamloop.model.results import Interval
 from beamloop.science.cell import cell_parameters, parse_cell
 from beamloop.science.geometry import Geometry
+from beamloop.science.jit import kernel, step
 
 EDGE_SPAN = 0.08  # Each way from the given cell, relative.
 ANGLE_SPAN_DEGREES = 4.0
@@ -59,27 +61,51 @@ def _corners(geometry: Geometry) -> Floats:
 
 def draw_peaks(page: Table, records: Records, reader: Reader, epoch: Epoch) -> None:
     axes, peaks = axes_of(reader, epoch), records.details
-    inverse_d = np.linalg.norm(reader.vectors(records, epoch), axis=1)
-    x_mm, y_mm = reader.geometry.xy_mm(peaks["fs"], peaks["ss"]).T
-    log_photons = np.log10(np.maximum(peaks["intensity"], 1))
+    q, xy_mm = reader.vectors(records, epoch), reader.geometry.xy_mm(peaks["fs"], peaks["ss"])
     page["frames"] += len(records.rows)
-    _add(page["powder"][0], (y_mm, axes.across_mm), (x_mm, axes.across_mm))
-    _add(page["radial"][0], (inverse_d, axes.inverse_d))
-    _add(page["peakogram"][0], (log_photons, LOG_PHOTONS), (inverse_d, axes.inverse_d))
+    _draw_peaks(page, q, xy_mm, peaks, axes.across_mm, axes.inverse_d)
 
 
 def draw_crystals(page: Table, crystals: Table, axes: Axes) -> None:
-    low, high = np.array(axes.cell).T
-    shares = (cell_parameters(crystals["basis"]) - low) / (high - low)
-    parameters = np.tile(np.arange(len(low)) + 0.5, len(shares))
-    _add(page["cell"][0], (parameters, (0, len(low))), (shares.ravel(), (0, 1)))
+    _draw_cells(
+        page, np.ascontiguousarray(cell_parameters(crystals["basis"]), np.float64), np.array(axes.cell)
+    )
 
 
-def _add(counts: Table, *columns: tuple[Floats, Range]) -> None:
-    """Values outside their range are left out."""
-    shares = np.array([(values - low) / (high - low) for values, (low, high) in columns])
-    inside = shares[:, ((shares >= 0) & (shares < 1)).all(axis=0)]
-    np.add.at(counts, tuple((inside * np.array(counts.shape)[:, None]).astype(np.intp)), np.uint32(1))
+@kernel()
+def _draw_peaks(
+    page: Table, q: Floats, xy_mm: Floats, peaks: Table, across_mm: Range, inverse_d: Range
+) -> None:
+    powder, radial, peakogram = page[0]["powder"], page[0]["radial"], page[0]["peakogram"]
+    for i in range(len(peaks)):
+        x, y = _bin(xy_mm[i, 0], across_mm, powder.shape[1]), _bin(xy_mm[i, 1], across_mm, powder.shape[0])
+        if x >= 0 and y >= 0:
+            powder[y, x] += 1
+        radius = math.sqrt(q[i, 0] ** 2 + q[i, 1] ** 2 + q[i, 2] ** 2)
+        log_photons = math.log10(max(peaks[i]["intensity"], 1.0))
+        ring, row = _bin(radius, inverse_d, len(radial)), _bin(log_photons, LOG_PHOTONS, len(peakogram))
+        column = _bin(radius, inverse_d, peakogram.shape[1])
+        if ring >= 0:
+            radial[ring] += 1
+        if row >= 0 and column >= 0:
+            peakogram[row, column] += 1
+
+
+@kernel()
+def _draw_cells(page: Table, parameters: Floats, ranges: Floats) -> None:
+    counts = page[0]["cell"]
+    for i in range(len(parameters)):
+        for k in range(len(counts)):
+            place = _bin(parameters[i, k], (ranges[k, 0], ranges[k, 1]), counts.shape[1])
+            if place >= 0:
+                counts[k, place] += 1
+
+
+@step()
+def _bin(value: float, span: Range, bins: int) -> int:
+    """-1 for a value outside the range."""
+    share = (value - span[0]) / (span[1] - span[0])
+    return min(int(share * bins), bins - 1) if 0 <= share < 1 else -1
 
 
 def plots_of(page: Table, epoch: Epoch, axes: Axes) -> Plots:

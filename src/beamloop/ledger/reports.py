@@ -30,7 +30,7 @@ class Reports:
 
     def vouch(self, batches: BatchSet) -> list[str]:
         """Accept these on one report. Returns the nodes that must repeat theirs."""
-        self.vouched.update(batches)
+        self.vouched = (self.vouched | batches) - self.accepted
         self._once -= self.accepted
         for node, first in self._first_from.items():
             self._first_from[node] = first - self.accepted
