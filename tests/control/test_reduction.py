@@ -255,3 +255,36 @@ def test_a_value_that_the_cluster_file_would_not_take_is_rejected(change, reason
         assert reason in (await bench.send(set=change)).reason
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("stop_after_s", [0.0, 0.1])
+def test_a_stopped_change_says_whether_it_was_made_and_a_knob_turned_meanwhile_is_warned_of(
+    tmp_path, stop_after_s
+):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        before = hutch.map.current.number
+        await hutch.send(id="change", set={"min_peaks": 16})
+        hutch.instrument.turn("jet_um", 9.0)
+        await asyncio.sleep(stop_after_s)
+        assert (await hutch.send(epoch=before + 1, stop=True)).status == "accepted"
+        epoch = await hutch.settled(before)
+        assert (await hutch.decision("change")).state == (
+            "settled" if "min_peaks" in epoch.setting else "failed"
+        )
+        assert [warning[:28] for warning in epoch.warnings] == ["readback: jet_um was changed"]
+
+    hutch.run(story)
+
+
+def test_a_knob_turned_during_a_change_gets_a_readback_warning(tmp_path):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        before = hutch.map.current.number
+        await hutch.send(set={"min_peaks": 16})
+        hutch.instrument.turn("jet_um", 9.0)
+        assert (await hutch.settled(before)).warnings == ("readback: jet_um was changed to 9 by hand.",)
+
+    hutch.run(story)

@@ -85,6 +85,7 @@ class CommandLog:
         elif command.confirm:
             head.blocked_by = ""
         head.order += 1
+        head.commanded = sorted({*head.commanded, *targets})
         reply = Reply("accepted", command.id, head.order)
         head.move = self._log(command, sender, reply, "started" if command.confirm else "accepted", targets)
         return reply
@@ -108,6 +109,8 @@ class CommandLog:
 
     def conclude(self, failure: str) -> None:
         if move := self._head.move:
+            if move.reply.order == self._head.reduction.order:  # It is committed, and so is made in full.
+                failure = ""
             self._unwritten.append(replace(move, state="failed" if failure else "settled", failure=failure))
         self._head.move = None
 

@@ -25,22 +25,19 @@ def settle(config: InstrumentConfig, head: Head, reading: KnobReading) -> Settle
         notes = [
             f"{name} stopped at {show(values.get(name))}, not at {show(targets[name])}." for name in missed
         ]
-    failure = " ".join(notes)
-    if not (move and move.command.stop):
-        by_hand = [name for name in differing(config, head.readback, values) if name not in targets]
-        notes += [
-            f"{name} was changed to {show(values[name])} by hand." for name in by_hand if name in values
-        ]
+    subject = "reduction" if targets.keys() & REDUCTION_KNOBS else "readback"
+    warnings = [f"{subject}: {note}" for note in notes] + [
+        f"readback: {name} was changed to {show(values[name])} by hand."
+        for name in differing(config, head.readback, values)
+        if name in values and name not in (*targets, *head.commanded)
+    ]
     # Within its tolerance a knob keeps the value that was asked for, not the readback's noise.
     wanted = head.setting | targets
     moved = differing(config, wanted, values)
     setting = {name: value if name in moved else wanted.get(name, value) for name, value in values.items()}
     announced = head.cell_asked if move and "sample" not in missed else None
     mounted = reading.cell if head.readback.get("sample") != values.get("sample") else ""
-    subject = "reduction" if targets.keys() & REDUCTION_KNOBS else "readback"
-    return Settlement(
-        setting, announced or mounted or head.cell, failure, [f"{subject}: {note}" for note in notes]
-    )
+    return Settlement(setting, announced or mounted or head.cell, " ".join(notes), warnings)
 
 
 def show(value: float | str | None) -> str:

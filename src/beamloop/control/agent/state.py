@@ -35,6 +35,7 @@ class Head(msgspec.Struct):
     cell: str = ""
     cell_on_file: str = ""  # The cluster's own, as an agent last read it.
     cell_asked: str | None = None  # With the new sample of the command under way.
+    commanded: list[str] = []  # The knobs that commands have named since that epoch.
     held: Setting = {}  # Knobs that a person has set and confirmed.
     reduction: Reduction = Reduction()
     agent: str = ""  # Who wrote this.
