@@ -52,4 +52,23 @@ so its test uses 30 ms.
 
 A run of 3,520 seeds found a ledger that ended on a book which the map had grown during a wait. After that fix, seeds 0 to 10,239 gave two
 failures, 3942 and 8903. In both, a knob is turned by hand twice during a commanded move, and the transition takes in 0.4 to 0.6 s of settled frames while
-the agent confirms each rest. No frame is miscounted. They are not fixed.
+the agent confirms each rest. No frame is miscounted. [watermark.md](watermark.md) has the fix.
+
+## A harsher family of seeds
+
+The audit's breaches needed three things that no seed had. Seeds from 1,000,000 on add them, and lower seeds draw what they did before.
+
+- **Disasters.** One to three times a run, whole roles go at one instant, most often the store and every ledger. Their disks are wiped or rolled back, and
+  the next disaster may come 0.1 s later. Edge nodes only lose power, which keeps the run within the promise.
+- **Late frames and slow answers.** Blocks are held back for up to 8 s, well beyond the resend window, and a third of the runs have an indexer that cannot keep up.
+- **A historian.** It asks any API process for every epoch and its windows, ten times a second.
+
+The test of the family is whether it finds what the audit found:
+
+| Code | Seeds | Failed | How |
+|---|---|---|---|
+| 37b93a3, before the audit | 45 | 13 | Remote coverage fell; past epochs vanished |
+| 85fa963, which failed one audit run in five | 240 | 30 | Remote coverage fell. In seven, only a window showed it |
+| With coverage as a function of the durable records | 2,000 | 0 | |
+
+Such a seed costs 4.2 s of CPU.

@@ -106,6 +106,10 @@ whose done flag bounces on the way must give one epoch, and the next verdict wou
 commanded motor that pauses short of its target has not settled. The price of the strict rule is that a person who jogs a knob in small
 steps opens a short steady epoch every second step or so.
 
+The simulation turns a knob at most twice a run, so the rule was also tried with ten turns a run, in close pairs. Of 200 runs, one found that
+a turn just after a move had arrived passed for a retry, which is fixed. Another shows what no agent can do: a rest shorter than the declared lags
+proves nothing, and the check allows for those lags only at the two ends of a transition. Several such rests in a row can still fail it.
+
 Reading the code for this found a wrong answer. A lag that the instrument announced for one move was forgotten when another knob moved,
 so an epoch could begin before the new sample had arrived.
 

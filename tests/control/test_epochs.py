@@ -134,6 +134,21 @@ def test_a_person_who_stops_and_starts_gives_no_transition_150_ms_of_settled_fra
     bench.run(story)
 
 
+def test_a_turn_just_after_a_move_has_arrived_is_not_taken_for_its_retry():
+    bench = Bench(counter_lag_s=0.1)
+    instrument = bench.instrument
+
+    async def story():
+        await bench.send(set={"jet_um": 5.0})
+        for wait_s, position in ((0.35, 7.0), (0.53, 9.0)):
+            await asyncio.sleep(wait_s)
+            instrument.turn("jet_um", position)
+        await asyncio.sleep(1)
+        assert [epoch.setting["jet_um"] for epoch in bench.map.epochs if epoch.kind == "steady"] == [0, 7, 9]
+
+    bench.run(story)
+
+
 def test_a_lag_that_the_instrument_announced_outlasts_the_next_motion():
     bench = Bench()
     instrument, read = bench.instrument, bench.instrument.read

@@ -35,7 +35,7 @@ class Rests:
         self._quiet_left_s = QUIET_S
         self._counted_to = 0.0
         self._stamps = {stamp}
-        # One for each target, and one after each pause. Below 0, a motion was not the command's own.
+        # One for each target, and one after each pause. Below 0, motions are no longer the command's own.
         self._starts_left = 0
 
     def expect(self, knobs: list[str]) -> None:
@@ -46,7 +46,7 @@ class Rests:
     def lose_sight(self) -> None:
         self._lag_from, self.current = dict.fromkeys(self._lag_from), None
 
-    def see(self, reading: KnobReading, now: float, *, trusted: bool, commanded: bool) -> None:
+    def see(self, reading: KnobReading, targets: Setting, now: float, *, trusted: bool) -> None:
         """Only a `trusted` reading can show a rest."""
         self._lag_from |= dict.fromkeys(differing(self._config, self._readback, reading.values))
         if self._starts_left >= 0 and reading.stamp not in self._stamps:
@@ -55,13 +55,15 @@ class Rests:
         if reading.moving or not trusted:
             self.current = None
             return
-        # A stop that finds everything at rest changes nothing, so the lags do not start again.
-        same = self.current if commanded else self._last
+        # Neither a late reading nor a stop that finds everything at rest starts the lags again.
+        same = self._last
         if same and unmoved(self._config, reading, same.reading.values, same.reading.stamp):
             rest = Rest(replace(same.reading, tentative=reading.tentative), same.since)
         else:
             rest = Rest(reading, now)
             self._begin(rest)
+        if self._arrived(rest, targets):
+            self._starts_left = -1
         if self.current and self.current.since == rest.since:
             self._quiet_left_s -= now - self._counted_to
         self._lag_from = {name: rest.since if it is None else it for name, it in self._lag_from.items()}
@@ -81,11 +83,14 @@ class Rests:
     def settled(self, rest: Rest, targets: Setting, span: Span) -> bool:
         if rest.reading.tentative:
             return False
-        if not self._config.knobs or (targets and not differing(self._config, targets, rest.reading.values)):
+        if not self._config.knobs or self._arrived(rest, targets):
             return True
         if targets and self._starts_left >= 0:
             return span.sent - rest.since >= STALL_QUIET_S
         return self._quiet_left_s <= 0
+
+    def _arrived(self, rest: Rest, targets: Setting) -> bool:
+        return bool(targets) and not differing(self._config, targets, rest.reading.values)
 
     def _begin(self, rest: Rest) -> None:
         if self._last is None or self._last.reading.stamp != rest.reading.stamp:

@@ -107,7 +107,7 @@ class Sequencer:
         move = self.head.move
         outdated = span.sent < self._trusted_from and (move or as_before)
         trusted = not outdated and not (move and move.state == "accepted")
-        self._rests.see(reading, span.received, trusted=trusted, commanded=bool(move and move.targets))
+        self._rests.see(reading, move.targets if move else {}, span.received, trusted=trusted)
         self._cross(span)
 
     def on_knobs_silent(self, now: float) -> None:
