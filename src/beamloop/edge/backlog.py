@@ -28,13 +28,15 @@ class Backlog:
             self._losing_since = now
         self._lost_at = now
 
+    def overloaded(self, now: float) -> bool:
+        """Whether frames keep ageing out, though others are being saved."""
+        going_on = now < min(self._lost_at, self._saved_at) + QUIET_S
+        return going_on and now > self._losing_since + OVERLOADED_AFTER_S
+
     def newest_first(self, oldest_s: float, newest_s: float, now: float) -> bool:
         """Given how long the oldest and the newest unsent block have waited."""
         if oldest_s < LIVE_S:
             return False
-        if (
-            now < min(self._lost_at, self._saved_at) + QUIET_S
-            and now > self._losing_since + OVERLOADED_AFTER_S
-        ):
+        if self.overloaded(now):
             return True
         return newest_s < LIVE_S and oldest_s < URGENT_SHARE * self._window_s

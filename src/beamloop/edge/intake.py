@@ -25,6 +25,7 @@ class ReducedBlock(Message, frozen=True):
     raw_bytes: int
     records: Any  # `Records`, or None for a block that is wrong in itself.
     reason: str = ""
+    overloaded: bool = False
 
 
 def reduce_packet(reducer: Reduces, packet: Packet) -> Packet:
@@ -37,4 +38,4 @@ def reduce_packet(reducer: Reduces, packet: Packet) -> Packet:
             raise InputError("These frames are too large to store together. Send fewer at a time.")
     except InputError as error:
         return Packet(ReducedBlock(block.ticket, len(packet.payload), None, str(error)))
-    return Packet(ReducedBlock(block.ticket, len(packet.payload), records))
+    return Packet(ReducedBlock(block.ticket, len(packet.payload), records, overloaded=block.overloaded))

@@ -15,6 +15,8 @@ from contextlib import AsyncExitStack, closing
 from functools import partial
 from typing import Any, NoReturn, Self
 
+from msgspec.structs import replace
+
 from beamloop.config.cluster import Node
 from beamloop.edge.dialling import Dialling
 from beamloop.edge.outbox import Block, Channel, Outbox
@@ -174,6 +176,8 @@ class Lane:
                 self._reject(channel, block.ticket, str(error))
                 continue
             self._outbox.sent(channel, sum(part.nbytes for part in payload))
+            if self._outbox.overloaded(self._host.now()):
+                message = replace(message, overloaded=True)
             connection.send(message, *payload)
 
     def _hand_out(self) -> None:

@@ -31,6 +31,8 @@ WINDOW_BYTES = 1 << 30  # Raw bytes that one connection may have unanswered. Red
 # Reduced, over all connections. Beyond it the node is in trouble and takes no more.
 MAX_UNSAVED_BYTES = 1 << 30
 ALARM_S = 30.0
+# While lanes lose frames anyway, a repair costs as many whether it is done at once or slowly. So it goes first.
+OVERLOAD_LASTS_S = 2.0
 
 
 @dataclass(eq=False, slots=True)
@@ -53,12 +55,15 @@ class Edge:
         self._unsaved_bytes = 0
         self._counts = {"frames_saved_total": 0, "frames_refused_total": 0, "blocks_rejected_total": 0}
         self._rejection = ("", -ALARM_S)
+        self._overloaded_until = 0.0
         self.listening = False
 
     @property
     def trouble(self) -> str:
         if self._unsaved_bytes > MAX_UNSAVED_BYTES:
             return "The disks are slower than the frames arrive."
+        if self._host.now() < self._overloaded_until and self._storage.repair.pressing:
+            return "The edge is overloaded, and saved frames that have one copy left come first."
         return self._storage.writer.trouble
 
     async def serve(self, connection: Connection) -> None:
@@ -70,6 +75,8 @@ class Edge:
                 if sender.received_bytes >= sender.answered_bytes + WINDOW_BYTES:
                     raise Corrupt("A lane sent beyond its credit.")
                 sender.received_bytes += block.raw_bytes
+                if block.overloaded:
+                    self._overloaded_until = self._host.now() + OVERLOAD_LASTS_S
                 if block.records is None:
                     self._reject(sender, block)
                 else:

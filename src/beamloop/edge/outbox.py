@@ -204,6 +204,9 @@ class Outbox:
             dropped.append(oldest)
         return dropped
 
+    def overloaded(self, now: float) -> bool:
+        return self._backlog.overloaded(now)
+
     def healthy_nodes(self, now: float) -> set[int]:
         late = {channel.node for channel in self.channels if channel.overdue}
         return {channel.node for channel in self.channels if channel.open(now)} - late

@@ -35,6 +35,7 @@ class FrameBlock(Message, frozen=True, omit_defaults=True):
     dtype: PixelType
     encoding: Encoding | None = None  # If set, each frame is a compressed chunk.
     chunk_bytes: tuple[Count, ...] = ()
+    overloaded: bool = False  # The lane is losing frames, because the edge is too slow for all of them.
 
 
 class BlockAnswers(Message, frozen=True, omit_defaults=True):
