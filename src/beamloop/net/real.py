@@ -71,9 +71,8 @@ class RealHost:
     async def connect(self, address: str, *, threaded: bool = False) -> Connection:
         loop, target = asyncio.get_running_loop(), split_address(self.route(address))
         tls = self.credentials.dialling_tls if self.credentials and address in self._far else None
-        kind = StreamConnection
-        if threaded and not tls:  # Only lanes need it, and it takes a while to import.
-            kind = (await self.offload(import_module, "beamloop.net.sending")).SendingConnection
+        # Only lanes need it, and it takes a while to import.
+        sending = await self.offload(import_module, "beamloop.net.sending") if threaded and not tls else None
         try:
             # Whatever serves the connection takes a duplicate, so this descriptor is closed on every path.
             with socket.socket() as sock:
@@ -84,7 +83,9 @@ class RealHost:
                     await loop.sock_connect(sock, target)
                     await handshake.introduce(sock, self.credentials, address, tls is not None)
                     _, connection = await loop.create_connection(
-                        lambda: kind(address),
+                        lambda: (
+                            sending.SendingConnection(address, sock) if sending else StreamConnection(address)
+                        ),
                         sock=sock.dup(),
                         ssl=tls,
                         server_hostname="" if tls else None,

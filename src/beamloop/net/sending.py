@@ -28,8 +28,9 @@ _LINGER_S = 1.0
 
 
 class SendingConnection(StreamConnection):
-    def __init__(self, peer: str) -> None:
+    def __init__(self, peer: str, sock: socket.socket) -> None:
         super().__init__(peer)
+        self._socket = sock.dup()
         self._loop = asyncio.get_running_loop()
         self._outbox: queue.SimpleQueue[tuple[wire.Message, tuple[wire.Buffer, ...], int, int] | None] = (
             queue.SimpleQueue()
@@ -38,7 +39,6 @@ class SendingConnection(StreamConnection):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        self._socket = socket.socket(fileno=os.dup(transport.get_extra_info("socket").fileno()))
         threading.Thread(target=self._write, name=f"write {self._peer}", daemon=True).start()
 
     def send(self, message: wire.Message, *payload: wire.Buffer, call: int = 0) -> None:
@@ -82,8 +82,9 @@ class _Lender:
         self._socket = sock
         self._lent: deque[tuple[int, list[memoryview]]] = deque()  # With the count of bytes sent by its end.
         self._sent_bytes = 0
-        self._pipe = os.pipe()
-        with suppress(PermissionError):  # A user with many large pipes gets small ones.
+        self._pipe = pumps.NO_PIPE
+        with suppress(OSError):  # A user with many large pipes gets small ones.
+            self._pipe = os.pipe()
             fcntl.fcntl(self._pipe[1], fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
 
     def send(self, pieces: list[memoryview]) -> bool:
