@@ -37,8 +37,13 @@ pledge is written. With a dark lane there are two a second, and `missing` comes 
 
 Pledges are witness batches under another run number. A fourth kind of batch would have reached every reader of a data folder.
 
+A fourth sibling lay outside the ledger. Versions follow the lease's term, and the terms of a restored store were not witnessed until
+an agent had written something. A second loss in that moment would have repeated them. The restore now witnesses them first.
+
 ## What can still move back
 
-- `final` turns `closed` when a late hit arrives, until it is answered. That is news, not forgetting.
+- `final` turns `closed` when a late hit arrives, until it is answered, or when frames arrive in a slice that had none.
+  Such a slice is never pledged as finished, or its blanks would count before any of its hits were sampled.
+  That is news, not forgetting.
 - `edge.hits` and `indexed` follow the winner of two different records of one frame, so they can fall by that frame.
 - If a run ended while its counter was unreadable, late frames lengthen its last transition, whose fraction can then fall.

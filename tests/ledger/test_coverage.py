@@ -70,3 +70,12 @@ def test_a_pledge_waits_for_the_map():
     tally.chart([epoch(0, 0, 5), epoch(1, 5)], mark(10))
     take(tally, frame_records([5, 6], hit=False))
     assert (tally.books[1].totals["covered"], bool(tally.unfolded())) == (2, False)
+
+
+def test_a_slice_without_any_frame_is_not_finished_so_frames_that_come_after_all_wait_for_their_sample():
+    tally = tally_of([epoch(0, 0, 5)], None)
+    take(tally, pledge_due(tally, Place(1, 5)).records())
+    tally.expire(tally.expired)
+    assert tally.books[0].final
+    take(tally, frame_records(np.arange(5), hit=np.arange(5) == 2))
+    assert tally.books[0].totals["covered"] == 0

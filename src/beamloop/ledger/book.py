@@ -46,9 +46,8 @@ class Book:
         self.grid = grid
         self.captured = 0  # Frames that belong to the epoch for good.
         self.expired = 0  # Its first frames, whose resend window has passed.
-        self.answered: set[int] = (
-            set()
-        )  # Slices that are not finished, though no hit in them lacks an outcome.
+        # Slices that are not finished, though they have frames and no hit without an outcome.
+        self.answered: set[int] = set()
         self.findings = Findings()
         self.newest_full_slice = -1  # The newest slice with most of its frames included.
         self._pages = pages
@@ -220,9 +219,8 @@ class Book:
 
     def _find_answered(self, indices: kernels.Places) -> None:
         slices = self._slices[indices]
-        self.answered.update(
-            indices[(slices["finished"] == 0) & (slices["refined"] == slices["hits"])].tolist()
-        )
+        answered = (slices["refined"] == slices["hits"]) & (slices["included"] > 0)
+        self.answered.update(indices[answered & (slices["finished"] == 0)].tolist())
 
     def _finish_whole(self) -> None:
         size, settled_runs = self.grid.slice_frames, self._slices["settled_run"]

@@ -53,12 +53,15 @@ class Keeper:
     async def restore(self, edge_log: LogClient) -> None:
         try:
             checkpoint = await self._host.offload(self._shelf.restore)
-            if leader := await self._lending.leader(self._shelf.meaning, self._shelf.contents.frames):
-                self._borrowed = await self._lending.borrow(leader, self._shelf)
-                checkpoint = await self._host.offload(self._shelf.restore)
         except OSError as error:
             log.warning("starting without a checkpoint: %s", error)
             return
+        if leader := await self._leader():
+            self._borrowed = await self._lending.borrow(leader, self._shelf)
+            try:
+                checkpoint = await self._host.offload(self._shelf.restore)
+            except OSError as error:
+                raise Corrupt(f"the copied checkpoint cannot be read: {error}") from None
         if checkpoint is not None:
             await _require_some_of(checkpoint.progress.counted, edge_log)
             self._pages.stored = self._shelf.stored()
@@ -95,9 +98,8 @@ class Keeper:
     def _squeeze_some(self) -> bool:
         accounts, left = self._accounts, SLICES_A_SQUEEZE
         while self._squeezable and left > 0:
-            if (
-                number := self._squeezable.pop()
-            ) in accounts.judge.retired and number not in accounts.unsaved:
+            number = self._squeezable.pop()
+            if number in accounts.judge.retired and number not in accounts.unsaved:
                 book = accounts.tally.books[number]
                 left -= book.squeeze() * book.slice_count
         return left < SLICES_A_SQUEEZE
@@ -110,13 +112,11 @@ class Keeper:
             while self._host.now() < due_at and (self.trouble or self._pages.unsaved_bytes < SAVE_AT_BYTES):
                 await asyncio.sleep(LOOK_EVERY_S)
             await self._save()
-            shelf = self._shelf
-            if (
-                not ready()
-                and await self._lending.leader(shelf.meaning, shelf.contents.frames)
-                and not ready()
-            ):
+            if not ready() and await self._leader() and not ready():
                 raise Overtaken
+
+    async def _leader(self) -> str | None:
+        return await self._lending.leader(self._shelf.meaning, self._shelf.contents.frames)
 
     async def _save(self) -> None:
         accounts = self._accounts
