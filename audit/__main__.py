@@ -27,6 +27,7 @@ def parse_options():
     )
     add_site_options(parser)
     parser.add_argument("--edges", type=int, default=3)
+    parser.add_argument("--racks", type=int, default=0, help="the edge nodes take them in turn")
     parser.add_argument("--scratch", type=Path, help="where the run's folder is made")
     parser.add_argument("--keep", action="store_true", help="keep the folder even without a breach")
     parser.add_argument("--recheck", type=Path, metavar="FOLDER", help="check a run's files again")

@@ -38,6 +38,19 @@ CASES |= {
     },
     # One edge disk after another is lost, and repaired without the archive.
     "no-link": {"plan": f"0:kill:{ARCHIVES}:40,4:wipe:edge0:0.1,34:wipe:edge1:0.1", "seconds": 42},
+    # A whole rack is lost, before the archive has its newest batches.
+    "lost-rack": {
+        "plan": f"1:kill:{ARCHIVES}:12,9:wipe:edge0+edge2:2",
+        "seconds": 20,
+        "edges": 4,
+        "racks": 2,
+    },
+    # The gateway forgets who may move the motors, while agents pause.
+    "gateway": {
+        "plan": ",".join(f"{4 * turn}:pause:agent{turn % 2}:2" for turn in range(8)),
+        "seconds": 35,
+        "restart_gateway": True,
+    },
     # Hits hang or kill the indexer while workers, brokers and ledgers fail too.
     "poison": {
         "plan": "4:kill:worker0:2,8:pause:worker1:4,12:kill:broker0+ledger0:1,18:pause:broker1:3",

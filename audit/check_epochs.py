@@ -60,24 +60,17 @@ def _reduction(setting):
 
 
 def retuning_opens_an_epoch(record):
-    """Each steady epoch shows what the commands before it had set. A stopped one is made or not, for good."""
+    """Each steady epoch shows what the settled commands before it had set, and nothing of the failed ones."""
     changes = [each for each in accepted_commands(record) if retunes(each["command"])]
-    stopped = [each for each in changes if "stopped" in each.get("failure", "")]
-    possible, waiting = [{}], list(changes)
-    for result in (each for each in record["final"] if each["kind"] == "steady"):
-        while waiting and waiting[0]["command"]["epoch"] < result["epoch"]:
-            change = waiting.pop(0)
-            made = [values | change["command"]["set"] for values in possible]
-            if change["state"] == "settled":
-                possible = made
-            elif change in stopped:
-                possible += made
-        if fitting := [each for each in possible if _reduction(each) == _reduction(result["setting"])]:
-            possible = fitting
-        else:
-            yield f"epoch {result['epoch']} shows {result['setting']}, but the commands set {possible[0]}"
+    for result in record["final"]:
+        wanted = {}
+        for change in changes:
+            if change["state"] == "settled" and change["command"]["epoch"] < result["epoch"]:
+                wanted |= change["command"]["set"]
+        if result["kind"] == "steady" and _reduction(result["setting"]) != _reduction(wanted):
+            yield f"epoch {result['epoch']} shows {result['setting']}, but the settled commands set {wanted}"
     for change in changes:
-        if record["calm"] and change["state"] != "settled" and change not in stopped:
+        if record["calm"] and change["state"] != "settled" and "stopped" not in change.get("failure", ""):
             yield f"{change['command']} is {change['state']}, although nothing failed"
 
 

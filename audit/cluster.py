@@ -27,6 +27,8 @@ class Cluster(Site):
             )
             for place, (name, role) in enumerate(roles.items())
         ]
+        for place, node in enumerate(node for node in nodes if node["role"] == "edge" and options.racks):
+            node["rack"] = f"rack{place % options.racks}"
         settings = {"credentials": "credentials", "data": "data", "store": {"kind": options.store}}
         subprocess.run([*BEAMLOOP, "init", str(folder)], check=True, capture_output=True)
         write_site(folder, settings | {"node": nodes}, f"127.0.0.1:{options.port}", options)

@@ -87,6 +87,7 @@ class Motors:
         start = dict.fromkeys(KNOB_LAG_S, 0.0)
         self.moves = [Move(-2.0, -1.0, 0.0, start, start)]
         self.told = []
+        self.restarts = 0
 
     def _latest(self, at):
         return next(move for move in reversed(self.moves) if move.began <= at)
@@ -97,7 +98,7 @@ class Motors:
     def read(self):
         at = self._read_at = max(self._read_at, time.monotonic() - self._rng.uniform(0, 0.9 * READBACK_LAG_S))
         move = self._latest(at)
-        return KnobReading(move.values(at), at < move.ended, stamp=repr(move.began))
+        return KnobReading(move.values(at), at < move.ended, stamp=f"{self.restarts} {move.began}")
 
     def move(self, command_id, targets):
         self.told.append({"t": time.monotonic(), "id": command_id, "targets": dict(targets)})

@@ -10,6 +10,7 @@ import aiohttp
 import h5py
 import hdf5plugin  # noqa: F401 (registers the filters that exported files use)
 
+from audit.check_storage import frames_in
 from audit.clients import HEALTHY, Clients
 from audit.detector import LANE_SHARES, Detector
 from audit.instrument import Counter, Motors
@@ -41,19 +42,33 @@ class Session:
 
         self.cluster, self.options, self.rng = cluster, options, rng("mischief")
         self.retuning_rng, self.watcher = rng("retuning"), Watcher(cluster)
+        self.gateway_rng, self.gateway = rng("gateway"), contextlib.AsyncExitStack()
         self.counter = Counter(rng("counter"), cluster.settings["detector"]["rate_hz"])
         self.motors, patterns = Motors(rng("motors")), Patterns(options.seed, cluster.poison)
         self.detector = Detector(rng("detector"), patterns, self.counter, self.motors, options.contradict)
         self.clients = Clients(rng("clients"), http, cluster.urls)
         self.faults = faults(rng("faults"), cluster, self.clients)
 
-    async def connect(self, stack):
-        settings, router, detector = read_cluster(self.cluster.file), Router(), self.detector
+    async def _open_gateway(self):
+        settings, router = read_cluster(self.cluster.file), Router()
         serve_counter(router, self.counter.series, self.counter.assign)
         serve_knobs(router, self.motors)
-        await stack.enter_async_context(
-            host_in(settings, "gateway").listen(settings.instrument.counter, router)
-        )
+        host = host_in(settings, "gateway")
+        await self.gateway.enter_async_context(host.listen(settings.instrument.counter, router))
+
+    async def _restart_gateway(self):
+        """The detector and the motors carry on, and all that the library kept is forgotten."""
+        while self.options.restart_gateway and self.clients.steering:
+            await asyncio.sleep(self.gateway_rng.uniform(1, 12))
+            await self.gateway.aclose()
+            self.motors.restarts += 1
+            await asyncio.sleep(self.gateway_rng.choice([0.01, 0.5, 3.0]))
+            await self._open_gateway()
+
+    async def connect(self, stack):
+        settings, detector = read_cluster(self.cluster.file), self.detector
+        await stack.enter_async_context(self.gateway)
+        await self._open_gateway()
         for number in range(len(LANE_SHARES)):
             host, edges = host_in(settings, f"lane{number}"), settings.nodes("edge")
             lane = Lane(host, edges, number, WINDOW_S, on_saved=detector.on_saved, on_lost=detector.on_lost)
@@ -114,6 +129,7 @@ class Session:
         ]
         tasks = [sending, *(group.create_task(loop()) for loop in loops)]
         steering = [group.create_task(clients.steer()) for _ in range(2)]
+        steering.append(group.create_task(self._restart_gateway()))
         if not options.no_retune:
             steering.append(group.create_task(clients.retune(self.retuning_rng)))
         mischief = [group.create_task(loop()) for loop in (self._mischief, self._meddle)]
@@ -150,6 +166,17 @@ class Session:
             ranges, start = ranges + page["ranges"], page["next_frame"]
         return ranges
 
+    async def _look_up_frames(self, final, lists):
+        """A few frames of each epoch, with the first that it lists as missing and as lost."""
+        answers = []
+        for result, listed in zip(final, lists, strict=True):
+            frames = frames_in(result)
+            firsts = [ranges[0][0] for which in ("missing", "lost") if (ranges := listed[which])]
+            for frame in [*frames[:1], *frames[-1:], *self.rng.sample(frames, min(2, len(frames))), *firsts]:
+                answer = await self.clients.get(f"/frames/{result['run']}/{frame}", 5)
+                answers.append({"key": [result["run"], frame], "epoch": result["epoch"], "answer": answer})
+        return answers
+
     async def closing_questions(self):
         clients = self.clients
         final = await clients.list_epochs() or []
@@ -176,6 +203,7 @@ class Session:
         return {
             "final": final,
             "lists": lists,
+            "frames": await self._look_up_frames(final, lists),
             "decisions": decisions,
             "nodes": await clients.get("/nodes", 5),
             "unentitled": await clients.try_tokens(self.cluster.token("view")) if self.cluster.secure else [],
@@ -189,7 +217,7 @@ class Session:
             "told": self.motors.told,
             "blocks": self.detector.blocks,
             "faults": self.faults.log,
-            "calm": self.faults.calm,
+            "calm": self.faults.calm and not self.options.restart_gateway,
             "beyond": self.options.beyond,
             "expect": self.options.expect,
             "poison": self.cluster.poison,
