@@ -19,7 +19,15 @@ CASES = {
     | {"plan": ",".join(f"{at_s}:kill:{EDGES}+{AGENTS}:0.1,{at_s}:wipe:store0:0.1" for at_s in (4, 12))},
     # A turn by hand must be warned of, also in the middle of another change.
     "meddling": {"plan": "", "seconds": 40, "meddle": True},
-    # A hit that is destroyed must be listed, although a blank of the same number is left.
+    # Hits hang or kill an indexer that is slow to start. No other hit may be failed for it.
+    "poison": {
+        "plan": "4:kill:worker0:2,8:pause:worker1:4,12:kill:broker0+ledger0:1,18:pause:broker1:3",
+        "seconds": 25,
+        "rate_hz": 400,
+        "poison": True,
+        "expect": "failures",
+    },
+    # A destroyed hit must be listed although a blank of its number is left, and a destroyed outcome redone.
     "hidden-hit": BOTH_COPIES | {"contradict": 0.2},
 }
 
@@ -50,14 +58,6 @@ CASES |= {
         "plan": ",".join(f"{4 * turn}:pause:agent{turn % 2}:2" for turn in range(8)),
         "seconds": 35,
         "restart_gateway": True,
-    },
-    # Hits hang or kill the indexer while workers, brokers and ledgers fail too.
-    "poison": {
-        "plan": "4:kill:worker0:2,8:pause:worker1:4,12:kill:broker0+ledger0:1,18:pause:broker1:3",
-        "seconds": 25,
-        "rate_hz": 400,
-        "poison": True,
-        "expect": "failures",
     },
     # Every API process falls silent, so only the client's own timer can turn a result stale.
     "silent-api": {

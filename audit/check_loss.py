@@ -33,4 +33,18 @@ def losses_are_listed(record):
             yield f"epoch {result['epoch']} lists {len(lost)} lost frames, and warns of {result['warnings']}"
 
 
-CHECKS = [losses_are_listed]
+def single_frames_are_told_truly(record):
+    disks, lost = record["disks"], [listed_frames(lists["lost"] or []) for lists in record["lists"]]
+    for each in record["frames"]:
+        key, answer = tuple(each["key"]), each["answer"] or {}
+        state = "lost" if key[1] in lost[each["epoch"]] else "included" if key in disks["rows"] else "missing"
+        true = {"epoch": each["epoch"], "state": state}
+        if state == "included":
+            true["hit"] = key in disks["hits"]
+            true["outcome"] = "indexed" if key in disks["indexed"] else "failed" if true["hit"] else None
+            true["nodes"] = [name for name in answer.get("nodes", []) if name in disks["rows"][key]] or "some"
+        if any(answer.get(name) != value for name, value in true.items()):
+            yield f"frame {key} is told as {answer}, but should have {true}"
+
+
+CHECKS = [losses_are_listed, single_frames_are_told_truly]

@@ -42,7 +42,7 @@ def init(options):
         for host in hosts
     ]
     command = [*BEAMLOOP, "init", str(options.folder), f"--port={options.port + 2}", *machines]
-    subprocess.run(command, check=True, capture_output=True)
+    subprocess.run(command, check=True)
     settings = tomllib.loads((options.folder / "cluster.toml").read_text()) | {"data": str(options.data)}
     for node in settings["node"]:
         if node["role"] == "api":

@@ -117,6 +117,9 @@ PLANTS = {
     check_results.what_is_settled_stays: _open_again,
     check_storage.one_blank_in_a_thousand_is_kept: lambda record: record["disks"]["blank pixels"].clear(),
     check_storage.blocks_are_saved_whole: _drop_half_a_block,
+    check_loss.single_frames_are_told_truly: lambda record: record["frames"][0]["answer"].update(
+        state="awaited"
+    ),
     check_loss.losses_are_listed: _hide_a_loss,
     check_results.the_python_client_turns_stale: _stop_the_timer,
     check_results.verdicts_point_the_right_way: _judge_a_transition,
