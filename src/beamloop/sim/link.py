@@ -115,15 +115,16 @@ class Link:
 
     async def run(self, to_hutch: dict[str, str], to_centre: dict[str, str]) -> None:
         """Each route is a real address, and the address of its door on this side of the link."""
-        async with asyncio.TaskGroup() as tasks, AsyncExitStack() as doors:
+        async with AsyncExitStack() as doors:
             for routes, there, back in (
                 (to_hutch, self.inward, self.outward),
                 (to_centre, self.outward, self.inward),
             ):
                 for target, door in routes.items():
                     doors.callback((await _open_door(door, target, there, back)).close)
-            tasks.create_task(self.inward.run())
-            await self.outward.run()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self.inward.run())
+                await self.outward.run()
 
 
 async def _open_door(door: str, target: str, there: Bottleneck, back: Bottleneck) -> asyncio.Server:
