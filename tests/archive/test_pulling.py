@@ -6,9 +6,10 @@ import numpy as np
 import pytest
 
 from beamloop.archive.window import LEAST_BYTES, Window
+from beamloop.errors import Unreachable
 from beamloop.net.calls import Caller, Done
 from beamloop.storage.client import LogClient
-from beamloop.storage.protocol import Probe
+from beamloop.storage.protocol import FetchBatches, Probe
 from tests.storage.site import Site
 
 
@@ -98,3 +99,30 @@ def test_a_longer_route_is_not_taken_for_a_queue_for_ever():
         window.admit(1, now)
         window.probed(now - (0.04 if step < 100 else 0.12), now)
     assert window.size_bytes > 100 * LEAST_BYTES
+
+
+@pytest.mark.parametrize("steps", range(4))
+def test_fetches_that_fail_give_back_their_whole_part_of_the_window(monkeypatch, steps):
+    """A fetch that fails cancels the others from that node, also one that has not begun."""
+    site, windows, exchange = Site(archives=2, hit_bytes=30_000), set(), Caller.exchange
+
+    async def fail_soon(caller, request, *payload, timeout_s):
+        if not isinstance(request, FetchBatches):
+            return await exchange(caller, request, *payload, timeout_s=timeout_s)
+        for _ in range(steps):
+            await asyncio.sleep(0)
+        raise Unreachable("It has just lost power.")
+
+    async def story():
+        await site.start()
+        await site.beam(2)
+        with monkeypatch.context() as patch:
+            patch.setattr(Caller, "exchange", fail_soon)
+            await site.beam(2)
+        await asyncio.sleep(5)
+
+    arrived = Window.arrived
+    monkeypatch.setattr(Window, "arrived", lambda window, size: windows.add(window) or arrived(window, size))
+    site.world.run(story())
+    assert [window.crossing_bytes for window in windows] == [0, 0]
+    assert site.fewest_copies(site.archives) == 2

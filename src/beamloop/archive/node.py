@@ -159,15 +159,16 @@ class Archive:
                 try:
                     for batches, size_bytes in planned:
                         await self._admit(size_bytes)
-                        fetch = fetches.create_task(self._fetch(source, batches, size_bytes))
-                        fetch.add_done_callback(partial(self._release, batches))
+                        # Given back as soon as the bytes arrive, and also if the task is cancelled before it starts.
+                        (crossing := ExitStack()).callback(self._arrived, size_bytes)
+                        fetch = fetches.create_task(self._fetch(source, batches, crossing))
+                        fetch.add_done_callback(partial(self._release, batches, crossing))
                         unsent -= BatchSet.of(batches)
-                        # Let it start: a task that is cancelled before that would keep its part of the window.
-                        await asyncio.sleep(0)
                 finally:
                     self._claimed -= unsent
 
-    def _release(self, batches: list[BatchId], _: object) -> None:
+    def _release(self, batches: list[BatchId], crossing: ExitStack, _: object) -> None:
+        crossing.close()
         for batch in batches:
             self._claimed.discard(batch)
 
@@ -179,19 +180,20 @@ class Archive:
                 self._room.clear()
                 await self._room.wait()
 
-    async def _fetch(self, source: _Source, batches: list[BatchId], size_bytes: int) -> None:
-        try:
+    def _arrived(self, size_bytes: int) -> None:
+        self._window.arrived(size_bytes)
+        self._room.set()
+
+    async def _fetch(self, source: _Source, batches: list[BatchId], crossing: ExitStack) -> None:
+        with crossing:
             packet = await source.pixels.exchange(
                 FetchBatches(batches, pixels=True), timeout_s=FETCH_TIMEOUT_S
             )
-        finally:
-            self._window.arrived(size_bytes)
-            self._room.set()
         expect(packet, Fetched)
         found = list(parse_all(packet.payload))
         if not all(batch.header.whole and batch.pixels_intact() for batch in found):
             raise Corrupt("Pixels were damaged on their way from the edge.")
-        self._pulled_bytes += len(packet.payload)
+        self._pulled_bytes += (size_bytes := len(packet.payload))
         self._unsaved_bytes += size_bytes
         try:
             await self._save(found)
