@@ -326,15 +326,37 @@ def test_a_frame_is_not_listed_as_lost_while_a_duplicate_survives_that_is_as_goo
     hutch.run(story)
 
 
+async def stored_outcomes(hutch):
+    held = BatchSet.union(it.batches for it in (await hutch.log.holdings()).values())
+    batches = [await hutch.log.fetch(batch) for batch in of_kind(held, Kind.OUTCOMES)]
+    return {frame for records in batches for frame in records.rows["frame"].tolist()}
+
+
+@pytest.mark.parametrize("saved_again_s", [0, 16])
+def test_a_lost_hit_that_is_found_again_is_indexed_again_if_its_outcome_is_gone(saved_again_s):
+    hutch = Hutch(ledgers=1)
+    frames = np.arange(100, 150)
+
+    async def story():
+        await some_epochs(hutch, 1, 1)
+        await asyncio.sleep(0.5)
+        hutch.beam_on = False
+        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        for name in EDGES:
+            hutch.world.wipe(name)
+            hutch.world.start(name)
+        await asyncio.sleep(saved_again_s)
+        await hutch.save(frames)
+        await asyncio.sleep(10)
+        assert await stored_outcomes(hutch) == set(frames[is_hit(frames)])
+
+    hutch.run(story)
+
+
 def test_hits_whose_outcomes_lose_both_copies_are_indexed_again():
     hutch = Hutch()
     hutch.indexing = False
     world = hutch.world
-
-    async def stored_outcomes():
-        held = BatchSet.union(it.batches for it in (await hutch.log.holdings()).values())
-        batches = [await hutch.log.fetch(batch) for batch in of_kind(held, Kind.OUTCOMES)]
-        return {frame for records in batches for frame in records.rows["frame"].tolist()}
 
     async def story():
         await some_epochs(hutch, 1, 1)
@@ -345,15 +367,15 @@ def test_hits_whose_outcomes_lose_both_copies_are_indexed_again():
         hutch.indexing = True
         await hutch.until(lambda: hutch.seen.results[0].state == "final")
         await asyncio.sleep(1)
-        answered = await stored_outcomes()
+        answered = await stored_outcomes(hutch)
         assert len(answered) >= hutch.seen.results[0].edge.hits
         for name in EDGES:
             world.rollback(name, before_outcomes[name])
             world.start(name)
         await asyncio.sleep(0.5)
-        assert not await stored_outcomes()
+        assert not await stored_outcomes(hutch)
         await asyncio.sleep(14)
-        assert await stored_outcomes() == answered
+        assert await stored_outcomes(hutch) == answered
         hutch.beam_on = True
         await hutch.finish()
 

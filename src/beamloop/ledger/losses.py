@@ -28,6 +28,7 @@ LOOK_EVERY_S = 4.0
 
 async def watch_for_losses(accounts: Accounts, edge_log: LogClient, survey: Survey) -> NoReturn:
     reports, suspects, surveyed = accounts.reports, BatchSet(), BatchSet()
+    lost_frames = 0  # When the outcomes were last surveyed.
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
         counted = reports.counted()
@@ -41,13 +42,17 @@ async def watch_for_losses(accounts: Accounts, edge_log: LogClient, survey: Surv
             log.error("%d counted batches are on no edge node", len(newly_lost))
             await _mark_all(accounts, newly_lost)
             accounts.following.await_again(newly_lost)
-        if unsurveyed := reports.lost - surveyed - reports.accepted:
-            with suppress(BeamloopError):
-                if of_kind(unsurveyed, Kind.FRAMES):
-                    await survey.find_duplicates()
-                if of_kind(unsurveyed, Kind.OUTCOMES):
+        unsurveyed = reports.lost - surveyed - reports.accepted
+        with suppress(BeamloopError):
+            if of_kind(unsurveyed, Kind.FRAMES):
+                await survey.find_duplicates()
+            # A hit that is lost keeps its outcome, and may since have been found again.
+            if of_kind(reports.lost, Kind.OUTCOMES):
+                lost_now = sum(int(book.marked(Mark.LOST).sum()) for book in accounts.tally.books)
+                if unsurveyed or lost_now != lost_frames:
                     await survey.forget_lost_outcomes(BatchSet.union(it.batches for it in holdings if it))
-                surveyed.update(unsurveyed)
+                    lost_frames = lost_now
+            surveyed.update(unsurveyed)
         surveyed &= reports.lost
 
 

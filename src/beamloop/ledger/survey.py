@@ -7,7 +7,7 @@ a second record, or that a hit's outcome is gone. Nothing is changed until every
 import asyncio
 from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 
 import numpy as np
 
@@ -20,6 +20,8 @@ from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import follow
 from beamloop.storage.streams import of_streams, stream_kind
+
+RECOUNT_WITHIN_S = 3.0
 
 
 class Survey:
@@ -42,7 +44,11 @@ class Survey:
             async for batch, records in self._read(Kind.FRAMES):
                 if not lost[records.run].isdisjoint(records.rows["frame"].tolist()):
                     duplicates.add(batch)
-            accounts.following.await_again(duplicates & accounts.reports.accepted)
+            accounts.following.await_again(duplicates := duplicates & accounts.reports.accepted)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(RECOUNT_WITHIN_S):
+                    while duplicates - (accounts.reports.accepted - accounts.tally.unfolded()):
+                        await asyncio.sleep(RECOUNT_WITHIN_S / 100)
 
     async def forget_lost_outcomes(self, held: BatchSet) -> None:
         """Their hits are then indexed again. A hit whose own batch is not `held` cannot be, and keeps its outcome."""
