@@ -137,9 +137,21 @@ def test_twenty_stuck_clusters_half_lit_on_odd_frames_give_no_hits_and_are_repor
     assert reducer.alarms()[0].startswith("hot pixels: 20 ")
 
 
-def test_a_crystal_that_stays_for_a_hundred_frames_is_not_taken_for_stuck_pixels(rng):
+def test_a_crystal_that_stays_in_the_beam_is_not_taken_for_stuck_pixels(rng):
     frames = rng.poisson(add_spots(WATER, scattered(rng, GEOMETRY.shape, 12), 300), (100, 256, 256))
-    assert (Reducer(GEOMETRY).reduce(1, frames, numbered(100)).rows["n_peaks"] >= 12).all()
+    reducer = Reducer(GEOMETRY)
+    for first in range(0, 1000, 100):
+        assert (reducer.reduce(1, frames, numbered(100, first)).rows["n_peaks"] >= 12).all()
+
+
+def test_faint_stuck_clusters_that_make_every_frame_a_hit_are_learnt_in_the_end(rng):
+    frames, reducer = rng.poisson(WATER, (100, 256, 256)), Reducer(GEOMETRY)
+    for column, row in scattered(rng, GEOMETRY.shape, 20).astype(int):
+        frames[:, row : row + 2, column : column + 2] += rng.integers(12, 30, (2, 2))
+    hits = [
+        reducer.reduce(1, frames, numbered(100, first)).rows["n_peaks"].any() for first in range(0, 500, 100)
+    ]
+    assert hits[0] and not hits[-1]
 
 
 @pytest.mark.parametrize(

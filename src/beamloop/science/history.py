@@ -20,8 +20,8 @@ from beamloop.science.screening import Finding, Screener
 
 MEMORY_FRAMES = 2048  # A place's score falls by a factor of e over this many frames. At 1 it is hot.
 
-# What one sighting adds to the score. A crystal may stay in the beam for many frames, so a spot that could be one of
-# its own needs long to count as stuck.
+# What one sighting adds to the score. A crystal may stay in the beam for any time. So a spot that could be one of its
+# own needs long to count as stuck, and never does in a hit whose spots have tails.
 _IN_A_HIT, _UNEXPLAINED, _AMONG_BLOCKS = 1 / 250, 1 / 12, 1 / 3.9
 _HIGHEST_SCORE = 2.0
 _FAINT_PHOTONS = 40
@@ -74,7 +74,7 @@ def _score(
     clock[0] += n_frames
     now, first, any_new = int(clock[0]), 0, False
     while first < len(found):
-        last, spots, blocks = first, 0, 0
+        last, spots, blocks, haloes = first, 0, 0, 0
         while last < len(found) and found[last]["frame"] == found[first]["frame"]:
             peak, last = found[last], last + 1
             if (
@@ -82,9 +82,13 @@ def _score(
                 and _score_now(cells, *_cell(peak["fs"], peak["ss"]), now) < 1
             ):
                 spots, blocks = spots + 1, blocks + (peak["shape"] == Shape.BLOCK.value)
+                haloes += peak["shape"] == Shape.HALO.value
+        crystal = spots >= min_peaks and haloes >= max(3, spots / 8)
         for i in range(first, last):
             shape = found[i]["shape"]
-            faint = shape == Shape.SPOT.value and found[i]["intensity"] < _FAINT_PHOTONS
+            if crystal and shape != Shape.LONE.value:
+                continue
+            faint = shape in (Shape.SPOT.value, Shape.HALO.value) and found[i]["intensity"] < _FAINT_PHOTONS
             weight = _UNEXPLAINED if spots < min_peaks and not faint else _IN_A_HIT
             if shape == Shape.BLOCK.value and blocks >= 0.7 * spots:
                 weight = _AMONG_BLOCKS
@@ -159,10 +163,10 @@ class Artefacts:
         self._last_suspect = np.zeros(0, complex)
 
     def flag_recurring(self, rows: Table, peaks: Table, min_peaks: int) -> None:
-        trial = rows[rows["n_peaks"] > 0]
+        trial = rows.copy()
         trial["flags"] = RowFlag.ARTEFACTS.value
         findings = self._screener.screen(trial, self._geometry.q(peaks["fs"], peaks["ss"]), None, min_peaks)
-        score = self._score * math.exp(-len(trial) / _ARTEFACT_MEMORY_HITS)
+        score = self._score * math.exp(-np.count_nonzero(rows["n_peaks"]) / _ARTEFACT_MEMORY_HITS)
         for suspect in np.flatnonzero(findings & Finding.NOT_A_CRYSTAL.value)[:4]:
             own = peaks[trial["n_peaks"][:suspect].sum(dtype=int) :][: min(trial["n_peaks"][suspect], 64)]
             places = own["fs"] + 1j * own["ss"]

@@ -37,6 +37,7 @@ class Shape(IntEnum):
     BLOCK = 2  # A spot with sharp edges and no tails, as stuck pixels make.
     LONE = 3  # One bright pixel.
     STREAK = 4
+    HALO = 5  # A spot with clear tails, which stuck pixels lack.
 
 
 _NEAR, _FAR = 4, 7  # How far a patch reaches. `_FAR` is also the row and the column of its centre.
@@ -72,9 +73,9 @@ def measure(
     level, noise = _surroundings(patch, _NEAR)
     _allow_for(level, noise, _NEAR, patch)
     top_y, top_x = _brightest(patch)
+    if not _stands_out(patch, top_y, top_x, sigmas):
+        return Shape.NOTHING, 0.0, 0.0, 0.0
     if not _stands_out(patch, top_y, top_x, sigmas + _CLOSE_CALL_SIGMAS):
-        if not _stands_out(patch, top_y, top_x, sigmas):
-            return Shape.NOTHING, 0.0, 0.0, 0.0
         # Most false peaks owe their height to a rim that is low by chance. A wider one has less noise.
         _load(frame, conversion, plan, background, row, column, _FAR, patch)
         wide_level, wide_noise = _surroundings(patch, _FAR)
@@ -105,7 +106,8 @@ def measure(
         wider, wider_variance = _disc(patch, 18)
         intensity = wider if _exceeds(wider - intensity, wider_variance - variance, 3.0) else intensity
     x_shift, y_shift = _centroid(patch)
-    shape = Shape.BLOCK if _has_sharp_edges(patch, top) else Shape.SPOT
+    tails = square - centre < centre and _exceeds(square - centre, square_variance - centre_variance, 3.5)
+    shape = Shape.BLOCK if _has_sharp_edges(patch, top) else Shape.HALO if tails else Shape.SPOT
     return shape, column + x_shift, row + y_shift, max(intensity, top)
 
 
@@ -163,7 +165,7 @@ def _stands_out(patch: Patch, top_y: int, top_x: int, sigmas: float) -> bool:
     return significant
 
 
-@step()
+@step(forceinline=True)
 def _surroundings(patch: Patch, reach: int) -> tuple[float, float]:
     """What the patch's rim adds to the radial background's level and variance, for each pixel."""
     limit, level, count, modelled, spread = np.inf, 0.0, 0.0, 0.0, 0.0
