@@ -3,14 +3,17 @@
 Numbers are spread over the lanes. Lanes of 16 bits are signed: `+` saturates, while `-`, `*` and `<<` wrap round.
 
 The compiler's own vectoriser widens 16-bit pixels to 64 bits, and gives up on short rows. These are LLVM's portable
-vectors, so they become AVX-512, AVX2 or NEON as the machine allows. Nothing here can be called from Python.
+vectors, so they become AVX-512, AVX2 or NEON as the machine allows. Only kernels can call the operations.
 """
 
+import math
 import operator
 from collections.abc import Callable, Iterable
 from functools import reduce
 from typing import Any, TypeAlias
 
+import numpy as np
+import numpy.typing as npt
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
@@ -26,6 +29,13 @@ Lanes: TypeAlias = Any
 """Sixteen floats, 32 words, or the truth values that comparing them gives."""
 
 _I1, _I8, _I16, _I32, _I64 = map(ir.IntType, (1, 8, 16, 32, 64))
+
+
+def aligned_zeros(shape: tuple[int, ...], dtype: npt.DTypeLike) -> npt.NDArray[Any]:
+    """They start on a cache line. A vector that straddles two is slow to read back after it was written."""
+    size = math.prod(shape) * np.dtype(dtype).itemsize
+    room = np.zeros(size + 64, np.uint8)
+    return room[-room.ctypes.data % 64 :][:size].view(dtype).reshape(shape)
 
 
 class _Vector(types.Type):  # type: ignore[misc]

@@ -13,6 +13,7 @@ from beamloop.science.peaks.plan import SAMPLES_PER_BIN, Plan
 from beamloop.science.photons import Array, Conversion, Raw, raw_lanes, to_photons
 from beamloop.science.simd import (
     WIDTH,
+    aligned_zeros,
     bits,
     filled,
     load,
@@ -48,7 +49,7 @@ def new_background(n_bins: int) -> Background:
     return Background(
         mean=np.zeros(n_bins, np.float32),
         variance=np.zeros(n_bins, np.float32),
-        samples=np.zeros(SAMPLES_PER_BIN * n_bins, np.float32),
+        samples=aligned_zeros((SAMPLES_PER_BIN * n_bins,), np.float32),
         sums=np.zeros((3, n_bins), np.float32),
         running=np.zeros((3, n_bins + 1)),
     )

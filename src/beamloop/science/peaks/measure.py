@@ -17,6 +17,7 @@ from beamloop.science.photons import Array, Conversion, Raw, raw_lanes, to_photo
 from beamloop.science.simd import (
     WIDTH,
     Lanes,
+    aligned_zeros,
     bits,
     filled,
     load,
@@ -54,7 +55,7 @@ class Patch(NamedTuple):
 
 
 def new_patch() -> Patch:
-    return Patch(*np.zeros((2, 2 * _FAR + 1, WIDTH), np.float32))
+    return Patch(*aligned_zeros((2, 2 * _FAR + 1, WIDTH), np.float32))
 
 
 @step()

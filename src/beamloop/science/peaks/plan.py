@@ -102,7 +102,9 @@ def _draw_sample(bins: Array, usable: Array, lines: Array, filled: Array, slot_p
 
 
 def _cell_runs(bins: Array, usable: Array, band_rows: int, n_bins: int) -> tuple[Array, int]:
-    bands, cells = np.arange(0, bins.shape[0], band_rows), np.arange(0, bins.shape[1], CELL_COLUMNS)
+    """Each lane of the sieve ends the sum that is centred one row up, and one column to its left."""
+    bands = np.maximum(np.arange(0, bins.shape[0], band_rows) - 1, 0)
+    cells = np.maximum(np.arange(0, bins.shape[1], CELL_COLUMNS) - 1, 0)
     low, high = (
         extreme.reduceat(extreme.reduceat(np.where(usable, bins, unused), cells, 1), bands).astype(np.int64)
         for extreme, unused in ((np.minimum, _MAX_BINS), (np.maximum, 0))

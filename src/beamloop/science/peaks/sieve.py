@@ -17,6 +17,7 @@ from beamloop.science.simd import (
     WORDS,
     Lanes,
     above,
+    aligned_zeros,
     bits,
     filled,
     filled_words,
@@ -28,6 +29,7 @@ from beamloop.science.simd import (
     multiply_add,
     prefetch,
     rounded,
+    shifted,
     store,
     where,
 )
@@ -45,8 +47,7 @@ class Sieve(NamedTuple):
         Array  # (n, 3): a row, a first column, and a bit for each sum from there on that is over its limit.
     )
     sums: Array  # 32 for each mark.
-    units: Array  # (2, columns and a vector at each end): the last two rows.
-    across: Array  # (2, the same): for the two rows before the last, each pixel added to those beside it.
+    units: Array  # (3, columns): the last three rows.
     limits: Array  # For each column of the band.
     cells: Array  # The same memory, a cell to an element.
     last_row: Array  # A copy of the words, where whole vectors would reach past the frame.
@@ -54,15 +55,13 @@ class Sieve(NamedTuple):
 
 def new_sieve(plan: Plan) -> Sieve:
     columns = plan.cell_run.shape[1] * CELL_COLUMNS
-    room = np.zeros((6, columns + 2 * WORDS), np.int16)
-    rows = room.ravel()[-room.ctypes.data % 64 // 2 :][: room[1:].size].reshape(5, -1)  # On a cache line.
+    rows = aligned_zeros((4, columns), np.int16)
     return Sieve(
         marks=np.zeros((plan.band_rows * columns // WORDS, 3), np.int64),
         sums=np.zeros(plan.band_rows * columns, np.int16),
-        units=rows[:2],
-        across=rows[2:4],
-        limits=rows[4, :columns],
-        cells=rows[4, :columns].view(np.uint64),
+        units=rows[:3],
+        limits=rows[3],
+        cells=rows[3].view(np.uint64),
         last_row=np.zeros(columns, np.uint16),
     )
 
@@ -78,7 +77,7 @@ def units_a_photon(frame: Raw, rough: Rough) -> float:
 def sift_band(
     frame: Raw, conversion: Conversion, rough: Rough, plan: Plan, thresholds: Array, band: int, sieve: Sieve
 ) -> int:
-    """How many marks are now in `sieve`."""
+    """How many marks are now in `sieve`. Reading a row ends the sums that are centred on the one before."""
     runs, gains = plan.cell_run[band], plan.cell_gain[band * plan.band_rows // GAIN_ROWS]
     units = np.float32(units_a_photon(frame, rough))
     for cell in range(len(runs)):
@@ -87,22 +86,25 @@ def sift_band(
             np.float32(HIGHEST_LIMIT),
         )
         sieve.cells[cell] = np.uint64(np.uint16(np.int32(limit))) * np.uint64(0x0001_0001_0001_0001)
-    rows, count, in_words = len(plan.bins), 0, len(frame.words) > 0 and rough.whole
+    rows, columns = plan.bins.shape
+    count, in_words = 0, len(frame.words) > 0 and rough.whole
     # Values over this have switched gain, or are too high for 15 bits.
     ceiling = min(float(conversion.highest), rough.pedestal_origin + HIGHEST_LIMIT if in_words else np.inf)
-    for centre in range(band * plan.band_rows if band else -2, min((band + 1) * plan.band_rows, rows - 1)):
-        # One loop reads a row and adds up those before it, so that the arithmetic hides the wait for memory.
-        start = min(centre + 2, rows - 1) * plan.bins.shape[1]
+    for row in range(band * plan.band_rows, min((band + 1) * plan.band_rows, rows)):
         if in_words:
-            marked, top = _sift_words(frame.words, start, conversion, rough, plan, centre, sieve, count)
+            marked, top = _sift_words(frame.words, conversion, rough, plan, row, sieve, count)
             beyond = bits(above(top, int(ceiling)))
         else:
-            marked, highest = _sift_any(frame, start, conversion, rough, plan, centre, sieve, count)
-            beyond = bits(highest > ceiling)
+            marked, beyond = (
+                count,
+                bits(_read_any(frame, conversion, rough, row * columns, sieve.units[row % 3]) > ceiling),
+            )
         if beyond:
-            factor, row = float(units) * rough.photons_per_adu, sieve.units[centre & 1][WORDS:]
-            _mend(frame, start, plan.bins.shape[1], conversion, ceiling, factor, row)
-        count = marked if centre > 0 else 0
+            factor = float(units) * rough.photons_per_adu
+            _mend(frame, row * columns, columns, conversion, ceiling, factor, sieve.units[row % 3])
+        if beyond or not in_words:
+            marked = _mark_row(plan, row, sieve, count)
+        count = marked if row >= 2 else 0
     return count
 
 
@@ -113,17 +115,10 @@ def _highest_count(conversion: Conversion) -> float:
 
 @step(forceinline=True)
 def _sift_words(
-    words: Array,
-    start: int,
-    conversion: Conversion,
-    rough: Rough,
-    plan: Plan,
-    centre: int,
-    sieve: Sieve,
-    count: int,
+    words: Array, conversion: Conversion, rough: Rough, plan: Plan, row: int, sieve: Sieve, count: int
 ) -> tuple[int, Lanes]:
-    """The new count of marks, and the row's highest counts."""
-    values, codes, units = words[start:], rough.pedestal[start:], sieve.units[centre & 1]
+    """Read and mark a row in one loop, with no rare path. Returns the new count of marks, and the highest words."""
+    values, codes = words[row * plan.bins.shape[1] :], rough.pedestal[row * plan.bins.shape[1] :]
     if len(values) < len(sieve.limits):
         for column in range(len(values)):
             sieve.last_row[column] = values[column]
@@ -131,67 +126,74 @@ def _sift_words(
     shift, step, lowest = rough.unit_shift, int(rough.pedestal_step), int(conversion.lowest)
     origin = int(rough.pedestal_origin) - (1 << shift >> 1)  # So that the shift rounds.
     span, top = int(_highest_count(conversion)) - lowest, filled_words(0)
+    before = pairs = filled_words(0)
     for column in range(0, len(sieve.limits), WORDS):
         prefetch(values, column + _AHEAD)
         prefetch(codes, column + _AHEAD)
         value, code = load_words(values, column), load_words(codes, column)
         unknown = (code == 0) | above(value - lowest, span)
-        store(units, WORDS + column, where(unknown, 0, (value - origin - code * step) >> shift))
+        units = where(unknown, 0, (value - origin - code * step) >> shift)
+        store(sieve.units[row % 3], column, units)
         value = where(unknown, 0, value)
         top = where(above(value, top), value, top)
-        count = _mark(centre, column, plan, sieve, count)
+        before, pairs, count = _mark(units, before, pairs, row, column, plan, sieve, count)
     return count, top
 
 
 @step(forceinline=True)
-def _sift_any(
-    frame: Raw,
-    start: int,
-    conversion: Conversion,
-    rough: Rough,
+def _read_any(frame: Raw, conversion: Conversion, rough: Rough, start: int, units: Array) -> Lanes:
+    """Fill in a row's `units`, and return its highest values."""
+    top, factor = filled(0), _UNITS * rough.photons_per_adu
+    for pixel in range(start, start + len(units), WIDTH):
+        prefetch(rough.pedestal, pixel + _AHEAD)
+        if len(frame.wide):
+            prefetch(frame.wide, pixel + _AHEAD)
+        else:
+            prefetch(frame.real, pixel + _AHEAD)
+        value, code = raw_lanes(frame, pixel), load(rough.pedestal, pixel)
+        known = (code != 0) & (value >= conversion.lowest) & (value <= _highest_count(conversion))
+        adu = multiply_add(code, -rough.pedestal_step, value - rough.pedestal_origin)
+        store(units, pixel - start, where(known, _clamped(adu * factor), 0))
+        top = larger(where(known, value, 0), top)
+    return top
+
+
+@step(forceinline=True)
+def _mark_row(plan: Plan, row: int, sieve: Sieve, count: int) -> int:
+    before = pairs = filled_words(0)
+    for column in range(0, len(sieve.limits), WORDS):
+        units = load_words(sieve.units[row % 3], column)
+        before, pairs, count = _mark(units, before, pairs, row, column, plan, sieve, count)
+    return count
+
+
+@step(forceinline=True)
+def _mark(
+    units: Lanes,
+    before: Lanes,
+    pairs_before: Lanes,
+    row: int,
+    column: int,
     plan: Plan,
-    centre: int,
     sieve: Sieve,
     count: int,
-) -> tuple[int, Lanes]:
-    units, top = sieve.units[centre & 1], filled(0)
-    factor = _UNITS * rough.photons_per_adu
-    for column in range(0, len(sieve.limits), WORDS):
-        for half in range(column, column + WORDS, WIDTH):
-            if len(frame.wide):
-                prefetch(frame.wide, start + half + _AHEAD)
-            else:
-                prefetch(frame.real, start + half + _AHEAD)
-            value, code = raw_lanes(frame, start + half), load(rough.pedestal, start + half)
-            known = (code != 0) & (value >= conversion.lowest) & (value <= _highest_count(conversion))
-            adu = multiply_add(code, -rough.pedestal_step, value - rough.pedestal_origin)
-            store(units, WORDS + half, where(known, _clamped(adu * factor), 0))
-            top = larger(where(known, value, 0), top)
-        prefetch(rough.pedestal, start + column + _AHEAD)
-        count = _mark(centre, column, plan, sieve, count)
-    return count, top
-
-
-@step(forceinline=True)
-def _mark(centre: int, column: int, plan: Plan, sieve: Sieve, count: int) -> int:
-    """Note the sums about these pixels that are over their limits. The row below them is the last but one read."""
-    width = sieve.units.shape[1]
-    below, oldest = (~centre & 1) * width + WORDS + column, (centre & 1) * width + column
-    across = (
-        load_words(sieve.units, below - 1)
-        + load_words(sieve.units, below)
-        + load_words(sieve.units, below + 1)
+) -> tuple[Lanes, Lanes, int]:
+    """Note the sums that end in these pixels and are over their limits. Also returns what the next pixels need."""
+    down = (
+        units
+        + load_words(sieve.units[(row + 1) % 3], column)
+        + load_words(sieve.units[(row + 2) % 3], column)
     )
-    sums = across + load_words(sieve.across, column) + load_words(sieve.across, width + column)
-    store(sieve.across, oldest, across)
+    pairs = down + shifted(before, down)
+    sums = down + shifted(pairs_before, pairs)
     over = bits(sums > load_words(sieve.limits, column))
     if over:
-        prefetch(plan.bins, centre * plan.bins.shape[1] + column + lowest_bit(over))
+        prefetch(plan.bins, (row - 1) * plan.bins.shape[1] + column + lowest_bit(over))
         mark = sieve.marks[np.uint64(count)]
-        mark[0], mark[1], mark[2] = centre, column, over
+        mark[0], mark[1], mark[2] = row - 1, column - 1, over
         store(sieve.sums, count * WORDS, sums)
         count += 1
-    return count
+    return down, pairs, count
 
 
 @step()
