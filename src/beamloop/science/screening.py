@@ -87,7 +87,7 @@ class Screener:
         return self._views[distance_mm]
 
 
-@kernel()
+@kernel(nogil=False)
 def _screen(
     rows: Table, q: Array, pixel_q: float, sees_solvent: bool, min_peaks: int, findings: Array
 ) -> None:

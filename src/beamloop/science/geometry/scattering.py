@@ -10,7 +10,7 @@ from beamloop.science.jit import kernel
 Floats = npt.NDArray[np.float64]
 
 
-@kernel()
+@kernel(nogil=False)
 def scattering_vectors(
     fs: Floats,
     ss: Floats,

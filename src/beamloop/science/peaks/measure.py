@@ -58,7 +58,7 @@ def new_patch() -> Patch:
     return Patch(*aligned_zeros((2, 2 * _FAR + 1, WIDTH), np.float32))
 
 
-@step()
+@step(forceinline=True)
 def measure(
     frame: Raw,
     conversion: Conversion,
@@ -70,7 +70,7 @@ def measure(
     patch: Patch,
 ) -> tuple[Shape, float, float, float]:
     """Shape, fs, ss and intensity of what lies there."""
-    _load(frame, conversion, plan, background, row, column, _NEAR, patch)
+    _load(frame, conversion, plan.bins, background.mean, background.variance, row, column, _NEAR, patch)
     level, noise = _surroundings(patch, _NEAR)
     _allow_for(level, noise, _NEAR, patch)
     top_y, top_x = _brightest(patch)
@@ -78,7 +78,7 @@ def measure(
         return Shape.NOTHING, 0.0, 0.0, 0.0
     if not _stands_out(patch, top_y, top_x, sigmas + _CLOSE_CALL_SIGMAS):
         # Most false peaks owe their height to a rim that is low by chance. A wider one has less noise.
-        _load(frame, conversion, plan, background, row, column, _FAR, patch)
+        _load_far(frame, conversion, plan.bins, background.mean, background.variance, row, column, patch)
         wide_level, wide_noise = _surroundings(patch, _FAR)
         level, noise = max(level, wide_level), max(noise, wide_noise)
         _allow_for(level, noise, _NEAR, patch)
@@ -98,7 +98,7 @@ def measure(
     compact = square - centre + 2 * math.sqrt(max(square_variance - centre_variance, 0.0)) < 0.35 * centre
     if not compact and not _clears(centre, centre_variance, _ridge(patch, _NEAR - 1), sigmas):
         # Broad spots and rows of spots get this far. A streak goes on.
-        _load(frame, conversion, plan, background, row, column, _FAR, patch)
+        _load_far(frame, conversion, plan.bins, background.mean, background.variance, row, column, patch)
         _allow_for(level, noise, _FAR, patch)
         if not _clears(centre, centre_variance, _ridge(patch, _FAR - 1), sigmas):
             return Shape.STREAK, float(column), float(row), centre
@@ -113,25 +113,41 @@ def measure(
 
 
 @step()
+def _load_far(
+    frame: Raw,
+    conversion: Conversion,
+    radial: Array,
+    mean: Array,
+    variance: Array,
+    row: int,
+    column: int,
+    patch: Patch,
+) -> None:
+    """A call copies every field of every array that it is given, which the usual path cannot afford."""
+    _load(frame, conversion, radial, mean, variance, row, column, _FAR, patch)
+
+
+@step(forceinline=True)
 def _load(
     frame: Raw,
     conversion: Conversion,
-    plan: Plan,
-    background: Background,
+    radial: Array,
+    mean: Array,
+    variance: Array,
     row: int,
     column: int,
     reach: int,
     patch: Patch,
 ) -> None:
-    rows, columns = plan.bins.shape
+    rows, columns = radial.shape
     across = places() - _FAR
     in_row = (across >= max(-column, -reach)) & (across <= min(columns - 1 - column, reach))
-    first_bin = min(max(plan.bins[row, column] - _FAR, 0), len(background.mean) - WIDTH)
-    means, variances = load(background.mean, first_bin), load(background.variance, first_bin)
+    first_bin = min(max(radial[row, column] - _FAR, 0), len(mean) - WIDTH)
+    means, variances = load(mean, first_bin), load(variance, first_bin)
     for down in range(-reach, reach + 1):
         pixel = min(max(row + down, 0), rows - 1) * columns + column - _FAR
         photons = to_photons(raw_lanes(frame, pixel), conversion, pixel)
-        bins = load_clipped(plan.bins, pixel) - first_bin
+        bins = load_clipped(radial, pixel) - first_bin
         # A neighbour in the array that lies at quite another radius is on another panel.
         known = (
             in_row & (photons == photons) & (bins >= 0) & (bins < (WIDTH if 0 <= row + down < rows else 0))
@@ -166,7 +182,7 @@ def _stands_out(patch: Patch, top_y: int, top_x: int, sigmas: float) -> bool:
     return significant
 
 
-@step(forceinline=True)
+@step()
 def _surroundings(patch: Patch, reach: int) -> tuple[float, float]:
     """What the patch's rim adds to the radial background's level and variance, for each pixel."""
     limit, level, count, modelled, spread = np.inf, 0.0, 0.0, 0.0, 0.0
