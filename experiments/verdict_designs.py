@@ -1,6 +1,6 @@
 """Rival designs for the hit-rate verdict, on the same jets. Counts go straight into tallies, with no ledger between.
 
-python -m experiments.verdict_designs [--changes N] [--shard I/N]
+python -m experiments.verdict_designs [DESIGN ...] [--changes N] [--seed N]
 
 Every slice is looked at for 2.4 s, and after that the looks are at most 4% of the epoch's length apart.
 """
@@ -18,8 +18,8 @@ from beamloop.verdicts.estimate import Standard
 from beamloop.verdicts.evidence import STANDARDS
 from beamloop.verdicts.tally import TALLY
 from benchmarks.verdicts.cases import OPEN, SPEED, TRUST, Case
-from benchmarks.verdicts.jet import Jet, Setting
-from benchmarks.verdicts.shift import EDGE_S, PUBLISH_S, SETTLE_S, TICK_S
+from benchmarks.verdicts.jet import MAX_HIT_PROB, STEP_S, Jet, Setting
+from benchmarks.verdicts.shift import EDGE_S, MOVE_S, PUBLISH_S, SETTLE_S, TICK_S
 
 SLICE_FRAMES = 500
 
@@ -96,7 +96,7 @@ DESIGNS = {
     "no wariness": Learned(wariness=0.0),
     "patience 0.6 and 1 s": Learned(patience_s=(0.6, 1.0)),
     "patience 1.5 and 2.5 s": Learned(patience_s=(1.5, 2.5)),
-    "patience 3 and 5 s": Learned(patience_s=(3.0, 5.0)),
+    "patience 3 and 5 s, fear 0.2": Learned(patience_s=(3.0, 5.0), least_fear=0.2),
 }
 
 
@@ -110,7 +110,7 @@ _STARTS = (0.02, 0.08, 0.3)
 _NAMED = {case.name: case for case in TRUST}
 CASES = [
     *(case for case in SPEED if case.name in ("10% over 0.5 s", "10% over 3 s", "30% over 0.5 s")),
-    Case("a change of 30%", Setting(0.0, seconds=30), _a_third_more, hit_probs=_STARTS),
+    Case("a change of 30%", Setting(0.0, seconds=30), _a_third_more, hit_probs=_STARTS, share=0.2),
     *(
         replace(_NAMED[name], name=f"no effect, {name}")
         for name in ("10% over 0.5 s", "30% over 3 s, afresh")
@@ -120,14 +120,13 @@ CASES = [
 
 
 def tallies_of(jet: Jet, setting: Setting):
-    jet.frames(setting, 0.4)
-    hits = jet.frames(setting, setting.seconds).hit.reshape(-1, SLICE_FRAMES)
-    tallies = np.zeros(len(hits), TALLY)
-    tallies["frames"], tallies["hits"] = SLICE_FRAMES, hits.sum(axis=1)
-    tallies["followed"], tallies["repeats"] = (
-        hits[:, :-1].sum(axis=1),
-        (hits[:, :-1] & hits[:, 1:]).sum(axis=1),
-    )
+    n_slices, steps = round(setting.seconds / TICK_S), round(TICK_S / STEP_S)
+    jet.history(setting, round((MOVE_S + SETTLE_S) / STEP_S))
+    chances = np.minimum(setting.hit_prob * jet.history(setting, n_slices * steps)[0], MAX_HIT_PROB)
+    hits = jet.random.binomial(SLICE_FRAMES // steps, chances).reshape(-1, steps).sum(axis=1)
+    tallies = np.zeros(n_slices, TALLY)
+    tallies["frames"], tallies["hits"], tallies["followed"] = SLICE_FRAMES, hits, hits
+    tallies["repeats"] = jet.random.binomial(hits, hits / SLICE_FRAMES)
     return tallies
 
 
@@ -163,13 +162,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m experiments.verdict_designs")
     parser.add_argument("--changes", type=int, default=1000)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--shard", default="0/1", help="I/N: every Nth design, from number I")
+    parser.add_argument("designs", nargs="*", default=list(DESIGNS))
     options = parser.parse_args()
-    shard, shards = map(int, options.shard.split("/"))
     print("| Design |", " | ".join(case.name for case in CASES), "|", flush=True)
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        for name, design in list(DESIGNS.items())[shard::shards]:
-            cells = []
+        for name in options.designs:
+            design, cells = DESIGNS[name], []
             for case in CASES:
                 runs = range(math.ceil(options.changes * case.share / case.changes_a_run))
                 jobs = [pool.submit(play, design, case, run, options.seed) for run in runs]

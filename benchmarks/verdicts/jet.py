@@ -57,7 +57,7 @@ class Jet:
         if setting.train_hz:
             seen_s = np.floor(seen_s * setting.train_hz) / setting.train_hz
             ready_s = seen_s + 0.5 * (ready_s - seen_s)
-        factor, runs = self._history(setting, int(seconds / STEP_S) + 1)
+        factor, runs = self.history(setting, int(seconds / STEP_S) + 1)
         steps = (seen_s / STEP_S).astype(int)
         chance = setting.hit_prob * factor[steps] * np.resize(setting.slot_factors, count)
         begins = random.random(count) < 1 / setting.repeat_frames
@@ -77,7 +77,7 @@ class Jet:
             np.where(lost | (block > 1 - setting.dark_share), np.inf, ready_s),
         )
 
-    def _history(self, setting: Setting, steps: int) -> tuple[np.ndarray, np.ndarray]:
+    def history(self, setting: Setting, steps: int) -> tuple[np.ndarray, np.ndarray]:
         random, memory = self.random, np.exp(-STEP_S / setting.tau_s)
         start = random.normal() if setting.afresh else self.wander
         kicks = np.sqrt(1 - memory**2) * random.normal(size=steps)
