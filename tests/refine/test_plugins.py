@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -29,7 +30,9 @@ from contextlib import contextmanager
 
 @contextmanager
 def plugin(cell, options):
-    if options:
+    if options and options[0] == "slow":
+        time.sleep(2.5)
+    elif options:
         raise ValueError(f"what is {options[0]}?")
     def find_bases(q):
         print("chatter that must not reach the worker's pipe")
@@ -48,10 +51,10 @@ def plugin(cell, options):
 """
 
 
-def engine(folder, indexer, *options):
+def engine(folder, indexer, *options, timeout_s=20.0):
     (folder / "a.cell").write_text(CELL.text())
     (folder / "made_up.py").write_text(MADE_UP)
-    indexing = IndexingConfig("a.cell", indexer, options)
+    indexing = IndexingConfig("a.cell", indexer, options, timeout_s=timeout_s)
     return PluginEngine(
         Cluster(DetectorConfig("none", 1.0), InstrumentConfig("none:1"), indexing, (), folder=str(folder))
     )
@@ -105,6 +108,21 @@ def test_a_crash_an_error_or_a_hang_costs_only_that_try(tmp_path):
         assert len(await plugin.index(hit(10))) == 1
         while is_running(note.read_text()):
             await asyncio.sleep(0.02)
+
+    run(plugin, story())
+
+
+def test_a_slow_start_counts_against_no_hit_and_outlives_the_try_that_asked_for_it(tmp_path):
+    plugin = engine(tmp_path, "made_up:plugin", "slow", timeout_s=2.0)
+
+    async def story():
+        with pytest.raises(TimeoutError):
+            await plugin.index(hit(3))
+        assert (tmp_path / "grandchild").exists()  # The hit itself hung.
+        async with asyncio.timeout(120):
+            while not (tmp_path / "pids").exists():
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(plugin.index(hit(10)), 0.5)
 
     run(plugin, story())
 

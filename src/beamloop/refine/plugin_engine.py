@@ -2,12 +2,15 @@
 
 Whatever a hit does to a child, the worker goes on: the child's whole process group is killed and another is started.
 A plug-in that cannot even start is the machine's fault and not the hit's, so that ends the worker instead.
+For the same reason children start in the background, where no time limit of a hit and no cancelled try can touch them.
 """
 
 import asyncio
 import os
 import signal
 import sys
+from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 
 import numpy as np
@@ -18,6 +21,8 @@ from beamloop.model.records import CRYSTAL, Table
 from beamloop.refine.plugin import HEADER, TIDY_UP_S, Frame
 from beamloop.refine.protocol import Hit
 from beamloop.science.cell import read_cell
+
+START_S = 600.0  # The longest that a plug-in may take to load a cell.
 
 
 class IndexerCrashed(BeamloopError):
@@ -70,30 +75,72 @@ class PluginEngine:
         self._first_cell = read_cell(cluster.path(cluster.indexing.cell)).text()
         self._children: list[_Child] = []
         self._idle: list[_Child] = []
+        self._wanted: Counter[str] = Counter()  # By cell: the hits that wait for a child.
+        self._readying: dict[asyncio.Task[None], str] = {}  # With the cell that each loads.
+        self._most_readying = len(os.sched_getaffinity(0))
+        self._failure: InputError | None = None
+        self._changed = asyncio.Event()
 
     async def prepare(self) -> None:
         self._idle.append(await self._child_for(self._first_cell))
 
     async def index(self, hit: Hit) -> Table:
+        """Raises `TimeoutError` once a child has spent `timeout_s` on the hit."""
         child = await self._child_for(hit.cell)
-        crystals = np.frombuffer(await child.ask(Frame.PEAKS, hit.q.tobytes()), CRYSTAL)
-        self._idle.append(child)
+        try:
+            async with asyncio.timeout(self._config.timeout_s):
+                crystals = np.frombuffer(await child.ask(Frame.PEAKS, hit.q.tobytes()), CRYSTAL)
+            self._idle.append(child)
+        finally:
+            self._changed.set()
         return crystals
 
     async def close(self) -> None:
         """Wait for the children to end. They also do if the worker is killed."""
+        for task in self._readying:
+            task.cancel()
+        await asyncio.gather(*self._readying, return_exceptions=True)
         await asyncio.gather(*(child.dismiss() for child in self._children))
 
     async def _child_for(self, cell: str) -> _Child:
-        self._idle = [child for child in self._idle if child.alive]
-        child = self._idle.pop() if self._idle else await self._start()
-        if child.cell != cell:
-            try:
-                await child.ask(Frame.CELL, cell.encode())
-            except IndexerCrashed as error:
-                raise InputError(f"The indexer {self._config.indexer!r} cannot start. {error}") from None
-            child.cell = cell
+        """Whichever is first to be idle with that cell."""
+        self._wanted[cell] += 1
+        try:
+            while self._failure is None:
+                self._idle = [child for child in self._idle if child.alive]
+                if child := self._take_idle(lambda its: its == cell):
+                    return child
+                coming = list(self._readying.values())
+                if coming.count(cell) < self._wanted[cell] and len(coming) < self._most_readying:
+                    spare = self._take_idle(lambda its: not self._wanted[its])
+                    self._readying[task := asyncio.create_task(self._make_ready(spare, cell))] = cell
+                    task.add_done_callback(self._note_ready)
+                self._changed.clear()
+                await self._changed.wait()
+            raise self._failure
+        finally:
+            self._wanted[cell] -= 1
+
+    def _take_idle(self, suits: Callable[[str], bool]) -> _Child | None:
+        if child := next((child for child in reversed(self._idle) if suits(child.cell)), None):
+            self._idle.remove(child)
         return child
+
+    async def _make_ready(self, child: _Child | None, cell: str) -> None:
+        try:
+            child = child or await self._start()
+            async with asyncio.timeout(START_S):
+                await child.ask(Frame.CELL, cell.encode())
+        except (IndexerCrashed, OSError) as error:
+            reason = f"It took over {START_S:g} s." if isinstance(error, TimeoutError) else error
+            self._failure = InputError(f"The indexer {self._config.indexer!r} cannot start. {reason}")
+        else:
+            child.cell = cell
+            self._idle.append(child)
+
+    def _note_ready(self, task: asyncio.Task[None]) -> None:
+        del self._readying[task]
+        self._changed.set()
 
     async def _start(self) -> _Child:
         command = sys.executable, "-m", "beamloop.refine.plugin", self._config.indexer, *self._config.options

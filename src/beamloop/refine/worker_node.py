@@ -70,7 +70,8 @@ class _Worker:
     async def _try(self, job: Job) -> None:
         began, crystals = self._host.now(), np.empty(0, CRYSTAL)
         try:
-            async with asyncio.timeout(self._timeout_s):
+            # Only a plug-in's engine knows when its wait for a child has ended, so it keeps the time itself.
+            async with asyncio.timeout(None if isinstance(self._engine, PluginEngine) else self._timeout_s):
                 crystals = await self._engine.index(job.hit)
             reason = Reason.NONE if len(crystals) else Reason.NO_LATTICE
         except OtherLattice:
