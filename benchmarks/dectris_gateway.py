@@ -22,6 +22,7 @@ from beamloop.config.file import write_cluster
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.deploy.layout import free_addresses, local_nodes
+from beamloop.deploy.process import keep_freed_memory
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.errors import Unreachable
 from beamloop.net.calls import Caller
@@ -80,6 +81,7 @@ def main():
     for name, default in {"side": 2048, "edges": 4, "frames": 6000, "photons": 0.5}.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     arguments, random, addresses = parser.parse_args(), np.random.default_rng(), free_addresses()
+    keep_freed_memory()  # Or this sender is the limit.
     shape = arguments.side, arguments.side
     frames = (random.poisson(arguments.photons, shape).astype("u2") for _ in range(POOL))
     pool = [image(PLACEHOLDER, frame, encoding="bslz4") for frame in frames]
@@ -87,7 +89,7 @@ def main():
     nodes = local_nodes({"edge": arguments.edges}, addresses)
     with (
         tempfile.TemporaryDirectory() as folder,
-        zmq.Context() as context,
+        zmq.Context(arguments.edges) as context,
         context.socket(zmq.PUSH) as detector,
     ):
         detector.linger, detector.sndhwm = 0, 16

@@ -1,5 +1,6 @@
 """Errors that people or peers can cause. Any other exception is a bug in beamloop, and ends its process."""
 
+import sys
 from importlib import import_module
 from types import ModuleType
 
@@ -35,5 +36,5 @@ def require(module: str, extra: str) -> ModuleType:
     except ModuleNotFoundError as error:
         raise BeamloopError(
             f"This needs the {extra!r} extra ({error.name} is not installed). "
-            f"In the beamloop checkout, run: pip install '.[{extra}]'"
+            f"Run: {sys.executable} -m pip install 'beamloop[{extra}]'"
         ) from None

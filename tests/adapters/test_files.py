@@ -228,3 +228,23 @@ def test_a_replayed_cxi_is_exported_with_its_pixels_masks_and_half_pixel_convent
         assert [(chunk.event, chunk.fields["header/int/frame"]) for chunk in stream] == [("//0", "1")]
     (row,) = csv.DictReader((tmp_path / "epochs.csv").read_text().splitlines())
     assert (row["captured"], row["hits"], row["state"]) == ("2", "1", "final")
+
+
+@pytest.mark.system
+def test_a_replay_with_a_wrong_mask_says_so_in_one_line(shared, tmp_path):
+    np.save(tmp_path / "mask.npy", np.zeros((2, 2), bool))
+    frame, cell = shared / "data/frames/thau_3_2_0019.cbf.bz2", shared / "data/cell/thaumatin.cell"
+    command = [
+        sys.executable,
+        "-m",
+        "beamloop",
+        "replay",
+        frame,
+        "--cell",
+        cell,
+        "--mask",
+        tmp_path / "mask.npy",
+    ]
+    (line,) = subprocess.run(command, capture_output=True, text=True, check=False).stderr.splitlines()
+    assert "mask" in line
+    assert "could not start" not in line

@@ -29,4 +29,5 @@ def export(
     if not outcomes:
         raise typer.Exit(130)
     hits = outcomes[0]
-    print(f"Wrote {sum(hits.values()):,} hits of {len(hits)} epochs, epochs.csv and report.html into {out}")
+    epochs = f"epoch {min(hits)}" if len(hits) == 1 else f"{len(hits)} epochs"
+    print(f"Wrote {sum(hits.values()):,} hits of {epochs}, epochs.csv and report.html into {out}")

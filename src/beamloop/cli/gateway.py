@@ -28,7 +28,7 @@ def gateway(
     """Feed the cluster from a DECTRIS detector, and serve as its frame counter."""
     from beamloop.config.file import read_cluster
     from beamloop.deploy.machine import is_here
-    from beamloop.deploy.process import run_process
+    from beamloop.deploy.process import keep_freed_memory, run_process
     from beamloop.errors import InputError, require
     from beamloop.model.addresses import split_address
     from beamloop.net.access import host_in
@@ -59,4 +59,5 @@ def gateway(
                 channel=channel,
             )
 
+    keep_freed_memory()
     run_process(host.name, serve, host.folder)

@@ -1,5 +1,6 @@
 """`beamloop replay`."""
 
+import logging
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -41,6 +42,9 @@ def replay(
     results: list[Result] = []
 
     async def play() -> None:
+        logging.getLogger("beamloop.deploy").setLevel(
+            logging.WARNING
+        )  # A node that fails is named at the end.
         results.append(await run.replay(cluster_file, opened, status.update))
 
     with cluster_folder(out, "replay") as folder:

@@ -1,5 +1,6 @@
 """`beamloop steer`: ask for a change of setting."""
 
+import math
 import re
 import sys
 from contextlib import suppress
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
     from beamloop.api.client import Client
 
 EXIT_CODES = {"accepted": 0, "rejected": 1, "unknown": 3}
+_SHORT_STAY = 5  # An epoch with this many times fewer frames than the next is what limits their verdict.
 
 
 def steer(
@@ -90,8 +92,15 @@ def _show_verdict(client: "Client", wait_s: float, as_json: bool) -> None:
     against = result.verdict.against
     if as_json:
         print_json(result)
-    else:
-        show(result_view(result, None if against is None else client.epoch(against)))
+        return
+    before = None if against is None else client.epoch(against)
+    show(result_view(result, before))
+    frames = before.edge.coverage.included if before else math.inf
+    if result.verdict.yield_ == "undecided" and _SHORT_STAY * frames < result.edge.coverage.included:
+        print(
+            f"Epoch {against} had only {frames:,} frames, so waiting here may not settle the yield. "
+            "Stay a few seconds at each setting, or judge against an earlier one with `beamloop compare`."
+        )
 
 
 def parse_moves(moves: list[str]) -> tuple[dict[str, float | str], dict[str, float]]:

@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 
 SUPERVISOR_VARIABLE = "BEAMLOOP_SUPERVISOR"
 _PR_SET_PDEATHSIG = 1
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _ORDERLY_EXIT_S = 3
 
 
@@ -40,6 +41,14 @@ def run_process(
         _claim(folder)
     with suppress(asyncio.CancelledError):
         uvloop.run(_until_signalled(program))
+
+
+def keep_freed_memory() -> None:
+    """For a process that allocates every frame anew. glibc would return each to the kernel, and fault it in again."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_ARENA_MAX, 1)
+        mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+        mallopt(_M_TRIM_THRESHOLD, 512 << 20)
 
 
 async def _until_signalled(program: Callable[[], Coroutine[Any, Any, None]]) -> None:

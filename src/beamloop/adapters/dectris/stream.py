@@ -29,7 +29,7 @@ def pull_from(detector: str, count: int) -> Iterator[list[Fetch]]:
     context = zmq.asyncio.Context(io_threads=count)
     try:
         try:
-            pullers = [_Puller(context, address) for _ in range(count)]
+            pullers = [_Puller(context, address, thread) for thread in range(count)]
         except zmq.ZMQError as error:
             raise InputError(
                 f"{detector!r} is not a stream address ({error}). Write host or host:port."
@@ -40,12 +40,13 @@ def pull_from(detector: str, count: int) -> Iterator[list[Fetch]]:
 
 
 class _Puller:
-    def __init__(self, context: zmq.asyncio.Context, address: str) -> None:
+    def __init__(self, context: zmq.asyncio.Context, address: str, thread: int) -> None:
         self._address = address
         self._socket = socket = context.socket(zmq.PULL)
         self._at_once: zmq.Socket[bytes] = zmq.Socket.shadow(
             socket.underlying
         )  # It needs no future a message.
+        socket.affinity = 1 << thread  # Left alone, ZeroMQ gives all the sockets to one of its threads.
         socket.rcvhwm, socket.maxmsgsize = _QUEUED_MESSAGES, MAX_MESSAGE_BYTES
         # Nothing is ever sent on it, so a detector that lost power would otherwise never be dialled again.
         socket.tcp_keepalive = socket.tcp_keepalive_idle = socket.tcp_keepalive_intvl = 1

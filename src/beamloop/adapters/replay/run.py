@@ -20,6 +20,7 @@ from beamloop.model.results import Result
 from beamloop.net.access import host_in
 from beamloop.net.calls import Router
 from beamloop.science.geometry import geometry_for
+from beamloop.science.reducer import reducer_for
 
 PATIENCE_S = 240.0  # For any sign of progress. The indexer may have to be compiled first.
 _BLOCKS_IN_FLIGHT = 8
@@ -45,7 +46,11 @@ async def replay(cluster_file: Path, files: list[FrameFile], progress: Progress)
         progress("Starting the cluster")
         supervisor.start_all()
         block = await anext(blocks, None)  # The next ones are read while the nodes start.
-        await supervisor.wait_ready()
+        try:
+            await supervisor.wait_ready()
+        except BeamloopError:
+            reducer_for(cluster)  # If the input is at fault, this names it without a word about nodes.
+            raise
         while (run := series.run) is None:
             await asyncio.sleep(_POLL_S)
 

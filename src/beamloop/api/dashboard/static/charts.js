@@ -69,6 +69,9 @@ function symbolOf(card) {
 export function drawKnobs(cards, knobs, current) {
   const charts = byId("knob-charts");
   const results = cards.map(({ result }) => result).filter(({ remote }) => remote.yield);
+  // The interval of one brief epoch must not flatten all the points.
+  const highest = (part) => Math.max(0.001, ...results.map(({ remote }) => remote.yield[part]));
+  const top = Math.min(1.05 * highest("high"), 1.6 * highest("value"));
   knobs.forEach((knob, place) => {
     if (!charts.children[place]) charts.append(element("div", { className: "chart" }));
     const others = knobs.filter((other) => other !== knob);
@@ -76,7 +79,7 @@ export function drawKnobs(cards, knobs, current) {
     const traces = [[results.filter((result) => !alike(result)), "circle-open", "#6b7789"], [results.filter(alike), "circle", BLUE]];
     draw(charts.children[place], traces.map((group) => knobTrace(knob, ...group)), {
       xaxis: axis(knob),
-      yaxis: axis("", { rangemode: "tozero", tickformat: ".2~%" }),
+      yaxis: axis("", { range: [0, top], tickformat: ".2~%" }),
     });
   });
 }
