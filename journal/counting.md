@@ -91,9 +91,7 @@ Asking each edge node to pause between deliveries, so that all of them together 
 second, and not decoding first reports, brought it to 0.36 to 0.38 cores in three runs, although screening and plots had
 been added meanwhile. The pause is the number of nodes in milliseconds, so a small cluster pays almost nothing for it.
 
-At 60% hits the same cluster took 0.58 to 0.68 cores, over the target of half a core. That is 21,000 hits a second, each
-screened and sent for indexing. The cost is then per peak: scattering vectors are worked out twice, once to screen and
-once to send. Keeping them would double the peak cache, and we have not tried it.
+At 60% hits it took more: see [ledger-cpu.md](ledger-cpu.md).
 
 ## After a loss beyond the promise
 

@@ -7,7 +7,7 @@ its disk, or found the control store rolled back.
 
 ## Decision
 
-Standbys count everything themselves, so no state is shipped between ledgers. Each commit carries the set of batches
+Standbys count everything themselves, so no state is shipped at a failover. Each commit carries the set of batches
 behind it, which is a few ranges a stream. A successor accepts those batches on one report, because two were heard
 before, and publishes once it has them all. We chose that over waiting until its counts pass the published ones: equal
 counts can be different frames, and a closed epoch whose last batch has one live copy would wait for repair.
@@ -50,8 +50,10 @@ the loss. So lost frames stay included, and get a warning and a list. Their unan
 pending, they would hold the epoch open for ever and pile up in the dispatcher. They end as failures that stay out of
 the verdicts.
 
-An entry remembers only the batch that won. If a frame was also stored in another batch that survives, it is reported
-lost although it is not. `beamloop audit` counts it as stored.
+An entry remembers only the batch that won. If a frame was also stored in another batch that survives, it was at first
+reported lost although it was not; [counting.md](counting.md) has the survey that mends this. An audit that wiped two disks while
+frames contradicted each other found two holes in that survey. A surviving blank took the place of a lost hit, and so hid the loss. And
+outcomes were surveyed before the duplicates had been counted, so a hit that was found again kept an outcome that no disk held.
 
 ## When nobody remembers what was published
 
