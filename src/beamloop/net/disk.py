@@ -33,14 +33,14 @@ class FolderDisk:
         return found
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
+        with (self.folder / name).open("rb", buffering=0) as file:
+            size = max(os.fstat(file.fileno()).st_size - offset, 0) if size is None else size
+            return _read(file.fileno(), offset, size)
+
+    def gather(self, name: str, spans: Sequence[tuple[int, int]]) -> list[bytes]:
         descriptor = os.open(self._path(name), os.O_RDONLY)
         try:
-            size = max(os.fstat(descriptor).st_size - offset, 0) if size is None else size
-            data = os.pread(descriptor, size, offset)
-            # A read that meets a bad sector is short, and the next one fails.
-            while len(data) < size and (more := os.pread(descriptor, size - len(data), offset + len(data))):
-                data += more
-            return data
+            return [_read(descriptor, *span) for span in spans]
         finally:
             os.close(descriptor)
 
@@ -110,6 +110,14 @@ class FolderDisk:
                         if parent.stat().st_dev == folder.stat().st_dev:
                             _sync(parent)
                 self._prepared = True
+
+
+def _read(descriptor: int, offset: int, size: int) -> bytes:
+    data = os.pread(descriptor, size, offset)
+    # A read that meets a bad sector is short, and the next one fails.
+    while len(data) < size and (more := os.pread(descriptor, size - len(data), offset + len(data))):
+        data += more
+    return data
 
 
 def _write(descriptor: int, parts: Sequence[Buffer]) -> None:

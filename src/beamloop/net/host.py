@@ -6,7 +6,7 @@ So the same code runs on real machines (`net.real`) and under virtual time with 
 its order differs from run to run.
 """
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager
 from random import Random
 from typing import Any, Protocol, TypeVar
@@ -42,6 +42,9 @@ class Disk(Protocol):
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         """Short only at the end of the file."""
+
+    def gather(self, name: str, spans: Sequence[tuple[int, int]]) -> list[bytes]:
+        """Like a `read` for each offset and size."""
 
     def append(self, name: str, *parts: Buffer) -> None:
         """Creates the file if needed. Until `sync` returns, a power loss may keep none, some or all of it."""

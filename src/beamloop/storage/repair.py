@@ -30,7 +30,7 @@ COPY_TIMEOUT_S = 5.0
 FEW_BATCHES = 16
 # Archived batches are read for only this share of the time. Reads are slow when the processor or the disk is busy.
 ARCHIVED_SHARE = 0.15
-ARCHIVED_CHUNK_BYTES = 512 << 10
+ARCHIVED_CHUNK_BYTES = 2 << 20
 LONGEST_REST_S = 1.0
 
 
@@ -102,9 +102,10 @@ class Repair:
                 ):
                     began = self._host.now()
                     batches = await self._log.read(wanted, pixels=False, max_bytes=ARCHIVED_CHUNK_BYTES)
-                    rest_s = (self._host.now() - began) * (1 / ARCHIVED_SHARE - 1)
+                    read_s = self._host.now() - began
                     await self._send(batches, peer, caller)
-                    await asyncio.sleep(min(rest_s, LONGEST_REST_S))
+                    next_at = began + min(read_s / ARCHIVED_SHARE, read_s + LONGEST_REST_S)
+                    await asyncio.sleep(max(next_at - self._host.now(), 0))
 
     def _urgent(self) -> BatchSet:
         return (self.alone - self._upkeep.archived) & self._log.batches

@@ -10,7 +10,7 @@ import struct
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 import numpy.typing as npt
@@ -42,6 +42,12 @@ _ENTRY = struct.Struct("<qqqIIB?")
 _SALVAGED_BYTES = 1 << 20
 _SKIPPED_BYTES = 32 << 10  # Reading across a gap up to this size is quicker than starting another read.
 _INDEX_START = struct.pack("<4sH2x", b"BIDX", VERSION)
+
+
+class _Place(NamedTuple):
+    batch: tuple[int, int]
+    start: int
+    end: int
 
 
 @dataclass(eq=False, slots=True)
@@ -143,7 +149,7 @@ def renew_parity(disk: Disk, segment: Segment, entries: Table) -> Parity | None:
     if covers(_stored_parity(disk, segment.name), segment.size_bytes):
         return None
     data = disk.read(segment.name, 0, segment.size_bytes)
-    return None if None in _batches_in(data, entries, pixels=True) else Parity([data])
+    return None if None in _batches_in(data, _places(entries, pixels=True), pixels=True) else Parity([data])
 
 
 def read_index(disk: Disk, name: str) -> Table:
@@ -199,18 +205,20 @@ def read_entries(
     disk: Disk, segment: Segment, entries: Table, pixels: bool
 ) -> tuple[list[Batch | None], int]:
     """None stands for a batch that is damaged beyond mending. Also returns how many were mended."""
-    batches: list[Batch | None] = []
-    for span in _spans(entries, pixels):
-        first, last = span[0].item(), span[-1].item()
-        try:
-            data = disk.read(segment.name, first[2], last[2] + last[3] + last[4] * pixels - first[2])
-        except OSError:
-            batches += [None] * (len(entries) - len(batches))
-            break
-        batches += _batches_in(data, span, pixels, first[2])
+    places = _places(entries, pixels)
+    runs = _runs(places)
+    try:
+        pieces = disk.gather(segment.name, [(run[0].start, run[-1].end - run[0].start) for run in runs])
+    except OSError:
+        pieces = [b""] * len(runs)
+    batches = [
+        batch
+        for run, data in zip(runs, pieces, strict=True)
+        for batch in _batches_in(data, run, pixels, run[0].start)
+    ]
     if not (n_damaged := batches.count(None)):
         return batches, 0
-    again = _batches_in(mended(disk, segment), entries, pixels)
+    again = _batches_in(mended(disk, segment), places, pixels)
     batches = [batch or second for batch, second in zip(batches, again, strict=True)]
     return batches, n_damaged - batches.count(None)
 
@@ -270,25 +278,34 @@ def _salvage(disk: Disk, segment: Segment) -> bytes:
     return data
 
 
-def _batches_in(data: bytes, entries: Table, pixels: bool, start: int = 0) -> list[Batch | None]:
-    """`data` is the file from `start` on."""
+def _batches_in(data: bytes, places: Sequence[_Place], pixels: bool, offset: int = 0) -> list[Batch | None]:
+    """`data` is the file from `offset` on."""
     view, batches = memoryview(data), list[Batch | None]()
-    for stream, sequence, offset, table_end, pixel_bytes, _, _ in entries.tolist():
-        batch = _intact(view[offset - start : offset - start + table_end + pixel_bytes * pixels], pixels)
-        if batch is None or batch.header.id != (stream, sequence):
+    for name, start, end in places:
+        batch = _intact(view[start - offset : end - offset], pixels)
+        if batch is None or batch.header.id != name:
             batches.append(None)
         else:
             batches.append(batch if pixels else batch.without_pixels())
     return batches
 
 
-def _spans(entries: Table, pixels: bool) -> list[Table]:
-    """Runs of entries that lie so close together that one read should take them in."""
-    if len(entries) < 2:
-        return [entries] * len(entries)
-    ends = entries["offset"] + entries["table_end"] + entries["pixel_bytes"] * pixels
-    cuts = (np.flatnonzero(entries["offset"][1:] - ends[:-1] > _SKIPPED_BYTES) + 1).tolist()
-    return [entries[first:end] for first, end in pairwise([0, *cuts, len(entries)])]
+def _places(entries: Table, pixels: bool) -> list[_Place]:
+    return [
+        _Place((stream, sequence), offset, offset + table_end + pixel_bytes * pixels)
+        for stream, sequence, offset, table_end, pixel_bytes, _, _ in entries.tolist()
+    ]
+
+
+def _runs(places: Sequence[_Place]) -> list[list[_Place]]:
+    """Those that lie so close together that one read should take them in."""
+    runs: list[list[_Place]] = []
+    for place in places:
+        if runs and place.start - runs[-1][-1].end <= _SKIPPED_BYTES:
+            runs[-1].append(place)
+        else:
+            runs.append([place])
+    return runs
 
 
 def _intact(data: memoryview, pixels: bool) -> Batch | None:

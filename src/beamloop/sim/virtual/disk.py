@@ -2,6 +2,7 @@
 
 import errno
 import os
+from collections.abc import Sequence
 from random import Random
 
 from beamloop.net.wire import Buffer
@@ -24,6 +25,9 @@ class VirtualDisk:
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         return bytes(self._file(name)[offset : None if size is None else offset + size])
+
+    def gather(self, name: str, spans: Sequence[tuple[int, int]]) -> list[bytes]:
+        return [self.read(name, *span) for span in spans]
 
     def append(self, name: str, *parts: Buffer) -> None:
         self._check()
