@@ -97,3 +97,10 @@ def test_a_cluster_that_is_not_running_is_named():
 def test_a_malformed_address_is_refused(url):
     with pytest.raises(InputError, match="not an API address"):
         beamloop.connect(url)
+
+
+def test_a_token_never_leaves_this_machine_unencrypted():
+    with pytest.raises(InputError, match="unencrypted"):
+        beamloop.connect("http://control.invalid:8750", token="secret")
+    client = beamloop.connect("control.invalid:8750,localhost:8750", token="secret")
+    assert client._transport._urls == ["https://control.invalid:8750", "http://localhost:8750"]

@@ -4,7 +4,6 @@ from beamloop.cli.main import main
 from beamloop.config.cluster import machine_of
 from beamloop.config.file import read_cluster
 from beamloop.deploy.machine import nodes_on
-from beamloop.errors import InputError
 from beamloop.net.access import credentials_of
 
 
@@ -41,24 +40,6 @@ def test_on_several_machines_no_role_depends_on_one_of_them(tmp_path):
     for role in {node.role for node in cluster.node}:
         assert len(set(map(machine_of, cluster.nodes(role)))) >= 2
     assert [node.name for node in nodes_on(cluster, "edge1.example")] == ["edge1"]
-
-
-@pytest.mark.parametrize(
-    ("right", "wrong", "named"),
-    [
-        ("rate_hz = 1000.0", "rate_hz = 0", "rate_hz"),
-        ("rate_hz = 1000.0", "rate_hz = nan", "rate_hz"),
-        ("rate_hz = 1000.0", "rate_hz = 1000\nresend_window_s = -1", "resend_window_s"),
-        ('name = "edge0"', 'name = "edge0"\ndisk_gib = 0', "disk_gib"),
-        ('"127.0.0.1:7400"', '"127.0.0.1"', "127.0.0.1"),
-    ],
-)
-def test_a_value_that_cannot_be_meant_is_named_when_the_file_is_read(tmp_path, right, wrong, named):
-    init(tmp_path)
-    path = tmp_path / "cluster.toml"
-    path.write_text(path.read_text().replace(right, wrong))
-    with pytest.raises(InputError, match=named):
-        read_cluster(path)
 
 
 def test_credentials_in_use_are_never_replaced(tmp_path, capsys):

@@ -40,6 +40,10 @@ def cluster_file(tmp_path):
         ('role = "agent"', 'role = "worker"', 'role = "agent"'),
         ('address = "127.0.0.1:', 'address = "127.0.0.1;', "is not an address"),
         ("[detector]", "[detector", "line"),
+        ("rate_hz = ", "rate_hz = -", "rate_hz"),
+        ("[detector]", "[detector]\nresend_window_s = nan", "resend_window_s"),
+        ('"edge1"', '"edge1", disk_gib = 0', "disk_gib"),
+        ("[instrument]", '[instrument]\nstandby_counters = ["no port"]', "is not an address"),
     ],
 )
 def test_a_mistake_in_the_cluster_file_is_named(cluster_file, old, new, cause):

@@ -10,10 +10,8 @@ the steering one to steer. Tokens travel in a header and never in a cookie, so n
 """
 
 import asyncio
-import ipaddress
 import secrets
 from typing import NamedTuple
-from urllib.parse import urlsplit
 
 from starlette.datastructures import Headers
 from starlette.exceptions import HTTPException
@@ -22,6 +20,7 @@ from starlette.responses import Response
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from beamloop.api.schema import problem
+from beamloop.config.api import names_loopback
 from beamloop.net.local_user import is_own_user
 
 MAX_BODY_BYTES = 64 << 10
@@ -53,7 +52,7 @@ class Guard:
 
     def _refusal(self, scope: Scope, headers: Headers) -> Response | None:
         host, steering = headers.get("host", ""), scope["method"] not in _READS
-        if self._loopback and not _names_loopback(host):
+        if self._loopback and not names_loopback(host):
             return problem(403, "This API listens on loopback. Reach it as 127.0.0.1 or localhost.")
         if not steering and (scope["path"] == "/" or scope["path"].startswith("/static/")):
             return None
@@ -108,11 +107,3 @@ def _token_refusal(tokens: Tokens, headers: Headers, steering: bool) -> Response
     refusal = problem(401, f"This needs the token in {wanted}, as BEAMLOOP_TOKEN or `Authorization: Bearer`.")
     refusal.headers["www-authenticate"] = "Bearer"
     return refusal
-
-
-def _names_loopback(host: str) -> bool:
-    try:
-        name = urlsplit(f"//{host}").hostname or ""
-        return "@" not in host and (name == "localhost" or ipaddress.ip_address(name).is_loopback)
-    except ValueError:
-        return False

@@ -16,6 +16,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from beamloop.api.documents import Problem
+from beamloop.config.api import names_loopback
 from beamloop.errors import InputError, Refused, Unreachable
 
 ANSWER_WITHIN_S = 5.0
@@ -38,6 +39,9 @@ class Transport:
         self._urls = [_checked(url) for url in urls]
         self._headers = {"Content-Type": "application/json"}
         if token:
+            for url in self._urls:
+                if url.startswith("http:") and not names_loopback(urlsplit(url).netloc):
+                    raise InputError(f"{url} would carry the token unencrypted. Write https:// in its place.")
             self._headers["Authorization"] = f"Bearer {token.strip()}"
         self._tls = None
         if any(url.startswith("https:") for url in self._urls):
@@ -142,7 +146,7 @@ def _detail(answer: Answer) -> str:
 
 def _checked(url: str) -> str:
     url = url.strip().rstrip("/")
-    url = url if "://" in url else f"http://{url}"
+    url = url if "://" in url else f"{'http' if names_loopback(url) else 'https'}://{url}"
     with suppress(ValueError):
         parts = urlsplit(url)
         if parts.scheme in ("http", "https") and parts.hostname and parts.port != 0 and " " not in url:

@@ -19,31 +19,26 @@ def audit(
     from rich.console import Console
 
     from beamloop.adapters.audit import audit_records
-    from beamloop.adapters.export.source import open_source
-    from beamloop.deploy.process import run_process
+    from beamloop.adapters.snapshot import open_cluster
+    from beamloop.deploy.process import run_to_end
     from beamloop.errors import InputError
     from beamloop.ledger.reading import reader_for
-    from beamloop.net.access import host_in
 
-    audits: list[Audit] = []
-
-    async def recount() -> None:
-        async with open_source(cluster_file) as source:
-            cluster = source.cluster
-            if not source.map.epochs:
+    async def recount() -> "Audit":
+        async with open_cluster(cluster_file, "audit") as snapshot:
+            host, cluster, epoch_map, results = snapshot
+            if not epoch_map.epochs:
                 raise InputError(
                     f"The cluster of {cluster_file} has no epochs, so there is nothing to recount."
                 )
-            nodes = cluster.nodes("edge") + cluster.nodes("archive")
-            host, reader = host_in(cluster, "audit"), reader_for(cluster)
-            audits.append(await audit_records(host, nodes, reader, source.map, source.results, status.update))
+            return await audit_records(
+                host, snapshot.holders, reader_for(cluster), epoch_map, results, status.update
+            )
 
     with Console(stderr=True).status("Reading the epochs") as status:
-        run_process("audit", recount)
-    if not audits:
-        raise typer.Exit(130)
-    (print_json if as_json else _print)(audits[0])
-    raise typer.Exit(0 if audits[0].agrees else 1)
+        found = run_to_end("audit", recount)
+    (print_json if as_json else _print)(found)
+    raise typer.Exit(0 if found.agrees else 1)
 
 
 def _print(found: "Audit") -> None:

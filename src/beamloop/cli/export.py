@@ -17,17 +17,11 @@ def export(
     from rich.console import Console
 
     from beamloop.adapters.export.run import export as export_all
-    from beamloop.deploy.process import run_process
-
-    outcomes: list[dict[int, int]] = []
-
-    async def write() -> None:
-        outcomes.append(await export_all(cluster_file, out, epoch or (), run, pixels, status.update))
+    from beamloop.deploy.process import run_to_end
 
     with Console(stderr=True).status("") as status:
-        run_process("export", write)
-    if not outcomes:
-        raise typer.Exit(130)
-    hits = outcomes[0]
+        hits = run_to_end(
+            "export", lambda: export_all(cluster_file, out, epoch or (), run, pixels, status.update)
+        )
     epochs = f"epoch {min(hits)}" if len(hits) == 1 else f"{len(hits)} epochs"
     print(f"Wrote {sum(hits.values()):,} hits of {epochs}, epochs.csv and report.html into {out}")

@@ -35,30 +35,27 @@ def replay(
     from beamloop.adapters.replay.report import frame_reports
     from beamloop.config.detector import Thresholds
     from beamloop.config.file import read_cluster
-    from beamloop.deploy.process import run_process
+    from beamloop.deploy.process import run_to_end
 
     thresholds = Thresholds(min_peaks, min(0.05, min_peaks / 4), lone_pixels)
     request = setup.Request(files, cell, geom, distance_mm, photon_ev, calibration, mask, thresholds)
-    results: list[Result] = []
 
-    async def play() -> None:
+    async def play() -> "Result":
         logging.getLogger("beamloop.deploy").setLevel(
             logging.WARNING
         )  # A node that fails is named at the end.
-        results.append(await run.replay(cluster_file, opened, status.update))
+        return await run.replay(cluster_file, opened, status.update)
 
     with cluster_folder(out, "replay") as folder:
         with Console(stderr=True).status("Reading the files' headers") as status:
             cluster_file, opened = setup.prepare(request, folder)
-            run_process("replay", play)
-        if not results:
-            raise typer.Exit(130)
+            result = run_to_end("replay", play)
         reports = list(frame_reports(read_cluster(cluster_file), opened))
     if as_json:
-        for value in (*reports, results[0]):
+        for value in (*reports, result):
             print_json(value)
     else:
-        _show(reports, results[0])
+        _show(reports, result)
 
 
 def _show(reports: "list[FrameReport]", result: "Result") -> None:

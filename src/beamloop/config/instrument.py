@@ -6,13 +6,13 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from beamloop.config.api import names_loopback
 from beamloop.config.section import Section
 from beamloop.model.addresses import split_address
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
 REDUCTION_KNOBS = ("mask", "calibration", "min_peaks", "false_peaks", "lone_pixels")
 _RECORD = re.compile(r"[^\s.]+")
-_LOOPBACK = ("127.0.0.1", "localhost", "::1")
 
 
 class KnobConfig(Section, frozen=True):
@@ -90,7 +90,7 @@ class StoreConfig(Section, frozen=True):
             raise ValueError('`endpoints` goes with kind = "etcd"')
         for url in self.endpoints:
             parts = urlsplit(url)
-            if parts.scheme != "https" and not (parts.scheme == "http" and parts.hostname in _LOOPBACK):
+            if parts.scheme != "https" and not (parts.scheme == "http" and names_loopback(parts.netloc)):
                 raise ValueError(
                     f"whoever can write to etcd can move motors, so {url} must be an https:// URL"
                 )

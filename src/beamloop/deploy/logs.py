@@ -1,11 +1,15 @@
-"""Structured logs: one JSON object a line, on standard error."""
+"""Structured logs: one JSON object a line, on standard error. The supervisor keeps them in files."""
 
 import datetime
 import json
 import logging
+import os
+from contextlib import suppress
+from pathlib import Path
 
 from beamloop.errors import InputError
 
+MAX_LOG_BYTES = 64 << 20
 _STANDARD = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime", "color_message"}
 
 
@@ -39,3 +43,18 @@ def log_as_json(node: str, level: str = "INFO") -> None:
     handler.setFormatter(_JsonLines(node))
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
     logging.getLogger("beamloop").setLevel(level)
+
+
+def rotate(path: Path) -> None:
+    """The process goes on appending to the same file."""
+    with suppress(OSError):
+        if path.stat().st_size > MAX_LOG_BYTES:
+            path.with_suffix(".log.1").write_bytes(path.read_bytes())
+            os.truncate(path, 0)
+
+
+def last_words_in(path: Path) -> str:
+    with suppress(OSError, IndexError):
+        lines = path.read_text(errors="replace").splitlines()
+        return [line for line in lines if line.strip(" +-|")][-1].strip(" |").removeprefix("beamloop: ")
+    return "it said nothing."

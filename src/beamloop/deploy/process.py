@@ -14,7 +14,7 @@ import signal
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import uvloop
 
@@ -22,6 +22,7 @@ from beamloop.deploy.logs import log_as_json
 from beamloop.errors import InputError
 
 log = logging.getLogger(__name__)
+T = TypeVar("T")
 
 SUPERVISOR_VARIABLE = "BEAMLOOP_SUPERVISOR"
 _PR_SET_PDEATHSIG = 1
@@ -29,10 +30,17 @@ _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _ORDERLY_EXIT_S = 3
 
 
+def run_to_end(name: str, program: Callable[[], Coroutine[Any, Any, T]]) -> T:
+    """For a command with an answer. A signal ends the process with the status that shells give to Ctrl-C."""
+    if (answer := run_process(name, program)) is None:
+        raise SystemExit(128 + signal.SIGINT)
+    return answer
+
+
 def run_process(
-    name: str, program: Callable[[], Coroutine[Any, Any, None]], folder: Path | None = None
-) -> None:
-    """With `folder`, refuse to run while another process uses it."""
+    name: str, program: Callable[[], Coroutine[Any, Any, T]], folder: Path | None = None
+) -> T | None:
+    """None after a signal. With `folder`, refuse to run while another process uses it."""
     log_as_json(name, os.environ.get("BEAMLOOP_LOG", "INFO").upper())
     _end_with_supervisor()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -40,7 +48,8 @@ def run_process(
     if folder is not None:
         _claim(folder)
     with suppress(asyncio.CancelledError):
-        uvloop.run(_until_signalled(program))
+        return uvloop.run(_until_signalled(program))
+    return None
 
 
 def keep_freed_memory() -> None:
@@ -51,7 +60,7 @@ def keep_freed_memory() -> None:
         mallopt(_M_TRIM_THRESHOLD, 512 << 20)
 
 
-async def _until_signalled(program: Callable[[], Coroutine[Any, Any, None]]) -> None:
+async def _until_signalled(program: Callable[[], Coroutine[Any, Any, T]]) -> T:
     loop = asyncio.get_running_loop()
     loop.set_exception_handler(_end_on_bug)
     task = asyncio.create_task(program())
@@ -64,7 +73,7 @@ async def _until_signalled(program: Callable[[], Coroutine[Any, Any, None]]) -> 
 
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop)
-    await task
+    return await task
 
 
 def _end_on_bug(_: object, context: dict[str, Any]) -> None:

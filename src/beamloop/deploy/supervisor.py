@@ -14,6 +14,7 @@ from typing import Self
 
 from beamloop.config.cluster import Node
 from beamloop.config.file import read_cluster
+from beamloop.deploy.logs import last_words_in, rotate
 from beamloop.deploy.process import SUPERVISOR_VARIABLE
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.net.access import host_in
@@ -24,7 +25,6 @@ log = logging.getLogger(__name__)
 
 RESTART_PAUSE_S = (0.2, 5.0)  # It doubles from the first to the second while a process keeps ending early.
 STOP_PATIENCE_S = 5.0
-MAX_LOG_BYTES = 64 << 20
 _POLL_S = 0.05
 # Each process has one job. A pool of BLAS threads in every one would only fight for cores.
 _ONE_THREAD = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
@@ -150,10 +150,10 @@ class Supervisor:
         while True:
             began = time.monotonic()
             while (code := self.processes[name].poll()) is None:
-                self._rotate_log(name)
+                rotate(self.log_of(name))
                 await asyncio.sleep(_POLL_S)
             self.signal(name, signal.SIGKILL)
-            last_words = self._last_words(name) if code > 0 else f"it ended with status {code}."
+            last_words = last_words_in(self.log_of(name)) if code > 0 else f"it ended with status {code}."
             if code > 0:
                 self._gave_up = f"{name} could not start: {last_words} (Its log is {self.log_of(name)}.)"
             self.crashes = [*self.crashes[-999:], (name, last_words)]
@@ -162,16 +162,3 @@ class Supervisor:
             await asyncio.sleep(pause_s)
             with suppress(OSError):  # A full disk must not end the supervision.
                 self._spawn(name)
-
-    def _rotate_log(self, name: str) -> None:
-        path = self.log_of(name)
-        with suppress(OSError):
-            if path.stat().st_size > MAX_LOG_BYTES:
-                path.with_suffix(".log.1").write_bytes(path.read_bytes())
-                os.truncate(path, 0)
-
-    def _last_words(self, name: str) -> str:
-        with suppress(OSError, IndexError):
-            lines = self.log_of(name).read_text(errors="replace").splitlines()
-            return [line for line in lines if line.strip(" +-|")][-1].strip(" |").removeprefix("beamloop: ")
-        return "it said nothing."

@@ -10,9 +10,17 @@ from contextlib import suppress
 
 import msgspec
 
-from beamloop.adapters.dectris.lead import ANSWER_WITHIN_S, AskLead, Lead, LeadState
+from beamloop.adapters.dectris.lead import ANSWER_WITHIN_S, Lead
+from beamloop.adapters.dectris.protocol import (
+    Arming,
+    AskLead,
+    BookCopy,
+    LeadState,
+    Noted,
+    ReportSightings,
+    SeriesKnown,
+)
 from beamloop.adapters.dectris.receiver import Receiver
-from beamloop.adapters.dectris.series import Arming, BookCopy, Noted, ReportSightings, SeriesKnown
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.instrument import Series, serve_counter
 from beamloop.errors import Refused, Unreachable

@@ -9,25 +9,15 @@ import math
 from collections.abc import Mapping
 from random import Random
 
-from beamloop.adapters.dectris.series import BookCopy, SeriesBook
+from beamloop.adapters.dectris.protocol import BookCopy, LeadState
+from beamloop.adapters.dectris.series import SeriesBook
 from beamloop.errors import Refused
-from beamloop.net.wire import Message
 
 ANSWER_WITHIN_S = 0.25
 _OUT_OF_TOUCH_S = 0.8  # A view of the others that is older than this may be from before a pause.
 _TURN_S = 0.2  # Each gateway waits this much longer than the one before it for somebody to lead.
 _UNREAD_S = 0.4  # The agent reads many times in this while.
 _ASKED_IN_VAIN_S = 1.2
-
-
-class AskLead(Message, frozen=True):
-    pass
-
-
-class LeadState(Message, frozen=True):
-    leading: bool
-    unread_s: float  # Since the agent last read the book that this is a copy of.
-    copy: BookCopy | None
 
 
 class Lead:

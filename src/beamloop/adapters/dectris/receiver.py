@@ -15,7 +15,7 @@ from typing import Any, NoReturn
 import numpy as np
 
 from beamloop.adapters.dectris.messages import End, Image, Start, parse_message
-from beamloop.adapters.dectris.series import ReportSightings, SeriesKnown, Sighting
+from beamloop.adapters.dectris.protocol import ReportSightings, SeriesKnown, Sighting
 from beamloop.config.cluster import Node
 from beamloop.edge.lane import Lane
 from beamloop.edge.protocol import CompressedFrame

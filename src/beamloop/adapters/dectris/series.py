@@ -11,25 +11,21 @@ has found its socket empty.
 import math
 from dataclasses import dataclass, field
 from random import Random
-from typing import Annotated
 
-import msgspec
 from msgspec.structs import replace
 
+from beamloop.adapters.dectris.lateness import UNKNOWN_DELAY_S, Lateness
+from beamloop.adapters.dectris.protocol import Arming, BookCopy, Noted, ReportSightings, SeriesKnown, Sighting
 from beamloop.control.instrument import MAX_SERIES, Series
-from beamloop.net.wire import Message
 
 LEAST_LAG_S = 0.1
 _UNSEEN_LAG_S = 0.03  # What the promptest image is taken to need from its exposure to here.
-_CLOCK_DRIFT = 2e-4  # The most that the detector's clock is taken to lose against ours.
 _AWAIT_START_S = 0.5  # Then frames go on with the geometry's photon energy.
 _AWAIT_STRAGGLERS_S = 1.0  # After `end`.
 _IN_FLIGHT_S = 0.03  # A socket that is still empty after this holds nothing older.
 _RECEIVER_SILENCE_S = 5.0  # Then no series waits for it.
 _MID_SERIES = 256  # A series that is first seen at a later image was joined midway.
 _REVIEW_S, _REVIEW_FRAMES, _LEAST_SHARE = 1.0, 8, 0.8
-_UNKNOWN_DELAY_S = 3600.0
-_LATENESS_KEPT_S = 30.0  # For an agent that has missed some readings.
 
 _SECOND_CLIENT = (
     "detector: many of its images never reach the gateway. Most likely a second client is attached to the stream "
@@ -40,94 +36,6 @@ _STRAGGLERS = (
     "detector: the last images of a series came after the next series had begun. They are saved, but belong to "
     "no epoch. Leave a moment between series."
 )
-
-
-class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
-    """Some messages of one series, as one receiver saw them. Telling it twice is harmless."""
-
-    key: Annotated[
-        str, msgspec.Meta(pattern=r"/-?[0-9]{1,20}\Z")
-    ]  # Ends in the detector's own series number.
-    start: int = 0  # For a `start`: a random number, which tells a repeated report from a new arming.
-    photon_ev: float = math.nan
-    unmasked: bool = False
-    end: bool = False
-    images: int = 0
-    numbers: tuple[int, int] = (0, 0)  # The lowest and highest image id.
-    times_s: tuple[float, float] = (0.0, 0.0)  # The earliest and latest timestamp.
-
-
-class ReportSightings(Message, frozen=True):
-    lane: int
-    sightings: list[Sighting]
-    drained: bool  # It has just found its socket empty.
-    counted: dict[str, int] = {}  # What it has told before of its latest series, perhaps to another book.
-
-
-class SeriesKnown(Message, frozen=True):
-    book: int  # Another number means that another book answers, which may know other series.
-    ids: list[str]  # For each sighting, the series that it belongs to.
-    ready: dict[str, tuple[int, float]]  # The series whose frames may be sent: their run and photon energy.
-    waiting: list[str]  # Those whose frames must be held a little longer.
-
-
-class Arming(msgspec.Struct):
-    """The part that is kept on disk, so that a restarted gateway carries on with the same run."""
-
-    key: str
-    id: str
-    first_frame: int = 0
-    start: int = 0
-    photon_ev: float = math.nan
-
-
-class Noted(msgspec.Struct, frozen=True):
-    arming: Arming
-    captured: int
-    run: int | None = None
-    ended: bool = False
-    reboots: int = 0
-
-
-class BookCopy(msgspec.Struct, frozen=True):
-    """What another gateway needs in order to carry on."""
-
-    entries: list[Noted]
-    listed: int
-    lanes: list[int]
-
-
-class Lateness:
-    """An image's delay is its arrival less its timestamp, less the smallest such offset so far."""
-
-    def __init__(self, allowed_s: float, midway: bool) -> None:
-        """`midway`: the series began before this gateway did, so its first images may have waited any time."""
-        self._midway = midway
-        self.below, self.worst_s = 0, 0.0
-        self._allowed_s = allowed_s
-        self._offset_s = self._believed_offset_s = math.inf
-        self._newest_s, self._seen_at, self._late_at = -math.inf, 0.0, -math.inf
-
-    def note(self, captured: int, times_s: tuple[float, float], now: float) -> None:
-        """For images that raise the count to `captured`. Timestamps that stand still say nothing."""
-        if times_s[1] <= self._newest_s:
-            return
-        drift_s = _CLOCK_DRIFT * (now - self._seen_at)
-        self._offset_s = min(self._offset_s + drift_s, now - times_s[1])
-        if math.isinf(self._believed_offset_s) and not self._midway:
-            self._believed_offset_s = self._offset_s
-        self._believed_offset_s += drift_s
-        delay_s = now - max(times_s[0], self._newest_s) - self._offset_s
-        # Images that come faster than they were taken are a backlog of unknown depth.
-        if self._believed_offset_s - self._offset_s > self._allowed_s / 4:
-            delay_s, self._believed_offset_s = max(delay_s, _UNKNOWN_DELAY_S), self._offset_s
-        self.judge(captured, delay_s, now)
-        self._newest_s, self._seen_at = times_s[1], now
-
-    def judge(self, captured: int, delay_s: float, now: float) -> None:
-        if delay_s > self._allowed_s:
-            recent_s = self.worst_s if now < self._late_at + _LATENESS_KEPT_S else 0.0
-            self.below, self.worst_s, self._late_at = captured, max(recent_s, delay_s), now
 
 
 @dataclass(eq=False)
@@ -169,7 +77,7 @@ class SeriesBook:
         self._receivers = {lane: _Progress(now) for lane in copy.lanes}
         for it in copy.entries:
             lateness = Lateness(self._allowed_s, midway=True)
-            lateness.judge(it.captured, _UNKNOWN_DELAY_S, now)
+            lateness.judge(it.captured, UNKNOWN_DELAY_S, now)
             self._entries.append(
                 _Entry(
                     replace(it.arming), lateness, now, now, it.captured, it.run, it.ended, reboots=it.reboots
@@ -192,7 +100,7 @@ class SeriesBook:
         for entry in self._entries:
             if (captured := report.counted.get(entry.arming.id, 0)) > entry.captured:
                 entry.captured, entry.active_at = captured, now
-                entry.lateness.judge(captured, _UNKNOWN_DELAY_S, now)
+                entry.lateness.judge(captured, UNKNOWN_DELAY_S, now)
         for sighting in report.sightings:
             entry = self._note(sighting, now)
             self._place(entry, progress.reached, bool(sighting.start))

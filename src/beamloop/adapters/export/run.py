@@ -1,14 +1,16 @@
 """A whole export. It ends in an error unless the files hold every hit that the published results count."""
 
 from collections.abc import Callable, Sequence
+from contextlib import AsyncExitStack, closing
 from pathlib import Path
 
 import numpy as np
 
 from beamloop.adapters.export.epoch_files import whole_file, write_epoch
 from beamloop.adapters.export.helpers import helpers_for
-from beamloop.adapters.export.source import Source, open_source, work_bytes
+from beamloop.adapters.export.source import Source, work_bytes
 from beamloop.adapters.export.tables import write_csv, write_report
+from beamloop.adapters.snapshot import open_cluster
 from beamloop.errors import BeamloopError, InputError, require
 from beamloop.model.epochs import Epoch
 
@@ -26,7 +28,8 @@ async def export(
         for module in "h5py", "isal":
             require(module, "files")
     progress("Reading the epochs")
-    async with open_source(cluster_file) as source:
+    async with open_cluster(cluster_file, "export") as snapshot, AsyncExitStack() as stack:
+        source = stack.enter_context(closing(Source(snapshot)))
         listed = _chosen(source, numbers, run)
         steady = [epoch for epoch in listed if epoch.kind == "steady"]
         results = [source.results[epoch.number] for epoch in listed if epoch.number in source.results]

@@ -1,31 +1,22 @@
-"""Reads epochs, results and hits from a cluster's nodes. A cluster that has stopped is woken for the purpose."""
+"""Finds the hits of some epochs on a cluster's nodes, and fetches them."""
 
 import asyncio
 from collections import defaultdict, deque
-from collections.abc import AsyncGenerator, AsyncIterator, Sequence
-from contextlib import aclosing, asynccontextmanager, closing, suppress
-from pathlib import Path
+from collections.abc import AsyncGenerator, Sequence
+from contextlib import aclosing, suppress
 from typing import NamedTuple
 
 import numpy as np
 
+from beamloop.adapters.snapshot import Snapshot
 from beamloop.adapters.winners import Winners
-from beamloop.config.cluster import Cluster
-from beamloop.control import epoch_map
-from beamloop.control.store import open_store
-from beamloop.deploy.machine import nodes_on
-from beamloop.deploy.supervisor import Supervisor
-from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
-from beamloop.ledger import published
+from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import BatchId, Kind, Records, RowFlag, Table
-from beamloop.model.results import Result
-from beamloop.net.access import folder_of, host_in
 from beamloop.science.photons import Array
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
 
-_STORE_PATIENCE_S = 30.0
 _FETCHES_AHEAD = 16
 _BYTES_A_GROUP = 4 << 20  # Also the most of one fetch, unless a single hit is larger.
 _BYTES_A_HIT = 8 << 10  # Its peaks and lattices are about as much work as this many bytes of pixels.
@@ -46,36 +37,12 @@ def work_bytes(rows: Table, pixels: bool) -> Array:
 
 
 class Source:
-    def __init__(self, cluster: Cluster, woken: bool) -> None:
-        self.cluster = cluster
-        self.results: dict[int, Result] = {}
-        self.map = epoch_map.EpochMap()
-        self._woken = woken
-        self._host = host_in(cluster, "export")
-        self._nodes = cluster.nodes("edge") + cluster.nodes("archive")
+    def __init__(self, snapshot: Snapshot) -> None:
+        self._host, self.cluster, self.map, self.results = snapshot
+        self._nodes = snapshot.holders
         self._log = LogClient(self._host, self._nodes)
         self._tables: dict[int, tuple[Table, Table]] = {}
         self._holders: dict[str, BatchSet] = {}
-
-    async def read_epochs(self) -> None:
-        deadline_s = self._host.now() + _STORE_PATIENCE_S
-        # No agent runs in a woken cluster, so none will vouch for its store.
-        with closing(open_store(self._host, self.cluster, restoring=self._woken)) as store:
-            while True:
-                try:
-                    entries = await store.scan(epoch_map.PREFIX, published.RESULTS_PREFIX)
-                    break
-                except (Unreachable, Refused) as error:
-                    if self._host.now() > deadline_s:
-                        raise Unreachable(f"The control store does not answer: {error} Start it.") from None
-                    await asyncio.sleep(0.2)
-        self.map.apply(
-            {key: value for key, value in entries.items() if key.startswith(epoch_map.PREFIX)}, None
-        )
-        results = (
-            published.decode_result(v) for key, v in entries.items() if key.startswith(published.PREFIX)
-        )
-        self.results = {result.epoch: result for result in results}
 
     async def find_hits(self, epochs: Sequence[Epoch]) -> None:
         """One pass over the rows of every node that answers. `epochs` are in order."""
@@ -168,29 +135,3 @@ def _joined(parts: list[tuple[Table, Records]], crystals: Table) -> Hits:
     )
     pixels = np.frombuffer(b"".join(it.bulk for it in records), np.uint8)
     return Hits(winners["row"].copy(), join([it.details for it in records]), pixels, counts, crystals[places])
-
-
-@asynccontextmanager
-async def open_source(cluster_file: Path) -> AsyncIterator[Source]:
-    supervisor = Supervisor(cluster_file)
-    cluster = supervisor.cluster
-    keepers = [node for node in cluster.node if node.role in ("store", "edge", "archive")]
-    stopped = not any(await asyncio.gather(*map(supervisor.health, keepers)))
-    if stopped:
-        here = nodes_on(cluster, None)
-        if not all(node in here and folder_of(cluster, node.name).is_dir() for node in keepers):
-            raise InputError(
-                f"No node of {cluster_file} answers, and their data is not all on this machine. "
-                "Start the cluster with `beamloop up`, and try again."
-            )
-    async with supervisor:
-        if stopped:
-            for node in keepers:
-                supervisor.start(node.name, supervisor.command(node) + ["--log-only"] * (node.role == "edge"))
-            while not all(await asyncio.gather(*map(supervisor.health, keepers))):
-                for name, last_words in supervisor.crashes:
-                    raise BeamloopError(f"{name} could not start: {last_words}")
-                await asyncio.sleep(0.1)
-        with closing(Source(cluster, stopped)) as source:
-            await source.read_epochs()
-            yield source

@@ -1,0 +1,73 @@
+"""What receivers tell the book of series, and what gateways ask each other."""
+
+import math
+from typing import Annotated
+
+import msgspec
+
+from beamloop.net.wire import Message
+
+
+class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Some messages of one series, as one receiver saw them. Telling it twice is harmless."""
+
+    key: Annotated[
+        str, msgspec.Meta(pattern=r"/-?[0-9]{1,20}\Z")
+    ]  # Ends in the detector's own series number.
+    start: int = 0  # For a `start`: a random number, which tells a repeated report from a new arming.
+    photon_ev: float = math.nan
+    unmasked: bool = False
+    end: bool = False
+    images: int = 0
+    numbers: tuple[int, int] = (0, 0)  # The lowest and highest image id.
+    times_s: tuple[float, float] = (0.0, 0.0)  # The earliest and latest timestamp.
+
+
+class ReportSightings(Message, frozen=True):
+    lane: int
+    sightings: list[Sighting]
+    drained: bool  # It has just found its socket empty.
+    counted: dict[str, int] = {}  # What it has told before of its latest series, perhaps to another book.
+
+
+class SeriesKnown(Message, frozen=True):
+    book: int  # Another number means that another book answers, which may know other series.
+    ids: list[str]  # For each sighting, the series that it belongs to.
+    ready: dict[str, tuple[int, float]]  # The series whose frames may be sent: their run and photon energy.
+    waiting: list[str]  # Those whose frames must be held a little longer.
+
+
+class Arming(msgspec.Struct):
+    """The part that is kept on disk, so that a restarted gateway carries on with the same run."""
+
+    key: str
+    id: str
+    first_frame: int = 0
+    start: int = 0
+    photon_ev: float = math.nan
+
+
+class Noted(msgspec.Struct, frozen=True):
+    arming: Arming
+    captured: int
+    run: int | None = None
+    ended: bool = False
+    reboots: int = 0
+
+
+class BookCopy(msgspec.Struct, frozen=True):
+    """What another gateway needs in order to carry on."""
+
+    entries: list[Noted]
+    listed: int
+    lanes: list[int]
+
+
+class AskLead(Message, frozen=True):
+    pass
+
+
+class LeadState(Message, frozen=True):
+    leading: bool
+    unread_s: float  # Since the agent last read the book that this is a copy of.
+    copy: BookCopy | None
