@@ -83,6 +83,19 @@ def test_a_stalled_motor_opens_an_epoch_at_the_real_position():
     bench.run(story)
 
 
+def test_a_move_that_is_stopped_short_of_its_target_is_warned_of_and_the_stop_settles():
+    bench = Bench()
+
+    async def story():
+        await bench.send(set={"jet_um": 50.0})
+        await asyncio.sleep(0.1)
+        [warning] = (await bench.change(id="halt", stop=True)).warnings
+        assert warning.startswith("readback: jet_um stopped at") and warning.endswith("not at 50.")
+        assert (await bench.decision("halt")).state == "settled"
+
+    bench.run(story)
+
+
 def test_a_move_that_never_ends_is_stopped():
     bench = Bench(move_timeout_s=2.0)
     bench.instrument.move_s = 1000.0

@@ -85,7 +85,7 @@ class CommandLog:
         elif command.confirm:
             head.blocked_by = ""
         head.order += 1
-        head.commanded = sorted({*head.commanded, *targets})
+        head.commanded = head.commanded | targets
         reply = Reply("accepted", command.id, head.order)
         head.move = self._log(command, sender, reply, "started" if command.confirm else "accepted", targets)
         return reply

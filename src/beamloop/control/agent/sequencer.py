@@ -246,7 +246,7 @@ class Sequencer:
     def _settle(self, reading: KnobReading) -> None:
         head, settlement = self.head, settle(self._config, self.head, reading)
         head.setting, head.cell = settlement.setting, settlement.cell
-        head.readback, head.stamp, head.commanded = reading.values, reading.stamp, []
+        head.readback, head.stamp, head.commanded = reading.values, reading.stamp, {}
         self._log.conclude(settlement.failure)
         cause = self.timeline.epoch.cause if self.timeline.epoch else "start"
         self._begin("steady", cause, head.setting, *settlement.warnings)

@@ -19,12 +19,11 @@ def settle(config: InstrumentConfig, head: Head, reading: KnobReading) -> Settle
     move, values = head.move, reading.values
     targets = move.targets if move else {}
     missed = differing(config, targets, values)
-    if move and move.failure:
-        notes = [move.failure]
-    else:
-        notes = [
-            f"{name} stopped at {show(values.get(name))}, not at {show(targets[name])}." for name in missed
-        ]
+    notes = [move.failure] if move and move.failure else _misses(config, targets, values)
+    failure = " ".join(notes)
+    if not targets:
+        motors = [name for name, knob in config.knobs.items() if not knob.manual]
+        notes += _misses(config, {name: it for name, it in head.commanded.items() if name in motors}, values)
     subject = "reduction" if targets.keys() & REDUCTION_KNOBS else "readback"
     warnings = [f"{subject}: {note}" for note in notes] + [
         f"readback: {name} was changed to {show(values[name])} by hand."
@@ -37,7 +36,14 @@ def settle(config: InstrumentConfig, head: Head, reading: KnobReading) -> Settle
     setting = {name: value if name in moved else wanted.get(name, value) for name, value in values.items()}
     announced = head.cell_asked if move and "sample" not in missed else None
     mounted = reading.cell if head.readback.get("sample") != values.get("sample") else ""
-    return Settlement(setting, announced or mounted or head.cell, " ".join(notes), warnings)
+    return Settlement(setting, announced or mounted or head.cell, failure, warnings)
+
+
+def _misses(config: InstrumentConfig, targets: Setting, values: Setting) -> list[str]:
+    return [
+        f"{name} stopped at {show(values.get(name))}, not at {show(targets[name])}."
+        for name in differing(config, targets, values)
+    ]
 
 
 def show(value: float | str | None) -> str:

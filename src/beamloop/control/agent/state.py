@@ -35,7 +35,7 @@ class Head(msgspec.Struct):
     cell: str = ""
     cell_on_file: str = ""  # The cluster's own, as an agent last read it.
     cell_asked: str | None = None  # With the new sample of the command under way.
-    commanded: list[str] = []  # The knobs that commands have named since that epoch.
+    commanded: Setting = {}  # The targets of the commands since that epoch, stopped ones included.
     held: Setting = {}  # Knobs that a person has set and confirmed.
     reduction: Reduction = Reduction()
     agent: str = ""  # Who wrote this.
