@@ -83,6 +83,9 @@ Both come from one drill on 14 saturated cores.
 
 With more CPU to spare, a store node was ready 1.4 to 5 s after its start, most of that before its etcd began. Until then a second loss stops the store.
 
+After such a double loss, the node that came back second waited 2.5 s before it used its disk, so that a silent third node would be sure to doubt the
+result. When all three answer and say that they doubt it, there is nothing to wait for, and it now starts at once. So does a cluster after a power cut.
+
 ## Other versions of etcd
 
 No build of 3.5 or 3.6 was at hand (Debian has 3.4.23, and conda-forge 3.4.16), so they have still not been run. Their source was read at

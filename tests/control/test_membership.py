@@ -24,6 +24,13 @@ def test_disks_are_used_only_once_every_node_must_doubt_them():
     assert step is Step.RESUME and time > DOUBT_S
 
 
+@pytest.mark.parametrize("doubted", [False, True])
+def test_disks_are_used_at_once_if_all_three_nodes_say_that_they_doubt_them(doubted):
+    others = Standing("b", running=True, has_disk=True, doubted=doubted), Standing("c")
+    step, time = first_step(Standing("a", has_disk=True), *others)
+    assert step is Step.RESUME and (time == 0 if doubted else time > DOUBT_S)
+
+
 def test_exactly_one_of_three_blank_nodes_founds_the_cluster_at_once():
     a, b, c = map(Standing, "abc")
     assert [first_step(a, b, c), first_step(b, a, c), first_step(c, a, b)] == [

@@ -2,8 +2,8 @@
 
 - While any other node has a quorum, a member's disk is never trusted. The member is replaced by an empty one, which
   has no vote until it is current.
-- Only after all have been without a quorum for longer than `DOUBT_S` do members start from their disks. Every node
-  then doubts the result, so the store is sealed and compared with the witness.
+- Members start from their disks only when every node will doubt the result: all say so, or there has been no quorum
+  for longer than `DOUBT_S`. So the store is then sealed and compared with the witness.
 - If those disks make no quorum, one node founds an empty cluster, which the others join and the witness fills. Only
   where there is no witness is the best disk used.
 
@@ -92,7 +92,8 @@ class Membership:
         blank = not any(it.has_disk or it.running for it in everyone)
         if blank and (len(everyone) == MEMBERS or waited_s > RESUME_AFTER_S):
             return Step.FOUND if _founder(everyone) is own else None
-        if own.has_disk and not own.running and not self._resumed and waited_s > RESUME_AFTER_S:
+        all_doubt = waited_s > RESUME_AFTER_S or sum(it.doubted for it in everyone) == MEMBERS
+        if own.has_disk and not own.running and not self._resumed and all_doubt:
             return Step.RESUME
         if min(waited_s, now - self._stepped_at) > FOUND_AFTER_S and _founder(everyone) is own:
             return Step.FOUND
