@@ -16,10 +16,15 @@ the beam. So the evidence is weighted: 4 sightings for sharp-edged clusters in a
 A block is learnt before it is judged, so 20 stuck clusters give no hit at all. Faint spots first counted as fast as bright ones,
 and a noise peak in a background that the simulator reused then raised a hot-pixel warning.
 
+That still lost data. A crystal that stayed for 250 frames, as in a slow extruder, had its spots declared hot, and its later
+frames were vetoed and their pixels dropped. A diffraction spot has tails, and a stuck cluster has none. So a hit in which three
+spots, and one in eight, have photons outside their 3 x 3 pixels now teaches nothing. A stationary crystal whose spots are all
+very sharp or very faint is still learnt.
+
 A fixed threshold for "no jet" would have thrown away every frame of a sample that has no solvent ring. The threshold is
 relative to the ring's recent height, and ten hits without a ring end the state.
 
-## Three tries at rings
+## Four tries at rings
 
 1. **Set ring peaks aside when they exceed chance; drop the hit if too few are left.** On 2,000 to 4,000 simulated frames for each
    kind of event it lost no crystal and passed no artefact. Drills of 100,000 hits then came up one hit short. The sample had been
@@ -31,6 +36,21 @@ relative to the ring's recent height, and ten hits without a ring end the state.
 3. **Demand that it recurs.** An edge node flags its rows once three different hits among the last few hundred have looked
    like this, and only flagged rows are discounted. Ice on two or more of its known rings needs no witness.
    Of 12.8 million clean simulated patterns, 88 looked like salt, and none was dropped.
+4. **Ask whether the peaks lie on a lattice.** All of those patterns were randomly oriented. On a fixed target, plates lie
+   flat, so Laue circles do recur, and vouch for each other. Of 1,000 lysozyme patterns with c along the beam, on
+   256 x 256, the third try dropped 241 at a tilt of 0.1 degrees, 36 at 0.3 and 2 at 1. Radii cannot help: Laue circles are
+   evenly spaced in q squared, and so are the rings of a cubic salt. Azimuths can. `science/laue.py` looks for one vector across
+   the beam that fits nearly all the peaks, and needs no cell. The indexer's own survey would have cost milliseconds in the
+   ledger; this costs 7 to 23 microseconds, and only for a frame that was about to be dropped.
 
-The price is that the first two salt frames at each node, and rarer ones than about 1 in 200 hits, count as hits. They are
+| Log likelihood ratio that makes a crystal | Oriented crystals dropped | Salt frames counted as hits |
+|---|---|---|
+| 17.5 | 0 of about 11,600 | 8 to 26 in 10,000 |
+| **19.5**, and 25 for plain ice | 0 of about 23,000 | 2 to 6 in 10,000; no ice frame in 71,000 |
+
+Real CPV and LD91 patterns, small cells, and cubic cells seen only at low resolution lost nothing, before or after. A triclinic
+crystal may have no short vector across the beam; that case was not measured. Salt with six rings and few spots on each still
+passes for a hit in 20 to 30% of its frames, as it did before.
+
+The price of the third try is that the first two salt frames at each node, and rarer ones than about 1 in 200 hits, count as hits. They are
 still warned about, and they do not index.

@@ -28,6 +28,19 @@ set (one is 74.3, 74.3, 33.7 A, against a median of 79.0, 79.0, 38.2), and our b
 times more closely. Matching them would mean fitting worse, so nothing was tuned towards them. A seventh frame has only
 five peaks; allowing crystals of five gained it, and 0 of 3,000 random lists of 5 to 12 peaks were accepted.
 
+A second look asked whether any of the six is our fault. In five, our edges are within 0.2% of the data set's median, and the
+reference is 2 to 13% from it. In frame 157 ours is 0.6 to 0.9% small, because eight peaks on one side of the detector lie 0.15
+turns off. A fit without them exists, and would count as right, but its evidence is lower (184 against 187). To see whether
+the error model is at fault, the tail and the restraint on symmetry were varied, with the total evidence as the judge:
+
+| Degrees of freedom | 1 | 3 | **5** | 7 |
+|---|---|---|---|---|
+| Evidence on CPV | 69,750 | 72,715 | 73,219 | 73,370 |
+| Evidence on LD91 | 65,699 | 68,052 | 68,379 | 68,465 |
+
+The data do not ask for heavier tails. Halving the restraint's width adds under 1% to the evidence. All eight combinations give
+241 and 294, so nothing was changed.
+
 ## Weak patterns
 
 15 to 30 peaks, a third spurious, to 2.4 or 3 A, with each free edge up to 2% off. Right of 60, seed 4711:

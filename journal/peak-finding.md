@@ -16,20 +16,38 @@ filter, and it passes about 25 false candidates a frame, so that the second stag
 background and three filter sizes.
 
 It also finds more. OM's normal mode was given the best of ten settings that made at most one false peak a frame
-(`python -m benchmarks.peak_finding --om ...`, 1,200 spots a case):
+(`python -m benchmarks.peak_finding --om ... --rounds 20`: 240 new frames and 24,000 spots a case, on a machine with a load of
+50 to 75 on 32 CPUs). Speed is against OM's fast mode with numpy calibration, in each round of 12 frames.
 
-| Case | Recall, ours and OM's | False peaks a frame, ours and OM's |
-|---|---|---|
-| Typical | 0.94, 0.82 | 0.00, 0.17 |
-| Weak | 0.54, 0.34 | 0.00, 0.08 |
-| Weak and sharp | 0.67, 0.52 | 0.00, 0.00 |
-| Weak and broad | 0.52, 0.30 | 0.08, 0.50 |
-| Ice rings | 0.77, 0.58 | 0.08, 0.00 |
-| Bright and polarised, two runs | 0.72, 0.53; 0.76, 0.55 | 0.08, 0.00; 0.25, 0.00 |
-| Nearly empty | 0.63, 0.52 | 0.00, 0.33 |
+| Case | Recall, ours and OM's | False peaks in 240 frames, ours and OM's | Our ms a frame | Speed-up: worst round, median |
+|---|---|---|---|---|
+| Typical | 0.95, 0.85 | 9, 27 | 0.75 to 1.06 | 20, 23 |
+| Weak | 0.53, 0.34 | 10, 23 | 0.69 to 0.86 | 26, 32 |
+| Weak and sharp | 0.67, 0.52 | 6, 18 | 0.73 to 1.22 | 20, 30 |
+| Weak and broad | 0.53, 0.31 | 8, 146 | 0.75 to 1.10 | 23, 29 |
+| Ice rings | 0.75, 0.56 | 9, 24 | 1.08 to 1.60 | 13.6, 18 |
+| Bright and polarised | 0.75, 0.57 | **11**, 9 | 1.55 to 2.42 | 13.7, 15.5 |
+| So bright that half of the solvent ring switches gain | 0.81, 0.62 | **11**, 0 | 2.80 to 4.07 | **8.3**, 13.6 |
+| Nearly empty | 0.65, 0.50 | 0, 62 | 0.75 to 1.06 | 26, 33 |
 
-On thaumatin we find 486, 1,681 and 1 peaks, of which 479 and 1,641 lie on the lattice. OM at SNR 6 also finds 1 in the
+The default allows 12 false peaks in 240 frames, and we keep to that on every background. OM's fixed signal-to-noise ratio gets
+stricter as the background rises, and pays in recall. The default was not lowered to win those two rows.
+
+On thaumatin we find 484, 1,678 and 1 peaks, of which 477 and 1,638 lie on the lattice, in 3.0 ms against 24 for OM's fast mode
+(six million 32-bit pixels, with nothing to calibrate). OM at SNR 6 also finds 1 in the
 blank, and 302 and 1,207 on the lattice. At SNR 4 it reaches 480 and 1,713, with 92 peaks in the blank.
+
+## False peaks on rings and bright frames
+
+Twelve frames a case had shown 0 to 3 false peaks, which says nothing. A hundred showed 18 on ice rings and 12 on the bright
+background, against the 5 allowed. Listing them showed two causes.
+
+| Where they lay | Cause | Change | False peaks in the same 100 frames |
+|---|---|---|---|
+| On the crests of the rings | Pooling three bins lowered a crest of 1.6 pixels by most of a standard deviation | On a sharp feature, a bin that is higher than its pool keeps its own mean | 18 to 5, then 3 with the next change |
+| On the bright background, anywhere | The local level comes from 56 pixels, and its own noise was not allowed for | A peak within one standard deviation of the bar must also clear the level of a rim of about 200 | 12 to 3 |
+
+Together they cost 0.2 to 1 points of recall.
 
 ## Getting the scan to speed
 
@@ -40,21 +58,33 @@ blank, and 302 and 1,207 on the lattice. At SNR 4 it reaches 480 and 1,713, with
 | Two tight loops a row | 1.07 to 1.18 ms | We expected prefetching to overlap them. It did not: 0.65 and 0.3 ms simply added |
 | One tight loop, rare paths after the row | 1.12 ms | No gain by itself. Reading 16 MB takes 0.64 ms |
 | One byte of pedestal a pixel, and fewer tests in the loop | 0.76 to 0.88 ms | Rough constants suffice, because the scan only nominates |
+| 32 lanes of 16 bits | 0.4 to 0.5 ms | The float loop took 0.6 ms from the cache too, so it had been bound by arithmetic |
 
-The inner loop alone now takes 0.61 ms from memory and 0.59 ms from the cache, so it is bound by arithmetic. Without software
-prefetch it takes 0.9 ms; the hint's level makes no difference, and its distance none beyond 2,048 pixels. Sixteen-bit lanes
-would halve the arithmetic, but need a scale for each frame and a fallback for bright ones, and were not built. A whole blank frame costs 0.9 ms, and one with 50
-spots 1.06 ms.
+We had expected 16-bit lanes to need a scale for each frame and a second scan for bright ones. They need neither: additions
+saturate, a saturated sum is always marked, and only those are added up again in floats.
+
+| Tried with 16-bit lanes | Outcome |
+|---|---|
+| Let a pixel that has switched gain saturate too | Simple, but 9 ms where a whole ring switches. Such rows are now mended, and marked again: 2.6 ms |
+| Mend inside the main loop | 10 to 20% slower on ordinary frames, because the rare path spilled registers |
+| Add neighbours by unaligned loads, a row behind | 0.69 ms a blank frame against 0.59 with AVX-512, but 0.89 against 1.01 with AVX2 alone. Not kept; a facility with only AVX2 would prefer it |
+| Share the pedestal's pass between the frames of a block | Not built. With the pedestal held in the cache, a frame was only 3% quicker |
+| Prefetch frames past the cache | 4% quicker on blanks. Not kept, since a hit is read again |
+| One limit for each 4 columns of a band, not each 16 x 8 pixels | Kept. At 256 x 256 the solvent ring is steep across a tile, and many sums had to be checked singly |
+
+The whole reducer on simulated frames, in microseconds a frame, alternating with the float version three times on a busy core:
+
+| | Float lanes | Now | With AVX2 alone, one run each |
+|---|---|---|---|
+| 256 x 256, blank | 46 to 47 | 29 | 58, 43 |
+| 256 x 256, 60% hits | 116 to 119 | 87 to 90 | 142, 122 |
+| 2048 x 2048, blank | 950 to 980 | 570 to 600 | 1,700, 1,020 |
+| 2048 x 2048, hit | 4,470 to 4,530 | 3,240 to 3,280 | 5,750, 4,150 |
+
+Compiling takes 12 to 13 s, against 10.
 
 The vectors are LLVM's portable ones, registered with numba in `science/simd.py`, so there is no native code to build. They also
 cut the cost of measuring a peak from 2 to 0.7 microseconds, and the first compilation from 16 to 9 seconds.
-
-With 100 spots a frame and the machine busy, typical frames took 1.25 to 1.9 ms, 10.6 to 20.6 times less than OM's fast mode
-with numpy calibration in the same run. Ice rings (9.1 to 10.8 times) and a bright background (8.1 to 11.7) can miss the
-tenfold target. In both, many rows hold a pixel that has switched gain, and each such row is passed over twice.
-
-At 256 x 256 a blank still takes about 50 microseconds, three times as much a pixel. The likely cause is that the solvent ring
-is steep across a tile there, so that many sums pass the tile's one threshold and are checked singly.
 
 ## Mistakes
 
@@ -65,5 +95,7 @@ is steep across a tile there, so that many sums pass the tile's one threshold an
 - Four of 66,000 simulated hits with about 12 spots were vetoed. Printing the patches showed two causes: a strong spot's
   flank outranked a weak summit, and a spot between two others looked like a streak. Flanks are now dropped first, and a
   compact spot skips the test for lines. The same frames then lost none.
+- Measuring a peak became three times slower after a change that hardly ever ran. We blamed the new branch, then alignment. The time
+  was in copying arguments: numba passes every field of every array in a tuple, about 200 here. The usual path is now inlined.
 - A kernel that counts references called a step that does not and returns arrays, which corrupted the heap.
 - numba's cache watches only a kernel's own file. `science/jit.py` adds the files of what it calls.

@@ -28,17 +28,14 @@ class Rough(NamedTuple):
     pedestal_step: float
     highest_pedestal: float
     pedestal_error: float  # The most that a code is off, in photons.
-    gain: (
-        Array  # In photons an ADU, times 2 ** (16 + FRACTION_BITS - shift). Code 0: use the exact constants.
-    )
+    # In photons an ADU, times 2 ** (16 + FRACTION_BITS - shift). Code 0: use the exact constants.
+    gain: Array
     gain_origin: int
     gain_step: int
     gain_error: float  # Likewise, for each photon.
     shift: int
     photons_per_adu: float  # Of the median pixel.
-    unit_shift: (
-        int  # Shifted right by this, a word counts in eighths to quarters of a photon, if it is that fine.
-    )
+    unit_shift: int  # Shifted right by this, a word counts in units of an eighth of a photon or more.
     whole: bool  # Whether 16-bit arithmetic will do: the pedestals are whole, and a photon raises the value.
 
 

@@ -163,22 +163,22 @@ def _read(count: int, context: Any, builder: Any, signature: Any, values: Any) -
     return builder.load(builder.bitcast(address, layout.as_pointer()), align=1)
 
 
-def _read_clipped(count: int, context: Any, builder: Any, signature: Any, values: Any) -> Any:
-    layout = _vector_of(context.get_data_type(signature.args[0].dtype), count)
+def _read_clipped(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+    layout = _vector_of(context.get_data_type(signature.args[0].dtype), WIDTH)
     address, index, size = _address(context, builder, signature, values)
     stored = cgutils.alloca_once(builder, layout)
     inside = builder.and_(
         builder.icmp_signed(">=", index, _I64(0)),
-        builder.icmp_signed("<=", index, builder.sub(size, _I64(count))),
+        builder.icmp_signed("<=", index, builder.sub(size, _I64(WIDTH))),
     )
     with builder.if_else(inside, likely=True) as (whole, part):
         with whole:
-            builder.store(_read(count, context, builder, signature, values), stored)
+            builder.store(_read(WIDTH, context, builder, signature, values), stored)
         with part:
             builder.store(ir.Constant(layout, None), stored)
             # A copy, since the compiler would unroll a loop over the lanes at every use.
             first, stop = (
-                _call(builder, "smin.i64", _I64, _call(builder, "smax.i64", _I64, end, _I64(0)), _I64(count))
+                _call(builder, "smin.i64", _I64, _call(builder, "smax.i64", _I64, end, _I64(0)), _I64(WIDTH))
                 for end in (builder.neg(index), builder.sub(size, index))
             )
             target, source = (
@@ -199,7 +199,7 @@ def load(*call: Any) -> Any:
 @_operation(_FLOATS)
 def load_clipped(*call: Any) -> Any:
     """Like `load`, with zero for places before the start or past the end."""
-    return _as_floats(call[1], _read_clipped(WIDTH, *call), call[2].args[0].dtype)
+    return _as_floats(call[1], _read_clipped(*call), call[2].args[0].dtype)
 
 
 @_operation(_WORDS)

@@ -63,7 +63,9 @@ def pack(
     reach = (2**15 - 1) >> max(rough.shift, 0)
     lowest = max(math.ceil(conversion.lowest), math.ceil(rough.highest_pedestal) - reach)
     span = min(math.floor(conversion.highest), origin + step + reach) - lowest
+    # The most by which the rough photons can be off, with the two roundings below.
     doubt = math.ceil(one * (rough.pedestal_error + rough.gain_error * (most + 2 + abs(offset))) + 1.6)
+    # Lifted so, a count is in doubt where its fraction is under twice that.
     lift = round(one * (0.5 - offset)) + doubt
     will_do = (
         len(frame.words) and rough.whole and rough.shift >= 0 and span >= 0 and not len(conversion.bad_values)
@@ -76,11 +78,8 @@ def pack(
         if pixel <= rough_until:
             prefetch(rough.pedestal, pixel + _AHEAD)
             prefetch(rough.gain, pixel + _AHEAD)
-            value, pedestal, gain = (
-                load_words(frame.words, pixel),
-                load_words(rough.pedestal, pixel),
-                load_words(rough.gain, pixel),
-            )
+            value = load_words(frame.words, pixel)
+            pedestal, gain = load_words(rough.pedestal, pixel), load_words(rough.gain, pixel)
             adu = value - origin - pedestal * step
             photons = multiply_high(adu << rough.shift, gain * rough.gain_step + rough.gain_origin) + lift
             codes = photons >> FRACTION_BITS

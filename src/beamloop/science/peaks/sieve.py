@@ -43,9 +43,7 @@ _AHEAD = 4096  # Pixels.
 
 
 class Sieve(NamedTuple):
-    marks: (
-        Array  # (n, 3): a row, a first column, and a bit for each sum from there on that is over its limit.
-    )
+    marks: Array  # (n, 3): a row, a first column, and a bit for each sum that is over its limit.
     sums: Array  # 32 for each mark.
     units: Array  # (3, columns): the last three rows.
     limits: Array  # For each column of the band.
@@ -68,9 +66,8 @@ def new_sieve(plan: Plan) -> Sieve:
 
 @step()
 def units_a_photon(frame: Raw, rough: Rough) -> float:
-    return (
-        1 / (rough.photons_per_adu * (1 << rough.unit_shift)) if len(frame.words) and rough.whole else _UNITS
-    )
+    in_words = len(frame.words) and rough.whole
+    return 1 / (rough.photons_per_adu * (1 << rough.unit_shift)) if in_words else _UNITS
 
 
 @step(forceinline=True)
@@ -78,14 +75,8 @@ def sift_band(
     frame: Raw, conversion: Conversion, rough: Rough, plan: Plan, thresholds: Array, band: int, sieve: Sieve
 ) -> int:
     """How many marks are now in `sieve`. Reading a row ends the sums that are centred on the one before."""
-    runs, gains = plan.cell_run[band], plan.cell_gain[band * plan.band_rows // GAIN_ROWS]
-    units = np.float32(units_a_photon(frame, rough))
-    for cell in range(len(runs)):
-        limit = min(
-            max(thresholds[runs[cell]] * gains[cell] * units, np.float32(-HIGHEST_LIMIT)),
-            np.float32(HIGHEST_LIMIT),
-        )
-        sieve.cells[cell] = np.uint64(np.uint16(np.int32(limit))) * np.uint64(0x0001_0001_0001_0001)
+    units = units_a_photon(frame, rough)
+    _set_limits(plan, thresholds, band, np.float32(units), sieve.cells)
     rows, columns = plan.bins.shape
     count, in_words = 0, len(frame.words) > 0 and rough.whole
     # Values over this have switched gain, or are too high for 15 bits.
@@ -95,17 +86,24 @@ def sift_band(
             marked, top = _sift_words(frame.words, conversion, rough, plan, row, sieve, count)
             beyond = bits(above(top, int(ceiling)))
         else:
-            marked, beyond = (
-                count,
-                bits(_read_any(frame, conversion, rough, row * columns, sieve.units[row % 3]) > ceiling),
-            )
+            highest = _read_any(frame, conversion, rough, row * columns, sieve.units[row % 3])
+            marked, beyond = count, bits(highest > ceiling)
         if beyond:
-            factor = float(units) * rough.photons_per_adu
+            factor = units * rough.photons_per_adu
             _mend(frame, row * columns, columns, conversion, ceiling, factor, sieve.units[row % 3])
         if beyond or not in_words:
             marked = _mark_row(plan, row, sieve, count)
         count = marked if row >= 2 else 0
     return count
+
+
+@step(forceinline=True)
+def _set_limits(plan: Plan, thresholds: Array, band: int, units: np.float32, cells: Array) -> None:
+    runs, gains = plan.cell_run[band], plan.cell_gain[band * plan.band_rows // GAIN_ROWS]
+    highest = np.float32(HIGHEST_LIMIT)
+    for cell in range(len(runs)):
+        limit = min(max(thresholds[runs[cell]] * gains[cell] * units, -highest), highest)
+        cells[cell] = np.uint64(np.uint16(np.int32(limit))) * np.uint64(0x0001_0001_0001_0001)
 
 
 @step(forceinline=True)
@@ -179,11 +177,8 @@ def _mark(
     count: int,
 ) -> tuple[Lanes, Lanes, int]:
     """Note the sums that end in these pixels and are over their limits. Also returns what the next pixels need."""
-    down = (
-        units
-        + load_words(sieve.units[(row + 1) % 3], column)
-        + load_words(sieve.units[(row + 2) % 3], column)
-    )
+    first, second = sieve.units[(row + 1) % 3], sieve.units[(row + 2) % 3]
+    down = load_words(first, column) + load_words(second, column) + units
     pairs = down + shifted(before, down)
     sums = down + shifted(pairs_before, pairs)
     over = bits(sums > load_words(sieve.limits, column))
@@ -202,18 +197,14 @@ def _mend(
 ) -> None:
     """Where the rough constants do not apply, put in what the first stage would have given."""
     for column in range(0, columns, WIDTH):
-        value = raw_lanes(frame, start + column)
+        pixel = start + column
+        value = raw_lanes(frame, pixel)
         beyond = (value > ceiling) & (value <= _highest_count(conversion))
         if bits(beyond):
-            prefetch_constants(conversion, start + column + columns)  # Such pixels come in patches.
-            adu = to_photons(value, conversion, start + column) / load_clipped(
-                conversion.scale, start + column
-            )
-            store(
-                units,
-                column,
-                where(beyond, where(adu == adu, _clamped(adu * factor), 0), load(units, column)),
-            )
+            prefetch_constants(conversion, pixel + columns)  # Such pixels come in patches.
+            adu = to_photons(value, conversion, pixel) / load_clipped(conversion.scale, pixel)
+            exact = where(adu == adu, _clamped(adu * factor), 0)
+            store(units, column, where(beyond, exact, load(units, column)))
 
 
 @step(forceinline=True)
