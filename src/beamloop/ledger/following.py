@@ -5,6 +5,8 @@ from collections.abc import Callable, Sequence
 from contextlib import aclosing
 from functools import partial
 
+import numpy as np
+
 from beamloop.config.cluster import Node
 from beamloop.ledger.reports import Reports
 from beamloop.model.records import BatchId, Records
@@ -15,8 +17,8 @@ from beamloop.storage.client import follow
 
 DOWN_AFTER_S = 1.0
 FULL_PAUSE_S = 0.02
-PACKETS_A_SECOND = 1000  # From all nodes together. Waking up costs more than folding.
-MAX_PAUSE_S = 0.06
+# Waking up costs more than folding, so the more nodes there are, the longer each waits between two deliveries.
+NODES_AND_PAUSES_S = (0, 32, 64), (0.0, 0.032, 0.1)
 
 
 class Following:
@@ -28,7 +30,7 @@ class Following:
         take: Callable[[BatchId, Records], None],
         full: Callable[[], bool],
     ) -> None:
-        self.pause_s = min(MAX_PAUSE_S, len(nodes) / PACKETS_A_SECOND)  # Between one node's deliveries.
+        self.pause_s = float(np.interp(len(nodes), *NODES_AND_PAUSES_S))
         self._host = host
         self._nodes = nodes
         self._reports = reports
