@@ -152,7 +152,8 @@ def test_the_stream_goes_on_after_a_message_that_is_too_large(monkeypatch):
         with zmq.Context() as context, context.socket(zmq.PUSH) as detector:
             detector.linger = 0
             detector.bind(f"tcp://{(address := next(free_addresses()))}")
-            with pull_from(address, 1) as (fetch,):
+            with pull_from(address, 1) as (puller,):
+                fetch = puller.fetch
                 for _ in range(2):
                     detector.send(bytes(2000))
                     while not (batch := await fetch()):
@@ -161,5 +162,21 @@ def test_the_stream_goes_on_after_a_message_that_is_too_large(monkeypatch):
                     assert batch[0] == b"next"
                     while await fetch():
                         pass
+
+    asyncio.run(story())
+
+
+def test_a_socket_that_hangs_up_gives_what_had_arrived_and_takes_no_more():
+    async def story():
+        with zmq.Context() as context, context.socket(zmq.PUSH) as detector:
+            detector.linger = 0
+            detector.bind(f"tcp://{(address := next(free_addresses()))}")
+            with pull_from(address, 1) as (puller,):
+                detector.send(b"held")
+                await puller._socket.poll()
+                puller.hang_up()
+                assert [await puller.fetch(), await puller.fetch()] == [[b"held"], []]
+                while detector.poll(0, zmq.POLLOUT):
+                    await asyncio.sleep(0.01)
 
     asyncio.run(story())

@@ -48,15 +48,21 @@ def gateway(
     host = host_in(cluster, f"gateway{first_lane}")
 
     async def serve() -> None:
-        with pull_from(detector, receivers) as sources:
+        with pull_from(detector, receivers) as sockets:
+
+            def hang_up() -> None:
+                for socket in sockets:
+                    socket.hang_up()
+
             await run(
                 host,
                 cluster,
-                sources,
+                [socket.fetch for socket in sockets],
                 place=place,
                 first_lane=first_lane,
                 buffer_bytes=int(buffer_gib * 2**30),
                 channel=channel,
+                hang_up=hang_up,
             )
 
     keep_freed_memory()

@@ -1,11 +1,11 @@
 """A gateway process: its receivers, and its part in the frame counter.
 
-When cancelled, the gateway stops reading and gives what it holds a moment to be saved.
+When cancelled, the gateway hangs up on the detector and gives what it holds a moment to be saved.
 """
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack, suppress
 
 from beamloop.adapters.dectris.counter import Counter, series_on_disk
@@ -29,6 +29,7 @@ async def run(
     first_lane: int = 0,
     buffer_bytes: int = 4 << 30,
     channel: str | None = None,
+    hang_up: Callable[[], None] = lambda: None,
 ) -> None:
     """One receiver for each source. `place` says which of the counter's addresses is this gateway's, if any."""
     if cluster.instrument.counter_lag_s < LEAST_LAG_S:
@@ -48,16 +49,17 @@ async def run(
             )
             for number, fetch in enumerate(sources, first_lane)
         )
-        await _run_and_drain(receivers, counter)
+        await _run_and_drain(receivers, counter, hang_up)
 
 
-async def _run_and_drain(receivers: list[Receiver], counter: Counter) -> None:
+async def _run_and_drain(receivers: list[Receiver], counter: Counter, hang_up: Callable[[], None]) -> None:
     tasks = [asyncio.create_task(work) for work in (counter.keep_looking(), *(it.run() for it in receivers))]
     try:
         for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
             task.result()
     finally:
         try:
+            hang_up()
             for receiver in receivers:
                 receiver.stop_reading()
             with suppress(TimeoutError):

@@ -66,6 +66,7 @@ class Receiver:
         self._fetch, self._report = fetch, report
         self._buffer_bytes = buffer_bytes
         self._channel = channel
+        self._stopping = False
         self._lane = Lane(
             host,
             edge_nodes,
@@ -92,13 +93,17 @@ class Receiver:
         )
 
     def stop_reading(self) -> None:
-        self._buffer_bytes = 0
+        """After one more fetch, for what the socket held when it hung up."""
+        self._stopping = True
 
     async def run(self) -> NoReturn:
         async with self._lane:
             await self._take([], drained=False)
             while True:
-                if self.full:
+                if self._stopping:
+                    self._stopping, self._buffer_bytes = False, 0
+                    await self._take(await self._fetch(), drained=False)
+                elif self.full:
                     await asyncio.sleep(_PAUSE_S)
                     await self._take([], drained=False)
                 else:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
@@ -9,7 +10,6 @@ import zmq
 import zmq.asyncio
 from zmq.utils.monitor import parse_monitor_message
 
-from beamloop.adapters.dectris.receiver import Fetch
 from beamloop.errors import InputError
 
 log = logging.getLogger(__name__)
@@ -22,24 +22,24 @@ _WAIT_MS = 20
 
 
 @contextmanager
-def pull_from(detector: str, count: int) -> Iterator[list[Fetch]]:
+def pull_from(detector: str, count: int) -> Iterator[list["Puller"]]:
     """`detector` is host, host:port or tcp://host:port."""
     address = detector.removeprefix("tcp://")
     address = f"tcp://{address}" if ":" in address else f"tcp://{address}:{DEFAULT_PORT}"
     context = zmq.asyncio.Context(io_threads=count)
     try:
         try:
-            pullers = [_Puller(context, address, thread) for thread in range(count)]
+            pullers = [Puller(context, address, thread) for thread in range(count)]
         except zmq.ZMQError as error:
             raise InputError(
                 f"{detector!r} is not a stream address ({error}). Write host or host:port."
             ) from None
-        yield [puller.fetch for puller in pullers]
+        yield pullers
     finally:
         context.destroy(linger=0)
 
 
-class _Puller:
+class Puller:
     def __init__(self, context: zmq.asyncio.Context, address: str, thread: int) -> None:
         self._address = address
         self._socket = socket = context.socket(zmq.PULL)
@@ -52,14 +52,27 @@ class _Puller:
         socket.tcp_keepalive = socket.tcp_keepalive_idle = socket.tcp_keepalive_intvl = 1
         self._events = socket.get_monitor_socket(zmq.EVENT_DISCONNECTED | zmq.EVENT_CONNECT_RETRIED)
         socket.connect(address)
+        self._left: list[memoryview] | None = None
+
+    def hang_up(self) -> None:
+        """The detector turns to its other sockets, or keeps its images. The next fetch gives what had arrived."""
+        self._left = self._arrived(math.inf)
+        self._socket.disconnect(self._address)
+
+    def _arrived(self, most_bytes: float) -> list[memoryview]:
+        batch, size = list[memoryview](), 0
+        with suppress(zmq.Again):
+            while len(batch) < _BATCH_MESSAGES and size < most_bytes:
+                batch.append(self._at_once.recv(zmq.NOBLOCK, copy=False).buffer)
+                size += len(batch[-1])
+        return batch
 
     async def fetch(self) -> list[memoryview]:
-        batch, size = list[memoryview](), 0
-        if await self._socket.poll(_WAIT_MS):
-            with suppress(zmq.Again):
-                while len(batch) < _BATCH_MESSAGES and size < _BATCH_BYTES:
-                    batch.append(self._at_once.recv(zmq.NOBLOCK, copy=False).buffer)
-                    size += len(batch[-1])
+        ready = await self._socket.poll(_WAIT_MS)  # A hang-up, too, is completed only while the socket is polled.
+        if self._left is not None:
+            batch, self._left = self._left, []
+            return batch
+        batch = self._arrived(_BATCH_BYTES) if ready else []
         if not batch:
             await self._redial_if_given_up()
         # A socket that is never empty never suspends its reader, and the lanes need their turn.
@@ -72,6 +85,6 @@ class _Puller:
         while await self._events.poll(_WAIT_MS if hung_up else 0):
             event = parse_monitor_message(await self._events.recv_multipart())
             hung_up = event["event"] == zmq.EVENT_DISCONNECTED
-        if hung_up:
+        if hung_up and self._left is None:
             log.warning("The stream sent a message over %d MiB, or is not ZeroMQ.", MAX_MESSAGE_BYTES >> 20)
             self._socket.connect(self._address)
