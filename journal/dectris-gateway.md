@@ -51,6 +51,10 @@ stretched the run's last epoch over them. That is meant for a transition, but he
 It now stretches only a transition. Thinking it through found a second: at a slow frame rate an image can lie with a paused
 gateway while the next one arrives on time, and so look punctual. A gap in the numbers now counts as late while any receiver is silent.
 
+On real processes at 200 Hz, five kills in a row kept one run, cost transitions of 0.5 to 0.7 s each, and lost 9 of 6,800 frames, which
+were listed. Five orderly stops lost more: 48. A stopping gateway's sockets went on taking their share while it saved its buffer. It now
+hangs up first, and loses about 2. ZeroMQ completes a hang-up only while the socket is still polled, which a test found by hanging.
+
 ## Full means stop reading
 
 A lane normally drops its oldest frames, because a detector cannot wait. This one has a buffer of its own and cannot
@@ -74,9 +78,10 @@ So the cost was page faults on a second frame-sized buffer, and not the decoding
 ## Throughput
 
 `python -m benchmarks.dectris_gateway`, with such frames (1.1 MB each) and four edge nodes: 634, 609 and 720 frames a second,
-0.7 to 0.8 GB/s, with the gateway at 1.1 cores. On a heavily loaded machine it was 390 to 450. Its main thread is the limit,
-mostly in the CBOR decoder's copy of each chunk. Cutting the chunk out by hand would save little while frames are held
-(0.57 ms against 0.70), so it was not built. Faster detectors need further gateways.
+0.7 to 0.8 GB/s, with the gateway at 1.1 cores. On a heavily loaded machine it was 390 to 450. Its main thread was the limit,
+mostly in the CBOR decoder's copy of each chunk. We first judged that cutting the chunk out by hand would save little (0.57 ms against
+0.70), but that left ZeroMQ's own copy in. Without either, on a quiet machine with slower cores and six edge nodes, timed alternately:
+334, 372 and 365 frames a second before, and 528, 586 and 568 after. Faster detectors need further gateways.
 
 ## Two faults found by reading
 

@@ -7,13 +7,15 @@ scientist runs `beamloop status` often enough to feel its start-up.
 
 ## Decisions
 
-**No queue for a viewer.** A result is a whole snapshot, so only the newest matters. Each is encoded once, and every
-viewer's task sends whatever is newest when its socket has room. A queue for each viewer would need a bound and a rule for
+**No queue for a viewer.** A result is a whole snapshot, so only the newest matters. Each is encoded once, and one
+loop writes it to every socket that has room. A queue for each viewer would need a bound and a rule for
 overflow, and would deliver old results to those least able to use them. The kernel would quietly be such a queue, megabytes
 deep, so `TCP_NOTSENT_LOWAT` holds it to 16 KiB.
 
 **uvicorn, and no server of our own.** We expected to have to write to transports directly. At 0.3 cores for 333 viewers
-there was no need.
+there was no need for a server, but the events now bypass ASGI's task for each viewer. For 1,000 viewers on one core, an event
+took 15.6, 14.1 and 15.1 ms of CPU before, and 10.5, 9.0 and 12.3 after, timed alternately on a busy machine. From the API
+process to the viewer, the p99 fell from 16, 13 and 22 ms to 10, 8 and 11. So the API's share of capture to viewer is small.
 
 **`http.client` in the client.** Importing `httpx` took 224 to 263 ms, against 22 to 34 ms (both without bytecode caches, on a
 busy machine). The client needs only keep-alive and line-by-line reading.
@@ -37,5 +39,4 @@ process at a full core and each API process at 0.06. Viewers were told that the 
 before the reducer was changed to give up the GIL three times a block, and no longer twice a hit.
 
 `python -m benchmarks.interfaces` showed `status --json` at 390 ms until we noticed that the shell had bytecode caching off.
-With it the figure is about 200 ms, most of which is importing Typer. The slowest thing left is `beamloop epochs` with 1,400
-rows, at 0.9 s against 9 ms for fetching them: Rich lays out every cell. `--last` avoids it.
+With it the figure is about 200 ms, most of which is importing Typer. `beamloop epochs` with 1,400 rows takes as long.

@@ -68,7 +68,9 @@ class Puller:
         return batch
 
     async def fetch(self) -> list[memoryview]:
-        ready = await self._socket.poll(_WAIT_MS)  # A hang-up, too, is completed only while the socket is polled.
+        ready = await self._socket.poll(
+            _WAIT_MS
+        )  # A hang-up, too, is completed only while the socket is polled.
         if self._left is not None:
             batch, self._left = self._left, []
             return batch
