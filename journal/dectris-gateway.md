@@ -53,7 +53,7 @@ gateway while the next one arrives on time, and so look punctual. A gap in the n
 
 On real processes at 200 Hz, five kills in a row kept one run, cost transitions of 0.5 to 0.7 s each, and lost 9 of 6,800 frames, which
 were listed. Five orderly stops lost more: 48. A stopping gateway's sockets went on taking their share while it saved its buffer. It now
-hangs up first, and loses about 2. ZeroMQ completes a hang-up only while the socket is still polled, which a test found by hanging.
+hangs up first, and lost 2 and 0 in two runs. ZeroMQ completes a hang-up only while the socket is still polled, which a test found by hanging.
 
 ## Full means stop reading
 
