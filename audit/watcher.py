@@ -36,7 +36,7 @@ class Watcher:
 
     def _tick(self):
         while not self._done.is_set():
-            began = time.monotonic()
+            due_t = time.monotonic() + 0.01
             time.sleep(0.01)
-            if (ended := time.monotonic()) - began > 0.03:
-                self.stalls.append([began, ended])
+            if (woken_t := time.monotonic()) - due_t > 0.005:
+                self.stalls.append([due_t, woken_t])
