@@ -54,6 +54,7 @@ An entry remembers only the batch that won. If a frame was also stored in anothe
 reported lost although it was not; [counting.md](counting.md) has the survey that mends this. An audit that wiped two disks while
 frames contradicted each other found two holes in that survey. A surviving blank took the place of a lost hit, and so hid the loss. And
 outcomes were surveyed before the duplicates had been counted, so a hit that was found again kept an outcome that no disk held.
+Then a third: a duplicate that was only in the archive at that moment was never read. Such batches are now read as they come back.
 
 ## When nobody remembers what was published
 

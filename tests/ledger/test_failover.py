@@ -5,6 +5,7 @@ import operator
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from beamloop.ledger.queries import FrameAnswer, FrameListAnswer, FrameListQuery, FrameQuery
 from beamloop.ledger.shelf import MANIFEST
@@ -13,6 +14,7 @@ from beamloop.model.records import Kind
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import LogClient
 from tests.ledger.hutch import Hutch, frame_records, is_hit
 
 EDGES = ["edge0", "edge1", "edge2"]
@@ -323,6 +325,37 @@ def test_a_frame_is_not_listed_as_lost_while_a_duplicate_survives_that_is_as_goo
         lost = await listed(hutch, 0, "lost") & set(range(100, 200))
         assert lost == set(range(150, 200)) | only_blanks_left
 
+    hutch.run(story)
+
+
+def test_a_frame_is_not_lost_once_its_duplicate_has_come_back_from_the_archive(monkeypatch):
+    hutch = Hutch(ledgers=1)
+    hutch.indexing, hutch.unsent = False, lambda frames: frames // 100 == 1
+    world, archived, holdings = hutch.world, BatchSet(), LogClient.holdings
+
+    async def holdings_with_archive(*arguments, **options):
+        answers = await holdings(*arguments, **options)
+        return {name: held and replace(held, archived=archived) for name, held in answers.items()}
+
+    async def story():
+        await some_epochs(hutch, 1, 1)
+        await asyncio.sleep(0.5)
+        hutch.beam_on, duplicate = False, frame_records(range(100, 150))
+        duplicate.rows["checksum"] = 1
+        await hutch.log.save(duplicate)
+        await asyncio.sleep(0.5)
+        archive = {name: world.disks[name].snapshot() for name in EDGES}
+        archived.update(BatchSet.union(it.batches for it in (await hutch.log.holdings()).values()))
+        await hutch.log.save(frame_records(range(100, 200)))
+        for disks, lost in ({name: {} for name in EDGES}, range(100, 200)), (archive, range(150, 200)):
+            await asyncio.sleep(0.5)
+            for name in EDGES:
+                world.rollback(name, disks[name])
+                world.start(name)
+            await asyncio.sleep(13)
+            assert await listed(hutch, 0, "lost") == set(lost)
+
+    monkeypatch.setattr(LogClient, "holdings", holdings_with_archive)
     hutch.run(story)
 
 

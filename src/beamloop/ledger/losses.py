@@ -28,6 +28,7 @@ LOOK_EVERY_S = 4.0
 
 async def watch_for_losses(accounts: Accounts, edge_log: LogClient, survey: Survey) -> NoReturn:
     reports, suspects, surveyed = accounts.reports, BatchSet(), BatchSet()
+    away = BatchSet()  # Only in the archive when the logs were last read, so they may yet hold a duplicate.
     lost_frames = 0  # When the outcomes were last surveyed.
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
@@ -36,23 +37,28 @@ async def watch_for_losses(accounts: Accounts, edge_log: LogClient, survey: Surv
         if not all(holdings):
             suspects = BatchSet()
             continue
-        absent = counted - BatchSet.union(held.batches | held.archived for held in holdings if held)
+        on_edge = BatchSet.union(held.batches for held in holdings if held)
+        absent = counted - on_edge - BatchSet.union(held.archived for held in holdings if held)
         reports.lost, suspects = absent & suspects, absent
         if newly_lost := (reports.lost & reports.accepted) - accounts.tally.unfolded():
             log.error("%d counted batches are on no edge node", len(newly_lost))
             await _mark_all(accounts, newly_lost)
             accounts.following.await_again(newly_lost)
         unsurveyed = reports.lost - surveyed - reports.accepted
+        back = away & on_edge
         with suppress(BeamloopError):
             if of_kind(unsurveyed, Kind.FRAMES):
-                await survey.find_duplicates()
+                await survey.find_duplicates(BatchSet())
+            elif back:
+                await survey.find_duplicates(on_edge - back)
             # A hit that is lost keeps its outcome, and may since have been found again.
             if of_kind(reports.lost, Kind.OUTCOMES):
                 lost_now = sum(int(book.marked(Mark.LOST).sum()) for book in accounts.tally.books)
-                if unsurveyed or lost_now != lost_frames:
-                    await survey.forget_lost_outcomes(BatchSet.union(it.batches for it in holdings if it))
+                if unsurveyed or lost_now != lost_frames or (back and back == away):
+                    await survey.forget_lost_outcomes(on_edge)
                     lost_frames = lost_now
             surveyed.update(unsurveyed)
+            away = counted - on_edge - reports.lost if reports.lost else BatchSet()
         surveyed &= reports.lost
 
 

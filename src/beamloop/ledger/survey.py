@@ -32,8 +32,8 @@ class Survey:
         self._nodes = nodes
         self._accounts = accounts
 
-    async def find_duplicates(self) -> None:
-        """Count again every batch that has a record of a lost frame."""
+    async def find_duplicates(self, skipped: BatchSet) -> None:
+        """Count again every other batch that has a record of a lost frame."""
         accounts, duplicates = self._accounts, BatchSet()
         lost: defaultdict[int, set[int]] = defaultdict(set)  # By run.
         for book in accounts.tally.books[:]:
@@ -41,7 +41,7 @@ class Survey:
                 places = np.flatnonzero((await book.loaded_page(number))["marks"] & Mark.LOST.value)
                 lost[book.epoch.run].update((places + _first_frame(book, number)).tolist())
         if lost:
-            async for batch, records in self._read(Kind.FRAMES):
+            async for batch, records in self._read(Kind.FRAMES, skipped):
                 if not lost[records.run].isdisjoint(records.rows["frame"].tolist()):
                     duplicates.add(batch)
             accounts.following.await_again(duplicates := duplicates & accounts.reports.accepted)
@@ -55,7 +55,7 @@ class Survey:
         accounts, tally, read = self._accounts, self._accounts.tally, BatchSet()
         # For each frame, a bit for each status of which an outcome is stored.
         stored = [np.zeros(book.captured, np.uint8) for book in tally.books]
-        async for batch, records in self._read(Kind.OUTCOMES):
+        async for batch, records in self._read(Kind.OUTCOMES, BatchSet()):
             read.add(batch)
             for frame, status in records.rows[["frame", "status"]].tolist():
                 if (book := tally.locate(records.run, frame)) and book.epoch.number < len(stored):
@@ -71,8 +71,8 @@ class Survey:
         # Outcomes that have arrived since the logs were read were forgotten too.
         accounts.following.await_again(of_kind(accounts.reports.accepted, Kind.OUTCOMES) - read)
 
-    async def _read(self, kind: Kind) -> AsyncIterator[tuple[BatchId, Records]]:
-        read = BatchSet()
+    async def _read(self, kind: Kind, skipped: BatchSet) -> AsyncIterator[tuple[BatchId, Records]]:
+        read = skipped.copy()
         for node in self._nodes:
             async with aclosing(follow(self._host, node, read, [kind])) as deliveries:
                 async for batches, caught_up in deliveries:
