@@ -104,6 +104,63 @@ def test_damage_beyond_parity_is_repaired_from_the_other_copy():
     assert site.fewest_copies() == 2
 
 
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("share", [0.1, 0.3, 0.5])
+def test_reads_that_fail_now_and_then_never_make_a_node_delete_anything(seed, share):
+    site, random = Site(seed, edges=2, disk_gib=64 / 1024, hit_bytes=16_000), Random(seed)
+    disk = site.world.disks["edge0"]
+    read = disk.read
+
+    def read_or_fail(*arguments):
+        if random.random() < share:
+            raise OSError(errno.EIO, "Input/output error")
+        return read(*arguments)
+
+    async def story():
+        await site.start()
+        await site.beam(5)
+        await asyncio.sleep(6)
+        flip_bits(site.world, disk)
+        disk.read = read_or_fail
+        site.world.wipe("edge1")
+        site.world.start("edge1")
+        await asyncio.sleep(10)
+        site.world.kill("edge0")
+        site.world.start("edge0")
+        await asyncio.sleep(10)
+        disk.read = read
+        await asyncio.sleep(20)
+
+    site.world.run(story())
+    assert site.fewest_copies() == 2
+
+
+def test_a_segment_whose_index_has_a_bad_sector_is_scanned():
+    site = Site(edges=2, disk_gib=16 / 1024, hit_bytes=16_000)
+    disk = site.world.disks["edge0"]
+    read = disk.read
+
+    async def story():
+        await site.start()
+        await site.beam(2)
+        await asyncio.sleep(1)
+        bad = files.index_name(segments_on(disk)[0])
+
+        def read_or_fail(name, *span):
+            if name == bad:
+                raise OSError(errno.EIO, "Input/output error")
+            return read(name, *span)
+
+        disk.read = read_or_fail
+        for name in ("edge0", "edge1"):
+            (site.world.kill if name == "edge0" else site.world.wipe)(name)
+            site.world.start(name)
+        await asyncio.sleep(5)
+
+    site.world.run(story())
+    assert site.fewest_copies() == 2
+
+
 def test_a_deleted_file_does_not_hold_up_trimming(no_scrub):
     site = Site(edges=2, archives=2, disk_gib=8 / 1024, hit_bytes=16_000)
 

@@ -143,7 +143,7 @@ class Log:
     async def read_entries(self, segment: Segment, entries: Table, *, pixels: bool) -> list[Batch]:
         """What can be neither read nor mended is left out, and no longer vouched for."""
         try:
-            batches, n_mended = await self.host.offload(
+            batches, n_mended, certain = await self.host.offload(
                 files.read_entries, self.host.disk, segment, entries, pixels
             )
         except (OSError, Corrupt) as error:
@@ -153,7 +153,7 @@ class Log:
         if n_mended or len(found) < len(batches):
             self._note_damage(segment, n_mended)
         if len(found) < len(batches):
-            await self._forget(segment, entries[[batch is None for batch in batches]])
+            await self._forget(segment, entries[[batch is None for batch in batches]], certain)
         return found
 
     async def sizes(self, wanted: BatchSet) -> list[tuple[BatchId, int]]:
@@ -162,7 +162,9 @@ class Log:
         if segment is None:
             return []
         entries = await self.entries(segment)
-        entries = entries[files.among(entries, wanted) & entries["whole"]][:MAX_LISTED_BATCHES]
+        entries = entries[files.among(entries, wanted & segment.whole) & entries["whole"]][
+            :MAX_LISTED_BATCHES
+        ]
         return [(BatchId(one[0], one[1]), one[3] + one[4]) for one in entries.tolist()]
 
     async def entries(self, segment: Segment) -> Table:
@@ -269,15 +271,22 @@ class Log:
         self.mended_batches += n_mended
         self._arrived.set()  # To close it, if it is open.
 
-    async def _forget(self, segment: Segment, damaged: Table) -> None:
-        log.warning("%s: %d batches in %s cannot be mended", self.host.name, len(damaged), segment.name)
-        self.damaged_batches += len(damaged)
-        entries = await self.entries(segment)
-        entries = entries[~np.isin(entries["offset"], damaged["offset"])]
-        segment.unindexed = bytearray(entries.tobytes())
+    async def _forget(self, segment: Segment, missing: Table, certain: bool) -> None:
+        reason = "cannot be mended" if certain else "cannot be read for now"
+        log.warning("%s: %d batches in %s %s", self.host.name, len(missing), segment.name, reason)
+        entries, ids = await self.entries(segment), files.ids_of(missing)
+        if segment not in self.segments:
+            return
+        self.damaged_batches += len(ids - segment.withheld)
+        if certain:
+            entries = entries[~np.isin(entries["offset"], missing["offset"])]
+            segment.unindexed = bytearray(entries.tobytes())
+            segment.withheld -= ids
+        else:
+            segment.withheld |= ids
         segment.batches, segment.whole, segment.pixel_bytes = BatchSet(), BatchSet(), 0
-        segment.include(entries)
-        self._recount(files.ids_of(damaged))
+        segment.include(entries[~files.among(entries, segment.withheld)])
+        self._recount(ids)
 
     def _set_aside(self, segment: Segment, error: Exception) -> None:
         if segment in self.segments:

@@ -36,7 +36,7 @@ def read_folder(folder: Path, kinds: Sequence[Kind] = tuple(Kind)) -> Iterator[S
         for path in sorted(set(folder.glob(f"*{SEGMENT_SUFFIX}")) - done):
             done.add(path)
             try:
-                data = mended(disk, Segment(path.name, path.stat().st_size))
+                data, _ = mended(disk, Segment(path.name, path.stat().st_size))
             except FileNotFoundError:
                 vanished = True
                 continue

@@ -20,7 +20,7 @@ from beamloop.net.wire import Buffer, as_bytes
 PAGE_BYTES = 4096  # A disk's sector.
 PAGES_A_GROUP = 64
 MOST_GROUPS = 256
-MOST_GUESSES = 1 << 20  # For one file. Damage that needs more is left to the other copy.
+MOST_GUESSES = 1 << 18  # For one file; they hold the GIL. Damage that needs more is left to the other copy.
 
 _START = struct.pack("<4sH2x", b"BPAR", 1)
 _HEADER = struct.Struct("<8s3Q")  # The size of what is covered comes three times, and two must agree.
@@ -120,10 +120,11 @@ def _guess(
     page: _Bytes, checksum: int, errors: _Bytes, effort: int, allowance: Iterator[int]
 ) -> _Bytes | None:
     """Effort 0 lays all errors on this page, 1 to 3 lay that many of their bits on it, and 4 tries every single bit."""
-    guess = page ^ errors if effort == 0 else page.copy()
-    bits = np.flatnonzero(np.unpackbits(errors, bitorder="little")).tolist() if 0 < effort < 4 else []
-    if math.comb(len(bits), effort) > _PAGE_BITS:
+    some_bits = 0 < effort < 4
+    if some_bits and math.comb(int(np.bitwise_count(errors).sum()), effort) > _PAGE_BITS // 4:
         return None
+    guess = page ^ errors if effort == 0 else page.copy()
+    bits = np.flatnonzero(np.unpackbits(errors, bitorder="little")).tolist() if some_bits else []
     view = guess.data
     choices = itertools.combinations(bits, effort) if effort < 4 else zip(range(_PAGE_BITS))
     for flips, _ in zip(choices, allowance, strict=False):

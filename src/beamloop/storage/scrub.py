@@ -51,7 +51,8 @@ class Scrub:
 
     async def _check_parity(self, segment: Segment) -> None:
         if segment in self._log.segments and not (segment.parity or segment.recovered or segment.damaged):
-            entries = await self._log.entries(segment)
+            if not len(entries := await self._log.entries(segment)):
+                return
             with suppress(OSError):
                 segment.parity = await self._host.offload(
                     files.renew_parity, self._host.disk, segment, entries

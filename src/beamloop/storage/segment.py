@@ -6,6 +6,7 @@ segment without a good index is scanned. Its parity is worked out from memory as
 file is never taken into it.
 """
 
+import errno
 import struct
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
@@ -50,6 +51,12 @@ class _Place(NamedTuple):
     end: int
 
 
+class Reading(NamedTuple):
+    batches: list[Batch | None]  # None where a batch could be neither read nor mended.
+    n_mended: int = 0
+    certain: bool = True  # No read failed, so what is missing is damaged for good.
+
+
 @dataclass(eq=False, slots=True)
 class Segment:
     """What stays in memory about one file. Its size does not depend on the number of batches."""
@@ -63,6 +70,8 @@ class Segment:
     parity: Parity | None = None  # For as long as it grows, or the parity file does not match it.
     recovered: bool = False  # Found by a scan, so it may hold bytes that are only in the page cache.
     damaged: bool = False  # Some of its bytes are wrong or cannot be read.
+    # Batches that could not be read. They may well be intact, so they are not vouched for, but the file is kept.
+    withheld: BatchSet = field(default_factory=BatchSet)
 
     @classmethod
     def empty(cls, name: str) -> "Segment":
@@ -146,7 +155,7 @@ def write_parity(disk: Disk, name: str, parity: Parity) -> None:
 
 def renew_parity(disk: Disk, segment: Segment, entries: Table) -> Parity | None:
     """New parity, if the file of a closed segment's is damaged or missing, and every batch is intact."""
-    if covers(_stored_parity(disk, segment.name), segment.size_bytes):
+    if covers(_stored_parity(disk, segment.name) or b"", segment.size_bytes):
         return None
     data = disk.read(segment.name, 0, segment.size_bytes)
     return None if None in _batches_in(data, _places(entries, pixels=True), pixels=True) else Parity([data])
@@ -174,14 +183,17 @@ def intact_batches(data: bytes) -> Iterator[tuple[int, Batch]]:
             offset += 1
 
 
-def mended(disk: Disk, segment: Segment) -> bytes:
-    """The whole file, with what its parity can put right put right. Raises `OSError` if none of it can be read."""
+def mended(disk: Disk, segment: Segment) -> tuple[bytes, bool]:
+    """The whole file, with what its parity can put right put right, and whether every read succeeded.
+
+    Raises `OSError` if none of it can be read.
+    """
     parity = growing.pack() if (growing := segment.parity) else _stored_parity(disk, segment.name)
     try:
-        data = disk.read(segment.name)
+        data, certain = disk.read(segment.name), parity is not None
     except OSError:
-        data = _salvage(disk, segment)
-    return mend(data, parity)
+        data, certain = _salvage(disk, segment), False
+    return mend(data, parity or b""), certain
 
 
 def load(disk: Disk, name: str, size_bytes: int) -> Segment:
@@ -191,9 +203,12 @@ def load(disk: Disk, name: str, size_bytes: int) -> Segment:
         entries = read_index(disk, name)
     except OtherVersion:
         raise
-    except (Corrupt, FileNotFoundError):
+    except (Corrupt, OSError):
         disk.sync(name)
-        found = intact_batches(mended(disk, segment))
+        data, certain = mended(disk, segment)
+        found = list(intact_batches(data))
+        if not certain and sum(batch.header.size_bytes for _, batch in found) < size_bytes:
+            raise OSError(errno.EIO, "Part of it cannot be read") from None
         segment.unindexed = bytearray().join(_entry(batch.header, offset) for offset, batch in found)
         segment.recovered = True
         entries = np.frombuffer(bytes(segment.unindexed), ENTRY)
@@ -201,10 +216,7 @@ def load(disk: Disk, name: str, size_bytes: int) -> Segment:
     return segment
 
 
-def read_entries(
-    disk: Disk, segment: Segment, entries: Table, pixels: bool
-) -> tuple[list[Batch | None], int]:
-    """None stands for a batch that is damaged beyond mending. Also returns how many were mended."""
+def read_entries(disk: Disk, segment: Segment, entries: Table, pixels: bool) -> Reading:
     places = _places(entries, pixels)
     runs = _runs(places)
     try:
@@ -217,10 +229,12 @@ def read_entries(
         for batch in _batches_in(data, run, pixels, run[0].start)
     ]
     if not (n_damaged := batches.count(None)):
-        return batches, 0
-    again = _batches_in(mended(disk, segment), places, pixels)
-    batches = [batch or second for batch, second in zip(batches, again, strict=True)]
-    return batches, n_damaged - batches.count(None)
+        return Reading(batches)
+    data, certain = mended(disk, segment)
+    batches = [
+        batch or again for batch, again in zip(batches, _batches_in(data, places, pixels), strict=True)
+    ]
+    return Reading(batches, n_damaged - batches.count(None), certain)
 
 
 def write(disk: Disk, name: str, batches: Sequence[Batch]) -> Segment:
@@ -242,15 +256,18 @@ def remove(disk: Disk, name: str) -> None:
         disk.remove(file)
 
 
-def _stored_parity(disk: Disk, name: str) -> bytes:
+def _stored_parity(disk: Disk, name: str) -> bytes | None:
+    """Empty if there is none, and None if it cannot be read."""
     try:
         return disk.read(parity_name(name))
-    except OSError:
+    except FileNotFoundError:
         return b""
+    except OSError:
+        return None
 
 
 def _salvage(disk: Disk, segment: Segment) -> bytes:
-    """The file, with zeros for its bad sectors. A disk that fails as a whole, for a while, must not pass for those."""
+    """The file, with zeros for the pages that cannot be read."""
 
     def read(start: int, size_bytes: int) -> bytes | None:
         try:
@@ -260,22 +277,16 @@ def _salvage(disk: Disk, segment: Segment) -> bytes:
         except OSError:
             return None
 
-    def check_disk() -> None:
-        if read(0, 1) is None and read(segment.size_bytes // 2, 1) is None:
-            disk.read(segment.name, max(segment.size_bytes - 1, 0), 1)
+    def by_pages(start: int) -> bytes:
+        pages = range(start, min(start + _SALVAGED_BYTES, segment.size_bytes), PAGE_BYTES)
+        return b"".join(read(page, PAGE_BYTES) or bytes(PAGE_BYTES) for page in pages)
 
-    check_disk()
-    pieces: dict[int, bytes | None] = {}
-    for start in range(0, segment.size_bytes, _SALVAGED_BYTES):
-        if (piece := read(start, _SALVAGED_BYTES)) is not None:
-            pieces[start] = piece
-        else:
-            end = min(start + _SALVAGED_BYTES, segment.size_bytes)
-            pieces |= {page: read(page, PAGE_BYTES) for page in range(start, end, PAGE_BYTES)}
-    check_disk()
-    data = b"".join(piece or read(start, PAGE_BYTES) or bytes(PAGE_BYTES) for start, piece in pieces.items())
-    check_disk()
-    return data
+    if read(0, 1) is None and read(segment.size_bytes // 2, 1) is None:
+        disk.read(
+            segment.name, max(segment.size_bytes - 1, 0), 1
+        )  # Raises if the whole file is out of reach.
+    starts = range(0, segment.size_bytes, _SALVAGED_BYTES)
+    return b"".join(read(start, _SALVAGED_BYTES) or by_pages(start) for start in starts)
 
 
 def _batches_in(data: bytes, places: Sequence[_Place], pixels: bool, offset: int = 0) -> list[Batch | None]:

@@ -23,6 +23,7 @@ logger = logging.getLogger(__name__)
 
 PERIOD_S = 0.5
 OPEN_PARITY_S = 5.0  # How often a segment that is slow to fill has its parity so far written down.
+LONGEST_RETRY_S = 60.0
 PROBE_NAME = "probe"
 
 
@@ -32,6 +33,7 @@ class Upkeep:
         self._host = log.host
         self.archived = BatchSet()  # The newest word from the archive. Forgetting it only delays trimming.
         self.trimmed_bytes = 0
+        self._retry_at, self._retry_s = 0.0, PERIOD_S  # For segments that withhold batches.
         self._open_parity = ("", 0, 0.0)  # The segment, its size when last written down, and when.
 
     async def run(self) -> NoReturn:
@@ -79,7 +81,7 @@ class Upkeep:
             await self._host.offload(files.write_parity, self._host.disk, name, segment.parity)
 
     async def _trim(self) -> None:
-        while group := to_trim(self._closed(), self.archived, self._log.space.excess_bytes):
+        while group := to_trim(self._readable(), self.archived, self._log.space.excess_bytes):
             if not await self._rewrite(group, pixels=False):
                 return
             self.trimmed_bytes += sum(segment.pixel_bytes for segment in group)
@@ -88,7 +90,13 @@ class Upkeep:
 
     async def _renew(self) -> None:
         """After a failed sync, the page cache can show a later process bytes that never reached the disk."""
-        for segment in self._closed():
+        segments = self._readable()
+        if len(segments) == len(self._closed()):
+            self._retry_s = PERIOD_S
+        elif self._host.now() >= self._retry_at:
+            segments, self._retry_s = self._closed(), min(1.5 * self._retry_s, LONGEST_RETRY_S)
+            self._retry_at = self._host.now() + self._retry_s
+        for segment in segments:
             if (segment.recovered or segment.damaged) and segment.stored_bytes < self._log.space.free_bytes:
                 # An earlier try may have got as far as writing the new file.
                 sound = (other for other in self._log.segments if not (other.recovered or other.damaged))
@@ -98,25 +106,29 @@ class Upkeep:
                 await self._rewrite([segment], pixels=True, leaving_out=renewed)
 
     async def _merge(self) -> None:
-        if group := to_merge(self._closed()):
+        if group := to_merge(self._readable()):
             await self._rewrite(group, pixels=False)
 
     async def _rewrite(
         self, old: Sequence[Segment], *, pixels: bool, leaving_out: BatchSet | None = None
     ) -> bool:
-        """False if one of them could not be read. Nothing is removed then."""
+        """False if a batch could not be read, and this node has no other copy. Nothing is removed then."""
         log, disk, batches = self._log, self._host.disk, []
         for segment in old:
             entries = await log.entries(segment)
             entries = entries[~files.among(entries, leaving_out or BatchSet())]
             batches += await log.read_entries(segment, entries, pixels=pixels)
-        if not all(segment in log.segments for segment in old):
+        kept = log.batches | BatchSet.of(batch.header.id for batch in batches)
+        if not all(segment in log.segments and segment.withheld <= kept for segment in old):
             return False
         name = log.new_name(files.place_of(old[0].name))
         log.exchange(old, [await self._host.offload(files.write, disk, name, batches)] if batches else [])
         for segment in old:
             await self._host.offload(files.remove, disk, segment.name)
         return True
+
+    def _readable(self) -> list[Segment]:
+        return [segment for segment in self._closed() if not segment.withheld]
 
     def _closed(self) -> list[Segment]:
         return [segment for segment in self._log.segments if segment is not self._log.open_segment]
