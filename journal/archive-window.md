@@ -41,6 +41,19 @@ After an outage, 24% more bytes crossed than there were pixels. The link comes b
 believed that the others were cut off, and each claimed the whole backlog. Now a node waits to hear from its peers, and
 claims only four windows ahead.
 
+## A window that never opened again
+
+Archiving sometimes did not finish in a drill's drain time. The gauges of a drill on two cores showed one archive node pulling nothing
+for 26 s after an edge node had been paused, with 2,500 batches waiting and a window that seemed full. A failed fetch cancels the others
+from that node, and one that had been admitted but had not begun never gave its bytes back. The code knew of this and yielded once to
+let the task start, which is not enough: the cancellation can come in that same turn of the loop. The share is now given back when the task
+ends, however it ends.
+
+The same record showed a second, milder cause, which remains. On a machine with no processor time to spare, probes came back after 50 to
+75 ms on an empty link of 40 ms. That is taken for a queue, and the two nodes together pulled about 8 MB/s until the beam stopped, and 40 to
+50 MB/s afterwards. Taking the least of 8, 16 or 32 probes in place of 4 would hide such delays, but each missed the 150 ms limit in the brown-out.
+Pixels that wait at the edge are safe, and the processor was needed for frames, so it was left.
+
 ## Not built
 
 Cutting a batch into slices for the link. Capping a batch at 2 MiB of pixels costs nothing, since one sync covers many

@@ -11,15 +11,47 @@ way would look lost. And a silent peer is believed for 5 s, or every restart wou
 costs the ledger nothing: batches newer than the peer's last report are not covered by it, and those are the ones that
 it may not have counted yet.
 
-At first one 8 MiB chunk was under way at a time, with no other throttle. On the first run of `benchmarks/storage_repair.py`,
-3.6 GB were back to two copies in 7.2 s, while saving kept a p99 of 34 ms. So no rate limit was added. On an
-overloaded machine, though, the same loop made only 5 batches a second, and a second disk, wiped 10 s after the first was
-rolled back, took 353 acknowledged frames with it (they were reported). Four chunks of 4 MiB are now under way at once.
-On a machine with CPU to spare that gains little (6.1 and 6.8 s) and raises the p99 of saving to about 100 ms.
-Turning new frames away during a repair was rejected: after a lost disk both neighbours would do so together.
+Another wait hides in the first: a copy that is merely slow also looks lost, so under overload repair sent live batches a
+second time, and added to the overload. Batches whose saving has not ended are now left out.
 
 A test with a disk that could write but not read stayed at one copy: its peers repaired the lost batches onto
 that same disk. A failed read now takes the node out of service until a test file can be read back.
+
+## Last copies under overload
+
+On an overloaded machine, repair once made 5 batches a second, and a second disk, wiped 10 s after the first was rolled back, took 353
+acknowledged frames with it. Four chunks at once helped, but not enough. The bytes were not the trouble: on a busy node, every step waits
+its turn for the loop or the GIL. Repair stopped every 2 s to compare again, dialled four new connections each time, gave up the GIL to hash
+each batch, and packed each header again at both ends. It also cut the work into four stretches, of which only one began with the newest
+batches, which are the ones that a rollback takes.
+
+Now the comparison runs beside four copiers, which keep their connections and take 8 MiB at a time from the newest segment. Batches travel
+as the bytes that were read.
+
+Should new frames wait for a repair? That had been rejected, since both neighbours of a lost disk would turn frames away together, and a
+frame that ages out is lost for certain. Two rules were thought through and dropped. A floor on the speed of repair would turn frames away
+whenever the network or the receiving disk is the limit, which gains nothing. Threads of lower priority for the reducers cannot be raised again
+without privileges. But a repair takes the same processor time whether it is quick or slow. So *if frames are being lost anyway*, doing it at
+once costs none more. Only a lane knows that, so it now says so in its blocks, and the node then takes no frames while it has last copies to send.
+
+`benchmarks/repair_under_load.py --archived no --batches 4000 --rate 14000 --seconds 20`, on two cores that can save about half of those frames,
+with other work on the rest of the machine. 550 MB are repaired. Times count from the wiped node's first answer.
+
+| Repair | Two copies after, s | Acknowledged, of 280,000 frames |
+|---|---|---|
+| In rounds | 10.1, 8.1 | 127,552, 129,280 |
+| Copying beside the comparison | 3.4, 3.7 | 149,120, 142,144 |
+| **The same, and first while lanes lose frames** | 2.1, 2.5 | 139,840, 142,784 |
+
+The first row also has an older reducer, so its frame counts do not compare. At 12,000 frames a second, one run each, eight copiers took 7.6 s
+and chunks of 24 MiB 2.9 s, against 3.7 s. Larger chunks hold up the frames that share their sync, so they were not taken.
+
+The loss itself did not come back in `benchmarks/repair_drills.py two-disks` on two cores, with the old code (four runs) or the new (three), though a third
+to a half of the frames aged out at 7,000 a second. The old repair ended within a second of the wipe. So the gain rests on the table, and two disks lost
+closely enough together will always lose frames.
+
+What is left is mostly the 5 s for which a silent node is believed. A shorter wait would copy gigabytes at every restart while the link
+is down, just when three nodes carry the load of four.
 
 ## Live frames before archived batches
 
@@ -43,7 +75,11 @@ include the wiped node's start. Other work ran on the rest of the machine. No fr
 | 13,000 (one run) | **Archived ones paced** | 17.2 | 2549 | 7,584 |
 
 With no archive, `benchmarks/storage_repair.py` then took 5.4 s, and 10.7 s when the node stayed away (one run each, in memory).
-A large unarchived repair still competes with live frames, on purpose. The full-rate drill has not been repeated.
+
+After 130 s at the full rate, that pace was about 200 batches a second on each node, and the repair took 35 s. Each table was read with
+three system calls, and the thread waited for the GIL after each. With one descriptor for a chunk, and chunks of 2 MiB, reading a table beside two
+busy threads fell from 121 to 187 microseconds to 82 to 113. The time spent sending now counts as rest. Reading across the pixels would
+save the remaining calls, but trimming reads tables the same way, and would then read every pixel from the disk again.
 
 ## What to delete at the edge
 
@@ -62,20 +98,27 @@ and 24 to 31 acknowledged frames had no copy left. Our own seeds had missed it, 
 disk, and virtual disks are small enough to scrub at once.
 
 Two guesses were wrong: that free space at the edge is worth having, and that a fixed scrub rate suits every disk. Now
-archived pixels stay until half of the space is used, so the archive can pull them again, and the scrub takes a quarter
+archived pixels stay until half of the space is used, so the archive can pull them again, and the scrub takes a share
 of the time, however much that reads.
 
-That was not enough. On overloaded machines the same drill lost 403 frames at 10 kHz, and 16 at 3 kHz. Their records were not
-examined, so the cause is inferred: the pause after each 4 MiB was three times its wall time, most of which is waiting on a busy
-node, so the scrub fell behind the intake. Archive nodes now read 32 MiB at a time, for 60% of the time. The drill with the
-first seed then lost nothing, in one run on a quieter machine, which does not separate the fix from the conditions. A window
-remains whatever the pace: after trimming there are two copies, and damage to one is unknown until the scrub comes round.
+That was not enough, and no pace would be. [parity.md](parity.md) has the cause and the cure.
 
 ## Failed syncs
 
 After a failed sync, Linux may drop the dirty pages and report success the next time, while a new process can still
 read the lost bytes from the page cache. So the file is retired, its index lists only what was synced before, and any
 segment that is found without an index is copied to a new file. That costs at most one segment at each start.
+
+Reading the disk code against Linux's manual found four more gaps. None had been seen to lose anything.
+
+| Gap | Change |
+|---|---|
+| A file was synced through a second descriptor. An error in between is lost if the kernel drops the inode | The descriptor that wrote stays open until it has synced |
+| The process made the node's folder before the disk code looked, so the folder's own name was never synced | The first write syncs every parent |
+| A rewrite that met a full disk or a crash left its half-written file, under a new name at every try | It is removed at once, or at the next start |
+| An append to a file that somebody had deleted began a new one, with every offset wrong | It fails |
+
+A deleted file also stopped all trimming until the scrub came to it. Trimming now reads through the log, which sets such a file aside.
 
 ## Starting after a whole shift
 

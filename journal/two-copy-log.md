@@ -33,6 +33,10 @@ anything twice and never has to agree on an order. That removes leaders, electio
 - **One file for tables and pixels.** Two files would make trimming a plain delete, but would cost two syncs for every
   acknowledgement. Each batch has separate checksums for its table and its pixels instead, and trimming rewrites
   the tables.
-- **Damage drops the whole batch**, even if only its pixels are hit. Keeping the table looked harmless, but a tail
+- **Damage that [parity](parity.md) cannot mend drops the whole batch**, even if only its pixels are hit. Keeping the table looked harmless, but a tail
   torn in the pixels on both nodes would then be reported twice, and counted, with its pixels gone.
+- **Silence ends the patience for a partner.** The patience is three times what a copy has lately taken, so that a full network
+  is not flooded with further copies. On slow machines that came to a second, for which a paused node also stalled the neighbour
+  that it kept copies for. A full network still confirms something all the time, so 0.25 s without any confirmation now ends it.
+  With syncs of 0.15 s, in virtual time, the longest save across a pause fell from 1.01 s to under 0.3 s.
 - **A node never says "absent".** It cannot know that its disk was not rolled back, so the protocol has no such answer.
