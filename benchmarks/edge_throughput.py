@@ -161,7 +161,7 @@ def main():
         )
     )
     print(
-        f"CPU a frame, ms: edge {1000 * edge_cpu_s / captured:.3f}, lanes {1000 * sum(lane_cpu_s) / captured:.3f}"
+        f"CPU a saved frame, ms: edge {1000 * edge_cpu_s / twice:.3f}, lanes {1000 * sum(lane_cpu_s) / twice:.3f}"
     )
     print(f"{len(delays_ms) / max(seconds):.0f} frames/s")
     raise SystemExit(twice < captured or wrong > 0)
