@@ -39,6 +39,28 @@ pixels still pays 0.3 ms for each frame. The edge does the same work for both ve
 keep them took a lane from 2.5 to 1.8 or 1.9 ms a frame. The same setting did nothing measurable for edge nodes, so they do not have it.
 Their connections now share receive buffers, so that the spare ones to other nodes hold none.
 
+## What it gave
+
+"Before" is the release. "After" also has the quicker reducer and storage that came with it, so not all of the gain is the transport's.
+
+| Load | Machine | Before | After |
+|---|---|---|---|
+| Whole pipeline, 2,000 frames/s of 2048 x 2048, 2% hits, 2 edge nodes, 20 s, alternately | 10 busy Zen 5 cores | Saved 88 and 85%; a third run did not start | Held 3 of 3, on 8.1 to 8.3 cores |
+| Four edge machines, each with its lane, 1,875 frames/s each, 20 s, one run | 8 Zen 5 cores each | Saved 83% | Held, though its slowest frames waited 3 s |
+| The same at 625 each | | 36 to 42% of the CPU | 27 to 34% |
+| Whole pipeline, 10 kHz of 256 x 256, 60% hits, 50 viewers, 20 s, alternately | 32 Zen 3 cores | p99 1,871, 2,091 and 285 ms; the first two lost a tenth of the frames | 134, 430 and 124 ms; all held |
+| Two edge nodes and their lanes alone, overloaded with such frames, alternately | The same | 12,400 to 15,500 frames/s | 19,100 to 19,800 |
+
+The host took CPU away during the runs that gave 1,871, 2,091 and 430 ms: the machine's cores waited for 31, 85 and 70 s in all, against
+under 3 s in the others. With only the compiled loops in place, 32 Zen 3 cores that were offered 4,000 frames/s of 2048 x 2048 for 10 s saved
+62 to 65% of them, against 51 to 60%, with no CPU left idle. That processor will not reach the target.
+
+**A wrong guess.** Drills gave each edge node two threads at 10 kHz of 256 x 256, and we took that for the ceiling of 3,300 frames/s that
+[fault-matrix.md](fault-matrix.md) found. They now get five. But edge nodes alone pass the same rate with two as with five, before and after.
+The limit of one process is the GIL: at saturation it is held 56% of the time, and five threads each run for 41%. No one holder has
+more than an eighth of that: joining compressed frames, hashing batches, parity, hot pixels and socket writes. More edge nodes on a
+machine are the way past it.
+
 ## What did not help
 
 A throwaway C program gave the floor for the transport: 10 connections on 10 busy Zen 5 cores, one second each.

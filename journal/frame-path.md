@@ -37,7 +37,7 @@ work took up to half of the machine, so the CPU times say more than the rates, a
 | **Lends, from a compiled loop** | **2 MiB** | **4** | 4.8 + 3.0 | 1,970 |
 
 **Lending** gained nothing from Python, as once before. A pipe holds 1 MiB, so a frame takes 16 calls, and each gives up
-the GIL; a quarter of the lanes' time went into waking threads. `net/lending.py` makes all of them in one numba function.
+the GIL; a quarter of the lanes' time went into waking threads. `net/pumps.py` makes all of them in one numba function.
 The price is that a lane imports numba. Where the calls are forbidden, the rest of the buffer is copied as before.
 
 **Four frames to a block** share the interpreter's work, which runs from a cold cache after every 8 MiB. The simulated lane
@@ -75,12 +75,11 @@ The failed runs saved every frame, but their results were stale for 2 to 6% of t
 At 2,000 frames/s, an edge node's 5.8 ms were 1.9 in the reducer's kernels, 1.0 copying from the socket, 0.7 hashing and 0.3
 waking threads; the rest was Python, TCP and storage. A lane spent 0.7 hashing. At 8 ms a frame, 4,000 a second would need every
 CPU, with none left for the other roles. The limit comes sooner because the busiest node's threads wait for a CPU 70% as long as
-they run, even while a third of the CPUs are idle. We did not find out why. Keeping a lane and its node on cores that share a cache
-would be the next thing to try.
+they run, even while a third of the CPUs are idle. We did not find out why. [frame-loops.md](frame-loops.md) takes up from here, and tries pinning.
 
 ## Not built
 
 A checksum in a trailer, and reducing strip by strip, would both save passes over memory. The two hashes together cost
 0.9 to 1.4 ms a frame, which bounds the trailer's gain, and each chunk would add a wait for the GIL. Strips would also need the frame's
-background before its first row is scanned. So the wire format is unchanged. `MSG_ZEROCOPY` copies on loopback, and
+background before its first row is scanned. (The hashes later turned out to need neither a trailer nor the GIL.) `MSG_ZEROCOPY` copies on loopback, and
 `sendfile` would make a detector keep its frames in a file.
