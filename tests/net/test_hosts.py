@@ -13,6 +13,7 @@ from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.net import pumps
 from beamloop.net.calls import Caller, Done, Router, expect, session
 from beamloop.net.credentials import make_credentials
+from beamloop.net.digesting import DigestingConnection
 from beamloop.net.real import RealHost
 from beamloop.net.wire import Message, Packet
 from beamloop.sim.virtual import World
@@ -206,3 +207,16 @@ def test_a_peer_without_the_secret_is_never_heard(tmp_path, client_has):
 
     uvloop.run(story())
     assert heard == []
+
+
+def test_a_lane_that_stops_reading_its_answers_is_disconnected():
+    async def story():
+        near, far = socket.socketpair()
+        with far:
+            connection = DigestingConnection(near, "lane", lambda packet: packet)
+            for _ in range(64):
+                connection.send(Done(), bytes(1 << 20))
+            with pytest.raises(Unreachable):
+                await connection.receive()
+
+    uvloop.run(story())
