@@ -81,7 +81,11 @@ So the cost was page faults on a second frame-sized buffer, and not the decoding
 0.7 to 0.8 GB/s, with the gateway at 1.1 cores. On a heavily loaded machine it was 390 to 450. Its main thread was the limit,
 mostly in the CBOR decoder's copy of each chunk. We first judged that cutting the chunk out by hand would save little (0.57 ms against
 0.70), but that left ZeroMQ's own copy in. Without either, on a quiet machine with slower cores and six edge nodes, timed alternately:
-334, 372 and 365 frames a second before, and 528, 586 and 568 after. Faster detectors need further gateways.
+334, 372 and 365 frames a second before, and 528, 586 and 568 after.
+
+Keeping freed memory and giving each socket its own ZeroMQ thread then gained nothing that we could measure: 519, 494 and 514, against
+344, 383 and 330 for the first version, in shorter runs. The process still shows one full core there, and we have not found where it goes:
+on two cores, where the edge nodes were the limit, a frame cost it only about 0.7 ms. Faster detectors need further gateways.
 
 ## Two faults found by reading
 

@@ -38,5 +38,8 @@ The runs that fell behind were not the API's doing: 50 viewers fell behind in th
 process at a full core and each API process at 0.06. Viewers were told that the results were stale. The 14-core runs came
 before the reducer was changed to give up the GIL three times a block, and no longer twice a hit.
 
+On a quiet machine (`--seconds 6`, 60% hits), the first version and today's whole pipeline alternately: a p99 of 227, 135 and 149 ms
+before, and 118, 114 and 114 after, with the busiest API process at 0.37 cores and 0.26. The 1,362 ms did not come back in either.
+
 `python -m benchmarks.interfaces` showed `status --json` at 390 ms until we noticed that the shell had bytecode caching off.
 With it the figure is about 200 ms, most of which is importing Typer. `beamloop epochs` with 1,400 rows takes as long.

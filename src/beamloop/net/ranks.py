@@ -1,4 +1,7 @@
-"""What a peer may ask, by the secret that it proved. Only the hutch's secret can steer, send frames or commit."""
+"""What a peer may ask, by the secret that it proved. Only the hutch's secret can send a command or commit.
+
+The centre is still trusted with the data: an edge log takes any batch that it copies there.
+"""
 
 from enum import IntEnum
 
