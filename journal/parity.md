@@ -58,6 +58,17 @@ every set of ids, for a case that needs both heavy damage and the loss of the ot
 Parity takes 0.10 to 0.15 ms of processor time a megabyte, about 5% of the storage path. Bytes gather in a stripe of 1 MiB, so that the GIL is given up
 once for each. In return the scrub fell to 1% of the time at the edge and 5% in the archive.
 
+`benchmarks/storage_cpu.py --seconds 10` on four cores of a busy machine, disks in memory, old and new in turn. Processor time for each batch, in ms, over all nodes of a site:
+
+| Batch | Edge, before | Edge, after | Archive, before | Archive, after |
+|---|---|---|---|---|
+| 450 KB | 4.05, 4.00, 4.54 | 3.79, 4.09, 4.38 | 2.49, 2.51, 2.71 | 1.93, 2.11, 2.09 |
+| 1.5 MB | 7.56, 8.09, 6.87 | 7.76, 8.18, 7.95 | 6.64, 6.92, 6.15 | 5.25, 5.20, 5.13 |
+
+The archive gained a fifth. At the edge, fewer system calls and copies pay for the parity of small batches, but not quite for that of large ones: its scrub
+had already been gentle on archived data. The profile is flat. About half is the kernel, copying, finding pages and waking threads, and a node at a quarter of the
+full rate holds the GIL for about 15% of the time.
+
 ## Result
 
 `benchmarks/repair_drills.py archive --rate 1500 --first-s 60 --workers 2`, confined to two cores, old and new in turn. Of 124,500 acknowledged frames:

@@ -50,6 +50,9 @@ The loss itself did not come back in `benchmarks/repair_drills.py two-disks` on 
 to a half of the frames aged out at 7,000 a second. The old repair ended within a second of the wipe. So the gain rests on the table, and two disks lost
 closely enough together will always lose frames.
 
+With room to spare, `benchmarks/repair_drills.py lost-disk --rate 3000 --workers 3` on four cores had two copies again 1.1 and 1.6 s after the wiped node was
+started, with the link down, and no result was older than 0.3 s. An earlier run, while other work took those cores, needed 3.1 s and was stale for 0.5 s, as it had been before the wipe.
+
 What is left is mostly the 5 s for which a silent node is believed. A shorter wait would copy gigabytes at every restart while the link
 is down, just when three nodes carry the load of four.
 
