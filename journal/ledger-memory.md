@@ -26,20 +26,32 @@ more.
 
 ## Measured
 
-`python benchmarks/ledger_shift.py`, on three 8-core machines, three restarts each:
+`python benchmarks/ledger_shift.py`, on four cores of a busy machine, three restarts each:
 
 | | 432 M rows, 1,400 epochs, 2% hits | 43 M rows, 140 epochs, 60% hits |
 |---|---|---|
-| Rows a second | 2.3 to 2.5 M | 0.26 to 0.28 M |
-| Memory | 660 MB after a tenth, 865 to 881 MB at the end | 801 MB at most |
-| Restart, to the first result | 3.4 to 4.5 s | 2.9 to 7.8 s, and once 11.2 s |
-| Queries on the oldest and newest epochs | 0.3 to 3.3 ms, 0.3 to 7.8 ms | |
+| Rows a second | 2.4 M | 0.54 M |
+| Memory at each tenth | 554, 580, 604, 468, 601, 529, 582, 579, 539, 623 MB; peak 721 | 616 to 765 MB; peak 805 |
+| Restart, to the first result | 2.0 to 2.1 s | 2.5 to 2.6 s |
+| Queries on the oldest and newest epochs | 0.4 to 2.8 ms, 1.0 to 8.2 ms | |
 
-Memory is not quite flat. It grew by about 20 MB for each tenth of the shift. Slice summaries, which stay in memory, explain
-a quarter of that, and we have not traced the rest. About 2 s of a restart is importing numpy, scipy and numba.
+The first version grew from 660 to 880 MB. glibc's own counts showed that bytes in use hardly grew, and free bytes within the heap did: what
+is kept of each epoch lay scattered among pages and cached batches long freed.
 
-The slow restart we put down to the feed: at 27 times real speed, up to 1.3 million rows lay between checkpoints, and at
-60% hits they take 5 s to screen again. A checkpoint is now taken after 24 MB of pages, down from 64.
+| Step | First tenth | Last |
+|---|---|---|
+| Recent hits in one ring, and the summaries of finished epochs compressed | 598 MB | 776 MB |
+| Also `malloc_trim` after each epoch | 467 MB | 676 MB |
+| Also copying the compressed bytes | 554 MB | 623 MB |
+
+The last was our mistake: `zstandard.compress` returns an object that keeps the room of the worst case, so compressing had saved nothing.
+What still grows is each epoch's evidence, its published windows and the places of its pages. The swings come from feeding at 240 times real speed.
+
+An epoch with unanswered hits keeps its summaries and its sample. With nothing indexed at all, a third of a shift went from 514 to 672 MB, and
+restarted in 2.4 to 4.8 s.
+
+A restart once took 11 s at 60% hits. Up to 1.3 million rows lay between checkpoints, and had to be screened again. A checkpoint is now taken
+after 24 MB of pages, down from 64.
 
 The design's figure of 10 million rows a second is for the fold alone. In a profile at 2% hits, screening and drawing
 took two thirds of the time in the fold.

@@ -1,0 +1,44 @@
+# The ledger's processor time at 60% hits
+
+## Problem
+
+With 64 edge nodes, 35 kHz and 60% hits, the ledger screens and sends 21,000 hits a second, and must stay under half a core.
+
+## Where it went
+
+A sampling profile, on a rig whose edge nodes were too busy to send small batches:
+
+| Share | Cost | Change |
+|---|---|---|
+| 21% | Screening: sorting each hit's radii, then sliding two windows over them. Nearly every branch is a coin toss | Compare all pairs, in vector steps. 2.5 to 1.1 µs at 45 peaks, 87 to 70 µs at 1,000, and the same findings on 422,000 made-up frames. In double precision and without padding it was 1.35 µs, and slower than sorting at 1,000 peaks |
+| 9% | Scattering vectors, worked out once to screen and once to send | One kernel, once. We had thought that keeping them would double the cache, but a vector is as large as the peak that it replaces |
+| 17% | An object, an array and three dictionary updates for each hit that is sent | An order is one block of vectors, and one entry that its hits share |
+
+That took a quiet 32-core machine from 0.98 to 0.70 cores, less than the profile promised. There the edge nodes keep up, so batches are
+of 8 frames, and the cost is for each packet, batch and fold. A stand-in for the edge logs showed those: histograms drawn with two dozen
+numpy calls in every fold, folds between two deliveries that had nothing to fold, a turn of the event loop after every packet, and the
+set of vouched batches, which was joined to the accepted ones at every commit although it lay within them.
+
+## Measured
+
+`python benchmarks/ledger_load.py --hits 0.6 --seconds 15`, old and new alternately, on that machine:
+
+TABLE
+
+The earlier 0.58 to 0.68 cores for the old code came from a machine whose edge nodes sent larger batches.
+
+## Latency: the ledger was not the cause
+
+We expected checkpoints, collections and closing epochs to stall the event loop. Timing each step at 10 kHz and 60% hits, for a minute on a busy machine:
+
+| Step | Median | Longest |
+|---|---|---|
+| Fold | 1.8 ms | 18 ms |
+| Preparing a commit | 1.8 ms | 11 ms |
+| The commit | 2.0 ms | 13 ms |
+| Copying pages for a checkpoint | 1.8 ms | 9 ms |
+
+Only full collections stood out, at 17 to 38 ms. They walked what numba had made while loading its kernels, after the process had frozen its
+imports. Frozen too, they take 7 to 13 ms, and about 30 ms at the end of a shift. From capture to commit, the 99th percentile with 16 edge nodes is
+84 to 88 ms, and was 85 to 99 ms. Most of that is the wait for the next watermark. Committing between watermarks would save up to 25 ms and
+double the load on the store and the viewers, so we left it.
