@@ -19,7 +19,8 @@ minutes for a shift, during which the cluster has no standby.
 
 A checkpoint's files are written once under random names, so they are as good on another disk. A ledger that starts asks the others how
 many frames their checkpoints hold, and copies one that leads its own by 10 s of frames and by 1%. The lender removes no file meanwhile.
-The manifest goes last, and the files are synced afterwards, off the path to being ready. The copy then passes the same checks as any
+Files are synced a hundred at a time, and the manifest goes last. (At first they were all synced afterwards, off the path to being ready. But
+an unsynced file holds a descriptor, and a shift has thousands.) The copy then passes the same checks as any
 checkpoint, so there is no new way to be wrong. A ledger that is still counting asks again after each of its own checkpoints, for the
 case that both start together.
 

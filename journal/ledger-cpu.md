@@ -23,7 +23,13 @@ set of vouched batches, which was joined to the accepted ones at every commit al
 
 `python benchmarks/ledger_load.py --hits 0.6 --seconds 15`, old and new alternately, on that machine:
 
-TABLE
+| | Ledger, cores | At 10 kHz with 16 edge nodes |
+|---|---|---|
+| Before | 0.89, 0.83, 0.90 | 0.60, 0.51, 0.53 |
+| After | 0.54, 0.54, 0.56 | 0.47, 0.43, 0.45 |
+
+That still misses half a core. The second column shows why: most of what is left is waking up, whatever the rate. So each of 64 nodes now
+waits 100 ms between deliveries, up from 60. That has not been timed on the quiet machine, and two runs on a busy one showed no clear gain.
 
 The earlier 0.58 to 0.68 cores for the old code came from a machine whose edge nodes sent larger batches.
 

@@ -1,11 +1,13 @@
 """A ledger with an old, empty or damaged disk takes another's checkpoint, and is then as good as that one."""
 
 import asyncio
+from pathlib import Path
 
 import pytest
 
 from beamloop.ledger import lending
 from beamloop.ledger.queries import FrameAnswer, FrameQuery
+from beamloop.net.disk import FolderDisk
 from beamloop.storage.batchset import BatchSet
 from tests.ledger.hutch import Hutch
 from tests.ledger.test_failover import DISKS, EDGES, damage, health, some_epochs
@@ -112,3 +114,12 @@ def test_a_lender_that_dies_half_way_costs_only_time(monkeypatch):
     monkeypatch.setattr(lending, "PACKET_BYTES", 500)
     monkeypatch.setattr(lending, "_write", write_and_lose_the_lender)
     hutch.run(story)
+
+
+def test_copying_many_files_holds_few_descriptors(tmp_path):
+    pieces = [(f"pages-{number:x}.ledger", 0, 1) for number in range(250)]
+    disk, before = FolderDisk(tmp_path), len(list(Path("/proc/self/fd").iterdir()))
+    lending._write(disk, pieces, memoryview(bytes(len(pieces))), unsynced := set())
+    assert len(list(Path("/proc/self/fd").iterdir())) - before <= lending.MAX_UNSYNCED_FILES
+    lending._sync(disk, unsynced)
+    assert len(disk.sizes()) == len(pieces)

@@ -42,7 +42,6 @@ class Keeper:
         self._copying_s = 0.0
         self._shelf = shelf
         self._lending = lending
-        self._borrowed = False
         self._squeezable: list[int] = []
         self._accounts = accounts
         self._pages = accounts.tally.pages
@@ -57,7 +56,7 @@ class Keeper:
             log.warning("starting without a checkpoint: %s", error)
             return
         if leader := await self._leader():
-            self._borrowed = await self._lending.borrow(leader, self._shelf)
+            await self._lending.borrow(leader, self._shelf)
             try:
                 checkpoint = await self._host.offload(self._shelf.restore)
             except OSError as error:
@@ -105,8 +104,6 @@ class Keeper:
         return left < SLICES_A_SQUEEZE
 
     async def _keep_saving(self, ready: Callable[[], bool]) -> NoReturn:
-        if self._borrowed:
-            await self._host.offload(self._shelf.sync)
         while True:
             due_at = self._host.now() + max(CHECKPOINT_EVERY_S, self._copying_s / MOST_TIME_COPYING)
             while self._host.now() < due_at and (self.trouble or self._pages.unsaved_bytes < SAVE_AT_BYTES):

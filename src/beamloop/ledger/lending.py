@@ -19,6 +19,8 @@ log = logging.getLogger(__name__)
 OFFER_WITHIN_S = 0.5
 SILENCE_S = 2.0
 PACKET_BYTES = 2 << 20
+MAX_UNSYNCED_FILES = 100  # Each holds a descriptor.
+SYNC_WITHIN_S = 30.0  # The borrower reads nothing while it syncs.
 TRY_EVERY_S = 3600.0  # A copy that proved bad would be as bad next time, so the logs get their turn.
 LEAST_LEAD_S = 10.0  # Of frames. Checkpoints are half as far apart.
 LEAST_LEAD_SHARE = 0.01  # Copying is about a hundred times as fast as counting.
@@ -59,10 +61,10 @@ class Lending:
                 packets = _packets(shelf.disk, sorted(set(files).difference(have)))
                 while packet := await self._host.offload(next, packets, None):
                     connection.send(CheckpointPieces(packet[0]), *packet[1])
-                    async with asyncio.timeout(SILENCE_S):
+                    async with asyncio.timeout(SYNC_WITHIN_S):
                         await connection.drain()
                 connection.send(Done(), manifest)
-                await receive_within(connection, SILENCE_S)
+                await receive_within(connection, SYNC_WITHIN_S)
             except OSError as error:  # Also a time-out.
                 raise Refused(f"The checkpoint cannot be lent: {error!r}") from None
             finally:
@@ -89,23 +91,28 @@ class Lending:
         )
         return address if most - frames > max(LEAST_LEAD_S * self._rate_hz, LEAST_LEAD_SHARE * most) else None
 
-    async def borrow(self, address: str, shelf: Shelf) -> bool:
-        """Whether the disk now holds that ledger's checkpoint. Its files are not synced yet."""
-        began = self._host.now()
+    async def borrow(self, address: str, shelf: Shelf) -> None:
+        """Afterwards the disk holds that ledger's checkpoint, or still the old one."""
+        host, disk, began = self._host, shelf.disk, self._host.now()
         self._next_try_at = began + TRY_EVERY_S
+        unsynced: set[str] = set()
         try:
-            async with session(self._host, address, AskCheckpoint(shelf.meaning)) as connection:
-                expect(await receive_within(connection, SILENCE_S), CheckpointOffer)
+            async with session(host, address, AskCheckpoint(shelf.meaning)) as connection:
+                offer = expect(await receive_within(connection, SILENCE_S), CheckpointOffer)
+                if offer.frames <= shelf.contents.frames:
+                    raise Refused("it is no longer ahead")
                 connection.send(TakeCheckpoint(shelf.contents.files))
                 while not isinstance((packet := await receive_within(connection, SILENCE_S)).message, Done):
                     pieces = expect(packet, CheckpointPieces).pieces
-                    await self._host.offload(_write, shelf.disk, pieces, packet.payload)
-                await self._host.offload(shelf.disk.replace, MANIFEST, packet.payload)
+                    await host.offload(_write, disk, pieces, packet.payload, unsynced)
+            await host.offload(_sync, disk, unsynced)
+            await host.offload(disk.replace, MANIFEST, packet.payload)
+            log.info("copied the checkpoint of %s in %.2f s", address, host.now() - began)
         except (BeamloopError, OSError) as error:
             log.warning("the checkpoint of %s was not copied: %s", address, error)
-            return False
-        log.info("copied the checkpoint of %s in %.2f s", address, self._host.now() - began)
-        return True
+            with suppress(OSError):
+                for name in sorted(unsynced):
+                    await host.offload(disk.remove, name)
 
 
 def _packets(disk: Disk, names: list[str]) -> Iterator[tuple[list[tuple[str, int, int]], list[bytes]]]:
@@ -120,11 +127,20 @@ def _packets(disk: Disk, names: list[str]) -> Iterator[tuple[list[tuple[str, int
     yield pieces, parts
 
 
-def _write(disk: Disk, pieces: list[tuple[str, int, int]], payload: memoryview) -> None:
+def _write(disk: Disk, pieces: list[tuple[str, int, int]], payload: memoryview, unsynced: set[str]) -> None:
     for name, offset, size in pieces:
         if not FILE_NAME.fullmatch(name):
             raise Corrupt(f"{name!r} is not part of a checkpoint")
         if not offset:
             disk.remove(name)
+        unsynced.add(name)
         disk.append(name, payload[:size])
         payload = payload[size:]
+        if len(unsynced) >= MAX_UNSYNCED_FILES:
+            _sync(disk, unsynced)
+
+
+def _sync(disk: Disk, unsynced: set[str]) -> None:
+    for name in sorted(unsynced):
+        disk.sync(name)
+    unsynced.clear()

@@ -136,11 +136,6 @@ class Shelf:
                 self.disk.remove(min(self._superseded))
                 self._superseded.remove(min(self._superseded))
 
-    def sync(self) -> None:
-        with suppress(OSError):
-            for name in self.contents.files:
-                self.disk.sync(name)
-
     def tidy(self) -> None:
         """Remove what checkpoints that did not finish have left behind."""
         with suppress(OSError, Corrupt):
