@@ -17,6 +17,12 @@ CASES = {
     # A watermark that was shown must outlive the store's disk and the edge nodes' memory together.
     "lost-watermark": SHORT
     | {"plan": ",".join(f"{at_s}:kill:{EDGES}+{AGENTS}:0.1,{at_s}:wipe:store0:0.1" for at_s in (4, 12))},
+    # Epochs that opened while no ledger ran must not be published newest first, with holes before them.
+    "unseen-epochs": {
+        "plan": "2:kill:ledger0+ledger1:12,18:pause:ledger0+ledger1:12",
+        "seconds": 34,
+        "meddle": True,
+    },
     # A turn by hand must be warned of, also in the middle of another change.
     "meddling": {"plan": "", "seconds": 40, "meddle": True},
     # Hits hang or kill an indexer that is slow to start. No other hit may be failed for it.

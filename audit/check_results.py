@@ -89,6 +89,16 @@ def history_is_fixed(record):
             yield f"epoch {epoch}: version {result['version']} had two contents"
 
 
+def lists_have_no_holes(record):
+    lists = defaultdict(set)
+    for view in record["views"]:
+        if view["route"] == "list":
+            lists[view["asked_t"]].add(view["result"]["epoch"])
+    for asked_t, epochs in lists.items():
+        if holes := set(range(max(epochs))) - epochs:
+            yield f"the list of epochs at t={asked_t:.2f} reaches {max(epochs)}, but lacks {sorted(holes)}"
+
+
 def what_is_settled_stays(record):
     """A closed epoch never opens. Only a late frame shortens the missing list, or reopens a final epoch."""
     results = sorted(
@@ -288,6 +298,7 @@ def the_plan_had_its_effect(record):
 CHECKS = [
     never_backwards,
     history_is_fixed,
+    lists_have_no_holes,
     what_is_settled_stays,
     epochs_hold_one_setting,
     runs_are_minted_once,

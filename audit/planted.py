@@ -114,6 +114,9 @@ def _open_again(record):
 
 PLANTS = {
     check_epochs.turns_by_hand_are_warned_of: _turn_unnoticed,
+    check_results.lists_have_no_holes: lambda record: record["views"].append(
+        record["views"][-1] | {"route": "list", "asked_t": 0, "result": record["final"][-1]}
+    ),
     check_results.what_is_settled_stays: _open_again,
     check_storage.one_blank_in_a_thousand_is_kept: lambda record: record["disks"]["blank pixels"].clear(),
     check_storage.blocks_are_saved_whole: _drop_half_a_block,
