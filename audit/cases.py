@@ -19,7 +19,7 @@ CASES = {
     | {"plan": ",".join(f"{at_s}:kill:{EDGES}+{AGENTS}:0.1,{at_s}:wipe:store0:0.1" for at_s in (4, 12))},
     # Epochs that opened while no ledger ran must not be published newest first, with holes before them.
     "unseen-epochs": {
-        "plan": "2:kill:ledger0+ledger1:12,18:pause:ledger0+ledger1:12",
+        "plan": f"2:kill:ledger0+ledger1:12,11:kill:{EDGES}:4,20:pause:ledger0+ledger1:10,28:kill:{EDGES}:3",
         "seconds": 34,
         "meddle": True,
     },
