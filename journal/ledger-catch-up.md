@@ -39,8 +39,8 @@ wiped after 171 s, and the active ledger 9 s later. Old and new code ran at the 
 
 The new figures also owe 0.45 s to the lease, which a standby now takes at once from a process that has ended.
 
-After a whole shift at 2% hits (`benchmarks/ledger_shift.py`, a checkpoint of 460 MB), a standby with an empty disk was ready 1.5 to 1.7 s
-after it was started, imports included. That is over loopback. The time does grow with the run: a checkpoint takes 1 byte a frame at 2% hits
+After a whole shift at 2% hits (`benchmarks/ledger_shift.py`, a checkpoint of 460 MB), a standby with an empty disk was ready 2.5 s
+after it was started, imports included (1.5 to 1.7 s before the files were synced first). That is over loopback. The time does grow with the run: a checkpoint takes 1 byte a frame at 2% hits
 and 8 at 60%, so a whole shift at 60% is 3.4 GB, or half a minute on a gigabit network.
 
 ## Still open

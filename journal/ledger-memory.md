@@ -32,7 +32,8 @@ more.
 |---|---|---|
 | Rows a second | 2.4 M | 0.54 M |
 | Memory at each tenth | 554, 580, 604, 468, 601, 529, 582, 579, 539, 623 MB; peak 721 | 616 to 765 MB; peak 805 |
-| Restart, to the first result | 2.0 to 2.1 s | 2.5 to 2.6 s |
+| The same, second run | 601, 606, 566, 554, 612, 559, 586, 567, 746, 691 MB; peak 779 | |
+| Restart, to the first result | 2.0 to 2.6 s | 2.5 to 2.6 s |
 | Queries on the oldest and newest epochs | 0.4 to 2.8 ms, 1.0 to 8.2 ms | |
 
 The first version grew from 660 to 880 MB. glibc's own counts showed that bytes in use hardly grew, and free bytes within the heap did: what

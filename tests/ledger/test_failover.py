@@ -509,3 +509,18 @@ def test_what_was_shown_as_missing_or_final_stays_so_when_nobody_remembers(index
         assert shown()[:2] == before[:2]
 
     hutch.run(story)
+
+
+def test_no_epoch_is_shown_before_those_that_precede_it():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        hutch.world.kill("ledger0")
+        await some_epochs(hutch, 20, 0.1)
+        hutch.world.start("ledger0")
+        commits = len(hutch.commits)
+        while len(hutch.commits) == commits:
+            await asyncio.sleep(0.001)
+        assert sorted(hutch.seen.results) == list(range(21))
+
+    hutch.run(story)

@@ -86,6 +86,9 @@ class Publisher:
                 budget -= 1
             if not pages:
                 del self._due[number]
+        # Raised last, so that they are chosen first: a viewer must find every epoch before the current one.
+        for number in [number for number in self._due if result_key(number) not in floor.values]:
+            self._raise_result(books[number], always=True)
         current_key = result_key(current)
         keys = [key for key in reversed(floor.unwritten) if key != current_key][:MAX_KEYS_A_COMMIT]
         for key in [*sorted(keys), current_key]:
