@@ -27,7 +27,18 @@ counting as a slot, and keeps its full time.
 **Plug-ins run in child processes, and the built-in indexer on threads.** Its work is bounded, and a drill with 128 slots a
 worker should not need 128 processes.
 
+**A worker goes home.** Workers used to stay with the first broker that answered, and on 400 machines one of four brokers
+had 23. A broker could have sent workers away, but it would need to know the others' loads. Instead each worker has a fixed
+order of brokers, and while it is with a later one it asks after the earlier ones every 2 to 10 s. Listed workers get their
+first choices in turn, so the split is exact. The rest of the order is a hash, so a lost broker's workers spread over all
+the others, where they used to double the load of the next one.
+
 ## What went wrong
+
+A plug-in that took 2 to 3 s to start, with a limit of 2 s a hit, had 85 hits stored as hung where 5 had. A try started its
+own child, so the start counted against the hit, and the timeout killed the child just before it was ready. We had tested
+only plug-ins that start at once. Children now start in the background, a hit takes whichever is ready first, and its clock
+runs only while a child has it.
 
 A test turned one of four workers 200 times slower. Hedging answered its hits, but every batch still took 0.7 s, for two
 reasons. The worker never learnt that it was slow, because each of its tries was abandoned before it ended; now a long

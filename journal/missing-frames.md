@@ -39,10 +39,34 @@ the rule showed two holes that would explain it:
 With two of sixteen lanes going dark or coming back at each of 84 twofold changes, the slowest verdict on yield took 1.38 s
 for blocks of 4, and 2.13 s for single frames dealt in turn.
 
+## A lane is known by its number
+
+Single frames dealt *at random* to lanes that die have exactly the shape of lost hits. With two of sixteen lanes going dark
+or coming back at the move, at least half of the twofold changes never got a verdict on yield.
+
+The rows name their lane, and a frame is dealt to its lane before anyone has seen it. So every lane carries the same hit
+rate, and a lane that has lost more than all its hits cannot hide more than its share of them.
+
+| Evidence that a lane has failed | Why not, or why |
+|---|---|
+| It is silent for a slice | With blocks of 16, one lane in eight is silent by chance, which would excuse lost hits |
+| The lanes' shortfalls, summed | After 0.5 s their noise alone explains 1.4% of the frames, most of a 2% loss of hits |
+| **It delivers well under its blanks alone**, by six deviations, counting only frames dealt in runs of up to three | Needs no moment of death, and covers a lane that is only slow |
+
+The first two rows are arithmetic. What a failing lane lost then counts like a loss in blocks. The figures are in
+[docs/verdicts.md](../docs/verdicts.md).
+
+To test it we added a case in which half the hits go missing *as* the lanes die. It found two faults that were older than
+the rule, and one of the rule's own:
+
+| Fault | False verdicts | Now |
+|---|---|---|
+| A dead lane made the whole loss "mostly blanks", lost hits included | 44% of 168 | That rule sees only what the lanes leave unexplained |
+| The number of frames dealt to the dead lanes is known only to 0.3% after a second, and 2% hits hide in that | 33% of 168, at 2% and 4% hits | 1.5 deviations stay suspect. With one it was 5.4% |
+| At 60% hits, lost hits often fall four in a row, and were taken for a block | Certain, in a test that loses nearly all | The short gaps say how many long ones are chance |
+
 ## What it does not cover
 
-Single frames dealt *at random* to lanes that die stay ambiguous when the loss is near the hit rate. Over 2% to 60% hits, at
-least half of 84 such changes never got a verdict on yield. The rows name their lane, so a lane that has vanished could
-be recognised; we have not built that.
-
-A sender that drops whole blocks *because* they hold hits is taken for a dark lane. Nothing in beamloop does that.
+A sender that drops whole blocks *because* they hold hits is taken for a dark lane. And if all lanes lose single frames,
+more than twice as many as there are hits, that loss is taken to be blind even if it also prefers hits: the counts cannot
+tell. Nothing in beamloop does either.

@@ -34,7 +34,8 @@ might hide was too cautious for loss that follows lanes ([missing-frames.md](mis
 ## 400 remote machines
 
 The three failures passed their verdict deadlines at the first try. Workers had started before their brokers, and each stays
-with the first broker that answers, so one of four brokers had 23 workers and not 100. Nothing rebalances them.
+with the first broker that answers, so one of four brokers had 23 workers and not 100. They now return to their own
+([brokers-and-slots.md](brokers-and-slots.md)).
 
 ## On the final frame path
 
