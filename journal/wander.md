@@ -10,7 +10,7 @@ own noise.
 
 `python -m experiments.verdict_designs` plays 1,000 changes of each kind at 10 kHz and 2% to 60% hits, for the hit rate
 alone. Times are median / p99 in seconds to call a twofold change; percentages are no-effect changes that ever got a
-direction.
+direction. This table and the one on drift were made before the rule for rough jets took its present form.
 
 | Design | 10% over 0.5 s | 10% over 3 s | 30% over 0.5 s | False, 10% over 0.5 s | False, 30% over 3 s |
 |---|---|---|---|---|---|
@@ -50,33 +50,63 @@ That closes the case, at the cost of some small changes, which cannot be told fr
 ## A move that roughens the jet
 
 The move triples the wander and changes nothing else. At 2% hits a slice holds ten hits, so the roughness takes seconds to
-show, while its first swing looks just like a change. No test can have both; the prior chance of roughening sets the trade.
+show, while its first swing looks just like a change. Release 0.1.0 gave every move a fixed chance of roughening the jet,
+and had 6% false verdicts on a fast jet and 14% on a slow one, with no room left before the deadline.
 
-| Chance of roughening | Odds needed | False, fast jet | False, slow jet (3 s) | p99, 10% over 0.5 s (limit 1.5) | over 3 s (limit 2) |
+To see what was possible we looked just once, at the deadline, with the exact likelihood ratio of a twofold change against
+that very roughening. That gave 1% on the fast jet and 5 to 6% on the slow one, with 0.5% of real changes missed. So the
+information was there, and most false verdicts came from *calling early*: a fixed chance is as easy to beat at 0.2 s as at
+1.2 s, though only the p99 has a deadline. `verdicts/moves.py` now does three things.
+
+- **The fear of a rough jet fades with time.** A call must rule out a jet of 30% at about the old pace. Its weight is 0.02
+  after 1.05 s on a fast jet and 1.7 s on a slow one, and larger by the sixth power of the time before that.
+- **Changes of 1.3 to 1.7 times can wait.** They look most like a rough jet and have no deadline, so the alternative has
+  little weight there.
+- **A shift that has had a rough, slow jet stays wary** for about seven epochs.
+
+`python -m experiments.verdict_designs --changes 2000 --seed 2`, for the hit rate alone; we tuned on other seeds. "In turn"
+roughens the jet at every other move. "First" is the first such move of a shift, which no wariness can help.
+
+| Design | 10% over 0.5 s (limit 1.5) | over 3 s (limit 2) | False in turn: fast, slow | First: fast, slow | First, and the jet also turns slow |
 |---|---|---|---|---|---|
-| 0 | 25 | 16.9% | 14.7% | 0.53 | 1.08 |
-| 0.05 | 25 | 12.6% | 15.0% | 0.68 | 1.23 |
-| 0.2 | 10 | 15.2% | 21.4% | 0.73 | 0.93 |
-| 0.2 | 25 | 7.8% | 13.9% | 1.08 | 1.73 |
-| 0.2 | 60 | 4.1% | 9.0% | 1.43 | 3.13 |
-| 0.5 | 25 | 4.4% | 12.9% | 1.53 | 2.18 |
+| No fear | 0.28 / 0.53 | 0.28 / 0.78 | 18.4%, 15.7% | 22.9%, 22.4% | 33.0% |
+| A fixed fear of 0.1 | 0.28 / 0.88 | 0.28 / 1.43 | 11.1%, 10.2% | 13.2%, 14.5% | 21.3% |
+| A fixed fear of 0.5 | 0.33 / 1.88 | 0.33 / 3.53 | 4.1%, 5.4% | 5.6%, 8.5% | 12.2% |
+| Release 0.1.0 | 0.43 / 1.33 | 0.38 / 1.53 | 4.9%, 14.5% | 5.4%, 19.1% | 29.4% |
+| Fading by 0.6 and 1 s | 0.58 / 0.88 | 0.73 / 1.28 | 4.2%, 4.5% | 6.8%, 12.0% | 23.4% |
+| Fading by 1.05 and 1.7 s, never wary | 0.78 / 1.23 | 1.03 / 1.73 | 2.0%, 6.5% | 3.4%, 9.2% | 20.8% |
+| **Fading by 1.05 and 1.7 s** | 0.78 / 1.28 | 1.03 / 1.73 | 1.4%, 3.2% | 3.4%, 9.2% | 20.5% |
+| Fading by 1.5 and 2.5 s | 0.93 / 1.63 | 1.33 / 2.28 | 0.8%, 2.8% | 1.4%, 7.1% | 19.1% |
+| Fading by 3 and 5 s, to 0.2 | 1.13 / 3.23 | 1.68 / 4.73 | 0.0%, 1.2% | 0.1%, 2.2% | 8.1% |
 
-Both ways to get under 5% miss a deadline. We first took 0.2 and 25, and every other table here was measured with that.
-The full benchmark, with the real ledger and all four metrics, then showed room, and we went to **0.35**:
+We paid with the median, which doubled, and took the last row that meets both deadlines. The first move that leaves a
+jet rough *and* slow stays open: a swing of 30% that lasts 3 s is a change for as long as the deadline lets us look, and
+getting under 5% takes a p99 of about 4 s.
 
-| Chance of roughening | False, fast jet | False, slow jet | p99 for hit rate / yield, 10% over 0.5 s | over 3 s |
-|---|---|---|---|---|
-| 0.2, two runs | 8.3%, 9.2% | 16.5%, 15.1% | 0.93 / 0.98, 0.98 / 1.08 | 1.28 / 1.38, 1.18 / 1.38 |
-| **0.35**, one run | 6.0% | 14.2% | 1.38 / 1.58 | 1.58 / 1.58 |
+An epoch's own intervals have no deadline, so they give the rough jet as much weight as the old one for good. That took their
+coverage on the slow jet from 84% to the figure in [docs/verdicts.md](../docs/verdicts.md).
 
-That is as far as the deadline of 1.5 s allows. Without any allowance the p99 would be about 0.5 s, so this one case costs
-more than half of the headline figure; we chose the fewer wrong answers. The slow jet stays open: a swing of 30% that lasts
-3 s *is* a change for as long as the deadline lets us look.
+Not built: the end of the old epoch says where a continuous wander starts in the new one. Used only in the alternative, that
+could not add false verdicts, and on paper it halves them on the slow jet. But it would meet the deadline only where the
+wander really is continuous across a move.
+
+## Yield has an allowance of its own
+
+The 5% is for changes without any effect. Once the hit rate or the indexing rate has been called, such a change has had its
+false verdict, and a call on yield adds none. So yield needs odds of 30 on its own, and 6 after one of its factors. The cases
+"the same yield" check that a change which doubles the hits and halves the indexing rate is not called on yield.
 
 ## Wrong guesses
 
-- We first let a roughening keep the jet's correlation time. On a slow jet that explanation cannot be ruled out, and in a
-  scratch model the p99 went from 1.1 s to 4.3 s. Roughening is now taken to be fast.
+- We once left slow roughening out of the model, because at the weight of the fast kind it took the p99 from 1.1 s to 4.3 s.
+  It needs a small weight, not none.
+- We first put the fading fear into one prior for both hypotheses. A large weight then only makes the test "is this twofold,
+  on a rough jet?", which a large swing passes. The fear belongs to the null alone.
+- We first let a move bring back any jet that the shift had seen. That made things worse (7.9% to 9.0%): it also forgot a
+  rough jet sooner.
+- With the fear uncapped, and no weight on large changes, a threefold change waited as long as a twofold one.
+- When hits double and the yield halves, with an expensive indexer, we expected a shorter prefix of the sample to help. It
+  did not. The slow changes are those from 2% to 4% hits, which have few crystals and must wait for their failures.
 - We first asked for odds of 40. In the real ledger 168 changes on the slow
   jet then had a p99 of 4.6 s. Over 4,032 changes in the scratch model, 0.6% missed 2 s at odds of 40 and 0.3% at 25, while
   false verdicts barely moved: the bound of 1 in 25 is loose over the length of an epoch.
