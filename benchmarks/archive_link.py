@@ -56,7 +56,7 @@ async def main(options):
             await asyncio.sleep(0.2)
         assert written <= held_twice(intact_on(cluster, node) for node in archives)
         crossings = 2 * await gauge(rig, "pulled_bytes_total") / await gauge(rig, "stored_bytes")
-        print(f"each byte crossed {crossings:.3f} times")
+        print(f"{crossings:.3f} bytes crossed for each one stored, parity included")
 
 
 if __name__ == "__main__":

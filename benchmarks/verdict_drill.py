@@ -3,7 +3,7 @@
     python -m benchmarks.verdict_drill [--expensive] [--changes N] [--drills N] [--pool FILE] [--folder DIR] [--seed N]
 
 Each drill adds a line to the --pool file, and the figures are of all its lines. So files from several machines can be
-joined with `cat`, and read with `--drills 0`. A drill needs 8 cores, and 0.5 GB in the folder for each change.
+joined with `cat`, and read with `--drills 0`. A drill needs about 12 cores, and 1 GB in the folder for each change.
 """
 
 import argparse

@@ -10,26 +10,26 @@ own noise.
 
 `python -m experiments.verdict_designs` plays 1,000 changes of each kind at 10 kHz and 2% to 60% hits, for the hit rate
 alone. Times are median / p99 in seconds to call a twofold change; percentages are no-effect changes that ever got a
-direction. This table and the one on drift were made before the rule for rough jets took its present form.
+direction. The rows for the grid are from 2,000 changes.
 
 | Design | 10% over 0.5 s | 10% over 3 s | 30% over 0.5 s | False, 10% over 0.5 s | False, 30% over 3 s |
 |---|---|---|---|---|---|
 | Binomial test | 0.28 / 0.33 | 0.28 / 0.33 | 0.28 / 0.48 | 93% | 99.9% |
 | Confidence sequence on batches of 0.25 s | 2.73 / 2.73 | 2.73 / 2.73 | 2.73 / 3.98 | 9.5% | 66% |
 | The same on batches of 1 s | 10.5 / 10.5 | 10.5 / 10.5 | 10.5 / 10.5 | 0.3% | 18% |
-| Grid of wander models, nothing kept across moves | 0.63 / 4.13 | 0.63 / 3.13 | 5.63 / 25.5 | 0.0% | 5.8% |
-| Grid, best fit only | 0.28 / 0.53 | 0.28 / 0.98 | 0.98 / 10.9 | 1.2% | 4.7% |
-| **Grid, all weights kept across moves** | 0.33 / 1.08 | 0.33 / 1.73 | 1.33 / 12.6 | 0.0% | 1.9% |
+| Grid of wander models, nothing kept across moves | 0.98 / 2.93 | 1.08 / 2.93 | 4.13 / 21.8 | 0.0% | 7.6% |
+| Grid, best fit only | 0.28 / 0.48 | 0.28 / 0.68 | 0.58 / 7.23 | 0.8% | 4.5% |
+| **Grid, all weights kept across moves** | 0.78 / 1.28 | 1.03 / 1.73 | 1.18 / 12.6 | 0.0% | 1.7% |
 
 Batch means need no model, but must wait for ten batches, and are still wrong when the jet is slower than a batch. Speed
 comes from what earlier epochs taught. The best fit alone is faster still and just inside the limit, on one metric; it has
-no room left for the other three, and gives 34% false verdicts when a move roughens the jet.
+no room left for the other three, and gives 35% false verdicts when a move roughens the jet.
 
 Three choices in the details:
 
 - **The filter only learns the noise; the estimate is the plain ratio of counts.** People can check that by hand, and the
   evidence is a pure function of the slices, so late frames and failovers need no special case. The price is a refit at
-  every update, over at most the newest 60 s. A whole report takes 0.5 ms for an epoch of 30 s.
+  every update, over at most the newest 60 s.
 - **Small counts get one variance for each side**, from beta quantiles. With the usual 1/k on the log scale, a fall to no
   hits could never have been called.
 - **Repeated crystals are read from pairs of neighbouring frames**, not learned on the grid. Their effect scales with the
@@ -42,8 +42,8 @@ longer where the jet is. We added a random walk as a third axis of the grid, wit
 
 | | Drift of 15% a minute | 40% a minute | p99, 10% over 0.5 s | over 3 s | A change of 30%: median, and never called in 30 s |
 |---|---|---|---|---|---|
-| No drift in the model | 12.4% | 19.6% | 1.03 s | 1.18 s | 2.8 s, under 1% |
-| **Drift learned** | 0.7% | 1.2% | 1.08 s | 1.73 s | 3.2 s, 6% |
+| No drift in the model | 13.5% | 17.4% | 1.28 s | 1.68 s | 2.7 s, under 1% |
+| **Drift learned** | 0.3% | 2.4% | 1.28 s | 1.73 s | 3.3 s, 9% |
 
 That closes the case, at the cost of some small changes, which cannot be told from drift.
 

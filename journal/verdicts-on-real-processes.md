@@ -1,0 +1,31 @@
+# What real processes added to the virtual figures
+
+## The problem
+
+Virtual time gives thousands of changes, but models the wires. The only real evidence was 39 changes on a busy machine, two
+of them late, and a round trip that was timed with probes. We wanted 300 changes, and the cause of each late one.
+
+## Verdicts
+
+`benchmarks/verdict_drill.py` pools drills, and notes for each late verdict what its epoch held at the deadline. That tells a
+late pipeline (few frames in) from an unlucky jet (all in, and a ratio well under two). Of 9 late changes in 360, one was the
+jet, which is about what virtual time predicts. Eight came at or just after 60% hits, on machines of 8 cores that also ran the
+simulator and fell seconds behind. The figures are in [docs/verdicts.md](../docs/verdicts.md).
+
+One of those drills reported `better` for a halving, which we took for a wrong verdict. A rerun on four cores showed the same,
+and its record of moves showed why. The overload had delayed the drill's commands, each of which is retried on its own, so
+the settings took effect in the order 1, 4, 2, 3. The verdict was right for the change that was made; the check compares with
+the order in the file.
+
+Another drill filled its memory disk and never finished. We ran that seed again with more room, and count the second run.
+
+## Peak lists
+
+Probes had given a p99 of 79 to 85 ms, on a link that was already full when it slowed. Real peak lists gave 110 to 256 ms.
+Where we looked, the slow ones were sent in the first half second, and the worst runs were those whose link had room to spare
+beforehand. We expected those to be the easy ones. Our reading is that pixels then come in bursts, each archive node's window
+grows to a whole link's worth, and all of it can be on its way when the link slows.
+
+We tried letting a window grow only to 1.3 times what it had lately carried. On four shared cores the worst trip fell from
+225 and 281 ms to 153 and 173 ms, but one of the two runs used only 82% of the link. That is too little evidence, so it is not
+in the product, and the target is missed in that case.
