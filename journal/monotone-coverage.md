@@ -40,7 +40,7 @@ Pledges are witness batches under another run number. A fourth kind of batch wou
 A fourth sibling lay outside the ledger. Versions follow the lease's term, and the terms of a restored store were not witnessed until
 an agent had written something. A second loss in that moment would have repeated them. The restore now witnesses them first.
 
-Afterwards the plan passed 34 runs of 34: seeds 1 to 10 straight after the change, and 24 new seeds later.
+Afterwards the plan passed 37 runs of 37: seeds 1 to 10 straight after the change, and 27 new seeds later.
 
 ## What can still move back
 
