@@ -72,3 +72,6 @@ The test of the family is whether it finds what the audit found:
 | With coverage as a function of the durable records | 2,000 | 0 | |
 
 Such a seed costs 4.2 s of CPU.
+
+With the strict rule for transitions, seeds 0 to 9,999 were run again at 58cd983, 500 to a machine. The 9,000 on eighteen machines passed. Two slow machines,
+with seeds 1,000 to 1,499 and 9,000 to 9,499, ran out of time and had reported no failure.

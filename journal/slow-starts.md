@@ -25,8 +25,9 @@ The logs of the bad run are gone, so this is the cause that reproduces its patte
 
 | Option | Result |
 |---|---|
-| **Only workers load the simulator** | The agent's `restart` and `pause` fell from 1.1 to 1.5 and 1.6 to 2.8 s (two runs) to 0 and 0.14 s (one) |
+| **Only workers load the simulator** | The agent's `restart` and `pause` fell from 1.1-1.9 and 1.6-4.2 s (three runs) to 0 and 0.14-0.21 s (two, in alternation) |
 | Control roles at nice -10, as well | Every row under 0.15 s, in one run. But the slowest acknowledgement rose from 0.1 to 0.2-0.7 s. Saving frames comes first |
+| Nice -10 only for the first 4 s of a restart | One run, in which the cores were swamped by other work and viewers were stale throughout. Undecided, and not kept |
 | A spare process that has done its imports | Not built. It would flatter a drill's power loss, and run old code after an upgrade |
 
 On those three cores, shared with other work and still without bytecode, a store node missed its 6 s in two of four runs even so, and viewers were stale for 5.9 and 8.3 s.
