@@ -47,13 +47,14 @@ Their connections now share receive buffers, so that the spare ones to other nod
 |---|---|---|---|
 | Whole pipeline, 2,000 frames/s of 2048 x 2048, 2% hits, 2 edge nodes, 20 s, alternately | 10 busy Zen 5 cores | Saved 88 and 85%; a third run did not start | Held 3 of 3, on 8.1 to 8.3 cores |
 | Four edge machines, each with its lane, 1,875 frames/s each, 20 s, one run | 8 Zen 5 cores each | Saved 83% | Held, though its slowest frames waited 3 s |
-| The same at 625 each | | 36 to 42% of the CPU | 27 to 34% |
+| The same at 625 each | | 37 to 41% of the CPU | 27 to 34% |
 | Whole pipeline, 10 kHz of 256 x 256, 60% hits, 50 viewers, 20 s, alternately | 32 Zen 3 cores | p99 1,871, 2,091 and 285 ms; the first two lost a tenth of the frames | 134, 430 and 124 ms; all held |
-| Two edge nodes and their lanes alone, overloaded with such frames, alternately | The same | 12,400 to 15,500 frames/s | 19,100 to 19,800 |
+| Whole pipeline, 625 frames/s of 2048 x 2048, 60% hits, 8 edge nodes, 30 s, alternately | The same | Held 2 of 3; p99 4,975, 477 and 581 ms | Held 3 of 3; 429, 417 and 417 ms |
+| Two edge nodes and their lanes alone, overloaded with 256 x 256 at 60% hits, alternately | The same | 12,400 to 15,500 frames/s | 19,100 to 19,800 |
 
-The host took CPU away during the runs that gave 1,871, 2,091 and 430 ms: the machine's cores waited for 31, 85 and 70 s in all, against
-under 3 s in the others. With only the compiled loops in place, 32 Zen 3 cores that were offered 4,000 frames/s of 2048 x 2048 for 10 s saved
-62 to 65% of them, against 51 to 60%, with no CPU left idle. That processor will not reach the target.
+The host took CPU away during the runs that gave 1,871, 2,091, 430, 4,975 and 429 ms: the machine's cores waited for 25 to 85 s in all, against
+under 4 s in the others. With only the compiled loops in place, 32 Zen 3 cores that were offered 4,000 frames/s of 2048 x 2048 for 10 s saved
+62 to 65% of them, against 51 to 60%, with no CPU left idle. The final code was not run there, but it is not twice as quick again.
 
 **A wrong guess.** Drills gave each edge node two threads at 10 kHz of 256 x 256, and we took that for the ceiling of 3,300 frames/s that
 [fault-matrix.md](fault-matrix.md) found. They now get five. But edge nodes alone pass the same rate with two as with five, before and after.
