@@ -19,7 +19,7 @@ what is said about frames. Each has a plan in `audit/cases.py`.
 | `poison` | With a plug-in that is slow to start, one real hang had 80 harmless hits stored as hung |
 | `hidden-hit`, `both-copies` | After a double wipe: a surviving blank hid a destroyed hit; destroyed outcomes were not redone; frames whose duplicate lay only in the archive were listed as lost |
 | `meddling` | A turn by hand during another change got the wrong warning, or none. A stopped change of threshold was `failed` but made |
-| `unseen-epochs` | After an outage, new epochs were published 2 s before three older ones, which answered 404. Seen once, on ten machines; the plan imitates that outage |
+| `unseen-epochs` | After an outage, new epochs were published 2 s before three older ones, which answered 404. First seen on ten machines; the plan starts the ledgers while the edge is down |
 
 ## Wrong guesses
 
