@@ -35,6 +35,25 @@ would be taken for a queue.
 On real processes and the emulated link (`benchmarks/archive_link.py`), the first run gave a p99 of 79 ms with the
 link 100% used.
 
+## A link that was not full before it slowed
+
+Every trial above began with a full link. Real peak lists (`benchmarks/brown_out.py --hit-prob 0.3 --mbit-s 819`) then had a p99 of 117, 185,
+215 and 256 ms. On a link with room no queue ever shows, and every burst of batches fills the window for a moment, so it grew without
+bound. When the link slowed, all of it went into the queue.
+
+In virtual time, with the link 50, 70, 90 and 120% used beforehand and three seeds each. A p99 over 20 s allows 0.2 s of late trips.
+
+| The window grows if it held something back, and | Seconds of trips over 150 ms | Least use of the link | |
+|---|---|---|---|
+| Nothing else | 0.06 to 2.38 | 89% | |
+| It is under 1.3 times what a round trip lately carried | 0.07 to 0.22 | 97% | A slow disk at the edge would hold it shut |
+| It is under 1.25 times the mean of the bytes crossing | 0.05 to 0.19 | 94% | The mean lags, so it opened too slowly, and a test failed |
+| It has been 70% full at every probe for three round trips | 0 to 0.25 | 72% | One low probe starts the wait again |
+| **It has been 80% full on average, over 0.25 s** | 0.08 to 0.20 | 94% | |
+
+Holding back after 25 ms of lateness, in place of 40, left a full link only 78% used. The margin is thin whichever is chosen, since
+a full window takes three times as long to cross as it did.
+
 ## A bug that a byte count found
 
 After an outage, 24% more bytes crossed than there were pixels. The link comes back for all nodes at once, each still

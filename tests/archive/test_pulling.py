@@ -91,6 +91,20 @@ def test_pixels_fill_the_link_and_yield_to_peak_lists_through_a_brown_out():
     assert np.percentile(trips_s[50:1050], 99) < 0.15
 
 
+def test_bursts_on_a_link_with_room_are_spread_out_and_do_not_open_the_window():
+    """All of the window may be on its way when the link slows. Here 100 kB cross in one round trip of four."""
+    window = Window()
+    for step in range(1000):
+        now = step / 100
+        if step % 16 == 0:
+            while window.crossing_bytes < 100_000 and window.admit(10_000, now):
+                pass
+        elif step % 16 == 4:
+            window.arrived(window.crossing_bytes)
+        window.probed(now - 0.04, now)
+    assert window.size_bytes < 75_000
+
+
 def test_a_longer_route_is_not_taken_for_a_queue_for_ever():
     window = Window()
     window.admit(1 << 30, now=0)

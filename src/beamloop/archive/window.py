@@ -16,6 +16,10 @@ PROBES_FILTERED = 4  # The least of this many counts, since jitter and busy proc
 RISE_GAIN = 0.4
 FALL_GAIN = 0.5
 REBASE_AFTER_S = 2.0
+# A burst fills any window for a moment, and a link with room shows no queue. But the whole window may be on its way
+# when the link slows, so it grows only while this share of it is in use on average.
+LEAST_USE = 0.8
+USE_MEMORY_S = 0.25
 
 
 class Window:
@@ -31,6 +35,7 @@ class Window:
         self._probed_at = -math.inf
         self._limited = False  # Since the last probe, the window has held something back.
         self._shut_since = math.inf
+        self._mean_use = 0.0
 
     def admit(self, size_bytes: int, now: float) -> bool:
         """If true, the bytes count as crossing until `arrived`. An empty window admits anything."""
@@ -64,9 +69,11 @@ class Window:
         # Scaling the window by this ratio would meet the aim. Each probe takes a part of that step.
         ratio = min(aim_s / max(self.round_trip_s, 1e-6), 2.0)
         part = min((now - self._probed_at) / aim_s, 1.0)
+        weight = -math.expm1((self._probed_at - now) / USE_MEMORY_S)
+        self._mean_use += weight * (min(self.crossing_bytes / self.size_bytes, 1.0) - self._mean_use)
         if ratio < 1:
             self.size_bytes = max(self.size_bytes * ratio ** (FALL_GAIN * part), LEAST_BYTES)
-        elif self._limited:
+        elif self._limited and self._mean_use >= LEAST_USE:
             # An empty queue says nothing of how much room there is, so the step is large on a long route too.
             ratio = max(ratio, 1 + (aim_s - self.round_trip_s) / TARGET_QUEUE_S / 3)
             # The added term evens out the shares of several nodes.
