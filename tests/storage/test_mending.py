@@ -35,15 +35,20 @@ def flip_bits(world, disk):
 
 
 def ruin_a_sector_in_each_file(world, disk):
-    bad = {name: world.random.randrange(len(disk.files[name])) // PAGE_BYTES for name in segments_on(disk)}
+    """The largest file also loses one of its first two, in another group. The edge has surely trimmed that batch."""
+    bad = {name: [world.random.randrange(len(disk.files[name])) // PAGE_BYTES] for name in segments_on(disk)}
+    pages = bad[max(bad, key=lambda name: len(disk.files[name]))]
+    pages.append(1 - pages[0] % 2)
     read = disk.read
-    for name, page in bad.items():
-        file, span = disk.files[name], slice(page * PAGE_BYTES, (page + 1) * PAGE_BYTES)
-        file[span] = world.random.randbytes(len(file[span]))
+    for name, pages in bad.items():
+        for page in pages:
+            file, span = disk.files[name], slice(page * PAGE_BYTES, (page + 1) * PAGE_BYTES)
+            file[span] = world.random.randbytes(len(file[span]))
 
     def read_or_fail(name, offset=0, size=None):
         data = read(name, offset, size)
-        if name in bad and offset // PAGE_BYTES <= bad[name] <= (offset + len(data) - 1) // PAGE_BYTES:
+        first, last = offset // PAGE_BYTES, (offset + len(data) - 1) // PAGE_BYTES
+        if any(first <= page <= last for page in bad.get(name, ())):
             raise OSError(errno.EIO, "Input/output error")
         return data
 
