@@ -278,3 +278,16 @@ def test_pedestals_of_whole_words_mean_the_same_and_files_are_checked(rng, tmp_p
     np.savez(tmp_path / "d.npz", pedestal=plain.pedestal)
     with pytest.raises(InputError, match="gain"):
         read_calibration(tmp_path / "d.npz")
+
+
+def test_a_calibration_without_a_version_opens_whole_and_a_later_version_is_refused(rng, tmp_path):
+    (written := jungfrau(rng, (8, 8))).save(path := tmp_path / "c.npz")
+    with np.load(path) as file:
+        arrays = dict(file)
+    assert arrays.pop("version") == 1
+    np.savez(path, **arrays)  # As 0.1.0 wrote it.
+    assert vars(read := read_calibration(path)).keys() == arrays.keys()
+    assert all(np.array_equal(getattr(read, name), getattr(written, name)) for name in arrays)
+    np.savez(path, version=2, other_arrays=0)
+    with pytest.raises(InputError, match=r"version 2.*Upgrade"):
+        read_calibration(path)

@@ -8,6 +8,8 @@ import numpy.typing as npt
 
 from beamloop.errors import InputError
 
+VERSION = 1  # Of the file. One that has none is of version 1.
+
 
 class Calibration:
     """`pedestal` in ADU and `gain` in ADU/keV, each (stages, rows, columns) for one or three gain stages.
@@ -40,7 +42,13 @@ class Calibration:
 
     def save(self, path: str | Path) -> None:
         with Path(path).open("wb") as file:
-            np.savez(file, pedestal=self.pedestal, gain=self.gain, photon_energy_ev=self.photon_energy_ev)
+            np.savez(
+                file,
+                version=VERSION,
+                pedestal=self.pedestal,
+                gain=self.gain,
+                photon_energy_ev=self.photon_energy_ev,
+            )
 
 
 class Jungfrau(Calibration):
@@ -60,11 +68,17 @@ def read_calibration(path: str | Path) -> Calibration:
     """Read an .npz that holds `pedestal`, `gain` and `photon_energy_ev`."""
     try:
         with Path(path).open("rb") as source, np.lib.npyio.NpzFile(source) as file:
-            pedestal, gain, photon_energy_ev = file["pedestal"], file["gain"], file["photon_energy_ev"].item()
-        kind = Jungfrau if pedestal.ndim == 3 and len(pedestal) == 3 else Calibration
-        return kind(pedestal, gain, photon_energy_ev)
+            version = file["version"].item() if "version" in file else 1
+            if version == VERSION:
+                pedestal = file["pedestal"]
+                kind = Jungfrau if pedestal.ndim == 3 and len(pedestal) == 3 else Calibration
+                return kind(pedestal, file["gain"], file["photon_energy_ev"].item())
     except (OSError, ValueError, KeyError, zipfile.BadZipFile) as error:
         raise InputError(
             f"Cannot use the calibration {path}: {error} "
             "(it must be an .npz that holds `pedestal`, `gain` and `photon_energy_ev`)."
         ) from None
+    raise InputError(
+        f"The calibration {path} has format version {version!r}, but this release reads only version {VERSION}. "
+        "Upgrade beamloop, or make the file again with this release's `beamloop calibrate`."
+    )
