@@ -15,9 +15,10 @@ we went through CrystFEL's manual key by key, and asked of each whether leaving 
 Limits for each pixel could have gone into the kernels. They are rare, and every user would pay in compile time, so they take a
 numpy pass over a copy of the frame.
 
-**Two lines raise an alarm, and are neither honoured nor refused.** A mask inside the data files, and `adu_per_photon`, describe files
-that a live detector does not send. Refusing them would stop clusters that run correctly today. Honouring the scale was built and
-taken out again: CrystFEL's own example has `adu_per_eV = 1.0` as a placeholder. With a photon counter, that would divide every pixel by
-thousands, veto every frame and drop its pixels. Taking ADU for photons gives wrong intensities, but loses nothing.
+**Two lines are refused in live use.** A mask inside the data files, and `adu_per_photon`, describe files that a live detector does
+not send. Honouring the scale was built and taken out again: CrystFEL's own example has `adu_per_eV = 1.0` as a placeholder. With a
+photon counter, that would divide every pixel by thousands, veto every frame and drop its pixels. An alarm came next, so as not to stop
+clusters that ran correctly. But the others went on with bad pixels unmasked, or with ADU taken for photons. Nothing tells the two kinds
+apart, and the remedy is one line, so edge nodes now refuse to start. `export` and `audit` load no reducer, and still open such a folder.
 
 Geometry, cell and stream files were also saved again in about 23 ways each (line ends, encodings, spacing). None was misread.

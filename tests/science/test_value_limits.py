@@ -5,10 +5,15 @@ import numpy as np
 import pytest
 
 from beamloop.adapters.files import open_frames
+from beamloop.config.cluster import Cluster
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig
 from beamloop.errors import InputError
+from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import read_geometry
 from beamloop.science.pixels import MASKED, decompress
-from beamloop.science.reducer import Reducer
+from beamloop.science.reducer import Reducer, reducer_for
 from tests.science.frames import detector, jungfrau, numbered
 
 PLAIN = detector(32, modules=(2, 1))
@@ -72,7 +77,24 @@ def test_files_with_frames_in_another_order_are_refused(geometry_with, tmp_path,
         open_frames(tmp_path / "a.h5", geometry)
 
 
-def test_lines_that_only_a_data_file_could_satisfy_raise_an_alarm(geometry_with):
-    assert Reducer(geometry_with()).alarms() == []
-    assert "/bits" in Reducer(geometry_with("mask = /bits")).alarms()[0]
-    assert "adu_per_photon" in Reducer(geometry_with(after="p1/adu_per_photon = 30")).alarms()[0]
+@pytest.mark.parametrize(
+    ("line", "named", "remedy"),
+    [
+        ("mask = /bits", "mask = /bits", {"mask": "mask.npy"}),
+        ("saturation_map = /limit", "saturation_map = /limit", None),
+        ("adu_per_eV = 1", "adu_per_eV", {"calibration": "calibration.npz"}),
+    ],
+)
+def test_a_live_cluster_refuses_lines_that_only_a_data_file_could_satisfy(tmp_path, line, named, remedy):
+    def start(**keys):
+        detector = DetectorConfig(str(tmp_path / "a.geom"), 100, **{k: str(tmp_path / keys[k]) for k in keys})
+        return reducer_for(Cluster(detector, InstrumentConfig("counter:1"), IndexingConfig(""), ()))
+
+    plain = "\n".join(it for it in PLAIN.text().splitlines() if "adu_per" not in it)
+    (tmp_path / "a.geom").write_text(f"{line}\n{plain}")
+    np.save(tmp_path / "mask.npy", np.zeros(FRAME.shape, bool))
+    Calibration(0 * FRAME, 1 + 0 * FRAME, 9500).save(tmp_path / "calibration.npz")
+    with pytest.raises(InputError, match=named):
+        start()
+    if remedy:
+        assert start(**remedy).alarms() == []

@@ -12,7 +12,7 @@ import numpy.typing as npt
 import xxhash
 
 from beamloop.config.cluster import Cluster
-from beamloop.config.detector import Thresholds
+from beamloop.config.detector import DetectorConfig, Thresholds
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag, Table, reduction_version
 from beamloop.science.calibration import Calibration, read_calibration
@@ -52,7 +52,6 @@ class Reducer:
         self._converter = Converter(geometry, calibration, bad)
         self.digest = _digest(geometry, calibration, bad, self._converter.limits.saturation, self.thresholds)
         self._finder = PeakFinder(geometry, self._converter, self.thresholds.false_peaks)
-        self._unapplied = _unapplied(geometry, mask is not None, calibration is not None)
         self._thread = threading.local()
         self._artefacts = Artefacts(geometry)
         self._hot_pixels, self._solvent_ring = HotPixels(geometry.shape), SolventRing()
@@ -74,7 +73,7 @@ class Reducer:
         more = " and more" if len(places) > _HOT_PIXELS_NAMED else ""
         return [
             f"hot pixels: {len(places)} are kept out of the hit count, at (column, row) {listed}{more}."
-        ] * bool(places) + self._unapplied
+        ] * bool(places)
 
     def find_peaks(self, frames: npt.ArrayLike) -> list[Table]:
         """For (n, rows, columns), n arrays with `fs`, `ss` (array indices) and `intensity` (photons)."""
@@ -186,22 +185,6 @@ def _checksums(rows: Table, row_words: Array, peak_words: Array) -> None:
         row["checksum"], first = mixed >> np.uint64(32), last
 
 
-def _unapplied(geometry: Geometry, has_mask: bool, has_calibration: bool) -> list[str]:
-    """Alarms for the geometry's lines about data files, which need not hold for the detector's own frames."""
-    sources = [s for s in geometry.maps_in_data_files() if not (has_mask and isinstance(s, MaskSource))]
-    alarms = [
-        f"geometry: {dataset} is to be found in each data file, but these frames come without one, so it is not "
-        "applied. Name a file with `mask_file` or `saturation_map_file`, or remove the line."
-        for dataset in sorted({source.dataset for source in sources})
-    ]
-    if not has_calibration and not geometry.counts_photons:
-        alarms.append(
-            "geometry: its adu_per_photon or adu_per_eV says that pixels are not photon counts, but without a "
-            "calibration they are taken as such. Run `beamloop calibrate`, or write `adu_per_photon = 1`."
-        )
-    return alarms
-
-
 def _digest(
     geometry: Geometry,
     calibration: Calibration | None,
@@ -221,9 +204,28 @@ def _digest(
     return digest.intdigest()
 
 
+def _refuse_lines_about_data_files(geometry: Geometry, detector: DetectorConfig) -> None:
+    """Live frames come in no file, and nothing says whether such lines hold for them too."""
+    problems = {
+        f"`{'mask' if isinstance(source, MaskSource) else 'saturation_map'} = {source.dataset}` is to be found in "
+        "each data file, but live frames come without one. Name a file with `mask_file` or `saturation_map_file`, "
+        "or remove those lines. A `mask` under [detector] also takes the place of such a mask."
+        for source in geometry.maps_in_data_files()
+        if not (detector.mask and isinstance(source, MaskSource))
+    }
+    if not detector.calibration and not geometry.counts_photons:
+        problems.add(
+            "Its adu_per_photon or adu_per_eV says that pixels are not photon counts, but there is no `calibration` "
+            "under [detector]. Make one with `beamloop calibrate`, or for a photon counter write `adu_per_photon = 1`."
+        )
+    if problems:
+        raise InputError(f"Cannot use the geometry {detector.geometry}: {' '.join(sorted(problems))}")
+
+
 def reducer_for(cluster: Cluster) -> Reducer:
     """The reducer that the cluster file describes, ready to run."""
     detector, geometry = cluster.detector, geometry_for(cluster)
+    _refuse_lines_about_data_files(geometry, detector)
     reducer = Reducer(
         geometry,
         read_calibration(cluster.path(detector.calibration)) if detector.calibration else None,
