@@ -49,8 +49,31 @@ relative to the ring's recent height, and ten hits without a ring end the state.
 | **19.5**, and 25 for plain ice | 0 of about 23,000 | 2 to 6 in 10,000; no ice frame in 71,000 |
 
 Real CPV and LD91 patterns, small cells, and cubic cells seen only at low resolution lost nothing, before or after. A triclinic
-crystal may have no short vector across the beam; that case was not measured. Salt with six rings and few spots on each still
-passes for a hit in 20 to 30% of its frames, as it did before.
+crystal may have no short vector across the beam; that case was not measured.
 
 The price of the third try is that the first two salt frames at each node, and rarer ones than about 1 in 200 hits, count as hits. They are
 still warned about, and they do not index.
+
+## Few spots on many rings
+
+Twenty spots on six rings leave several alone or in pairs, and one frame cannot tell those from a weak crystal's. Counting pairs as
+rings would, by a rough estimate, drop one weak pattern in 30,000. So an edge node remembers the radii of the frames that do convict
+themselves, and flags a hit whose peaks lie on them (`science/rings.py`). The ledger still looks for a lattice before it drops one.
+
+| Salt frames counted as hits, of the first 2,000 on 2048 x 2048 | One frame at a time | With known rings |
+|---|---|---|
+| 6 rings, 12 spots | 85% | 3.1% |
+| 6 rings, 20 spots | 31% | 0.15% |
+| 10 rings, 12 spots | 99% | 41% |
+| 10 rings, 20 spots | 96% | 4.0% |
+
+The last two wait long for frames that convict themselves. Among salt, none was lost of 800,000 random patterns of 12 peaks, 30,000
+weak lysozyme patterns, 40,000 oriented ones, and 22,000 real CPV and LD91 patterns and their subsets of 12. Learning costs about
+4 microseconds for a salt frame, and nothing while there is no salt.
+
+The first version lost crystals in two ways:
+
+- It left a frame as many other peaks as the single-frame test does. With 12 peaks of a crystal and 40 of salt in one frame of
+  256 x 256, it dropped 95 in 20,000, where that test drops 5. It now leaves a sixth of `min_peaks`, and adds no loss.
+- A cubic F cell of 180 angstrom that diffracts only to 28 has few radii. On 256 x 256 the single-frame test drops 4% of its patterns,
+  and learning from those made it 36%. Known rings now count only beyond 10 angstrom. The 4% remain; on 2048 x 2048 there are none.

@@ -7,10 +7,11 @@ from hypothesis import strategies as st
 from scipy.spatial.transform import Rotation
 
 from beamloop.errors import Corrupt, InputError
-from beamloop.model.records import ROW, RowFlag, reduction_version
+from beamloop.model.records import PEAK, ROW, RowFlag, reduction_version
 from beamloop.science.calibration import Calibration, Jungfrau, read_calibration
 from beamloop.science.darks import pedestals_from_darks
 from beamloop.science.geometry import tiled_geometry
+from beamloop.science.history import Artefacts
 from beamloop.science.pixels import MASKED, decompress
 from beamloop.science.reducer import Reducer
 from beamloop.science.screening import Finding, Screener, warnings_for
@@ -165,6 +166,44 @@ def test_rings_are_kept_out_of_the_hit_count_but_a_crystal_among_them_is_not(rng
     assert records.rows["pixel_bytes"][0] > 0
 
 
+def screened_out(patterns):
+    """For peak positions, which pass an edge node's memory in blocks of eight."""
+    artefacts, screener, found = Artefacts(GEOMETRY), Screener(GEOMETRY), []
+    for first in range(0, len(patterns), 8):
+        block = patterns[first : first + 8]
+        rows, peaks = np.zeros(len(block), ROW), np.zeros(sum(map(len, block)), PEAK)
+        rows["n_peaks"], (peaks["fs"], peaks["ss"]) = list(map(len, block)), np.concatenate(block).T
+        artefacts.flag_recurring(rows, peaks, 12)
+        found += screener.screen(rows, GEOMETRY.q(peaks["fs"], peaks["ss"]), None, 12).tolist()
+    return np.array(found) & Finding.NOT_A_CRYSTAL.value != 0
+
+
+def powder(rng, rings_a):
+    at = on_rings(rng, rng.choice(rings_a, count := rng.integers(12, 25)), count)
+    return at + rng.normal(0, 0.1, at.shape)
+
+
+def test_few_spots_on_each_of_six_rings_are_no_hit_and_no_weak_pattern_among_them_is_lost(rng):
+    six = np.array([5.5, 4.6, 4.1, 3.26, 3.05, 2.82])
+    patterns = []
+    for rings_a in np.repeat([six, 1.07 * six], 5000, axis=0):  # The detector moves.
+        salt, weak = powder(rng, rings_a), np.clip(rng.normal(127.5, 60, (12, 2)), 0, 255)
+        patterns += salt, weak, np.concatenate([weak, salt])
+    found = screened_out(patterns).reshape(-1, 3)
+    assert found[:, 0].mean() > 0.98 and not found[:, 1:].any()
+
+
+def test_radii_that_recur_at_low_resolution_are_not_held_against_a_hit(rng):
+    def with_flags(flags, distance_mm):
+        rows["flags"] = flags.value
+        return Screener(GEOMETRY).screen(rows, GEOMETRY.q(*at.T, distance_mm), distance_mm, 12).tolist()
+
+    rows, at = np.zeros(1, ROW), on_rings(rng, [5.5, 4.6, 4.1, 3.26, 3.05, 2.82], 12)
+    rows["n_peaks"], known = 12, RowFlag.ARTEFACTS | RowFlag.KNOWN_RINGS
+    assert with_flags(known, 100.0) == [Finding.SALT | Finding.NOT_A_CRYSTAL]
+    assert with_flags(known, 500.0) == with_flags(RowFlag.ARTEFACTS, 100.0) == [0]
+
+
 def test_one_frame_is_enough_for_ice_but_one_crystal_with_a_circle_of_spots_stays_a_hit(rng):
     ice = rng.poisson(add_spots(WATER, on_rings(rng, (3.90, 3.67, 3.44), 15), 200))
     assert findings(Reducer(GEOMETRY).reduce(1, [ice], numbered(1))) == [Finding.ICE | Finding.NOT_A_CRYSTAL]
@@ -185,7 +224,7 @@ def test_crystals_that_all_lie_along_one_axis_stay_hits_although_their_spots_lie
             rng.poisson(add_spots(WATER, rng.permutation(at[np.isfinite(at[:, 0])])[:24], 400, 0.6))
         )
     records = Reducer(GEOMETRY).reduce(1, frames, numbered(30))
-    records.rows["flags"] |= RowFlag.ARTEFACTS.value  # As when there is real salt too.
+    records.rows["flags"] |= (RowFlag.ARTEFACTS | RowFlag.KNOWN_RINGS).value  # As with real salt there too.
     assert (records.rows["n_peaks"] >= 12).all()
     assert not any(found & Finding.NOT_A_CRYSTAL for found in findings(records))
 

@@ -67,6 +67,7 @@ class RowFlag(IntFlag):
     STREAK = 2
     NO_SOLVENT = 4  # The solvent ring, which earlier frames had, is gone.
     ARTEFACTS = 8  # Other recent hits, too, had nearly all their peaks on rings or on a line.
+    KNOWN_RINGS = 16  # Nearly all its peaks lie on the very rings that those hits had.
 
 
 class Status(IntEnum):

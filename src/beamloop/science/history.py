@@ -16,6 +16,7 @@ from beamloop.science.geometry import Geometry
 from beamloop.science.jit import kernel
 from beamloop.science.peaks.measure import Shape
 from beamloop.science.photons import Array
+from beamloop.science.rings import KnownRings
 from beamloop.science.screening import Finding, Screener
 
 MEMORY_FRAMES = 2048  # A place's score falls by a factor of e over this many frames. At 1 it is hot.
@@ -159,20 +160,26 @@ class Artefacts:
         distance_mm = 1.4 * float(geometry.radius_mm().max()) - 1000 * geometry.panels[0].offset_m
         self._geometry = geometry.supplied(distance_mm, 9500.0)
         self._screener = Screener(self._geometry)
+        self._rings = KnownRings(self._screener.view(None)[0])
         self._score = 0.0
         self._last_suspect = np.zeros(0, complex)
 
     def flag_recurring(self, rows: Table, peaks: Table, min_peaks: int) -> None:
         trial = rows.copy()
         trial["flags"] = RowFlag.ARTEFACTS.value
-        findings = self._screener.screen(trial, self._geometry.q(peaks["fs"], peaks["ss"]), None, min_peaks)
+        q = np.ascontiguousarray(self._geometry.q(peaks["fs"], peaks["ss"]), np.float32)
+        findings = self._screener.screen(trial, q, None, min_peaks)
         score = self._score * math.exp(-np.count_nonzero(rows["n_peaks"]) / _ARTEFACT_MEMORY_HITS)
         for suspect in np.flatnonzero(findings & Finding.NOT_A_CRYSTAL.value)[:4]:
-            own = peaks[trial["n_peaks"][:suspect].sum(dtype=int) :][: min(trial["n_peaks"][suspect], 64)]
-            places = own["fs"] + 1j * own["ss"]
+            first = trial["n_peaks"][:suspect].sum(dtype=int)
+            own = slice(first, first + min(int(trial["n_peaks"][suspect]), 64))
+            places = peaks["fs"][own] + 1j * peaks["ss"][own]
             # A crystal that stays in the beam does not vouch for itself.
             seen_before = (np.abs(places[:, None] - self._last_suspect) < 1).any(1).mean() > 0.7
             score, self._last_suspect = score + (not seen_before), places
+            if not seen_before and not int(findings[suspect]) & Finding.STREAK.value:
+                self._rings.learn(q[own])
         self._score = min(score, _MOST_ARTEFACTS)
         if score > _ENOUGH_ARTEFACTS:
             rows["flags"] |= RowFlag.ARTEFACTS.value
+            self._rings.flag(rows, q, min_peaks)

@@ -4,7 +4,7 @@ A frame's findings are a pure function of its row, its peaks and its epoch, so a
 what is counted: the frame's peaks and pixels stay stored. Peaks are set aside only in a frame that has far more of
 them on rings, or on one line through the beam, than a crystal would put there. A crystal that lies along an axis
 can mimic rings or a line. So those discount a hit only if its row says that other frames showed the like, and rings
-only if its peaks lie on no lattice.
+only if its peaks lie on no lattice. Too few peaks to show rings by themselves are judged by the rings of those frames.
 """
 
 import math
@@ -39,10 +39,11 @@ DRIFT_PHOTONS = 0.15
 _LANES = 32  # A list of radii is padded to a multiple of this, so that all of it is compared in vector steps.
 # Log likelihood ratios for a lattice. One powder in a few thousand reaches the first.
 _EVIDENCE_OVER_SALT, _EVIDENCE_OVER_ICE = 19.5, 25.0
+# At lower resolution a protein's own reflections have few radii, and these recur like a powder's.
+_LARGEST_SALT_A = 10.0
 _ICE_Q = 1 / np.array(ICE_RINGS_A)
-_NEIGHBOURHOOD_Q = (
-    0.04  # Either side of a peak, in 1/angstrom: how far to look for the density that is normal there.
-)
+# Either side of a peak, in 1/angstrom: how far to look for the density that is normal there.
+NEIGHBOURHOOD_Q = 0.04
 
 
 class Screener:
@@ -64,7 +65,7 @@ class Screener:
         """`Finding` bits for each row. `q` holds the scattering vectors of the rows' stored peaks, in order."""
         if len(q) != rows["n_peaks"].sum():
             raise ValueError(f"The rows have {rows['n_peaks'].sum()} peaks, but there are {len(q)} vectors")
-        pixel_q, sees_solvent = self._view(distance_mm)
+        pixel_q, sees_solvent = self.view(distance_mm)
         findings = np.zeros(len(rows), np.uint8)
         _screen(
             np.require(rows, requirements=["C", "W"]),
@@ -76,7 +77,7 @@ class Screener:
         )
         return findings
 
-    def _view(self, distance_mm: float | None) -> tuple[float, bool]:
+    def view(self, distance_mm: float | None) -> tuple[float, bool]:
         """A pixel's width in 1/angstrom, and whether the solvent ring falls on the detector."""
         if distance_mm not in self._views:
             geometry = self._geometry.supplied(distance_mm)
@@ -113,6 +114,9 @@ def _screen(
             # weak pattern has half of its peaks there now and then, but not nearly all.
             others, n_peaks = left - on_rings, last - first
             nearly_all = 3 * others < 2 * min_peaks and n_peaks > others + 5 and 5 * others <= n_peaks - 2
+            if row["flags"] & RowFlag.KNOWN_RINGS.value and not nearly_all:
+                nearly_all = 2 * _within(radii[:left], 0.0, 1 / _LARGEST_SALT_A)[0] < left
+                found |= Finding.SALT.value if nearly_all and not on_rings else 0
             # No crystal puts that many on the rings of ice, unless a circle of its own falls on one of them.
             plainly_ice = on_ice >= 9 and 5 * on_ice >= 4 * n_peaks and 3 * fullest <= 2 * on_ice
             recurs = row["flags"] & RowFlag.ARTEFACTS.value or (
@@ -126,6 +130,12 @@ def _screen(
         if found & Finding.STREAK.value:  # Its own knots recur, and pass for stuck pixels.
             found &= ~Finding.HOT_PIXELS.value
         findings[number], first = found, last
+
+
+@step(forceinline=True)
+def ring_width(radius: float, pixel_q: float) -> float:
+    """Either side of a ring: a centroid's error, and a little for a geometry that is not perfect."""
+    return 0.4 * pixel_q + 0.003 * radius
 
 
 @step()
@@ -166,16 +176,15 @@ def _on_rings(radii: Array, count: int, pixel_q: float) -> tuple[int, int, int]:
     crowded = crowded_ice = icy = fullest = 0
     icy_by_chance = 0.0
     for radius in radii[:count]:
-        # A centroid's error, and a little for a geometry that is not perfect.
-        width = 0.4 * pixel_q + 0.003 * radius
+        width = ring_width(radius, pixel_q)
         near, wide = _within(radii, radius, width)
         companions, fullest = near - 1, max(fullest, near)
-        expected = max(wide - near, 0.15 * count) * width / max(_NEIGHBOURHOOD_Q - width, width)
+        expected = max(wide - near, 0.15 * count) * width / max(NEIGHBOURHOOD_Q - width, width)
         on_ice, rings_near = False, 0
         for ring in _ICE_Q:
             on_ice |= abs(radius - ring) < width
-            rings_near += abs(radius - ring) < _NEIGHBOURHOOD_Q
-        icy_by_chance += rings_near * width / _NEIGHBOURHOOD_Q
+            rings_near += abs(radius - ring) < NEIGHBOURHOOD_Q
+        icy_by_chance += rings_near * width / NEIGHBOURHOOD_Q
         on_a_ring = (companions >= 2) & (companions > expected + 2.5 * math.sqrt(expected) + 0.5)
         icy, crowded, crowded_ice = icy + on_ice, crowded + on_a_ring, crowded_ice + (on_a_ring & on_ice)
     if icy >= 6 and icy > icy_by_chance + 3.5 * math.sqrt(icy_by_chance) + 1:
@@ -193,7 +202,7 @@ def _within(radii: Array, centre: float, width: float) -> tuple[int, int]:
     near = wide = np.int32(0)
     for i in range(len(radii)):
         near = np.int32(near + (abs(radii[i] - centre) <= np.float32(width)))
-        wide = np.int32(wide + (abs(radii[i] - centre) <= np.float32(_NEIGHBOURHOOD_Q)))
+        wide = np.int32(wide + (abs(radii[i] - centre) <= np.float32(NEIGHBOURHOOD_Q)))
     return int(near), int(wide)
 
 
