@@ -35,10 +35,13 @@ def flip_bits(world, disk):
 
 
 def ruin_a_sector_in_each_file(world, disk):
-    """The largest file also loses one of its first two, in another group. The edge has surely trimmed that batch."""
+    """The largest file also loses a sector of its first batch, which the edge has surely trimmed, in another group.
+
+    That sector lies in frame 3. The pixels of frame 0 are zeros, so an unreadable sector there needs no mending.
+    """
     bad = {name: [world.random.randrange(len(disk.files[name])) // PAGE_BYTES] for name in segments_on(disk)}
     pages = bad[max(bad, key=lambda name: len(disk.files[name]))]
-    pages.append(1 - pages[0] % 2)
+    pages.append(5 + pages[0] % 2)
     read = disk.read
     for name, pages in bad.items():
         for page in pages:
