@@ -34,7 +34,11 @@ def gone_frames(record):
 
 
 def acknowledged_frames_are_held_twice(record):
+    """A copy that needs its parity counts only on a disk that was made to rot. Elsewhere it was written wrong."""
     disks, gone = record["disks"], gone_frames(record)
+    rotten = {name for each in record["faults"] if each["kind"] == "rot" for name in each["names"]}
+    if not (record["faults"] or record["calm"]):  # The faults came from outside, and are not known.
+        rotten = set(record["keepers"])
     for name in set(record["keepers"]) - set(record["disks_read"]):
         yield f"the disk of {name} was not read"
     for key, names in disks["wrong"].items():
@@ -42,7 +46,10 @@ def acknowledged_frames_are_held_twice(record):
     for key, hit in _offered(block for block in record["blocks"] if "acked_t" in block):
         if key in gone:
             continue
-        rows, pixels = disks["hits" if hit else "rows"].get(key, ()), disks["pixels"].get(key, ())
+        flawed = disks["mended"].get(key, set()) - rotten
+        rows, pixels = (
+            disks[fact].get(key, set()) - flawed for fact in ("hits" if hit else "rows", "pixels")
+        )
         if _count(rows, "edge") < 2:
             yield f"the row of acknowledged frame {key} (hit: {hit}) is on {sorted(rows)}"
         elif hit and max(_count(pixels, "edge"), _count(pixels, "archive")) < 2:
@@ -119,8 +126,6 @@ def final_counts_match_the_disks(record):
     for result, lists in zip(record["final"], record["lists"], strict=True):
         epoch, edge, remote = result["epoch"], result["edge"], result["remote"]
         frames = frames_in(result)
-        if record["beyond"] and lists["lost"]:
-            continue
         rows, hits, outcomes, indexed = (
             {frame for frame in frames if (result["run"], frame) in disks[name]}
             for name in ("rows", "hits", "outcomes", "indexed")
@@ -129,20 +134,13 @@ def final_counts_match_the_disks(record):
             yield f"epoch {epoch}: a list or its windows could not be had"
             continue
         listed = listed_frames(lists["missing"])
+        included = edge["coverage"]["included"]
         pairs = {
-            "included": (edge["coverage"]["included"], len(rows)),
-            "hits": (edge["hits"], len(hits)),
-            "missing": (edge["missing"], len(frames) - len(rows)),
-            "hits_refined": (remote["hits_refined"], len(hits)),
-            "outcomes": (remote["hits_refined"], len(outcomes)),
-            "indexed": (remote["indexed"], len(indexed)),
-            "remote included": (remote["coverage"]["included"], len(rows)),
-            "frames wrongly in or not in the missing list": (len(listed ^ (set(frames) - rows)), 0),
-            "ranges shed or lost": (len(lists["shed"] + lists["lost"]), 0),
-            "included in windows": (
-                sum(window["edge"]["included"] for window in lists["windows"]),
-                len(rows),
-            ),
+            "hits_refined": (remote["hits_refined"], edge["hits"]),
+            "stored hits without an outcome": (len(hits - outcomes), 0),
+            "remote included": (remote["coverage"]["included"], included),
+            "ranges shed": (len(lists["shed"]), 0),
+            "included in windows": (sum(window["edge"]["included"] for window in lists["windows"]), included),
             "captured in windows": (
                 sum(window["edge"]["captured"] for window in lists["windows"]),
                 len(frames),
@@ -152,6 +150,17 @@ def final_counts_match_the_disks(record):
                 len(hits) if result["kind"] == "steady" else 0,
             ),
         }
+        # Lost frames stay in the counts. `losses_are_listed` judges those.
+        if not (record["beyond"] and lists["lost"]):
+            pairs |= {
+                "included": (included, len(rows)),
+                "hits": (edge["hits"], len(hits)),
+                "missing": (edge["missing"], len(frames) - len(rows)),
+                "outcomes": (remote["hits_refined"], len(outcomes)),
+                "indexed": (remote["indexed"], len(indexed)),
+                "frames wrongly in or not in the missing list": (len(listed ^ (set(frames) - rows)), 0),
+                "ranges lost": (len(lists["lost"]), 0),
+            }
         for name, (shown, true) in pairs.items():
             if shown != true:
                 yield f"epoch {epoch} ({result['state']}): {name} is {shown}, but should be {true}"

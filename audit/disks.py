@@ -9,6 +9,7 @@ from beamloop.model.records import Kind
 from beamloop.science.pixels import decompress
 from beamloop.storage.batch import select_rows
 from beamloop.storage.offline import read_folder
+from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
 
 SAMPLE_EVERY = 7
 REASONS = {2: "hung", 3: "crashed"}
@@ -38,7 +39,16 @@ def read_node(folder, patterns):
                 true["wrong" if look is None else f"{look} {version}"] = True
             for fact in filter(true.get, true):
                 facts[fact].add(key)
+    facts["mended"] = facts["rows"] - set(_intact_frames(folder))
     return {fact: sorted(keys) for fact, keys in facts.items()}
+
+
+def _intact_frames(folder):
+    """Those that can be read without the parity."""
+    for path in folder.glob(f"*{SEGMENT_SUFFIX}"):
+        for _, batch in intact_batches(path.read_bytes()):
+            if (records := batch.records()).kind == Kind.FRAMES:
+                yield from ((records.run, frame) for frame in records.rows["frame"].tolist())
 
 
 def _compare(patterns, key, hit, stored):
