@@ -109,7 +109,8 @@ def _epoch_cells(result: Result, knobs: list[str]) -> list[str]:
 def result_line(result: Result) -> Text:
     """For logs and pipes, where nothing can be redrawn."""
     tone, title, detail = astuple(headline(result))
-    values = ", ".join(f"{m.name} {m.value} ({m.call})" for m in metrics(result) if m.interval)
+    judged = result.verdict.against is not None
+    values = ", ".join(f"{m.name} {m.value}{f' ({m.call})' * judged}" for m in metrics(result) if m.interval)
     coverage = result.edge.coverage
     parts = [
         f"{'STALE ' * is_stale(result)}epoch {result.epoch} {SYMBOLS[tone]} {title}{detail and f' ({detail})'}",

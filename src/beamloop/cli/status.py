@@ -1,6 +1,7 @@
 """`beamloop status`: the current result, once."""
 
 from beamloop.cli._options import Json, Url, print_json
+from beamloop.errors import Unreachable
 
 
 def status(url: Url = None, as_json: Json = False) -> None:
@@ -20,5 +21,10 @@ def status(url: Url = None, as_json: Json = False) -> None:
             result = client.current()
             against = None if result.verdict.against is None else client.epoch(result.verdict.against)
             show(result_view(result, against))
+        except Unreachable:
+            raise Unreachable(
+                "There are no results yet, or none that can be confirmed. They need a ledger, the control store "
+                "and a detector that has been armed. Try again once the nodes above are well."
+            ) from None
         finally:
             show(nodes)
