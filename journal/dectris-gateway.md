@@ -16,7 +16,11 @@ A backlog that was there before the gateway looks punctual by that measure. It g
 it was taken, and the first images after a restart are taken to be late. A test stalls the stream for 2 s across a move,
 and checks that no earlier frame lands under the new setting.
 
-What remains: a delay that is the same from a series' very first image cannot be seen, and must be within `counter_lag_s`.
+A series' first image was meant to count as punctual. By a slip, the allowance for clock drift ran from the machine's boot, so after four
+minutes of uptime it counted as late. Trusting it would save one `counter_lag_s` a series for verdicts, but a series that was held back across
+a move could then begin under the wrong setting. So it is now always late, on purpose.
+
+What remains: a delay that stays the same throughout a series cannot be seen, and must be within `counter_lag_s`.
 
 ## When a series is over
 

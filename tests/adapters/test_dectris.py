@@ -11,6 +11,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from beamloop.adapters.dectris import gateway
+from beamloop.adapters.dectris.lateness import UNKNOWN_DELAY_S, Lateness
 from beamloop.adapters.dectris.messages import End, parse_message
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.detector import DetectorConfig
@@ -413,6 +414,35 @@ def test_frames_that_a_stalled_stream_held_back_never_count_under_the_next_setti
     ]
     assert min(result.first_frame for result in moved) >= 300
     assert sum(result.edge.coverage.captured for result in moved) > 200
+
+
+@pytest.mark.parametrize("uptime_s", [1.0, 1e6])
+def test_only_the_first_image_of_a_punctual_series_is_of_unknown_age_whatever_the_clock(uptime_s):
+    lateness = Lateness(0.17)
+    for number in range(100):
+        lateness.note(number + 1, (number / 100, number / 100), uptime_s + number / 100)
+    assert (lateness.below, lateness.worst_s) == (1, UNKNOWN_DELAY_S)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_series_that_was_held_back_from_its_first_image_on_never_counts_under_the_next_setting(seed):
+    beamline = Beamline(seed=seed)
+
+    async def story():
+        beamline.queue.append(start())
+        await asyncio.sleep(2)
+        beamline.stalled = True
+        await beamline.expose(100)
+        beamline.jet_um = 1.0
+        await beamline.expose(100)
+        beamline.stalled = False
+        await beamline.expose(300)
+        beamline.queue.append(end())
+        assert await beamline.counts_when_final() == [[500, 500]]
+
+    beamline.run(story)
+    held = [it for it in beamline.results if it.kind == "steady" and it.edge.coverage.captured]
+    assert min(it.first_frame for it in held) >= 100
 
 
 def test_a_counter_lag_too_short_to_be_true_is_refused():

@@ -8,11 +8,12 @@ _LATENESS_KEPT_S = 30.0  # For an agent that has missed some readings.
 
 
 class Lateness:
-    """An image's delay is its arrival less its timestamp, less the smallest such offset so far."""
+    """An image's delay is its arrival less its timestamp, less the smallest such offset so far.
 
-    def __init__(self, allowed_s: float, midway: bool) -> None:
-        """`midway`: the series began before this gateway did, so its first images may have waited any time."""
-        self._midway = midway
+    The first image has none to compare with, so it may have waited any time.
+    """
+
+    def __init__(self, allowed_s: float) -> None:
         self.below, self.worst_s = 0, 0.0
         self._allowed_s = allowed_s
         self._offset_s = self._believed_offset_s = math.inf
@@ -24,8 +25,6 @@ class Lateness:
             return
         drift_s = _CLOCK_DRIFT * (now - self._seen_at)
         self._offset_s = min(self._offset_s + drift_s, now - times_s[1])
-        if math.isinf(self._believed_offset_s) and not self._midway:
-            self._believed_offset_s = self._offset_s
         self._believed_offset_s += drift_s
         delay_s = now - max(times_s[0], self._newest_s) - self._offset_s
         # Images that come faster than they were taken are a backlog of unknown depth.

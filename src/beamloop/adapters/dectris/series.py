@@ -76,7 +76,7 @@ class SeriesBook:
         self._listed = copy.listed  # How many of the entries a reading has shown.
         self._receivers = {lane: _Progress(now) for lane in copy.lanes}
         for it in copy.entries:
-            lateness = Lateness(self._allowed_s, midway=True)
+            lateness = Lateness(self._allowed_s)
             lateness.judge(it.captured, UNKNOWN_DELAY_S, now)
             self._entries.append(
                 _Entry(
@@ -172,7 +172,7 @@ class SeriesBook:
         return entry
 
     def _add(self, arming: Arming, now: float) -> _Entry:
-        lateness = Lateness(self._allowed_s, midway=arming.first_frame > 0)
+        lateness = Lateness(self._allowed_s)
         self._entries.append(entry := _Entry(arming, lateness, now, now, arming.first_frame))
         entry.reboots = self._entries[self._listed - 1].reboots if self._listed else 0
         if len(self._entries) > MAX_SERIES:
