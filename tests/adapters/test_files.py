@@ -158,6 +158,20 @@ def test_the_same_records_win_in_any_order(order):
     assert (winner["sequence"], crystals_of(winner, table)["n_indexed"].tolist()) == (2, [20])
 
 
+def test_a_replay_does_not_divide_counts_by_a_placeholder(tmp_path):
+    (geometry := tmp_path / "a.geom").write_text(TWO_PANELS.replace("adu_per_photon = 1", "adu_per_eV = 1.0"))
+    (tmp_path / "a.cell").write_text(CELL)
+
+    def prepared(dtype):
+        with h5py.File(tmp_path / "in.cxi", "w") as file:
+            file["/entry_1/data_1/data"] = np.ones((1, 2048, 64), dtype)
+        return prepare(Request([tmp_path / "in.cxi"], tmp_path / "a.cell", geometry), tmp_path)
+
+    with pytest.raises(InputError, match="placeholder"):
+        prepared("u2")
+    assert "calibration.npz" in prepared("f4")[0].read_text()
+
+
 def test_names_stay_text_in_the_table_and_the_report(tmp_path):
     whole, rate = Coverage(100, 100, 1.0), Interval(0.2, 0.1, 0.3)
     edge, remote = (

@@ -58,7 +58,9 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
 
     (folder / "detector.geom").write_text(geometry.without_maps(only_in_data_files=True).text())
     (folder / "sample.cell").write_text(cell.text())
-    calibration = request.calibration.resolve() if request.calibration else _scale_from(geometry, folder)
+    calibration = (
+        request.calibration.resolve() if request.calibration else _scale_from(geometry, files, folder)
+    )
     thresholds, addresses = request.thresholds or Thresholds(), free_addresses()
     workers = min(1 + n_frames // _FRAMES_A_WORKER, max(1, len(os.sched_getaffinity(0)) // 4))
     counts: dict[Role, int] = {"worker": workers}
@@ -101,10 +103,17 @@ def _completed(geometry: Geometry, files: list[FrameFile]) -> Geometry:
     return geometry
 
 
-def _scale_from(geometry: Geometry, folder: Path) -> Path | None:
+def _scale_from(geometry: Geometry, files: list[FrameFile], folder: Path) -> Path | None:
     """A calibration for frames that are corrected already, but not in photons, as the geometry says."""
     if geometry.counts_photons:
         return None
+    if any(panel.adu_per_ev == 1 for panel in geometry.panels):
+        first = next(frame for file in files for frame in file.frames())
+        if first.dtype.kind != "f":
+            raise InputError(
+                "The geometry says `adu_per_eV = 1`, the placeholder of CrystFEL's example, which would divide these "
+                "whole numbers by thousands. Write `adu_per_photon = 1` for counts, or the true value for a photon."
+            )
     photon_ev = geometry.photon_ev or 0.0
     adu_per_photon = np.ones(geometry.shape, np.float32)
     for panel in geometry.panels:
