@@ -4,17 +4,20 @@ import asyncio
 import shutil
 import ssl
 import subprocess
+import sys
 import urllib.request
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
+from beamloop.config.file import write_cluster
 from beamloop.control.store import Store
+from beamloop.control.store.etcd.gateway import Gateway, Range
 from beamloop.control.store.protocol import SEAL_KEY
-from beamloop.deploy.layout import free_addresses
-from beamloop.errors import Unreachable
+from beamloop.deploy.layout import free_addresses, local_nodes
+from beamloop.errors import BeamloopError, Unreachable
 from tests.control.stores import RealStores, needs_etcd, patiently
 
 pytestmark = [pytest.mark.system, needs_etcd]
@@ -203,3 +206,46 @@ def test_a_member_moves_to_another_address_by_a_change_of_the_cluster_file(tmp_p
         assert await patiently(partial(stores.client().get, "value")) == b"kept"
 
     stores.run(story)
+
+
+def test_entries_without_a_format_open_whole_and_those_of_a_later_one_stop_the_node(tmp_path):
+    addresses = free_addresses()
+    url, peer = (f"http://{next(addresses)}" for _ in range(2))
+    stores = RealStores("etcd", tmp_path, endpoints=(url,))
+    options = (
+        f"--listen-client-urls {url} --advertise-client-urls {url} --listen-peer-urls {peer} "
+        f"--initial-advertise-peer-urls {peer} --initial-cluster default={peer}"
+    )
+
+    async def directly(verb, **request):
+        gateway = Gateway([url])
+        try:
+            async with asyncio.timeout(60):
+                while True:
+                    with suppress(BeamloopError):
+                        return await gateway.call(f"kv/{verb}", request, Range)
+                    await asyncio.sleep(0.1)
+        finally:
+            await gateway.close()
+
+    async def story(store):
+        await put(store, new=b"2")
+        assert await store.scan("") == {"new": b"2", "old": b"1"}
+        assert [pair.value for pair in (await directly("range", key=b"beamloop/format")).kvs] == [b"1"]
+
+    etcd = subprocess.Popen(["etcd", *options.split()], cwd=tmp_path, stderr=subprocess.DEVNULL)
+    try:
+        asyncio.run(directly("put", key=b"beamloop/old", value=b"1"))
+        stores.run(story)
+        before = asyncio.run(directly("put", key=b"beamloop/format", value=b"2")).header.revision
+        others = [node for node in local_nodes({}, addresses) if node.role != "store"]
+        write_cluster(
+            replace(stores.cluster, node=(*stores.cluster.node, *others)), tmp_path / "cluster.toml"
+        )
+        command = [sys.executable, "-m", "beamloop", "node", "store", "--name", "store0"]
+        node = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=60)
+        assert (node.returncode, "has the later format 2. Upgrade beamloop." in node.stderr) == (1, True)
+        assert asyncio.run(directly("range", key=b"beamloop/old")).header.revision == before
+    finally:
+        etcd.kill()
+        etcd.wait()

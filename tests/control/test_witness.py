@@ -2,6 +2,8 @@
 
 import asyncio
 import itertools
+import sqlite3
+from contextlib import closing
 
 import pytest
 
@@ -11,7 +13,7 @@ from beamloop.control.epoch_map import EpochMap
 from beamloop.control.lease import Deposed, acquire
 from beamloop.control.store.protocol import RESULTS_HEAD_KEY
 from beamloop.control.store.sqlite import SqliteFile
-from beamloop.errors import Corrupt, Unreachable
+from beamloop.errors import Corrupt, InputError, Unreachable
 from tests.control.bench import Bench
 from tests.control.stores import patiently
 
@@ -272,3 +274,13 @@ def test_a_power_cut_everywhere_that_costs_the_store_takes_back_no_frame(after_s
         assert bench.map.epochs[0].end_frame >= published > 9000 * after_s
 
     bench.run(story)
+
+
+def test_an_sqlite_file_of_a_later_format_is_refused_and_kept(tmp_path):
+    path = tmp_path / "control.sqlite"
+    with closing(sqlite3.connect(path)) as connection:
+        connection.execute("PRAGMA user_version = 2")
+    before = path.read_bytes()
+    with closing(SqliteFile(path)) as file, pytest.raises(InputError, match="later format 2"):
+        file.load()
+    assert path.read_bytes() == before

@@ -5,6 +5,8 @@ has reached it. The tip also counts the commits, so a watch that repeats or skip
 given up and the table loaded again.
 
 A node that has been without a quorum for `DOUBT_S` cannot know which disks the next one is made of.
+
+The first commit adds the entries' format under a key of its own. Entries without that key are of format 1.
 """
 
 import asyncio
@@ -15,13 +17,14 @@ from typing import Any, NoReturn
 from beamloop.control.store.etcd.gateway import TIMEOUT_S, Gateway, Range, Status, Transaction
 from beamloop.control.store.protocol import Writes
 from beamloop.control.store.table import Table
-from beamloop.errors import BeamloopError, Refused, Unreachable
+from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
 from beamloop.net.host import Host
 
 DOUBT_S = 2.0
 PROBE_EVERY_S = 0.2
 PROBE_TIMEOUT_S = 0.7
-_TIP = "tip"
+FORMAT_VERSION = b"1"
+_TIP, _FORMAT = "tip", "format"
 
 
 class EtcdDatabase:
@@ -43,6 +46,7 @@ class EtcdDatabase:
         self._doubted = True
         self._stepped_back = False  # The revision has fallen, so nobody else's word counts.
         self._loaded = False
+        self._has_format = False
         self._advanced = asyncio.Event()
         self._reload = asyncio.Event()
 
@@ -90,11 +94,12 @@ class EtcdDatabase:
             else {"key": self._key(key), "target": "VALUE", "value": value}
             for key, value in expected.items()
         ]
+        own = {_TIP: b""} if self._has_format else {_TIP: b"", _FORMAT: FORMAT_VERSION}
         success: list[dict[str, Any]] = [
             {"request_delete_range": {"key": self._key(key)}}
             if value is None
             else {"request_put": {"key": self._key(key), "value": value}}
-            for key, value in {**writes, _TIP: b""}.items()
+            for key, value in {**writes, **own}.items()
         ]
         return (
             await self._gateway.call("kv/txn", {"compare": compare, "success": success}, Transaction)
@@ -139,12 +144,13 @@ class EtcdDatabase:
             await asyncio.sleep(PROBE_EVERY_S)
 
     async def _mirror(self) -> None:
-        with suppress(BeamloopError):
+        with suppress(Refused, Unreachable):
             loaded = await self._gateway.call("kv/range", self._whole, Range)
             gone: dict[bytes, bytes | None] = dict.fromkeys(map(self._key, self.table.entries))
             revision = max((pair.mod_revision for pair in loaded.kvs), default=0)
-            self._loaded = True
+            gone[self._key(_FORMAT)] = None
             self._apply(gone | {pair.key: pair.value for pair in loaded.kvs}, revision)
+            self._loaded = True
             tip = self._key(_TIP)
             commits = sum(pair.version for pair in loaded.kvs if pair.key == tip)
             onwards = self._whole | {"start_revision": loaded.header.revision + 1}
@@ -161,6 +167,11 @@ class EtcdDatabase:
 
     def _apply(self, writes: dict[bytes, bytes | None], revision: int) -> None:
         named = {key.removeprefix(self._prefix).decode(): value for key, value in writes.items()}
+        if _FORMAT in named:
+            if (version := named.pop(_FORMAT)) and version != FORMAT_VERSION:
+                shown = version.decode(errors="replace")
+                raise InputError(f"The control store in etcd has the later format {shown}. Upgrade beamloop.")
+            self._has_format = bool(version)
         self.table.apply({key: value for key, value in named.items() if key != _TIP})
         self._stepped_back |= revision < self.revision
         self.revision = revision
