@@ -92,3 +92,33 @@ def test_a_port_in_use_stops_the_start_with_its_name(cluster_file):
     store = read_cluster(cluster_file).named("store0")
     with socket.create_server(split_address(store.address)), pytest.raises(BeamloopError, match="is in use"):
         asyncio.run(story())
+
+
+SUPERVISING = """
+import asyncio, pathlib, sys
+from beamloop.deploy.process import run_process
+from beamloop.deploy.supervisor import Supervisor
+
+async def busy():
+    print("busy", flush=True)
+    await asyncio.to_thread(__import__("time").sleep, 60)
+
+async def supervise():
+    async with Supervisor(pathlib.Path(sys.argv[1])) as supervisor:
+        supervisor.start("busy", [sys.executable, __file__])
+        while "busy" not in supervisor.log_of("busy").read_text():
+            await asyncio.sleep(0.05)
+        print("started", flush=True)
+        await asyncio.Future()
+
+run_process("test", supervise if sys.argv[1:] else busy)
+"""
+
+
+@pytest.mark.system
+def test_a_supervisor_outlasts_a_node_that_is_slow_to_stop(cluster_file):
+    (script := cluster_file.with_name("supervising.py")).write_text(SUPERVISING)
+    with subprocess.Popen([sys.executable, script, cluster_file], stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"started\n"
+        process.terminate()
+        assert process.wait(30) == 0

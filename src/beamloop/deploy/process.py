@@ -52,6 +52,12 @@ def run_process(
     return None
 
 
+def postpone_forced_exit(seconds: float) -> None:
+    """After a signal, the process has only a moment to end by itself. This gives it more."""
+    if left_s := signal.getitimer(signal.ITIMER_REAL)[0]:
+        signal.setitimer(signal.ITIMER_REAL, left_s + seconds)
+
+
 def keep_freed_memory() -> None:
     """For a process that allocates every frame anew. glibc would return each to the kernel, and fault it in again."""
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):

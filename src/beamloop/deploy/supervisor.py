@@ -15,7 +15,7 @@ from typing import Self
 from beamloop.config.cluster import Node
 from beamloop.config.file import read_cluster
 from beamloop.deploy.logs import last_words_in, rotate
-from beamloop.deploy.process import SUPERVISOR_VARIABLE
+from beamloop.deploy.process import SUPERVISOR_VARIABLE, postpone_forced_exit
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.net.access import host_in
 from beamloop.net.calls import Caller
@@ -49,6 +49,7 @@ class Supervisor:
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        postpone_forced_exit(STOP_PATIENCE_S)
         await asyncio.gather(*(self.stop(name) for name in list(self.processes)))
 
     def command(self, node: Node) -> list[str]:
