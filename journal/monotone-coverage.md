@@ -48,4 +48,9 @@ Afterwards the plan passed 37 runs of 37: seeds 1 to 10 straight after the chang
   Such a slice is never pledged as finished, or its blanks would count before any of its hits were sampled.
   That is news, not forgetting.
 - `edge.hits` and `indexed` follow the winner of two different records of one frame, so they can fall by that frame.
-- If a run ended while its counter was unreadable, late frames lengthen its last transition, whose fraction can then fall.
+
+## A transition of unknown length
+
+If the counter did not see a run end, late frames lengthen its last transition, and its fraction could fall. A further epoch for them
+cannot be numbered, since later ones exist. Waiting out the resend window fixes nothing, since a saved frame can be read at any later time.
+Leaving them uncounted breaks promise 2. So the agent marks that transition `open_ended` as it closes it, and it gets no whole-epoch ratio.

@@ -214,7 +214,8 @@ class Hutch:
         for beat in range(10**9):
             with suppress(Unreachable):
                 mark = Watermark(1, self.captured, self.captured, 0.001, beat)
-                await self.store.commit({}, map_writes(self.epochs, mark))
+                # The newest hundred, which is about what one commit holds.
+                await self.store.commit({}, map_writes(self.epochs[-100:], mark))
             await asyncio.sleep(0.05)
 
     async def _index(self, node):
@@ -259,6 +260,7 @@ class Hutch:
 
     def _check_order(self, after):
         assert self.seen.head is None or after.current.epoch >= self.seen.current.epoch
+        assert self.seen.results.keys() | after.results.keys() == set(range(after.current.epoch + 1))
         for number, new in after.results.items():
             remote = new.remote
             assert remote.hits_refined + remote.hits_pending + remote.hits_shed == new.edge.hits
@@ -266,6 +268,8 @@ class Hutch:
             if old := self.seen.results.get(number):
                 assert new.version >= old.version
                 assert all(a >= b for a, b in zip(_counts(new), _counts(old), strict=True)), (old, new)
+                for tier in ("edge", "remote"):
+                    assert (new[tier].coverage.fraction or 0) >= (old[tier].coverage.fraction or 0)
         for number in after.window_pages:
             old_windows = {window.second: window for window in self.seen.windows(number)}
             for new in after.windows(number):

@@ -2,6 +2,7 @@
 
 import asyncio
 import operator
+from unittest.mock import ANY
 
 import numpy as np
 import pytest
@@ -10,12 +11,14 @@ from msgspec.structs import replace
 from beamloop.ledger.queries import FrameAnswer, FrameListAnswer, FrameListQuery, FrameQuery
 from beamloop.ledger.shelf import MANIFEST
 from beamloop.ledger.survey import of_kind
+from beamloop.model.epochs import Epoch
 from beamloop.model.records import Kind
+from beamloop.model.results import Coverage
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
-from tests.ledger.hutch import Hutch, frame_records, is_hit
+from tests.ledger.hutch import RATE_HZ, Hutch, frame_records, is_hit
 
 EDGES = ["edge0", "edge1", "edge2"]
 
@@ -522,5 +525,46 @@ def test_no_epoch_is_shown_before_those_that_precede_it():
         while len(hutch.commits) == commits:
             await asyncio.sleep(0.001)
         assert sorted(hutch.seen.results) == list(range(21))
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("outage", ["ledgers", "map"])
+def test_hundreds_of_unseen_epochs_are_published_without_a_hole(outage):
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        if outage == "ledgers":
+            hutch.world.kill("ledger0")
+        else:
+            hutch.world.partition(["ledger0"], ["store0"])
+        for _ in range(350):
+            hutch.change()
+            await asyncio.sleep(0.06)
+        if outage == "ledgers":
+            hutch.world.start("ledger0")
+        hutch.world.heal()
+        await hutch.until(lambda: hutch.seen.current.epoch == 350)
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_frames_that_lengthen_the_last_transition_of_a_run_lower_no_fraction():
+    hutch = Hutch()
+
+    async def story():
+        hutch.change("transition")
+        await asyncio.sleep(1.5)
+        hutch.beam_on = False
+        last = hutch.epochs[1] = replace(hutch.epochs[1], end_frame=hutch.captured, open_ended=True)
+        hutch.epochs.append(Epoch(2, "steady", 2, 0, None, {}))
+        await hutch.until(lambda: 1 in hutch.seen.results and hutch.seen.results[1].state == "final")
+        await hutch.save(np.arange(last.end_frame + 500, last.end_frame + 520))
+        await hutch.until(lambda: hutch.seen.results[1].end_frame == last.end_frame + 520)
+        result = hutch.seen.results[1]
+        assert result.edge.coverage == Coverage(last.end_frame - last.first_frame + 20, ANY, None)
+        assert result.remote.coverage.fraction is None
+        assert [window.edge.captured for window in hutch.seen.windows(1)] == [RATE_HZ] * 2
 
     hutch.run(story)

@@ -129,6 +129,11 @@ class Book:
         )
 
     @property
+    def fixed(self) -> bool:
+        """Whether `captured` can grow no more, so that a ratio over it never falls."""
+        return self.epoch.end_frame is not None and not self.epoch.open_ended
+
+    @property
     def expired_slices(self) -> int:
         return self.slices_within(self.expired)
 

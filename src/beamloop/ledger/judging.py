@@ -82,7 +82,7 @@ class Judge:
         unanswered = totals["hits"] - totals["refined"]
         pending = min(report.pending, unanswered)
         remote = RemoteResult(
-            coverage(totals["covered"], book.captured, closed=book.epoch.end_frame is not None),
+            coverage(totals["covered"], book.captured, closed=book.fixed),
             totals["refined"],
             pending,
             unanswered - pending,

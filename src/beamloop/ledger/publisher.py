@@ -2,9 +2,10 @@
 
 Every commit rewrites the current epoch's result, and then as many changed older ones as fit, newest first. What a
 commit may have failed to write is written again. All of it passes through the floor.
-"""
 
-from itertools import islice
+A viewer must find every epoch before the current one. So after an outage, the current one advances in steps that one
+commit can hold.
+"""
 
 import msgspec
 import numpy as np
@@ -29,6 +30,7 @@ from beamloop.model.results import STALE_AFTER_S, EdgeResult, Result, Window
 MAX_EPOCHS_A_COMMIT = 6
 MAX_PAGES_A_COMMIT = 24
 MAX_KEYS_A_COMMIT = 100
+MAX_NEW_EPOCHS_A_COMMIT = 90
 LONG_EPOCH_WINDOWS = 600
 # Versions follow on from the floor. A lost store takes the floor with it, but terms then jump by thousands.
 VERSIONS_A_TERM = 10**6
@@ -42,6 +44,7 @@ class Publisher:
         self._floor = floor
         self._address = address
         self._version = self._term = 0
+        self._stored_epoch = -1  # The store has a result for every epoch up to this one.
         self._warned: tuple[object, tuple[str, ...]] = None, ()
         self._due: dict[int, set[int]] = {}  # Epochs to look at again, with their pages of windows.
 
@@ -74,10 +77,12 @@ class Publisher:
     def prepare(self) -> Writes:
         """The next commit. Pass it to `committed` once the store has confirmed it."""
         floor, books = self._floor, self._tally.books
-        current = len(books) - 1
+        while (key := result_key(self._stored_epoch + 1)) in floor.values and key not in floor.unwritten:
+            self._stored_epoch += 1
+        current = min(len(books) - 1, max(self._stored_epoch + MAX_NEW_EPOCHS_A_COMMIT, floor.newest_epoch))
         self._due.setdefault(current, set())
         budget = MAX_PAGES_A_COMMIT
-        for number in sorted(self._due, reverse=True)[:MAX_EPOCHS_A_COMMIT]:
+        for number in sorted((it for it in self._due if it <= current), reverse=True)[:MAX_EPOCHS_A_COMMIT]:
             self._raise_result(books[number], always=number == current)
             pages = self._due[number]
             for page in sorted(pages, reverse=True)[:budget]:
@@ -86,11 +91,12 @@ class Publisher:
                 budget -= 1
             if not pages:
                 del self._due[number]
-        # Raised last, so that they are chosen first: a viewer must find every epoch before the current one.
-        for number in [number for number in self._due if result_key(number) not in floor.values]:
+        for number in [it for it in self._due if it < current and result_key(it) not in floor.values]:
             self._raise_result(books[number], always=True)
         current_key = result_key(current)
-        keys = [key for key in reversed(floor.unwritten) if key != current_key][:MAX_KEYS_A_COMMIT]
+        new = {result_key(number) for number in range(self._stored_epoch + 1, current)}
+        others = [key for key in reversed(floor.unwritten) if key != current_key]
+        keys = sorted(others, key=lambda key: key not in new)[:MAX_KEYS_A_COMMIT]
         for key in [*sorted(keys), current_key]:
             if key.startswith(RESULTS_PREFIX):
                 floor.raise_result(newest := replace(decode_result(floor.values[key]), version=self._next()))
@@ -111,7 +117,7 @@ class Publisher:
 
         It leaves the progress alone, so that a successor, too, knows that the store was restored.
         """
-        keys = islice(self._floor.unwritten, MAX_KEYS_A_COMMIT)
+        keys = sorted(self._floor.unwritten)[:MAX_KEYS_A_COMMIT]
         return {key: self._floor.values[key] for key in keys}
 
     def committed(self, writes: Writes) -> None:
@@ -154,7 +160,7 @@ class Publisher:
             first_frame=epoch.first_frame,
             end_frame=epoch.first_frame + book.captured if closed else None,
             edge=EdgeResult(
-                coverage(totals["included"], book.captured, closed=closed),
+                coverage(totals["included"], book.captured, closed=book.fixed),
                 missing,
                 age_s,
                 age_s > STALE_AFTER_S,
@@ -177,7 +183,7 @@ class Publisher:
     def _windows(self, book: Book, page: int) -> list[Window]:
         grid = book.grid
         finished = book.captured // grid.window_frames * grid.window_slices
-        end = book.slice_count if book.epoch.end_frame is not None else finished
+        end = book.slice_count if book.fixed else finished
         first = page * WINDOWS_A_KEY * grid.window_slices
         end = min(end, first + WINDOWS_A_KEY * grid.window_slices)
         if end <= first:

@@ -20,6 +20,8 @@ class Epoch(msgspec.Struct, frozen=True):
     cell: str = ""  # The text of the sample's cell file. Empty: the one that the cluster file names.
     cause: str = ""  # The id of the command behind it, or "start", "hand", "restart", "late".
     warnings: tuple[str, ...] = ()
+    # A run's last transition, if the counter did not see that run end. Frames beyond `end_frame` may still join it.
+    open_ended: bool = False
 
 
 class Watermark(msgspec.Struct, frozen=True):

@@ -16,9 +16,13 @@ def check_coverage(record: Record) -> Iterator[Check]:
         return
     seen = f"{len(record.results)} results, {len(record.by_viewer)} viewers"
     every = [line["result"] for line in record.results + record.history] + record.final
-    yield breaches(
-        "Promise 3: every result's coverage adds up", filter(None, map(_inconsistency, every)), seen
-    )
+    open_ended = {
+        last["epoch"]
+        for last, after in pairwise(record.final)
+        if last["kind"] == "transition" and last["run"] != after["run"]
+    }
+    wrong = (_inconsistency(result, result["epoch"] in open_ended) for result in every)
+    yield breaches("Promise 3: every result's coverage adds up", filter(None, wrong), seen)
     yield breaches("Promise 3: coverage never decreases", _decreases(every), seen)
     yield breaches("Promise 3: no viewer steps backwards", _steps_back(record), seen)
 
@@ -31,7 +35,8 @@ def _counts(result: Json) -> dict[str, int]:
     }
 
 
-def _inconsistency(result: Json) -> str | None:
+def _inconsistency(result: Json, open_ended: bool) -> str | None:
+    """`open_ended`: it is a run's last transition, which may close without a fraction."""
     said, edge, remote = (
         f"epoch {result['epoch']}, version {result['version']}",
         result["edge"],
@@ -41,7 +46,8 @@ def _inconsistency(result: Json) -> str | None:
         coverage = result[tier]["coverage"]
         if not 0 <= coverage["included"] <= coverage["captured"]:
             return f"{said}: {tier} coverage is {coverage}"
-        if (coverage["fraction"] is None) != (result["state"] == "open"):
+        given, closed = coverage["fraction"] is not None, result["state"] != "open"
+        if given != closed and (given or not open_ended):
             return f"{said}: it is {result['state']}, and its {tier} fraction is {coverage['fraction']}"
     if remote["hits_refined"] + remote["hits_pending"] + remote["hits_shed"] != edge["hits"]:
         return f"{said}: refined, pending and shed do not add up to {edge['hits']} hits"
@@ -59,6 +65,10 @@ def _decreases(results: list[Json]) -> Iterator[str]:
         for before, after in pairwise(sorted(versions, key=lambda result: result["version"])):
             old, new = _counts(before), _counts(after)
             said = f"epoch {epoch}, versions {before['version']} and {after['version']}"
+            for tier in _TIERS:
+                was, now = (it[tier]["coverage"]["fraction"] or 0 for it in (before, after))
+                if now < was:
+                    yield f"{said}: the {tier} fraction fell from {was} to {now}"
             if before["version"] == after["version"] and old != new:
                 yield f"{said}: one version with two contents"
             yield from (
