@@ -110,6 +110,11 @@ The simulation turns a knob at most twice a run, so the rule was also tried with
 a turn just after a move had arrived passed for a retry, which is fixed. Another shows what no agent can do: a rest shorter than the declared lags
 proves nothing, and the check allows for those lags only at the two ends of a transition. Several such rests in a row can still fail it.
 
+That was later measured apart, with 30 turns in a row and 24 seeds for each of 13 mixes of lags and rests. With the lags allowed at each end
+of each motion, as the audit does, no transition with a declared lag held more than 44 ms. The real breach was with no lag at all. A rest
+was charged only for the time between its own readings, which are 7 ms apart, so rests of 6 to 20 ms added up to 212 ms. Each reading at rest is now
+charged the time since the reading before. A rest that ends before its second reading still cannot open an epoch.
+
 Reading the code for this found a wrong answer. A lag that the instrument announced for one move was forgotten when another knob moved,
 so an epoch could begin before the new sample had arrived.
 
@@ -127,5 +132,9 @@ edge nodes paused 10 ms before the motor settles, the worst time to the new epoc
 Versions were first counted up by steering, with 0 for "the cluster file". Editing a mask and restarting then mixed two
 settings in one epoch. Pinning a digest to each number in the store would leave a node unable to label its rows while the
 store is down. So the version is now part of the digest of what the node really loaded. A row's label needs no agreement,
-and the agent only has to follow the nodes. The row has 16 bits for it. The agent compares all 64, so a collision, one
-edit in 65,536, still opens an epoch, and mixes only the rows made while the nodes restart.
+and the agent only has to follow the nodes. The row has 16 bits for it. The agent compares all 64.
+
+A collision, one edit in 65,536, still let the rows of a node that was left behind into the new epoch's verdict. So the agent now keeps a
+version for each digest that it has met, and a colliding one gets the next free number. Nothing changes without a collision, so old data keeps
+its meaning. What is left takes a collision and also a node that was edited by hand and is out of touch with both the store and the agent.
+Closing that means that such a node labels no row, and then every restart during an outage of the store would cost frames from verdicts.

@@ -11,6 +11,17 @@ from tests.control.bench import START, Bench
 LAGS = [{}, {"readback_lag_s": 0.2, "counter_lag_s": 0.1}]
 
 
+def most_settled_ms(bench):
+    """In any one transition."""
+    instrument, settled_ms = bench.instrument, []
+    for epoch in bench.map.epochs:
+        if epoch.kind == "transition":
+            times = np.arange(*bench.times(epoch), 0.001)
+            busy = [(it.began <= times) & (times < instrument.effective_at(it)) for it in instrument.motions]
+            settled_ms.append((~np.any(busy, axis=0)).sum())
+    return max(settled_ms)
+
+
 def test_a_detector_that_waits_for_its_run_starts_in_a_steady_epoch():
     bench = Bench()
 
@@ -139,10 +150,7 @@ def test_a_person_who_stops_and_starts_gives_no_transition_150_ms_of_settled_fra
             instrument.turn("jet_um", 10.0 * position)
             await asyncio.sleep(0.1 + rest_s)
         await asyncio.sleep(1)
-        for epoch in bench.map.epochs[1:]:
-            times = np.arange(*bench.times(epoch), 0.001)
-            busy = [(it.began <= times) & (times < instrument.effective_at(it)) for it in instrument.motions]
-            assert epoch.kind == "steady" or (~np.any(busy, axis=0)).sum() <= 150
+        assert most_settled_ms(bench) <= 150
 
     bench.run(story)
 
@@ -398,5 +406,44 @@ def test_late_readbacks_from_before_a_change_by_hand_open_no_epoch_at_the_old_se
         before = bench.map.current.number
         bench.instrument.turn("jet_um", 5.0)
         assert (await bench.settled(before)).setting["jet_um"] == 5.0
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("rest_s", [0.012, 0.015, 0.018])
+def test_rests_that_last_for_few_readings_count_in_full(rest_s):
+    bench = Bench()
+    instrument = bench.instrument
+
+    async def story():
+        instrument.move_s = 0.05
+        for position in range(1, 41):
+            instrument.turn("jet_um", float(position))
+            await asyncio.sleep(instrument.move_s + rest_s)
+        await asyncio.sleep(1)
+        assert most_settled_ms(bench) <= 150
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("counter", ["says that it ended", "lists the next", "forgets it"])
+def test_the_last_transition_of_a_run_is_open_ended_unless_the_counter_saw_the_end(counter):
+    bench = Bench()
+    instrument, series = bench.instrument, bench.instrument.series
+
+    async def story():
+        await asyncio.sleep(1)
+        instrument.restart(gap_s=0.1)
+        if counter == "lists the next":
+            instrument.extra = lambda listed: replace(listed, ended=False)
+        elif counter == "forgets it":
+            instrument.series = lambda: series()[1:]
+            bench.check = lambda: None  # Its last frames were never counted.
+        await asyncio.sleep(1)
+        assert [(epoch.run, epoch.kind, epoch.open_ended) for epoch in bench.map.epochs] == [
+            (1, "steady", False),
+            (1, "transition", counter != "says that it ended"),
+            (2, "steady", False),
+        ]
 
     bench.run(story)

@@ -2,15 +2,18 @@
 
 import asyncio
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.control.reduction import Reduction
 from beamloop.edge import node as edge
 from beamloop.edge.lane import Lane
 from beamloop.model.records import FRAME_INFO, Kind
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
+from beamloop.science import reducer
 from beamloop.science.calibration import Calibration
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import follow
@@ -288,3 +291,51 @@ def test_a_knob_turned_during_a_change_gets_a_readback_warning(tmp_path):
         assert (await hutch.settled(before)).warnings == ("readback: jet_um was changed to 9 by hand.",)
 
     hutch.run(story)
+
+
+@pytest.fixture
+def colliding(monkeypatch):
+    """Digests that differ only above the 16 bits of a row."""
+    digest = reducer._digest
+    monkeypatch.setattr(reducer, "_digest", lambda *settings: digest(*settings) | 0xFFFF)
+
+
+def test_a_node_that_missed_changes_stays_out_of_verdicts_even_if_the_digests_collide(tmp_path, colliding):
+    hutch = Hutch(tmp_path)
+    hutch.write_mask(32)
+
+    async def story():
+        await hutch.change(set={"min_peaks": 5.0})
+        hutch.world.partition(["edge2"], ["agent0", "agent1", "store0"])
+        for change in ({"mask": "mask.npy"}, {"min_peaks": 6.0}):
+            await hutch.change(set=change)
+            assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(True, 12), (False, 16)]
+            hutch.world.kill(active := await hutch.active_agent())
+            hutch.world.start(active)
+            await asyncio.sleep(3)
+        await hutch.restart("edge2")
+        assert await hutch.reduced_by(2) == (False, 16)
+        hutch.world.heal()
+        await asyncio.sleep(3)
+        assert await hutch.reduced_by(2) == (True, 12)
+        assert len({epoch.reduction for epoch in hutch.map.epochs}) == 4
+
+    hutch.run(story)
+
+
+def test_an_edit_whose_digest_collides_gets_a_version_of_its_own(tmp_path, colliding):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        hutch.edits = {"min_peaks": 20}
+        await hutch.restart("edge0")
+        assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(False, 0), (True, 16)]
+        await hutch.restart("edge1")
+        assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(True, 0), (False, 16)]
+
+    hutch.run(story)
+
+
+def test_settings_that_were_stored_without_versions_keep_theirs():
+    stored = msgspec.json.decode(b'{"changes": {}, "order": 3, "digest": 196613}', type=Reduction)
+    assert [stored.version_of(digest) for digest in (196613, 5, 7)] == [5, 6, 7]

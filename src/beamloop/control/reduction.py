@@ -3,11 +3,14 @@
 A change has two steps. First every live edge node loads it, and all must have read the same files. Only then is it
 committed, and used. The agent keeps telling the nodes what is in force, and each answers with the digest of what it
 really uses. So a node that missed a change catches up, and the agent learns of files that were edited by hand.
+
+A row has room for 16 bits of a digest. So the agent keeps the version of each digest that it has met. One that would
+collide gets the next that is free. A node with a digest that the agent has not met chooses in the same way.
 """
 
 import asyncio
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import PurePosixPath
 
 import msgspec
@@ -16,6 +19,7 @@ from beamloop.config.cluster import Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.control.instrument import Setting
 from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
+from beamloop.model.records import reduction_version
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.net.wire import Message
@@ -24,12 +28,31 @@ KEY = "reduction"
 FILES = ("mask", "calibration")
 LIVE_WITHIN_S = 1.0
 POLL_S = 0.01
+MAX_VERSIONS = 1024  # Beyond it, the oldest that are not in use are forgotten.
 
 
 class Reduction(msgspec.Struct, frozen=True):
     changes: Setting = {}  # All that differs from the cluster file.
     order: int = 0  # Of the command behind them.
     digest: int = 0  # Of the reducer that results. 0: not known.
+    versions: dict[int, int] = {}  # By digest, oldest first. No two are equal.
+
+    def knowing(self, digests: Iterable[int]) -> "Reduction":
+        """With a version for each of these, and for its own."""
+        versions, wanted = dict(self.versions), list(filter(None, [self.digest, *digests]))
+        for digest in wanted:
+            if digest not in versions:
+                version, taken = reduction_version(digest), set(versions.values())
+                while version in taken:
+                    version = reduction_version(version + 1)
+                versions[digest] = version
+        for digest in [it for it in versions if it not in wanted][: max(0, len(versions) - MAX_VERSIONS)]:
+            del versions[digest]
+        return msgspec.structs.replace(self, versions=versions)
+
+    def version_of(self, digest: int) -> int:
+        """What rows and epochs carry."""
+        return (self if digest in self.versions else self.knowing([digest])).versions[digest] if digest else 0
 
 
 class LoadReduction(Message, frozen=True):

@@ -20,7 +20,7 @@ from beamloop.control.reduction import KEY, LoadReduction, Reduction, ReductionL
 from beamloop.control.store import open_store
 from beamloop.edge.intake import Reduces
 from beamloop.errors import InputError, Unreachable
-from beamloop.model.records import Records, Table
+from beamloop.model.records import Records, Table, reduction_version
 from beamloop.net.host import Host
 
 log = logging.getLogger(__name__)
@@ -49,13 +49,19 @@ class LiveReducer:
         self._cluster = cluster
         self._load = load
         self._using: _Loaded | None = None
+        self._told = Reduction()  # The newest that it has heard of.
         # The latest load, and what it was begun for.
         self._loading: tuple[object, asyncio.Future[_Loaded | InputError]] | None = None
 
     def reduce(self, run: int, frames: npt.NDArray[Any], info: Table) -> Records:
-        if self._using is None:
+        if (using := self._using) is None:
             raise RuntimeError("Frames were taken before the reducer had started.")
-        return self._using.reducer.reduce(run, frames, info)
+        records = using.reducer.reduce(run, frames, info)
+        if shift := self._told.version_of(using.digest) ^ reduction_version(using.digest):
+            # The checksum must still tell this row from one that differs only in its version.
+            records.rows["reduction"] ^= shift
+            records.rows["checksum"] ^= shift
+        return records
 
     def alarms(self) -> list[str]:
         own: Callable[[], list[str]] = getattr(self._using and self._using.reducer, "alarms", list)
@@ -63,8 +69,9 @@ class LiveReducer:
 
     async def run(self) -> None:
         """Start with what was last steered, or failing that with the cluster file. The agent tells it the rest."""
+        self._told = await self._stored()
         try:
-            self._using = await self._loaded(await self._stored())
+            self._using = await self._loaded(self._told)
         except InputError:
             self._using = await self._loaded(Reduction())
         self.started.set()
@@ -86,6 +93,8 @@ class LiveReducer:
 
     async def _follow(self, wanted: Reduction) -> _Loaded:
         """Returns what is in use afterwards. A replaced agent's older order changes nothing."""
+        if wanted.order >= self._told.order:
+            self._told = wanted
         using = self._using
         if using is None or (wanted.order >= using.order and not _is(using, wanted)):
             try:

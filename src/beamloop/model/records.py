@@ -147,5 +147,5 @@ def outcome_rank(outcomes: Table) -> npt.NDArray[np.uint64]:
 
 
 def reduction_version(digest: int) -> int:
-    """What rows and epochs carry of a reducer's digest."""
+    """What rows and epochs carry of a reducer's digest, unless another has it: see `control.reduction`."""
     return digest & 0xFFFF

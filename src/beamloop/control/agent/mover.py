@@ -4,8 +4,6 @@ import asyncio
 from contextlib import closing, suppress
 from typing import NoReturn
 
-from msgspec.structs import replace
-
 from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.control import reduction
@@ -72,8 +70,7 @@ class Mover:
                 if not (head.move and head.move.targets.keys() & REDUCTION_KNOBS):
                     in_use = await reducers.survey(told := head.reduction)
                     if in_use is not None and head.reduction is told:
-                        digest = reduction.prevailing(in_use, told.digest)
-                        self._sequencer.on_reducers(digest, self._host.now())
+                        self._sequencer.on_reducers(in_use, self._host.now())
                         self.surveyed.set()
                 await asyncio.sleep(SURVEY_EVERY_S if self.surveyed.is_set() else RETRY_S)
 
@@ -96,13 +93,16 @@ class Mover:
             await self._devices.move(self._lease.term, order, self._lease.unexpired)
 
     async def _change_reduction(self, order: Order) -> None:
-        old = self._sequencer.head.reduction
-        new = reduction.Reduction(old.changes | order.targets, order.order)
+        head = self._sequencer.head
+        changes = head.reduction.changes | order.targets
         limit_s = self._cluster.instrument.move_timeout_s
         with closing(reduction.Reducers(self._host, self._cluster.nodes("edge"))) as reducers:
             try:
                 async with asyncio.timeout(limit_s):
-                    new = replace(new, digest=await reducers.load(new, use=False))
+                    digest = await reducers.load(reduction.Reduction(changes, order.order), use=False)
+                    new = reduction.Reduction(
+                        changes, order.order, digest, head.reduction.knowing([digest]).versions
+                    )
                     if self._sequencer.on_loaded(order, new, self._host.now()):
                         await self._committer.flush()
                         # It is decided now. A node that cannot follow says so in its own alarms.

@@ -33,7 +33,7 @@ class Rests:
         self._lag_from: dict[str, float | None] = {}  # None: from the next rest.
         self._announced_until = float("-inf")  # The end of the lags that the instrument itself has given.
         self._quiet_left_s = QUIET_S
-        self._counted_to = 0.0
+        self._seen_at: float | None = None
         self._stamps = {stamp}
         # One for each target, and one after each pause. Below 0, motions are no longer the command's own.
         self._starts_left = 0
@@ -48,6 +48,7 @@ class Rests:
 
     def see(self, reading: KnobReading, targets: Setting, now: float, *, trusted: bool) -> None:
         """Only a `trusted` reading can show a rest."""
+        unseen_s, self._seen_at = 0.0 if self._seen_at is None else now - self._seen_at, now
         self._lag_from |= dict.fromkeys(differing(self._config, self._readback, reading.values))
         if self._starts_left >= 0 and reading.stamp not in self._stamps:
             self._stamps.add(reading.stamp)
@@ -64,11 +65,10 @@ class Rests:
             self._begin(rest)
         if self._arrived(rest, targets):
             self._starts_left = -1
-        if self.current and self.current.since == rest.since:
-            self._quiet_left_s -= now - self._counted_to
+        # A rest began before its first reading, and outlasts its last. Many short ones would add up unnoticed.
+        self._quiet_left_s -= unseen_s
         self._lag_from = {name: rest.since if it is None else it for name, it in self._lag_from.items()}
         self.current = self._last = rest
-        self._counted_to = now
 
     def effective_at(self, rest: Rest) -> float:
         """When the beam sees this rest. If no knob is known to have changed, any may have."""

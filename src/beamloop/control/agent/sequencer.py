@@ -8,6 +8,7 @@
   A new series waits with it, since the old run's frames could not be given an epoch afterwards.
 """
 
+from collections import Counter
 from typing import Literal
 
 import msgspec
@@ -25,7 +26,6 @@ from beamloop.control.epoch_map import map_writes
 from beamloop.control.instrument import MAX_SERIES, KnobReading, Series, Setting
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.model.records import reduction_version
 
 SERIES_WAITS_S = 1.0  # At most, from the beginning of a rest that is being confirmed.
 INHERITED_LAG_S = 3600.0  # Nobody knows how old the count is that a predecessor left.
@@ -160,13 +160,15 @@ class Sequencer:
         self._write(now, {reduction.KEY: msgspec.json.encode(loaded)})
         return True
 
-    def on_reducers(self, digest: int, now: float) -> None:
+    def on_reducers(self, in_use: Counter[int], now: float) -> None:
         """The edge nodes use these settings. If no command chose them, they were edited and the nodes restarted."""
         head = self.head
-        if digest == head.reduction.digest or (self.steady and head.move):
+        old = head.reduction
+        new = replace(old.knowing(sorted(in_use)), digest=reduction.prevailing(in_use, old.digest))
+        if new == old or (self.steady and head.move):
             return
-        head.reduction = replace(head.reduction, digest=digest)
-        if self.steady:
+        head.reduction = new
+        if self.steady and new.digest != old.digest:
             self._begin("steady", "hand", head.setting, EDITED)
         self._write(now, {reduction.KEY: msgspec.json.encode(head.reduction)})
 
@@ -208,7 +210,7 @@ class Sequencer:
         epoch = timeline.epoch
         if self.steady and timeline.open and (not count_final or timeline.frame < timeline.counts.captured):
             self._interrupt("restart")
-        timeline.enter_run(run, series.first_frame)
+        timeline.enter_run(run, series.first_frame, end_seen=self._series_ended)
         self.head.runs = dict([*self.head.runs.items(), (series.id, run)][-MAX_SERIES:])
         if (
             epoch is not None
@@ -269,7 +271,7 @@ class Sequencer:
     def _begin(
         self, kind: Literal["steady", "transition"], cause: str, setting: Setting, *warnings: str
     ) -> None:
-        head, version = self.head, reduction_version(self.head.reduction.digest)
+        head, version = self.head, self.head.reduction.version_of(self.head.reduction.digest)
         self.timeline.begin(Epoch(0, kind, 0, 0, None, setting, version, head.cell, cause, warnings))
 
     def _write(self, now: float, more: dict[str, bytes] | None = None) -> None:

@@ -47,9 +47,11 @@ class Timeline:
             like, number=number, run=self.run, first_frame=self.frame, end_frame=None
         )
 
-    def enter_run(self, run: int, first_frame: int) -> None:
+    def enter_run(self, run: int, first_frame: int, *, end_seen: bool) -> None:
         """The open epoch takes the rest of its run. `begin` must follow before the next write."""
         self.advance(self.counts.captured)
+        if self.epoch and self.open and self.epoch.kind == "transition" and not end_seen:
+            self.epoch = msgspec.structs.replace(self.epoch, open_ended=True)
         self.end()
         self.run, self.frame, self.counts = run, first_frame, Counts(self._config, first_frame)
 
