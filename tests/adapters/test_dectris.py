@@ -41,7 +41,7 @@ class Beamline:
         self.world, self.seen = World(seed), Published()
         self.queue, self.stalled = deque(), False
         self.jet_um, self.number, self.began = 0.0, 0, None
-        self.photon_evs, self.sources = {}, [self._fetch] * 2
+        self.photon_evs, self.pixels, self.sources = {}, {}, [self._fetch] * 2
         self._buffer_bytes = buffer_bytes
         names = ["store", "agent", "ledger", "edge0", "edge1"]
         nodes = tuple(Node(name, name.rstrip("01"), f"{name}:1", threads=1) for name in names)
@@ -114,6 +114,7 @@ class Beamline:
 
     def reduce(self, run, frames, info):
         self.photon_evs |= dict(zip(info["frame"].tolist(), info["photon_ev"].tolist(), strict=True))
+        self.pixels |= {(run, int(n)): it.item() for n, it in zip(info["frame"], frames, strict=True)}
         return OnePixelReducer(self.world.random).reduce(run, frames, info)
 
     def read(self):
@@ -242,6 +243,27 @@ def test_a_further_gateway_shares_the_series_and_its_metadata():
 
     beamline.run(story)
     assert set(beamline.photon_evs.values()) == {9500}
+
+
+@pytest.mark.parametrize("encoding", [None, "bslz4", "lz4"])
+@pytest.mark.parametrize("dtype", ["u2", "u4"])
+def test_counts_over_the_saturation_of_their_series_are_flagged_whoever_takes_them(encoding, dtype):
+    beamline, flag = Beamline(), np.iinfo(dtype).max
+    limits = [{"saturation_value": 900}, {"saturation_value": 1 << 32}, {"saturation_value": 0}, {}]
+
+    async def story():
+        beamline.start_gateway("further", 2)
+        for series, limit in enumerate(limits, 1):
+            beamline.queue.append(start(series, **limit))
+            for number in range(20):
+                frame = np.full((1, 1), 890 + number, dtype)
+                beamline.queue.append(image(number, frame, series=series, encoding=encoding))
+            beamline.queue.append(end(series))
+            await asyncio.sleep(2)
+
+    beamline.run(story)
+    seen = [value for _, value in sorted(beamline.pixels.items())]
+    assert seen == [*range(890, 901), *[flag] * 9, *[*range(890, 910)] * 3]
 
 
 def test_a_restarted_gateway_carries_on_the_run_and_what_it_held_is_missing():

@@ -27,17 +27,25 @@ def pack(ticket: int, run: int, info: Table, pixels: Pixels) -> tuple[FrameBlock
         raise InputError("The frames of one block must have the same shape and type.")
     first = pixels[0]
     dtype, (rows, columns) = np.dtype(first.dtype), first.shape
-    encoding, chunk_bytes = None, []
+    encoding, chunk_bytes, saturation = None, [], math.inf
     if isinstance(first, CompressedFrame):
         if first.encoding not in get_args(Encoding):
             raise InputError(f"The encoding must be {' or '.join(get_args(Encoding))}, not {first.encoding}.")
         parts: list[Buffer] = [as_bytes(frame.data) for frame in frames]
         encoding, chunk_bytes = first.encoding, [len(part) for part in parts]
+        saturation = min(frame.saturation for frame in frames)
     else:
         wanted = dtype.newbyteorder("<")
         parts = [frame.astype(wanted, order="C", copy=False) for frame in frames]
     block = FrameBlock(
-        ticket, run, len(info), (rows, columns), _type_name(dtype), encoding, tuple(chunk_bytes)
+        ticket,
+        run,
+        len(info),
+        (rows, columns),
+        _type_name(dtype),
+        encoding,
+        tuple(chunk_bytes),
+        saturation=float(saturation) if saturation < math.inf else None,
     )
     _check_size(block)
     return block, [*parts, np.ascontiguousarray(info)]
@@ -67,7 +75,10 @@ def _expand(encoding: Encoding, block: FrameBlock, payload: memoryview) -> npt.N
     if len(block.chunk_bytes) != block.count:
         raise InputError(f"{block.count} compressed frames came with {len(block.chunk_bytes)} lengths.")
     spans = pairwise(accumulate(block.chunk_bytes, initial=0))
-    frames = [expand(encoding, payload[start:end], block.shape, block.dtype) for start, end in spans]
+    frames = [
+        expand(encoding, payload[start:end], block.shape, block.dtype, block.saturation)
+        for start, end in spans
+    ]
     return frames[0][np.newaxis] if block.count == 1 else np.stack(frames)
 
 

@@ -1,5 +1,6 @@
 """What a lane and an edge node say to each other, on the node's second port. docs/sender.md describes it."""
 
+import math
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
@@ -23,6 +24,7 @@ class CompressedFrame(NamedTuple):
     shape: tuple[int, int]
     dtype: npt.DTypeLike
     data: Buffer
+    saturation: float = math.inf  # Higher counts are overloads, and are masked.
 
 
 class FrameBlock(Message, frozen=True, omit_defaults=True):
@@ -36,6 +38,7 @@ class FrameBlock(Message, frozen=True, omit_defaults=True):
     encoding: Encoding | None = None  # If set, each frame is a compressed chunk.
     chunk_bytes: tuple[Count, ...] = ()
     overloaded: bool = False  # The lane is losing frames, because the edge is too slow for all of them.
+    saturation: float | None = None  # Of compressed frames.
 
 
 class BlockAnswers(Message, frozen=True, omit_defaults=True):

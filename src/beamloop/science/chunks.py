@@ -28,10 +28,17 @@ _LZ4_FRAME_HEADER = np.frombuffer(
 
 
 def expand(
-    encoding: str, chunk: bytes | memoryview, shape: tuple[int, int], dtype: npt.DTypeLike
+    encoding: str,
+    chunk: bytes | memoryview,
+    shape: tuple[int, int],
+    dtype: npt.DTypeLike,
+    saturation: float | None = None,
 ) -> npt.NDArray[Any]:
-    """`encoding` is "bslz4" or "lz4". Raises `InputError` for anything but a whole chunk of this frame."""
-    element = np.dtype(dtype)
+    """`encoding` is "bslz4" or "lz4". Raises `InputError` for anything but a whole chunk of this frame.
+
+    Counts over `saturation` become a value that is never a count.
+    """
+    element: np.dtype[Any] = np.dtype(dtype)
     size = math.prod(shape) * element.itemsize
     try:
         declared, block_bytes = _HEADER.unpack_from(chunk)
@@ -44,7 +51,12 @@ def expand(
             pixels = _lz4(body, size, block_bytes)
         else:
             raise ValueError("only bslz4 and lz4 are known")
-        return pixels.view(element).reshape(shape)
+        counts = pixels.view(element)
+        if saturation is not None and element.kind == "f":
+            counts[counts > saturation] = np.nan
+        elif saturation is not None and 0 <= saturation < (flag := np.iinfo(element).max) - 2:
+            _flag_over(counts, element.type(saturation), element.type(flag))
+        return counts.reshape(shape)
     except (ValueError, RuntimeError, struct.error, lz4.block.LZ4BlockError) as error:
         raise InputError(
             f"A {encoding} chunk does not hold {shape[0]} x {shape[1]} {element} pixels: {error}. Check the sender."
@@ -57,7 +69,7 @@ def _lz4(body: memoryview, size: int, block_bytes: int) -> Bytes:
         (length,), decoded = struct.unpack_from(">I", body), min(block_bytes, size - start)
         block, body = body[4 : 4 + length], body[4 + length :]
         blocks.append(block if length == decoded else lz4.block.decompress(block, decoded))
-    return np.frombuffer(b"".join(blocks), np.uint8)
+    return np.frombuffer(bytearray().join(blocks), np.uint8)
 
 
 def _bslz4(body: Bytes, size: int, block_bytes: int, element_bytes: int) -> Bytes:
@@ -82,6 +94,12 @@ def _bslz4(body: Bytes, size: int, block_bytes: int, element_bytes: int) -> Byte
         raise ValueError("its last block is cut or overlong")
     pixels[size - loose :] = body[len(body) - loose :]
     return pixels
+
+
+@kernel()
+def _flag_over(counts: npt.NDArray[Any], highest: np.integer, flag: np.integer) -> None:
+    for i in range(len(counts)):
+        counts[i] = flag if counts[i] > highest else counts[i]
 
 
 @kernel()

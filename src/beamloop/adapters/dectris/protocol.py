@@ -21,6 +21,7 @@ class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
     images: int = 0
     numbers: tuple[int, int] = (0, 0)  # The lowest and highest image id.
     times_s: tuple[float, float] = (0.0, 0.0)  # The earliest and latest timestamp.
+    saturation: float = math.inf
 
 
 class ReportSightings(Message, frozen=True):
@@ -35,6 +36,7 @@ class SeriesKnown(Message, frozen=True):
     ids: list[str]  # For each sighting, the series that it belongs to.
     ready: dict[str, tuple[int, float]]  # The series whose frames may be sent: their run and photon energy.
     waiting: list[str]  # Those whose frames must be held a little longer.
+    saturation: dict[str, float] = {}  # Of those that are ready.
 
 
 class Arming(msgspec.Struct):
@@ -45,6 +47,7 @@ class Arming(msgspec.Struct):
     first_frame: int = 0
     start: int = 0
     photon_ev: float = math.nan
+    saturation: float = math.inf
 
 
 class Noted(msgspec.Struct, frozen=True):

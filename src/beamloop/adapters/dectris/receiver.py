@@ -14,7 +14,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from beamloop.adapters.dectris.messages import End, Image, Start, parse_message
+from beamloop.adapters.dectris.messages import End, Image, Pixels, Start, parse_message
 from beamloop.adapters.dectris.protocol import ReportSightings, SeriesKnown, Sighting
 from beamloop.config.cluster import Node
 from beamloop.edge.lane import Lane
@@ -124,8 +124,9 @@ class Receiver:
         held, self._held = self._held, []
         for it in held:
             if it.series_id in known.ready:
+                saturation = known.saturation.get(it.series_id, math.inf)
                 for block in _blocks(it.images):
-                    self._offer(block, *known.ready[it.series_id])
+                    self._offer(block, *known.ready[it.series_id], saturation)
             elif it.series_id in known.waiting:
                 self._held.append(it)
             elif it.book != known.book:
@@ -143,7 +144,10 @@ class Receiver:
     def _sighting(self, group: list[Start | Image | End]) -> Sighting:
         if isinstance(first := group[0], Start):
             start = self._host.random.getrandbits(62) + 1
-            return Sighting(first.key, start, first.incident_energy, not first.pixel_mask_enabled)
+            saturation = first.saturation_value if first.saturation_value > 0 else math.inf
+            return Sighting(
+                first.key, start, first.incident_energy, not first.pixel_mask_enabled, saturation=saturation
+            )
         if isinstance(first, End):
             return Sighting(first.key, end=True)
         numbers, times_s = zip(
@@ -175,11 +179,11 @@ class Receiver:
             return []
         return images
 
-    def _offer(self, images: list[Image], run: int, photon_ev: float) -> None:
+    def _offer(self, images: list[Image], run: int, photon_ev: float, saturation: float) -> None:
         info = np.array(
             [(it.number, it.time_s, np.nan, photon_ev, 0, self._number) for it in images], FRAME_INFO
         )
-        frames: list[Any] = [image.pixels for image in images]
+        frames: list[Any] = [_limited(image.pixels, saturation) for image in images]
         self._offered_bytes[id(info)] = sum(map(_size, images))
         try:
             self._lane.offer(run, info, frames)
@@ -221,6 +225,14 @@ def _blocks(images: list[Image]) -> list[list[Image]]:
     frame_bytes = math.prod(pixels.shape) * np.dtype(pixels.dtype).itemsize
     step = min(max(_BLOCK_BYTES // frame_bytes, 1), _BLOCK_FRAMES)
     return [images[at : at + step] for at in range(0, len(images), step)]
+
+
+def _limited(pixels: Any, saturation: float) -> Pixels:
+    """With its overloads flagged, or for a chunk with word to the edge node that expands it."""
+    if isinstance(pixels, CompressedFrame):
+        return pixels._replace(saturation=saturation)
+    flag = np.nan if pixels.dtype.kind == "f" else np.iinfo(pixels.dtype).max
+    return np.where(pixels > saturation, flag, pixels) if saturation < math.inf else pixels
 
 
 def _size(image: Image) -> int:

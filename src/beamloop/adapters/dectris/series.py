@@ -112,7 +112,8 @@ class SeriesBook:
             if entry.run is not None and (entry.arming.start or now > entry.known_at + _AWAIT_START_S)
         }
         waiting = [it.arming.id for it in self._entries if it.arming.id not in ready]
-        return SeriesKnown(self._id, ids, ready, waiting)
+        saturation = {it.arming.id: it.arming.saturation for it in self._entries if it.arming.id in ready}
+        return SeriesKnown(self._id, ids, ready, waiting, saturation)
 
     def assign(self, series_id: str, run: int) -> None:
         for entry in self._entries:
@@ -152,6 +153,7 @@ class SeriesBook:
             )
         if sighting.start:
             entry.arming.start, entry.arming.photon_ev = sighting.start, sighting.photon_ev
+            entry.arming.saturation = sighting.saturation
             if sighting.unmasked:
                 entry.warnings["mask"] = _UNMASKED
         if sighting.end and not entry.ended:
