@@ -31,6 +31,11 @@ the wrong order, and it could as well have had a series' last images saved and n
 that. So a new series now waits until every receiver has reached it or has found its socket empty, and series that wait
 together are put in the order of the detector's own numbers.
 
+An empty socket is still no proof, since TCP may be sending an image again. Such images were saved, but lay in no epoch. Worse, if the
+agent had skipped their series as empty, it gave that series the next run, and the rest of the one in progress went to a transition. A run of their own for
+the stragglers would have split the current series in two. Instead, a series that is short of its `number_of_images` ends with an empty
+transition, which the ledger already stretches over frames beyond a run's end.
+
 ## A standby for the counter
 
 The first gateway was a single point of failure: without it there was no count, and the other gateways stopped reading too.

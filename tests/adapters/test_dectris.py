@@ -377,21 +377,61 @@ def test_an_image_that_lay_with_a_paused_gateway_never_counts_under_the_next_set
     assert holder.kind == "transition"
 
 
-def test_an_image_that_comes_after_the_next_series_never_joins_a_later_setting():
+@pytest.mark.parametrize("late_s", [0.5, 2, 20])
+@pytest.mark.parametrize("between", ["nothing", "end", "a move"])
+def test_an_image_that_comes_after_the_next_series_is_counted_but_under_no_setting(between, late_s):
     beamline = Beamline()
 
     async def story():
-        beamline.queue += [start(), *frames(0, 1)]
+        beamline.queue += [start(), *frames(0, 1), *[end()] * (between == "end")]
         await asyncio.sleep(2)
-        beamline.jet_um = 1.0
+        beamline.jet_um = float(between == "a move")
         await asyncio.sleep(2)
         beamline.queue += [start(2), *frames(0, series=2)]
-        await asyncio.sleep(2)
-        beamline.queue += [*frames(2), end(2)]
-        assert await beamline.counts_when_final() == [[2, 2], [1, 1]]
-        assert "after the next series" in await beamline.alarms()
+        await asyncio.sleep(late_s)
+        beamline.queue += [*frames(2), *frames(1, series=2), end(2)]
+        assert await beamline.counts_when_final() == [[3, 3], [2, 2]]
 
     beamline.run(story)
+    assert [it.kind for it in beamline.results if it.run == 1 and it.first_frame <= 2 < it.end_frame] == [
+        "transition"
+    ]
+    assert (beamline.results[-1].run, beamline.results[-1].kind) == (2, "steady")
+
+
+@pytest.mark.parametrize("before", [0, 2])
+def test_a_series_whose_only_image_comes_late_does_not_end_the_one_after_it(before):
+    beamline = Beamline()
+
+    async def story():
+        beamline.queue += [start(1), *frames(*range(before)), end(1)] * bool(before)
+        await asyncio.sleep(2)
+        beamline.world.pause("agent")  # So that it finds both series in one reading.
+        beamline.queue += [start(2, number_of_images=1), end(2), start(3), *frames(0, series=3)]
+        await asyncio.sleep(0.3)
+        beamline.world.resume("agent")
+        await asyncio.sleep(2)
+        beamline.queue += frames(0, series=2)
+        await asyncio.sleep(2)
+        beamline.queue += [*frames(1, 2, series=3), end(3)]
+        assert await beamline.counts_when_final() == [*[[2, 2]] * bool(before), [1, 1], [3, 3]]
+
+    beamline.run(story)
+
+
+def test_a_series_with_all_its_images_needs_no_transition_after_it():
+    beamline = Beamline()
+
+    async def story():
+        for series in 1, 2, 3:
+            beamline.queue += [start(series, number_of_images=2), *frames(0, 1, series=series), end(series)]
+            await asyncio.sleep(2)
+        assert await beamline.counts_when_final() == [[2, 2]] * 3
+
+    beamline.run(story)
+    assert {it.run: it.kind for it in beamline.results} == dict.fromkeys(
+        (1, 2, 3), "steady"
+    )  # The last of each.
 
 
 def test_while_nothing_can_be_saved_frames_wait_in_the_detector_and_none_is_lost():

@@ -33,6 +33,7 @@ class Series(msgspec.Struct, frozen=True):
     late_below: int = 0
     late_s: float = 0.0
     warnings: tuple[str, ...] = ()  # Each is "detector: a sentence". They are added to the open epoch.
+    may_grow: bool = False  # A later series is listed, but frames beyond `captured` may still turn up.
 
 
 class ReadCounter(Message, frozen=True):

@@ -53,6 +53,7 @@ class _Message(msgspec.Struct, tag_field="type"):
 class Start(_Message, tag="start"):
     incident_energy: Annotated[float, msgspec.Meta(gt=0, lt=1e9)] = math.nan
     pixel_mask_enabled: bool = True
+    number_of_images: float = math.inf
     saturation_value: float = math.inf  # The highest count that is no overload.
 
 

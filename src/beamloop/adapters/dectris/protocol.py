@@ -22,6 +22,7 @@ class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
     numbers: tuple[int, int] = (0, 0)  # The lowest and highest image id.
     times_s: tuple[float, float] = (0.0, 0.0)  # The earliest and latest timestamp.
     saturation: float = math.inf
+    announced: float = math.inf
 
 
 class ReportSightings(Message, frozen=True):
@@ -48,6 +49,7 @@ class Arming(msgspec.Struct):
     start: int = 0
     photon_ev: float = math.nan
     saturation: float = math.inf
+    announced: float = math.inf  # The most images that it can have.
 
 
 class Noted(msgspec.Struct, frozen=True):

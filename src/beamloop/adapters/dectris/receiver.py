@@ -146,7 +146,12 @@ class Receiver:
             start = self._host.random.getrandbits(62) + 1
             saturation = first.saturation_value if first.saturation_value > 0 else math.inf
             return Sighting(
-                first.key, start, first.incident_energy, not first.pixel_mask_enabled, saturation=saturation
+                first.key,
+                start,
+                first.incident_energy,
+                not first.pixel_mask_enabled,
+                saturation=saturation,
+                announced=first.number_of_images,
             )
         if isinstance(first, End):
             return Sighting(first.key, end=True)

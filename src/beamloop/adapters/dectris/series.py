@@ -5,7 +5,8 @@ more than the highest image id seen, whatever `start` announced. The stream is t
 fall behind: images that were counted later than `counter_lag_s` allows are found by their timestamps, and marked.
 
 Listing a series makes the count of the one before it final. So it waits until every receiver has reached that series or
-has found its socket empty.
+has found its socket empty. The network may still hold images back, so a series that is short of what it announced is
+marked, and the agent leaves a transition at its end for them.
 """
 
 import math
@@ -32,10 +33,6 @@ _SECOND_CLIENT = (
     "and takes its share: disconnect it. Otherwise the detector's buffer has overflowed."
 )
 _UNMASKED = "detector: it is not applying its pixel mask. Enable that, or give the cluster a mask of its own."
-_STRAGGLERS = (
-    "detector: the last images of a series came after the next series had begun. They are saved, but belong to "
-    "no epoch. Leave a moment between series."
-)
 
 
 @dataclass(eq=False)
@@ -133,15 +130,17 @@ class SeriesBook:
 
     def _series(self, entry: _Entry, now: float) -> Series:
         self._review(entry, now)
+        may_grow = entry is not self._entries[self._listed - 1] and entry.captured != entry.arming.announced
         return Series(
             entry.arming.id,
             entry.arming.first_frame,
             entry.captured,
             entry.run,
-            ended=entry.ended and now > entry.active_at + _AWAIT_STRAGGLERS_S,
+            ended=entry.ended and not may_grow and now > entry.active_at + _AWAIT_STRAGGLERS_S,
             late_below=entry.lateness.below,
             late_s=entry.lateness.worst_s,
             warnings=tuple(entry.warnings.values()),
+            may_grow=may_grow,
         )
 
     def _note(self, sighting: Sighting, now: float) -> _Entry:
@@ -153,7 +152,7 @@ class SeriesBook:
             )
         if sighting.start:
             entry.arming.start, entry.arming.photon_ev = sighting.start, sighting.photon_ev
-            entry.arming.saturation = sighting.saturation
+            entry.arming.saturation, entry.arming.announced = sighting.saturation, sighting.announced
             if sighting.unmasked:
                 entry.warnings["mask"] = _UNMASKED
         if sighting.end and not entry.ended:
@@ -169,8 +168,6 @@ class SeriesBook:
                     times_s = 0.0, times_s[1]
                 entry.captured = sighting.numbers[1] + 1
                 entry.lateness.note(entry.captured, times_s, now)
-                if entry in self._entries[: max(self._listed - 1, 0)]:
-                    self._entries[-1].warnings["stragglers"] = _STRAGGLERS
         return entry
 
     def _add(self, arming: Arming, now: float) -> _Entry:

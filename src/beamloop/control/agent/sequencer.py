@@ -63,18 +63,18 @@ class Sequencer:
 
     def on_counter(self, listed: tuple[Series, ...], span: Span) -> None:
         timeline = self.timeline
-        still_listed = False
+        still_listed = may_grow = False
         for series in listed:
             run = self.head.runs.get(series.id) or series.run or timeline.run + 1
             if series.id not in self.head.runs and run > timeline.run:
-                if series.captured == series.first_frame and series is not listed[-1]:
+                if series.captured == series.first_frame and series is not listed[-1] and not series.may_grow:
                     continue
                 if still_listed and self._rests.current and span.received < self._series_waits_until:
                     return
-                self._on_series(series, run, span, still_listed)
+                self._on_series(series, run, span, still_listed, may_grow)
             if self.head.runs.get(series.id) == timeline.run:
                 self._count(series, span)
-                still_listed, self._series_ended = True, series.ended
+                still_listed, self._series_ended, may_grow = True, series.ended, series.may_grow
         self._counted_at, self._counted = span.sent, True
         if not still_listed:
             timeline.counts.add(span, timeline.counts.captured)
@@ -201,13 +201,15 @@ class Sequencer:
         if series.warnings and self.timeline.warn(series.warnings):
             self._write(span.received)
 
-    def _on_series(self, series: Series, run: int, span: Span, count_final: bool) -> None:
-        """`count_final` is about the series before."""
+    def _on_series(self, series: Series, run: int, span: Span, count_final: bool, may_grow: bool) -> None:
+        """`count_final` and `may_grow` are about the series before."""
         timeline = self.timeline
         self.end_outdated_epoch(span.received)
         if timeline.epoch is None and self.head.runs:
             self._begin("transition", "start", {})
         epoch = timeline.epoch
+        if self.steady and may_grow:  # The ledger lets a run's last epoch grow only if it is a transition.
+            self._interrupt("restart")
         if self.steady and timeline.open and (not count_final or timeline.frame < timeline.counts.captured):
             self._interrupt("restart")
         timeline.enter_run(run, series.first_frame, end_seen=self._series_ended)
