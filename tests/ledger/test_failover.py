@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from beamloop.ledger.queries import FrameAnswer, FrameListAnswer, FrameListQuery, FrameQuery
 from beamloop.ledger.shelf import MANIFEST
-from beamloop.ledger.survey import of_kind
+from beamloop.ledger.survey import Survey, of_kind
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Kind
 from beamloop.model.results import Coverage
@@ -386,6 +386,31 @@ def test_a_lost_hit_that_is_found_again_is_indexed_again_if_its_outcome_is_gone(
         await asyncio.sleep(10)
         assert await stored_outcomes(hutch) == set(frames[is_hit(frames)])
 
+    hutch.run(story)
+
+
+def test_a_lost_hit_that_is_saved_again_during_the_survey_is_indexed_again(monkeypatch):
+    hutch = Hutch(ledgers=1)
+    frames, find_duplicates = np.arange(100, 150), Survey.find_duplicates
+
+    async def save_then_find(survey, skipped):
+        monkeypatch.undo()
+        await hutch.save(frames)
+        await asyncio.sleep(0.5)
+        await find_duplicates(survey, skipped)
+
+    async def story():
+        await some_epochs(hutch, 1, 1)
+        await asyncio.sleep(0.5)
+        hutch.beam_on = False
+        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        for name in EDGES:
+            hutch.world.wipe(name)
+            hutch.world.start(name)
+        await asyncio.sleep(30)
+        assert await stored_outcomes(hutch) == set(frames[is_hit(frames)])
+
+    monkeypatch.setattr(Survey, "find_duplicates", save_then_find)
     hutch.run(story)
 
 

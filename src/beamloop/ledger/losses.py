@@ -33,6 +33,9 @@ async def watch_for_losses(accounts: Accounts, edge_log: LogClient, survey: Surv
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
         counted = reports.counted()
+        # Before the holdings, so that a frame that is found again after them brings on another survey.
+        books = accounts.tally.books if reports.lost else []
+        lost_now = sum(int(book.marked(Mark.LOST).sum()) for book in books)
         holdings = (await edge_log.holdings()).values()
         if not all(holdings):
             suspects = BatchSet()
@@ -52,11 +55,10 @@ async def watch_for_losses(accounts: Accounts, edge_log: LogClient, survey: Surv
             elif back:
                 await survey.find_duplicates(on_edge - back)
             # A hit that is lost keeps its outcome, and may since have been found again.
-            if of_kind(reports.lost, Kind.OUTCOMES):
-                lost_now = sum(int(book.marked(Mark.LOST).sum()) for book in accounts.tally.books)
-                if unsurveyed or lost_now != lost_frames or (back and back == away):
-                    await survey.forget_lost_outcomes(on_edge)
-                    lost_frames = lost_now
+            news = unsurveyed or lost_now != lost_frames or (back and back == away)
+            if news and of_kind(reports.lost, Kind.OUTCOMES):
+                await survey.forget_lost_outcomes(on_edge)
+                lost_frames = lost_now
             surveyed.update(unsurveyed)
             away = counted - on_edge - reports.lost if reports.lost else BatchSet()
         surveyed &= reports.lost
