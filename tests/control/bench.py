@@ -15,9 +15,9 @@ from beamloop.control import agent_node
 from beamloop.control.epoch_map import EpochMap
 from beamloop.control.instrument import KnobReading, Series, serve_counter, serve_knobs
 from beamloop.control.keeping import Keeper
-from beamloop.control.steering import Steering, read_decision
+from beamloop.control.steering import PREFIX, Steering, read_decision
 from beamloop.control.store import open_store
-from beamloop.model.commands import Command
+from beamloop.model.commands import Command, Decision
 from beamloop.net.calls import Router
 from beamloop.sim.store import run_store
 from beamloop.sim.virtual import World
@@ -221,3 +221,9 @@ class Bench:
                     assert value == epoch.setting[knob] or abs(value - epoch.setting[knob]) <= 0.001
         commands = [command for command, targets in instrument.actuations if targets]
         assert len(commands) == len(set(commands))
+
+
+async def read_decisions(store):
+    """The log of commands, rejected ones included, in the order in which they were decided."""
+    decisions = [msgspec.json.decode(entry, type=Decision) for entry in (await store.scan(PREFIX)).values()]
+    return sorted(decisions, key=lambda decision: decision.number)

@@ -10,8 +10,7 @@ from random import Random
 
 import pytest
 
-from beamloop.control.steering import read_decisions
-from tests.control.bench import Bench
+from tests.control.bench import Bench, read_decisions
 
 BEAM_S = 15
 

@@ -5,8 +5,7 @@ import math
 
 import pytest
 
-from beamloop.control.steering import read_decisions
-from tests.control.bench import Bench
+from tests.control.bench import Bench, read_decisions
 
 CELL = "CRYST1   57.800   57.800  150.000  90.00  90.00  90.00 P 41 21 2\n"
 

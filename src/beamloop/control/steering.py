@@ -39,12 +39,6 @@ async def read_decision(store: Store, command_id: str) -> Decision | None:
     return msgspec.json.decode(entry, type=Decision) if entry else None
 
 
-async def read_decisions(store: Store) -> list[Decision]:
-    """The log of commands, rejected ones included, in the order in which they were decided."""
-    decisions = [msgspec.json.decode(entry, type=Decision) for entry in (await store.scan(PREFIX)).values()]
-    return sorted(decisions, key=lambda decision: decision.number)
-
-
 class Steering:
     def __init__(self, host: Host, cluster: Cluster) -> None:
         self._agents = {node.name: Caller(host, node.address) for node in cluster.nodes("agent")}

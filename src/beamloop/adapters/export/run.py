@@ -62,7 +62,8 @@ async def export(
     if short:
         raise BeamloopError(
             f"The files in {folder} lack hits or lattices that no node could give: {'; '.join(short)}. "
-            "Bring back the edge and archive nodes that `beamloop status` calls silent, and export again."
+            "Bring back the edge and archive nodes that `beamloop status` calls silent, and export again. "
+            "If none is silent, they are lost: see the epoch's `lost` warning."
         )
     return written
 
