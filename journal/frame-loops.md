@@ -62,6 +62,14 @@ The limit of one process is the GIL: at saturation it is held 56% of the time, a
 more than an eighth of that: joining compressed frames, hashing batches, parity, hot pixels and socket writes. More edge nodes on a
 machine are the way past it.
 
+## The first second
+
+At 4,000 frames/s on 32 Zen 5 cores, acknowledgements took 50 ms, except in the first second, when they took 0.8 to 0.95 s. That was the whole
+p99, and it failed one 30 s run of three on freshness. We suspected the reducer's scratch space as much as the receive buffers. A profile of
+that second had a fifth of all CPU clearing pages under `recv`, 3 GB of them: fresh pages made a backlog, the backlog brought in every
+connection and stand-in, and each took another fresh buffer. An edge node now touches two buffers for each thread before it listens. The worst
+acknowledgement of the first second fell to 0.07 to 0.09 s in three runs. It costs up to 64 MiB a thread.
+
 ## What did not help
 
 A throwaway C program gave the floor for the transport: 10 connections on 10 busy Zen 5 cores, one second each.

@@ -30,6 +30,7 @@ BATCH_BYTES = 2 << 20  # Of pixels; the block that passes this ends a batch. It 
 WINDOW_BYTES = 1 << 30  # Raw bytes that one connection may have unanswered. Reduced, they take far less.
 # Reduced, over all connections. Beyond it the node is in trouble and takes no more.
 MAX_UNSAVED_BYTES = 1 << 30
+USUAL_BLOCK_FRAMES, USUAL_BLOCK_BYTES = 4, 32 << 20
 ALARM_S = 30.0
 # While lanes lose frames anyway, a repair costs as many whether it is done at once or slowly. So it goes first.
 OVERLOAD_LASTS_S = 2.0
@@ -175,7 +176,7 @@ async def run(host: Host, cluster: Cluster, node: Node, *, reducer: Reduces | No
     if len(nodes) < 2:
         raise InputError("Every frame is saved on two edge nodes, but the cluster file has one. Add another.")
     storage = Storage(host, node, nodes)
-    live = LiveReducer(host, cluster, _load_reducer if reducer is None else lambda _: reducer)
+    live = LiveReducer(host, cluster, partial(_load_reducer, node) if reducer is None else lambda _: reducer)
     edge = Edge(host, storage)
     answer_health(storage.router, lambda: edge.health(live.alarms()))
     storage.router.call(LoadReduction, live.answer)
@@ -191,8 +192,13 @@ async def run(host: Host, cluster: Cluster, node: Node, *, reducer: Reduces | No
             await edge.save_forever()
 
 
-def _load_reducer(cluster: Cluster) -> Reduces:
+def _load_reducer(node: Node, cluster: Cluster) -> Reduces:
     # Importing numba takes a while, and the log need not wait for it.
+    from beamloop.net.digesting import reserve_buffers
     from beamloop.science.reducer import reducer_for
 
-    return reducer_for(cluster)
+    reducer = reducer_for(cluster)
+    rows, columns = reducer.geometry.shape
+    # For its own lane and for a neighbour's, in blocks of a few 16-bit frames.
+    reserve_buffers(2 * node.threads, min(USUAL_BLOCK_FRAMES * 2 * rows * columns, USUAL_BLOCK_BYTES))
+    return reducer

@@ -80,6 +80,18 @@ class DigestingConnection:
             self._loop.call_soon_threadsafe(self._inbox.put, digested)
 
 
+def reserve_buffers(count: int, size_bytes: int) -> None:
+    """Fault their pages in now. Under load that makes a backlog, and the backlog needs still more buffers."""
+    for _ in range(count - len(_spare)):
+        buffer = _new_buffer(size_bytes)
+        buffer[:size_bytes] = 0
+        _spare.append(buffer)
+
+
+def _new_buffer(size_bytes: int) -> npt.NDArray[np.uint8]:
+    return np.empty(4 * size_bytes, np.uint8)  # Blocks vary in size, and unused pages cost nothing.
+
+
 @contextmanager
 def _buffer(size_bytes: int) -> Iterator[npt.NDArray[np.uint8]]:
     try:
@@ -87,6 +99,6 @@ def _buffer(size_bytes: int) -> Iterator[npt.NDArray[np.uint8]]:
     except IndexError:
         buffer = np.empty(0, np.uint8)
     if len(buffer) < size_bytes:
-        buffer = np.empty(4 * size_bytes, np.uint8)  # Blocks vary in size, and unused pages cost nothing.
+        buffer = _new_buffer(size_bytes)
     yield buffer[:size_bytes]
     _spare.append(buffer)
