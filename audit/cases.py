@@ -43,6 +43,14 @@ CASES |= {
     "calm": {"plan": "", "seconds": 40},
     # Two edge disks go at once, before the archive has their newest batches.
     "both-copies": BOTH_COPIES,
+    # Many of the destroyed hits are saved again, before, during and after the ledger's search for them.
+    "saved-again": BOTH_COPIES | {"repeat": 0.6},
+    # Frames lengthen the last transition of each run after it has closed, also while nobody reads the counter.
+    "unseen-ends": {
+        "plan": f"6:kill:{AGENTS}:6,18:wipe:store0+ledger0+ledger1:0.1,26:pause:{AGENTS}:6",
+        "seconds": 40,
+        "unseen_ends": True,
+    },
     # Nothing can be trimmed, so every edge disk fills.
     "full-disks": {
         "plan": f"0:kill:{ARCHIVES}:22,16:kill:edge1:1",

@@ -1,7 +1,7 @@
-"""Promise 4, for hits that hang or kill an indexer."""
+"""Promise 4: each hit gets the outcome that it deserves."""
 
 from audit.check_storage import frames_in, listed_frames
-from audit.patterns import poison_of
+from audit.patterns import has_lattice, poison_of
 
 
 def only_poison_fails_an_indexer(record):
@@ -24,4 +24,16 @@ def only_poison_fails_an_indexer(record):
             yield f"epoch {result['epoch']} has {len(poisoned)} poisoned hits, and warns of {result['warnings']}"
 
 
-CHECKS = [only_poison_fails_an_indexer]
+def outcomes_belong_to_their_hits(record):
+    """Random spots are never indexed, and nineteen crystals in twenty are."""
+    disks = record["disks"]
+    hits = [key for key in disks["hits"] if not (record["poison"] and poison_of(key[1]))]
+    for key in hits:
+        if key in disks["indexed"] and not has_lattice(*key):
+            yield f"hit {key} has no lattice, but is stored as indexed"
+    crystals = [key in disks["indexed"] for key in hits if has_lattice(*key)]
+    if sum(crystals) < 0.95 * len(crystals):
+        yield f"only {sum(crystals)} of {len(crystals)} crystals are indexed"
+
+
+CHECKS = [only_poison_fails_an_indexer, outcomes_belong_to_their_hits]

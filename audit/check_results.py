@@ -19,6 +19,16 @@ def armings_by_run(record):
     return {arming["run"]: Arming(**arming) for arming in record["armings"]}
 
 
+def of_unknown_length(record):
+    """The epochs that are the last transition of a run whose end the counter did not see."""
+    last = {result["run"]: result for result in record["final"]}
+    return {
+        last[run]["epoch"]
+        for run, arming in armings_by_run(record).items()
+        if arming.unseen_end and run in last and last[run]["kind"] == "transition"
+    }
+
+
 def _end(result):
     return result["first_frame"] + result["edge"]["coverage"]["captured"]
 
@@ -75,12 +85,14 @@ def never_backwards(record):
 
 
 def history_is_fixed(record):
-    shown, content = {}, {}
+    shown, content, growing = {}, {}, of_unknown_length(record)
     for view in record["views"]:
         result = view["result"]
         epoch = result["epoch"]
         facts = {name: result[name] for name in ("run", "kind", "first_frame", "end_frame")}
         facts["setting"] = result["setting"] if result["kind"] == "steady" else None
+        if epoch in growing:  # Its end follows `captured`, which `never_backwards` judges.
+            del facts["end_frame"]
         for name, value in facts.items():
             if value is not None and shown.setdefault((epoch, name), value) != value:
                 yield f"epoch {epoch}: {name} was {shown[epoch, name]}, then {value} at t={view['got_t']:.2f}"
@@ -90,13 +102,38 @@ def history_is_fixed(record):
 
 
 def lists_have_no_holes(record):
-    lists = defaultdict(set)
+    """Nor is one out of order, or shorter than what any viewer had seen."""
+    lists, newest = defaultdict(list), {}
     for view in record["views"]:
+        asked_t, epoch = view["asked_t"], view["result"]["epoch"]
         if view["route"] == "list":
-            lists[view["asked_t"]].add(view["result"]["epoch"])
+            lists[asked_t].append(epoch)
+        if view["route"] in ("list", "current"):
+            newest[asked_t] = (asked_t, view["got_t"], {"the newest epoch": epoch})
     for asked_t, epochs in lists.items():
-        if holes := set(range(max(epochs))) - epochs:
-            yield f"the list of epochs at t={asked_t:.2f} reaches {max(epochs)}, but lacks {sorted(holes)}"
+        if epochs != list(range(len(epochs))):
+            yield f"the list of epochs at t={asked_t:.2f} is {epochs}"
+    yield from _steps_back(newest.values())
+
+
+def windows_have_fixed_denominators(record):
+    """Each is one second of frames. Only the last of an epoch whose length is known may be shorter."""
+    size, growing = round(record["armings"][0]["rate_hz"]), of_unknown_length(record)
+    for view in record["windows"]:
+        if view["epoch"] >= len(record["final"]):
+            yield f"epoch {view['epoch']} had windows, but is not in the last list"
+            continue
+        captured = record["final"][view["epoch"]]["edge"]["coverage"]["captured"]
+        for second, window in enumerate(view["windows"]):
+            frames = size if view["epoch"] in growing else min(size, captured - second * size)
+            for coverage in (window["edge"], window["remote"]):
+                if (window["second"], coverage["captured"]) != (second, frames) or not _is_ratio(coverage):
+                    yield f"window {second} of epoch {view['epoch']} has {frames} frames, but was {window}"
+
+
+def _is_ratio(coverage):
+    fraction = coverage["fraction"]
+    return fraction is not None and abs(fraction - coverage["included"] / coverage["captured"]) < 1e-3
 
 
 def what_is_settled_stays(record):
@@ -158,13 +195,12 @@ def _first_offers(record):
 
 
 def counts_are_possible(record):
-    armings, offers = armings_by_run(record), _first_offers(record)
+    armings, offers, growing = armings_by_run(record), _first_offers(record), of_unknown_length(record)
     for view in _distinct(record):
         result, got_t = view["result"], view["got_t"]
         edge, remote = result["edge"], result["remote"]
-        included, captured, fraction = (
-            edge["coverage"][name] for name in ("included", "captured", "fraction")
-        )
+        included, captured = edge["coverage"]["included"], edge["coverage"]["captured"]
+        tiers = (edge["coverage"], remote["coverage"])
         frames, offered_t, hit_t = offers[result["run"]]
         span = slice(*np.searchsorted(frames, [result["first_frame"], _end(result)]))
         closed = result["state"] != "open"
@@ -179,10 +215,12 @@ def counts_are_possible(record):
             == edge["hits"],
             "indexed is within refined": remote["indexed"] <= remote["hits_refined"],
             "a closed epoch has its whole range": not closed or result["end_frame"] == _end(result),
-            "the fraction is set once closed": not captured or (fraction is not None) == closed,
+            "both tiers have one denominator": remote["coverage"]["captured"] == captured,
+            "the fraction is set once the length is known": not captured
+            or {tier["fraction"] is not None for tier in tiers}
+            == {closed and result["epoch"] not in growing},
             "the fraction is the ratio": not captured
-            or fraction is None
-            or abs(fraction - included / captured) < 1e-3,
+            or all(tier["fraction"] is None or _is_ratio(tier) for tier in tiers),
             "final means done": result["state"] != "final"
             or (included + edge["missing"] == captured and remote["hits_refined"] == edge["hits"]),
         }
@@ -299,6 +337,7 @@ CHECKS = [
     never_backwards,
     history_is_fixed,
     lists_have_no_holes,
+    windows_have_fixed_denominators,
     what_is_settled_stays,
     epochs_hold_one_setting,
     runs_are_minted_once,

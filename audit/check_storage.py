@@ -3,7 +3,7 @@
 import itertools
 from collections import Counter
 
-from audit.check_results import armings_by_run
+from audit.check_results import armings_by_run, of_unknown_length
 
 
 def frames_in(result):
@@ -116,34 +116,49 @@ def epochs_tile_each_run(record):
             for result in record["final"]
             if result["run"] == run
         ]
-        ends = [(None, arming.first_frame), *spans, (arming.captured(arming.ended), None)]
+        end = arming.captured(arming.ended)
+        if spans and arming.unseen_end in ("short", "forgotten"):
+            # Nothing tells of last frames that were neither counted nor saved.
+            known = [frame + 1 for each, frame in record["disks"]["rows"] if each == run]
+            known += [arming.captured(arming.last_read)] if arming.unseen_end == "short" else []
+            end = min(end, max([spans[-1][1], *known]))
+        ends = [(None, arming.first_frame), *spans, (end, None)]
         if any(before[1] != after[0] for before, after in itertools.pairwise(ends)):
             yield f"run {run} has frames {arming.first_frame} to {ends[-1][0]}, but its epochs are {spans}"
 
 
 def final_counts_match_the_disks(record):
-    disks = record["disks"]
+    disks, growing = record["disks"], of_unknown_length(record)
     for result, lists in zip(record["final"], record["lists"], strict=True):
         epoch, edge, remote = result["epoch"], result["edge"], result["remote"]
         frames = frames_in(result)
-        rows, hits, outcomes, indexed = (
+        rows, hits, outcomes, indexed, hung, crashed = (
             {frame for frame in frames if (result["run"], frame) in disks[name]}
-            for name in ("rows", "hits", "outcomes", "indexed")
+            for name in ("rows", "hits", "outcomes", "indexed", "hung", "crashed")
         )
         if None in lists.values():
             yield f"epoch {epoch}: a list or its windows could not be had"
             continue
         listed = listed_frames(lists["missing"])
         included = edge["coverage"]["included"]
+        # A transition of unknown length has no short last window.
+        spare = len(frames) % round(record["armings"][0]["rate_hz"]) if epoch in growing else 0
+        unwindowed = set(frames[len(frames) - spare :])
+        failed, lost = listed_frames(lists["failed"]), listed_frames(lists["lost"])
         pairs = {
             "hits_refined": (remote["hits_refined"], edge["hits"]),
             "stored hits without an outcome": (len(hits - outcomes), 0),
             "remote included": (remote["coverage"]["included"], included),
             "ranges shed": (len(lists["shed"]), 0),
-            "included in windows": (sum(window["edge"]["included"] for window in lists["windows"]), included),
+            "hits wrongly in or not in the failed list": (len(((hung | crashed) ^ failed) - lost), 0),
+            "stored lattices that are not counted": (max(0, len(hits & indexed) - remote["indexed"]), 0),
+            "included in windows": (
+                sum(window["edge"]["included"] for window in lists["windows"]),
+                included - len(unwindowed - listed),
+            ),
             "captured in windows": (
                 sum(window["edge"]["captured"] for window in lists["windows"]),
-                len(frames),
+                len(frames) - spare,
             ),
             "hits exported": (
                 record["exported"].get(f"epoch_{epoch:04}", 0),

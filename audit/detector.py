@@ -16,8 +16,8 @@ def hit_chance(setting):
 
 
 class Detector:
-    def __init__(self, rng, patterns, counter, motors, contradict):
-        self._contradict = contradict
+    def __init__(self, rng, patterns, counter, motors, options):
+        self._repeat, self._contradict = options.repeat, options.contradict
         self._rng, self._patterns, self._counter, self._motors = rng, patterns, counter, motors
         self._next_frame = {}
         self._tickets = {}
@@ -64,9 +64,9 @@ class Detector:
                 continue
             delay_s = rng.choice([0.3, 2.0, 9.0]) if fate < 0.03 else 0.0
             self._later(delay_s, arming, part, hits, 0)
-            if fate > 0.95:
+            if fate > 1 - self._repeat:
                 self._later(rng.choice([0.0, 1.0, 8.0]), arming, part, hits, 1)
-            elif fate > 0.95 - self._contradict:
+            elif fate > 1 - self._repeat - self._contradict:
                 self._later(rng.choice([0.0, 1.0, 8.0]), arming, part[:1], [not hits[0]], 1)
 
     def _later(self, delay_s, *offer):

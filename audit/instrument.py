@@ -18,6 +18,9 @@ class Arming:
     ended: float = np.inf
     run: int | None = None
     id: str = field(default_factory=lambda: uuid.uuid4().hex)
+    # How the counter misses the end: it leaves it `unsaid`, counts `short`, or has `forgotten` the series.
+    unseen_end: str | None = None
+    last_read: float = np.inf
 
     def captured(self, at):
         return self.first_frame + max(0, int((min(at, self.ended) - self.began) * self.rate_hz))
@@ -27,14 +30,17 @@ class Arming:
 
 
 class Counter:
-    def __init__(self, rng, rate_hz):
-        self._rng, self._rate_hz = rng, rate_hz
+    def __init__(self, rng, rate_hz, unseen_ends):
+        self._rng, self._rate_hz, self._unseen_ends = rng, rate_hz, unseen_ends
         self._read_at = 0.0
         self.armings = []
         self.assignments = []
 
     def arm(self):
         self.end()
+        if self._unseen_ends and self.armings and (old := self.armings[-1]).run is not None:
+            old.unseen_end = self._rng.choice(["unsaid", "short", "forgotten"])
+            old.last_read = self._read_at if old.unseen_end == "short" else np.inf
         self.armings.append(Arming(time.monotonic(), self._rng.choice([0, 1, 70_000]), self._rate_hz))
 
     def end(self):
@@ -47,12 +53,14 @@ class Counter:
             Series(
                 each.id,
                 first_frame=each.first_frame,
-                captured=each.captured(at),
+                captured=each.captured(min(at, each.last_read)),
                 run=each.run,
-                ended=each.ended <= at,
+                ended=over and not each.unseen_end,
+                may_grow=over and each.unseen_end == "short",
             )
             for each in self.armings
-            if each.began <= at
+            for over in [each.ended <= at]
+            if each.began <= at and not (over and each.unseen_end == "forgotten")
         ]
 
     def assign(self, series_id, run):

@@ -14,6 +14,8 @@ def add_load_options(parser):
     parser.add_argument("--no-retune", action="store_true", help="steer no masks and thresholds")
     parser.add_argument("--meddle", action="store_true", help="turn a knob by hand during many transitions")
     parser.add_argument("--restart-gateway", action="store_true", help="about every 8 s")
+    parser.add_argument("--unseen-ends", action="store_true", help="the counter misses the end of each run")
+    parser.add_argument("--repeat", type=float, default=0.05, help="share of blocks that are offered twice")
     parser.add_argument("--contradict", type=float, default=0.005, help="share of blocks with a rival frame")
     parser.add_argument("--expect", choices=["refusals", "failures", "staleness"], help="or the run is void")
     parser.add_argument("--beyond", action="store_true", help="the faults destroy both copies of frames")

@@ -47,6 +47,14 @@ def poison_of(frame):
     return {150: "hung", 400: "crashed"}.get(frame % 503)
 
 
+def _pool_place(run, frame):
+    return (frame + 97 * run) % POOL
+
+
+def has_lattice(run, frame):
+    return bool(_pool_place(run, frame) % 4)
+
+
 class Patterns:
     """A solvent ring with photon noise, spots for a hit, and the frame's identity written into one row."""
 
@@ -75,7 +83,7 @@ class Patterns:
     def _place(self, run, frame):
         if self._poison and poison_of(frame):
             return POOL + list(POISON_SPOTS).index(poison_of(frame))
-        return (frame + 97 * run) % POOL
+        return _pool_place(run, frame)
 
     def spots(self, run, frame):
         return self._spots[self._place(run, frame)]

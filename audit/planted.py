@@ -11,6 +11,7 @@ from audit import (
     check_loss,
     check_results,
     check_storage,
+    formats,
     records,
 )
 from audit.report import CHECKS
@@ -112,7 +113,16 @@ def _open_again(record):
     record["views"].append(record["views"][-1] | {"result": later})
 
 
+def _stretch_a_window(record):
+    next(view for view in record["windows"] if view["windows"])["windows"][0]["edge"]["captured"] += 1
+
+
 PLANTS = {
+    check_results.windows_have_fixed_denominators: _stretch_a_window,
+    check_indexing.outcomes_belong_to_their_hits: lambda record: record["disks"]["indexed"].update(
+        record["disks"]["hits"]
+    ),
+    formats.the_store_names_its_format: lambda record: record["formats"].update(store0=[]),
     check_epochs.turns_by_hand_are_warned_of: _turn_unnoticed,
     check_results.lists_have_no_holes: lambda record: record["views"].append(
         record["views"][-1] | {"route": "list", "asked_t": 0, "result": record["final"][-1]}

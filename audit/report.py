@@ -2,11 +2,27 @@
 
 from collections import Counter
 
-from audit import check_commands, check_epochs, check_indexing, check_loss, check_results, check_storage
+from audit import (
+    check_commands,
+    check_epochs,
+    check_indexing,
+    check_loss,
+    check_results,
+    check_storage,
+    formats,
+)
 
 CHECKS = [
     check
-    for module in (check_storage, check_loss, check_results, check_epochs, check_indexing, check_commands)
+    for module in (
+        check_storage,
+        check_loss,
+        check_results,
+        check_epochs,
+        check_indexing,
+        check_commands,
+        formats,
+    )
     for check in module.CHECKS
 ]
 
@@ -39,6 +55,8 @@ def describe(record):
         f"Blocks given up: {sum('lost' in block for block in blocks)}. "
         f"Frames destroyed: {len(check_storage.gone_frames(record))}. Blanks kept: {len(disks['kept blanks'])}. "
         f"Hits hung: {len(disks['hung'])}, crashed: {len(disks['crashed'])}",
+        f"Last transitions of unknown length: {len(check_results.of_unknown_length(record))}. "
+        f"Store formats: {record['formats']}",
         f"Results seen: {len(record['views'])}. The Python client gave {len(stale)}, {sum(stale)} of them stale",
         f"Commands: {dict(decisions)} in {len(record['tries'])} tries. Masks and thresholds: {dict(retuned)}",
         f"Settled time in {len(settled_s) - 1} transitions: at most {max(settled_s):.3f} s",

@@ -13,6 +13,7 @@ import hdf5plugin  # noqa: F401 (registers the filters that exported files use)
 from audit.check_storage import frames_in
 from audit.clients import HEALTHY, Clients
 from audit.detector import LANE_SHARES, Detector
+from audit.formats import store_formats
 from audit.instrument import Counter, Motors
 from audit.patterns import Patterns
 from audit.site import WINDOW_S
@@ -43,9 +44,9 @@ class Session:
         self.cluster, self.options, self.rng = cluster, options, rng("mischief")
         self.retuning_rng, self.watcher = rng("retuning"), Watcher(cluster)
         self.gateway_rng, self.gateway = rng("gateway"), contextlib.AsyncExitStack()
-        self.counter = Counter(rng("counter"), cluster.settings["detector"]["rate_hz"])
+        self.counter = Counter(rng("counter"), cluster.settings["detector"]["rate_hz"], options.unseen_ends)
         self.motors, patterns = Motors(rng("motors")), Patterns(options.seed, cluster.poison)
-        self.detector = Detector(rng("detector"), patterns, self.counter, self.motors, options.contradict)
+        self.detector = Detector(rng("detector"), patterns, self.counter, self.motors, options)
         self.clients = Clients(rng("clients"), http, cluster.urls)
         self.faults = faults(rng("faults"), cluster, self.clients)
 
@@ -84,6 +85,11 @@ class Session:
             await asyncio.sleep(self.rng.expovariate(1 / 5))
             turn = self.motors.turn_by_hand
             self.rng.choice([turn, turn, turn, self.counter.arm, lambda: self.detector.fall_silent(2.0)])()
+
+    async def _arm_often(self):
+        while self.options.unseen_ends:
+            await asyncio.sleep(self.rng.uniform(1, 8))
+            self.counter.arm()
 
     async def _meddle(self):
         """Turns a knob by hand just as a command arrives."""
@@ -132,7 +138,7 @@ class Session:
         steering.append(group.create_task(self._restart_gateway()))
         if not options.no_retune:
             steering.append(group.create_task(clients.retune(self.retuning_rng)))
-        mischief = [group.create_task(loop()) for loop in (self._mischief, self._meddle)]
+        mischief = [group.create_task(loop()) for loop in (self._mischief, self._meddle, self._arm_often)]
         with self.watcher:
             await asyncio.sleep(3)
             await self.faults.run(options)
@@ -245,6 +251,7 @@ async def record_run(cluster, faults, options):
             supervisor = group.create_task(session.faults.supervise())
             record = await session.load(group)
             record |= await session.closing_questions()
+            record["formats"] = await store_formats(cluster)
             recount = await asyncio.to_thread(cluster.command, "audit")
             export = await asyncio.to_thread(
                 cluster.command, "export", "--out", str(cluster.folder / "export")
