@@ -347,6 +347,33 @@ def test_frames_that_a_restarted_counter_finds_already_taken_go_to_a_transition(
     bench.run(story)
 
 
+@pytest.mark.parametrize("turned_to", [None, "away", "back"])
+def test_a_restarted_counter_waits_for_a_lag_only_if_a_knob_has_moved(turned_to):
+    bench = Bench()
+    instrument = bench.instrument
+
+    async def story():
+        await asyncio.sleep(2)
+        instrument.end()
+        await asyncio.sleep(0.1)
+        series, instrument.series = instrument.series, list
+        instrument.restart()
+        await asyncio.sleep(0.1)
+        instrument.series, found_at = lambda: series()[1:], bench.world.now()
+        if turned_to:
+            await asyncio.sleep(0.05)
+            instrument.move_s = 0.001
+            instrument.turn("dilution", 8.0 if turned_to == "away" else instrument.values(0)["dilution"])
+        await asyncio.sleep(2)
+        assert [epoch.kind for epoch in bench.map.epochs if epoch.run == 2] == ["transition", "steady"]
+        began = bench.times(bench.map.current)[0]
+        assert (
+            began >= instrument.effective_at(instrument.motions[0]) if turned_to else began < found_at + 0.15
+        )
+
+    bench.run(story)
+
+
 def test_a_stop_that_finds_the_knobs_at_rest_does_not_start_their_lag_again():
     bench = Bench()
 

@@ -37,18 +37,25 @@ class Rests:
         self._stamps = {stamp}
         # One for each target, and one after each pause. Below 0, motions are no longer the command's own.
         self._starts_left = 0
+        self._steady = readback, stamp
+        self._untouched = False
+
+    def rule_out_motion(self) -> None:
+        """The transition is the counter's doing. No lag applies for as long as every reading agrees."""
+        self._untouched = True
 
     def expect(self, knobs: list[str]) -> None:
         """These knobs are about to move, or may have moved unseen."""
         self._lag_from |= dict.fromkeys(knobs)
-        self._starts_left, self.current = len(knobs), None
+        self._starts_left, self.current, self._untouched = len(knobs), None, False
 
     def lose_sight(self) -> None:
-        self._lag_from, self.current = dict.fromkeys(self._lag_from), None
+        self._lag_from, self.current, self._untouched = dict.fromkeys(self._lag_from), None, False
 
     def see(self, reading: KnobReading, targets: Setting, now: float, *, trusted: bool) -> None:
         """Only a `trusted` reading can show a rest."""
         unseen_s, self._seen_at = 0.0 if self._seen_at is None else now - self._seen_at, now
+        self._untouched &= unmoved(self._config, reading, *self._steady)
         self._lag_from |= dict.fromkeys(differing(self._config, self._readback, reading.values))
         if self._starts_left >= 0 and reading.stamp not in self._stamps:
             self._stamps.add(reading.stamp)
@@ -72,6 +79,8 @@ class Rests:
 
     def effective_at(self, rest: Rest) -> float:
         """When the beam sees this rest. If no knob is known to have changed, any may have."""
+        if self._untouched:
+            return rest.since
         knobs, lag_from = self._config.knobs, self._lag_from or dict.fromkeys(self._config.knobs)
         ends = (
             (rest.since if began is None else began) + knobs[name].lag_s

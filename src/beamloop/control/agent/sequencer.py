@@ -268,6 +268,8 @@ class Sequencer:
         if move := self.head.move:
             self._begin_move(move)
         else:
+            if self.steady and cause != "hand":
+                self._rests.rule_out_motion()
             self._begin("transition", cause, self.head.setting, *warnings)
 
     def _begin(
