@@ -14,13 +14,14 @@ from beamloop.config.cluster import Node
 from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.control import agent_node
 from beamloop.control.epics.channels import Channels
+from beamloop.control.epics.motors import EpicsMotors
 from beamloop.control.epoch_map import EpochMap
 from beamloop.control.instrument import Series, serve_counter
 from beamloop.control.steering import Steering
 from beamloop.deploy.layout import free_addresses
 from beamloop.model.commands import Command
 from beamloop.net.calls import Router
-from tests.control.stores import RealStores
+from tests.control.stores import RealStores, patiently
 
 pytestmark = pytest.mark.system
 
@@ -148,6 +149,24 @@ def test_a_done_flag_that_goes_1_0_1_0_1_off_target_opens_one_epoch_after_the_mo
         before = await beamline.send(set={"jet_um": 5.0})
         epoch = await beamline.steady_after(before)
         assert (epoch.number, epoch.setting["jet_um"], epoch.warnings) == (before + 2, 5.0, ())
+
+    beamline.run(story)
+
+
+def test_a_record_that_is_nudged_within_its_tolerance_announces_its_lag(beamline):
+    async def story():
+        channels, knob = Channels(), KnobConfig((0.0, 500.0), tolerance=5.0, lag_s=1.0, pv="test:plain")
+        motors = EpicsMotors(beamline.stores.host("other"), channels, {"distance_mm": knob})
+        await beamline.steady_after(-1)
+        await motors.open()
+        await patiently(motors.read)
+        while (await motors.read()).lag_s:
+            await asyncio.sleep(0.05)
+        await channels.write("test:plain.VAL", 0.5)
+        while not (reading := await motors.read()).lag_s:
+            await asyncio.sleep(0.01)
+        assert reading.values["distance_mm"] <= 0.5 and reading.lag_s <= 1.0
+        await channels.close()
 
     beamline.run(story)
 

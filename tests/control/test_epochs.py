@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from beamloop.config.instrument import KnobConfig
 from tests.control.bench import START, Bench
 
 LAGS = [{}, {"readback_lag_s": 0.2, "counter_lag_s": 0.1}]
@@ -370,6 +371,24 @@ def test_a_restarted_counter_waits_for_a_lag_only_if_a_knob_has_moved(turned_to)
         assert (
             began >= instrument.effective_at(instrument.motions[0]) if turned_to else began < found_at + 0.15
         )
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("change", [{"nozzle_um": 75.0}, {"dilution": 8.0}])
+def test_a_nudge_that_only_the_stamp_shows_is_waited_for_in_another_knobs_transition(change):
+    bench = Bench(more_knobs={"nozzle_um": KnobConfig((10.0, 200.0), manual=True, start=50.0)})
+    instrument = bench.instrument
+
+    async def story():
+        await bench.send(set=change)
+        await asyncio.sleep(0.4)
+        instrument.move_s = 0.001
+        instrument.turn("sample", START["sample"])
+        if "nozzle_um" in change:
+            await bench.send(confirm=True)
+        await asyncio.sleep(2)
+        assert 0 <= bench.times(bench.map.current)[0] - instrument.effective_at(instrument.motions[-1]) < 0.15
 
     bench.run(story)
 

@@ -85,7 +85,7 @@ class Devices:
             values | epics.values,
             gateway.moving or epics.moving,
             gateway.stamp + epics.stamp,
-            gateway.lag_s,
+            max(gateway.lag_s, epics.lag_s),
             gateway.cell,
             gateway.tentative or epics.tentative,
         )

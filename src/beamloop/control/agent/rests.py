@@ -1,10 +1,12 @@
 """The rests that the knobs come to during one transition, and when each counts as settled. Pure.
 
 - A knob's lag runs from the first rest after it was last seen to change. Moving another knob does not start it again.
+- A new stamp that neither a command nor a readback explains may be any motor's, so all their lags start again.
 - A commanded move that rests short of its target may only be pausing, so that rest must last `STALL_QUIET_S`.
 - All other rests share `QUIET_S`. So however often a person stops and starts, few settled frames are given away.
 """
 
+from collections.abc import Collection
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -39,6 +41,8 @@ class Rests:
         self._starts_left = 0
         self._steady = readback, stamp
         self._untouched = False
+        self._motors = {name for name, knob in config.knobs.items() if not knob.manual}
+        self._explained = False  # Some motor is known to have moved since the last rest, or may still do so.
 
     def rule_out_motion(self) -> None:
         """The transition is the counter's doing. No lag applies for as long as every reading agrees."""
@@ -46,7 +50,7 @@ class Rests:
 
     def expect(self, knobs: list[str]) -> None:
         """These knobs are about to move, or may have moved unseen."""
-        self._lag_from |= dict.fromkeys(knobs)
+        self._note_moved(knobs)
         self._starts_left, self.current, self._untouched = len(knobs), None, False
 
     def lose_sight(self) -> None:
@@ -56,7 +60,7 @@ class Rests:
         """Only a `trusted` reading can show a rest."""
         unseen_s, self._seen_at = 0.0 if self._seen_at is None else now - self._seen_at, now
         self._untouched &= unmoved(self._config, reading, *self._steady)
-        self._lag_from |= dict.fromkeys(differing(self._config, self._readback, reading.values))
+        self._note_moved(differing(self._config, self._readback, reading.values))
         if self._starts_left >= 0 and reading.stamp not in self._stamps:
             self._stamps.add(reading.stamp)
             self._starts_left -= 1
@@ -70,8 +74,9 @@ class Rests:
         else:
             rest = Rest(reading, now)
             self._begin(rest)
-        if self._arrived(rest, targets):
+        if arrived := self._arrived(rest, targets):
             self._starts_left = -1
+        self._explained = reading.tentative or (not arrived and not self._motors.isdisjoint(targets))
         # A rest began before its first reading, and outlasts its last. Many short ones would add up unnoticed.
         self._quiet_left_s -= unseen_s
         self._lag_from = {name: rest.since if it is None else it for name, it in self._lag_from.items()}
@@ -101,7 +106,14 @@ class Rests:
     def _arrived(self, rest: Rest, targets: Setting) -> bool:
         return bool(targets) and not differing(self._config, targets, rest.reading.values)
 
+    def _note_moved(self, knobs: Collection[str]) -> None:
+        self._lag_from |= dict.fromkeys(knobs)
+        self._explained |= not self._motors.isdisjoint(knobs)
+
     def _begin(self, rest: Rest) -> None:
+        stamp_before = self._last.reading.stamp if self._last else self._steady[1]
+        if rest.reading.stamp != stamp_before and not self._explained:
+            self._lag_from |= dict.fromkeys(sorted(self._motors))
         if self._last is None or self._last.reading.stamp != rest.reading.stamp:
             self._starts_left += self._starts_left >= 0
             if None not in self._lag_from.values():  # Something left and came back.

@@ -45,6 +45,10 @@ class Motor:
         on_target = abs(readback - target) <= self.knob.tolerance
         return now < self._moved_at + (ON_TARGET_QUIET_S if on_target else self.knob.stall_s)
 
+    def lag_left_s(self, now: float) -> float:
+        """The monitors also show a motion that no reading does."""
+        return max(self._moved_at + self.knob.lag_s - now, 0.0)
+
 
 class EpicsMotors:
     def __init__(self, host: Host, channels: Channels, knobs: Mapping[str, KnobConfig]) -> None:
@@ -81,7 +85,8 @@ class EpicsMotors:
             moving |= not done
             tentative |= motor.tentative(readback, target, self._host.now())
         stamp = f"{self._boot}-{self._gaps}-{sum(motor.motions for motor in self._motors.values())}"
-        return KnobReading(values, moving, stamp, tentative=tentative)
+        lag_s = max((motor.lag_left_s(self._host.now()) for motor in self._motors.values()), default=0.0)
+        return KnobReading(values, moving, stamp, lag_s, tentative=tentative)
 
     async def check(self, targets: Setting) -> None:
         """Raises `Refused` unless all these moves can be made."""
