@@ -48,7 +48,7 @@ The edge role was then run at 10,000 frames a second, twice, on one machine of 3
 | 14 cores, with other work on the rest | Saturated from the first fault on: 19% of the frames aged out, and viewers were mostly stale. A rollback, and a wipe of the partner 10 s later, lost 353 acknowledged frames, which were reported. Repair had managed 5 batches a second against the live frames |
 | The whole machine | No acknowledged frame was lost. Ten of the 15 faults cost no stale moment, and the partitions and the slow processor 0.04 to 0.6 s. After the wipe, repair took 24 s, viewers were stale for 5.2 s, and 13,929 frames aged out |
 
-An edge process levels off near 3,300 frames a second at 60% hits. Four of them carry the detector, and three barely do, so
+An edge process then levelled off near 3,300 frames a second at 60% hits ([frame-loops.md](frame-loops.md) has the cause). Four of them carry the detector, and three barely do, so
 there is no room for a repair as well. Which of the two should give way is a real trade: the first run lost old frames to a
 second fault, and the second lost new ones.
 
@@ -68,3 +68,4 @@ shows it as stale for one beat. That read as 3.1 s. The table now also gives the
 | 10 kHz on a quiet machine of 32 cores, before TCP pacing was switched off | That machine could not carry the load even without a fault (fresh 65% of the time). The edge, ledger, store and archive drills saved 76 to 88% of the frames. A wiped ledger cost 17.7 s, since its standby had just been rolled back. The archive drill lost 403 acknowledged frames ([repair-and-trimming.md](repair-and-trimming.md)). The link drill passed |
 | 3 kHz again, on other machines, after each watermark came to be synced | Up to 4.7 s stale, unfinished backfill in seven of 18 drills, and 16 acknowledged frames lost in one archive drill. Five faults each on edge and ledger did not repeat this on idle cores. The machines and the new sync are both suspects |
 | 10 kHz, the archive only, with the faster scrub | Every check passed |
+| 10 kHz, every role, twice, on Zen 5 cores, after [slow-starts.md](slow-starts.md), [parity.md](parity.md) and [frame-loops.md](frame-loops.md) | No breach and no missing frame in 198 faults. The 4.7 s had most likely been processes that were slow to start. An earlier edge drill, on a machine short of CPU, went stale on three rows |

@@ -42,3 +42,13 @@ with the first broker that answers, so one of four brokers had 23 workers and no
 With frames lent to the socket and four to a block, the whole detector again saved 9,297 frames/s over two minutes, and both changes were called within
 1.4 s. A run at 8,000 frames/s still lost 2.4%, so the limit is a few weak machines and not the average one. The drill with power
 losses and partitions passed every check.
+
+## With compiled frame loops
+
+After [frame-loops.md](frame-loops.md), with eight threads on each machine, the whole detector held: 15 lanes lost nothing, the sixteenth died with its
+machine, and the slowest acknowledgement took 0.25 s. All 16 machines were Zen 5 this time. We did not note the processors of the earlier runs, so
+we cannot say how much of the gain is ours. A 10 s drill just before, on machines that had never touched their memory, had a p99 of 470 ms against 101.
+
+In the drill with power losses, the first change fell while the largest lane was down. Its verdict took 4.3 s, against 0.5 to 0.9 for the others.
+The record shows why: the jet made the doubling look like 1.6 to 1.7 times, 40% of the frames were missing, and the lower limit hung at 0.9 to 0.99
+until the lane came back. We left that as it is.

@@ -19,6 +19,20 @@ the order in the file.
 
 Another drill filled its memory disk and never finished. We ran that seed again with more room, and count the second run.
 
+### Against release 0.1.0
+
+Six drills each, alternately, with the same seeds, on 32 Zen 3 cores. Median and slowest, in seconds:
+
+| | Changes | 0.1.0 | Now |
+|---|---|---|---|
+| Hit rate | 86 | 0.3, 0.99 | 0.65, 1.34 |
+| Yield, built-in indexer | 56 | 0.34, 0.99 | 0.63, 2.13 |
+| Yield, expensive indexer | 30 | 1.08, 2.54 | 0.87, 2.14 |
+
+So the caution against a jet that a move has roughened ([wander.md](wander.md)) costs 0.3 s at the median, and a sample this small does not show
+the shorter tail that virtual time gives. The 1.34 and the 2.13 came from one drill, in which the host kept the cores waiting for 387 s, against 2 s
+in the others. Without it the slowest was 1.13 s. The whole drill took 15% less CPU than with 0.1.0.
+
 ## Peak lists
 
 Probes had given a p99 of 79 to 85 ms, on a link that was already full when it slowed. Real peak lists gave 110 to 256 ms.
@@ -28,4 +42,4 @@ grows to a whole link's worth, and all of it can be on its way when the link slo
 
 We tried letting a window grow only to 1.3 times what it had lately carried. On four shared cores the worst trip fell from
 225 and 281 ms to 153 and 173 ms, but one of the two runs used only 82% of the link. That is too little evidence, so it is not
-in the product, and the target is missed in that case.
+in the product. A window that opens only while most of it is in use did cure it ([archive-window.md](archive-window.md)).

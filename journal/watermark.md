@@ -138,3 +138,19 @@ A collision, one edit in 65,536, still let the rows of a node that was left behi
 version for each digest that it has met, and a colliding one gets the next free number. Nothing changes without a collision, so old data keeps
 its meaning. What is left takes a collision and also a node that was edited by hand and is out of touch with both the store and the agent.
 Closing that means that such a node labels no row, and then every restart during an outage of the store would cost frames from verdicts.
+
+## Whose lag applies
+
+The outside audit found the two opposite errors in one rule, "if no knob is known to have changed, any may have".
+
+| Case | Before | Now |
+|---|---|---|
+| The counter restarts or reports late, and nothing moves | The longest lag of any knob: 1.43 to 1.59 s with a lag of 1.5 | Under 0.1 s. No lag applies while every reading equals the steady epoch's |
+| A knob is nudged so that only the stamp shows it, during a threshold command | The epoch began 0.05 to 0.09 s later, with a lag of 1 s: the threshold counted as the knob that had changed | A new stamp that no motor explains starts every motor's lag |
+
+The audit had missed the second for as long as its hand turned only the knob without a lag.
+
+A nudge during another motor's own move is still not seen, if no readback shows it. We thought of counting stamps against the command's targets. But a
+motor that backs off, or is jogged by hand, also gives spare stamps, and each would then cost the longest lag, 20 s with a sample changer. That breaks the
+150 ms limit in a common case to cover a motion that ends within one reading, or within the tolerance. EPICS has a monitor for each record, so there the
+agent knows, and a gateway that knows can announce the lag.
