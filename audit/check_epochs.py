@@ -46,10 +46,10 @@ def turns_by_hand_are_warned_of(record):
     for result in (each for each in record["final"] if each["kind"] == "steady" and each["run"] in armings):
         first_t = armings[result["run"]].time_of(result["first_frame"])
         move = [each for each in record["moves"] if each["began"] <= first_t][-1]
-        turned = move["by_hand"] and abs(move["after"]["jet_um"] - move["before"]["jet_um"]) > 0.01
-        news = before and before["setting"]["jet_um"] != result["setting"]["jet_um"]
+        turned = [knob for knob in KNOB_LAG_S if abs(move["after"][knob] - move["before"][knob]) > 0.01]
+        news = before and any(before["setting"][knob] != result["setting"][knob] for knob in turned)
         warned = any(warning.startswith("readback:") for warning in result["warnings"])
-        if turned and news and frames_in(result) and not warned:
+        if move["by_hand"] and news and frames_in(result) and not warned:
             yield f"epoch {result['epoch']} follows a turn by hand, but warns only of {result['warnings']}"
         before = result
 

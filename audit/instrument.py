@@ -78,6 +78,8 @@ class Move:
     before: dict
     after: dict
     by_hand: bool = False
+    # It began before two readings had shown the move before it at rest.
+    crowded: bool = False
 
     def values(self, at):
         if at >= self.ended:
@@ -96,6 +98,7 @@ class Motors:
         self.moves = [Move(-2.0, -1.0, 0.0, start, start)]
         self.told = []
         self.restarts = 0
+        self._rests_read = 0
 
     def _latest(self, at):
         return next(move for move in reversed(self.moves) if move.began <= at)
@@ -106,7 +109,19 @@ class Motors:
     def read(self):
         at = self._read_at = max(self._read_at, time.monotonic() - self._rng.uniform(0, 0.9 * READBACK_LAG_S))
         move = self._latest(at)
-        return KnobReading(move.values(at), at < move.ended, stamp=f"{self.restarts} {move.began}")
+        self._rests_read += at >= self.moves[-1].ended
+        stamp, lag_s = f"{self.restarts} {move.began}", max(0.0, self._hidden_until(at) - move.ended)
+        return KnobReading(move.values(at), at < move.ended, stamp=stamp, lag_s=lag_s)
+
+    def _hidden_until(self, at):
+        """The end of the lag of any nudge that another move hides. The manual asks to announce no other."""
+        moves = [move for move in self.moves if move.began <= at]
+        ends = [
+            move.ended + move.lag_s
+            for move, later in zip(moves, [*moves[1:], moves[-1]], strict=True)
+            if move.by_hand and move.before == move.after and (move.crowded or later.crowded)
+        ]
+        return max(ends, default=-np.inf)
 
     def move(self, command_id, targets):
         self.told.append({"t": time.monotonic(), "id": command_id, "targets": dict(targets)})
@@ -123,10 +138,8 @@ class Motors:
         """Half of the turns are a short nudge that ends where it began, which only the stamp gives away."""
         now = time.monotonic()
         if now > self.moves[-1].ended:
-            nudge = self._rng.random() < 0.5
-            self._travel(
-                {"jet_um": self.values(now)["jet_um"] if nudge else self._rng.uniform(-99, 99)}, 0.02
-            )
+            knob, nudge = self._rng.choice(list(KNOB_LAG_S)), self._rng.random() < 0.5
+            self._travel({knob: self.values(now)[knob] if nudge else self._rng.uniform(-99, 99)}, 0.02)
             self.moves[-1].by_hand = True
 
     def _halt(self, now):
@@ -139,4 +152,5 @@ class Motors:
         self._halt(now)
         before = self.values(now)
         lag_s = max(KNOB_LAG_S[knob] for knob in targets)
-        self.moves.append(Move(now, now + seconds, lag_s, before, before | dict(targets)))
+        crowded, self._rests_read = self._rests_read < 2, 0
+        self.moves.append(Move(now, now + seconds, lag_s, before, before | dict(targets), crowded=crowded))

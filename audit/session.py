@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import gc
 import random
 import time
 
@@ -240,6 +241,8 @@ def _hits_in(path):
 
 
 async def record_run(cluster, faults, options):
+    # A full collection walks the whole record, which halts the gateway for up to 0.2 s.
+    gc.set_threshold(*gc.get_threshold()[:2], 10**9)
     async with contextlib.AsyncExitStack() as stack:
         http = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=cluster.trust()),
