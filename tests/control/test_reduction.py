@@ -155,6 +155,21 @@ def test_a_node_whose_file_was_replaced_never_uses_it_under_the_old_version(tmp_
     hutch.run(story)
 
 
+def test_a_threshold_does_not_wait_for_the_lag_that_an_earlier_move_announced(tmp_path):
+    hutch = Hutch(tmp_path)
+    read = hutch.instrument.read
+    hutch.instrument.read = lambda: replace(read(), lag_s=1.0)
+
+    async def story():
+        await asyncio.sleep(2)
+        moved = await hutch.change(set={"jet_um": 5.0})
+        assert hutch.times(moved)[0] >= hutch.instrument.motions[0].ended + 1.0
+        sent_at = hutch.world.now()
+        assert hutch.times(await hutch.change(set={"min_peaks": 20}))[0] < sent_at + 0.5
+
+    hutch.run(story)
+
+
 @pytest.mark.parametrize("edit", ["threshold", "mask file", "steered mask file"])
 def test_settings_that_are_edited_between_restarts_never_share_an_epoch_with_the_old(tmp_path, edit):
     hutch = Hutch(tmp_path)

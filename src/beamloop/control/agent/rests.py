@@ -119,4 +119,6 @@ class Rests:
             if None not in self._lag_from.values():  # Something left and came back.
                 self._lag_from = dict.fromkeys(self._lag_from)
         self._readback = rest.reading.values
-        self._announced_until = max(self._announced_until, rest.since + rest.reading.lag_s)
+        changed = any(self._lag_from.get(name, 0) is None for name in self._config.knobs)
+        if changed or rest.reading.stamp != stamp_before:  # Otherwise its lag is that of an earlier move.
+            self._announced_until = max(self._announced_until, rest.since + rest.reading.lag_s)
