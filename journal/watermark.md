@@ -148,7 +148,9 @@ The outside audit found the two opposite errors in one rule, "if no knob is know
 | The counter restarts or reports late, and nothing moves | The longest lag of any knob: 1.43 to 1.59 s with a lag of 1.5 | Under 0.1 s. No lag applies while every reading equals the steady epoch's |
 | A knob is nudged so that only the stamp shows it, during a threshold command | The epoch began 0.05 to 0.09 s later, with a lag of 1 s: the threshold counted as the knob that had changed | A new stamp that no motor explains starts every motor's lag |
 
-The audit had missed the second for as long as its hand turned only the knob without a lag.
+The audit had missed the second for as long as its hand turned only the knob without a lag. It then found two more. A lag that the gateway had announced
+for an earlier move was waited for again at each threshold command. And readings taken while a threshold loads were not compared with each other, so a turn of one
+knob explained the stamp of a later nudge too.
 
 A nudge during another motor's own move is still not seen, if no readback shows it. We thought of counting stamps against the command's targets. But a
 motor that backs off, or is jogged by hand, also gives spare stamps, and each would then cost the longest lag, 20 s with a sample changer. That breaks the

@@ -6,7 +6,6 @@
 - All other rests share `QUIET_S`. So however often a person stops and starts, few settled frames are given away.
 """
 
-from collections.abc import Collection
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -42,7 +41,8 @@ class Rests:
         self._steady = readback, stamp
         self._untouched = False
         self._motors = {name for name, knob in config.knobs.items() if not knob.manual}
-        self._explained = False  # Some motor is known to have moved since the last rest, or may still do so.
+        self._still = readback, stamp  # The latest reading in which nothing moved, trusted or not.
+        self._explained = False  # Some motor is known to have moved since then, or may still do so.
 
     def rule_out_motion(self) -> None:
         """The transition is the counter's doing. No lag applies for as long as every reading agrees."""
@@ -50,7 +50,8 @@ class Rests:
 
     def expect(self, knobs: list[str]) -> None:
         """These knobs are about to move, or may have moved unseen."""
-        self._note_moved(knobs)
+        self._lag_from |= dict.fromkeys(knobs)
+        self._explained |= not self._motors.isdisjoint(knobs)
         self._starts_left, self.current, self._untouched = len(knobs), None, False
 
     def lose_sight(self) -> None:
@@ -60,7 +61,8 @@ class Rests:
         """Only a `trusted` reading can show a rest."""
         unseen_s, self._seen_at = 0.0 if self._seen_at is None else now - self._seen_at, now
         self._untouched &= unmoved(self._config, reading, *self._steady)
-        self._note_moved(differing(self._config, self._readback, reading.values))
+        self._lag_from |= dict.fromkeys(differing(self._config, self._readback, reading.values))
+        self._account_for(reading, targets, trusted=trusted)
         if self._starts_left >= 0 and reading.stamp not in self._stamps:
             self._stamps.add(reading.stamp)
             self._starts_left -= 1
@@ -74,9 +76,8 @@ class Rests:
         else:
             rest = Rest(reading, now)
             self._begin(rest)
-        if arrived := self._arrived(rest, targets):
+        if self._arrived(rest, targets):
             self._starts_left = -1
-        self._explained = reading.tentative or (not arrived and not self._motors.isdisjoint(targets))
         # A rest began before its first reading, and outlasts its last. Many short ones would add up unnoticed.
         self._quiet_left_s -= unseen_s
         self._lag_from = {name: rest.since if it is None else it for name, it in self._lag_from.items()}
@@ -106,14 +107,18 @@ class Rests:
     def _arrived(self, rest: Rest, targets: Setting) -> bool:
         return bool(targets) and not differing(self._config, targets, rest.reading.values)
 
-    def _note_moved(self, knobs: Collection[str]) -> None:
-        self._lag_from |= dict.fromkeys(knobs)
-        self._explained |= not self._motors.isdisjoint(knobs)
+    def _account_for(self, reading: KnobReading, targets: Setting, *, trusted: bool) -> None:
+        values, stamp = self._still
+        self._explained |= not self._motors.isdisjoint(differing(self._config, values, reading.values))
+        if not reading.moving:
+            if reading.stamp != stamp and not self._explained:
+                self._lag_from |= dict.fromkeys(sorted(self._motors))
+            arrived = trusted and not differing(self._config, targets, reading.values)
+            self._explained = reading.tentative or not (arrived or self._motors.isdisjoint(targets))
+            self._still = reading.values, reading.stamp
 
     def _begin(self, rest: Rest) -> None:
         stamp_before = self._last.reading.stamp if self._last else self._steady[1]
-        if rest.reading.stamp != stamp_before and not self._explained:
-            self._lag_from |= dict.fromkeys(sorted(self._motors))
         if self._last is None or self._last.reading.stamp != rest.reading.stamp:
             self._starts_left += self._starts_left >= 0
             if None not in self._lag_from.values():  # Something left and came back.
