@@ -150,7 +150,8 @@ The outside audit found the two opposite errors in one rule, "if no knob is know
 
 The audit had missed the second for as long as its hand turned only the knob without a lag. It then found two more. A lag that the gateway had announced
 for an earlier move was waited for again at each threshold command. And readings taken while a threshold loads were not compared with each other, so a turn of one
-knob explained the stamp of a later nudge too.
+knob explained the stamp of a later nudge too. Last, a stalled move explained every stamp until it settled: 34 of 35 nudges then opened an epoch too early, and none
+once a command explained only one. Each of these four came to light only after the one before was fixed, so this rule deserves more suspicion.
 
 A nudge during another motor's own move is still not seen, if no readback shows it. We thought of counting stamps against the command's targets. But a
 motor that backs off, or is jogged by hand, also gives spare stamps, and each would then cost the longest lag, 20 s with a sample changer. That breaks the

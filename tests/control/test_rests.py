@@ -18,3 +18,15 @@ def test_a_turn_explains_only_its_own_stamp_while_a_threshold_is_being_loaded(nu
     rests.see(KnobReading(turned, False, "1"), targets, 0.1, trusted=False)
     rests.see(KnobReading(turned | targets, False, "2" if nudged else "1"), targets, 0.2, trusted=True)
     assert rests.effective_at(rests.current) == pytest.approx(1.2 if nudged else 0.2)
+
+
+@pytest.mark.parametrize("nudged", [False, True])
+def test_a_stalled_move_explains_a_later_stamp_only_if_it_goes_on(nudged):
+    values, targets = {"jet_um": 0.0, "valve": 0.0}, {"jet_um": 5.0}
+    rests = Rests(InstrumentConfig("gateway:1", "gateway:1", KNOBS), values, "0")
+    rests.expect(list(targets))
+    rests.see(KnobReading(values | {"jet_um": 2.0}, False, "1"), targets, 0.1, trusted=True)
+    rests.see(
+        KnobReading(values | {"jet_um": 2.0 if nudged else 5.0}, False, "2"), targets, 0.2, trusted=True
+    )
+    assert rests.effective_at(rests.current) == pytest.approx(1.2 if nudged else 0.2)

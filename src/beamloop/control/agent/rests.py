@@ -62,7 +62,7 @@ class Rests:
         unseen_s, self._seen_at = 0.0 if self._seen_at is None else now - self._seen_at, now
         self._untouched &= unmoved(self._config, reading, *self._steady)
         self._lag_from |= dict.fromkeys(differing(self._config, self._readback, reading.values))
-        self._account_for(reading, targets, trusted=trusted)
+        self._account_for(reading, targets)
         if self._starts_left >= 0 and reading.stamp not in self._stamps:
             self._stamps.add(reading.stamp)
             self._starts_left -= 1
@@ -107,14 +107,15 @@ class Rests:
     def _arrived(self, rest: Rest, targets: Setting) -> bool:
         return bool(targets) and not differing(self._config, targets, rest.reading.values)
 
-    def _account_for(self, reading: KnobReading, targets: Setting, *, trusted: bool) -> None:
+    def _account_for(self, reading: KnobReading, targets: Setting) -> None:
         values, stamp = self._still
         self._explained |= not self._motors.isdisjoint(differing(self._config, values, reading.values))
         if not reading.moving:
             if reading.stamp != stamp and not self._explained:
                 self._lag_from |= dict.fromkeys(sorted(self._motors))
-            arrived = trusted and not differing(self._config, targets, reading.values)
-            self._explained = reading.tentative or not (arrived or self._motors.isdisjoint(targets))
+            # A command explains one stamp. A motor that goes on after a pause shows that in its readback.
+            yet_to_start = self._explained and reading.stamp == stamp and not self._motors.isdisjoint(targets)
+            self._explained = reading.tentative or yet_to_start
             self._still = reading.values, reading.stamp
 
     def _begin(self, rest: Rest) -> None:
