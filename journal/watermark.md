@@ -153,6 +153,20 @@ for an earlier move was waited for again at each threshold command. And readings
 knob explained the stamp of a later nudge too. Last, a stalled move explained every stamp until it settled: 34 of 35 nudges then opened an epoch too early, and none
 once a command explained only one. Each of these four came to light only after the one before was fixed, so this rule deserves more suspicion.
 
+The suspicion was right. By then the rule had four views of the knobs and two accounts of stamps, all made afresh for each transition, and fed with
+the joined readings of the gateway and EPICS. We had tested it one case at a time, as the audit found them. `tests/control/test_lags.py` now draws
+stories of 25 turns, nudges, stalls, stops, manual knobs and restarts, and compares every boundary with the truth, in both directions.
+
+| Design | Stories with a transition too long | With a paused agent: stories with unsettled frames in a steady epoch |
+|---|---|---|
+| One rule for each transition, with its five patches | 21 of 100, by up to 0.6 s | 17 of 100 |
+| **Each source keeps its own account, and gives one time: when its lags end** | 0 of 300 | 0 of 300 |
+
+The account belongs where the facts are. EPICS has monitors and needs no guesses. For a gateway it is one set of suspects, kept next to the calls, so it sees every
+reading, the answer to each order, and the gaps. The wrong answers came from those gaps: a turn during a pause explained the stamp of a nudge in the same
+pause. Reading the old code also showed that a record's motion could explain a gateway's stamp, which no gateway could have announced. The price of the
+new rule is that a move during which the agent stalls for 0.25 s may cost the longest lag.
+
 A nudge during another motor's own move is still not seen, if no readback shows it. We thought of counting stamps against the command's targets. But a
 motor that backs off, or is jogged by hand, also gives spare stamps, and each would then cost the longest lag, 20 s with a sample changer. That breaks the
 150 ms limit in a common case to cover a motion that ends within one reading, or within the tolerance. EPICS has a monitor for each record, so there the

@@ -153,19 +153,22 @@ def test_a_done_flag_that_goes_1_0_1_0_1_off_target_opens_one_epoch_after_the_mo
     beamline.run(story)
 
 
-def test_a_record_that_is_nudged_within_its_tolerance_announces_its_lag(beamline):
+def test_a_record_that_is_nudged_within_its_tolerance_starts_its_lag(beamline):
     async def story():
         channels, knob = Channels(), KnobConfig((0.0, 500.0), tolerance=5.0, lag_s=1.0, pv="test:plain")
-        motors = EpicsMotors(beamline.stores.host("other"), channels, {"distance_mm": knob})
+        host = beamline.stores.host("other")
+        motors = EpicsMotors(host, channels, {"distance_mm": knob})
         await beamline.steady_after(-1)
         await motors.open()
         await patiently(motors.read)
-        while (await motors.read()).lag_s:
+        while motors.lags_end > host.now():
             await asyncio.sleep(0.05)
+        nudged_at = host.now()
         await channels.write("test:plain.VAL", 0.5)
-        while not (reading := await motors.read()).lag_s:
+        while motors.lags_end < nudged_at:
             await asyncio.sleep(0.01)
-        assert reading.values["distance_mm"] <= 0.5 and reading.lag_s <= 1.0
+        assert nudged_at + 1.0 <= motors.lags_end <= host.now() + 1.0
+        assert (await motors.read()).values["distance_mm"] <= 0.5
         await channels.close()
 
     beamline.run(story)

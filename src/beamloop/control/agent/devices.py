@@ -6,8 +6,11 @@ from collections import deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, closing
 
+from msgspec.structs import replace
+
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.evidence import Span
+from beamloop.control.agent.lags import GatewayLags
 from beamloop.control.agent.state import Order
 from beamloop.control.epics.channels import Channels
 from beamloop.control.epics.counter import ImageCount
@@ -20,6 +23,7 @@ from beamloop.control.instrument import (
     ReadCounter,
     ReadKnobs,
     Series,
+    Setting,
 )
 from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Caller, Done
@@ -36,6 +40,7 @@ class Devices:
         self._counters = deque(Caller(host, address) for address in config.counters)
         self._gateway = Caller(host, config.motors) if config.motors else None
         self._gateway_knobs = [name for name, knob in config.knobs.items() if not knob.pv and not knob.manual]
+        self._lags = GatewayLags(config, {}, "")
         self._images = ImageCount(config.counter_lag_s)
         self._channels: Channels | None = None
         self._epics: EpicsMotors | None = None
@@ -56,6 +61,10 @@ class Devices:
                     await self._epics.open()
             yield
 
+    def resume_from(self, readback: Setting, stamp: str) -> None:
+        """Those of the last steady epoch."""
+        self._lags = GatewayLags(self._config, readback, stamp)
+
     async def read_counter(self) -> tuple[Series, ...]:
         if self._channels is None or self._config.counter_pv is None:
             return await self._list_series()
@@ -70,25 +79,21 @@ class Devices:
     async def assign(self, series: str, run: int) -> None:
         await self._counters[0].call(AssignRun(series, run), Done, timeout_s=TIMEOUT_S)
 
-    async def read_knobs(self, term: int) -> KnobReading:
-        """Has a usable value for exactly the configured knobs that have a readback."""
+    async def read_knobs(self, term: int) -> tuple[KnobReading, float]:
+        """Has a usable value for exactly the configured knobs that have a readback. Also says when their lags end."""
         gateway = epics = KnobReading({}, moving=False, stamp="")
         if self._gateway:
-            gateway = await self._gateway.call(ReadKnobs(term), KnobReading, timeout_s=TIMEOUT_S)
+            gateway = await self._read_gateway(self._gateway, term)
         if self._epics:
             epics = await self._epics.read()
-        values = {name: gateway.values.get(name, math.nan) for name in self._gateway_knobs}
-        for name, value in values.items():
-            if not isinstance(value, str) and not math.isfinite(value):
-                raise Refused(f"The instrument has no readback for {name}. Check [instrument.knobs].")
-        return KnobReading(
-            values | epics.values,
+        joined = KnobReading(
+            gateway.values | epics.values,
             gateway.moving or epics.moving,
             gateway.stamp + epics.stamp,
-            max(gateway.lag_s, epics.lag_s),
-            gateway.cell,
-            gateway.tentative or epics.tentative,
+            cell=gateway.cell,
+            tentative=gateway.tentative or epics.tentative,
         )
+        return joined, max(self._lags.end, self._epics.lags_end if self._epics else -math.inf)
 
     async def move(self, term: int, order: Order, in_office: Callable[[], bool]) -> None:
         """EPICS comes last, because only the gateway takes an order twice without moving twice."""
@@ -98,6 +103,7 @@ class Devices:
             await self._epics.check(by_epics)
         if by_gateway:
             await self._tell_gateway(term, order._replace(targets=by_gateway))
+            self._lags.suspect(by_gateway, self._host.now())
         if self._epics:
             await self._epics.move(by_epics, in_office)
 
@@ -107,6 +113,17 @@ class Devices:
                 await self._epics.stop()
         finally:
             await self._tell_gateway(term, order)
+
+    async def _read_gateway(self, gateway: Caller, term: int) -> KnobReading:
+        sent = self._host.now()
+        reading = await gateway.call(ReadKnobs(term), KnobReading, timeout_s=TIMEOUT_S)
+        values = {name: reading.values.get(name, math.nan) for name in self._gateway_knobs}
+        for name, value in values.items():
+            if not isinstance(value, str) and not math.isfinite(value):
+                raise Refused(f"The instrument has no readback for {name}. Check [instrument.knobs].")
+        reading = replace(reading, values=values)
+        self._lags.see(reading, Span(sent, self._host.now()))
+        return reading
 
     async def _list_series(self) -> tuple[Series, ...]:
         try:

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Cluster
 from beamloop.control import reduction
 from beamloop.control.agent.command_log import CommandLog
-from beamloop.control.agent.evidence import Span, unmoved
+from beamloop.control.agent.evidence import Span, differing, unmoved
 from beamloop.control.agent.rests import Rests
 from beamloop.control.agent.settling import settle, show
 from beamloop.control.agent.state import HEAD_KEY, Change, Changes, Head, Order
@@ -45,9 +45,9 @@ class Sequencer:
         self._trusted_from = now + config.readback_lag_s
         self._series_ended = self._counted = False
         self._series_waits_until = now
-        self._rests = Rests(config, head.readback, head.stamp)
+        self._rests = Rests(config, head.stamp)
         if head.move or not self.steady:
-            self._rests.expect(list(config.knobs))  # A successor cannot know what was touched before it came.
+            self._rests.expect(config.knobs)  # A successor cannot know what was touched before it came.
         self._write(now)  # The witness must know of this term before any of its watermarks is seen.
         # The change that must be committed before the knobs are told.
         self._accepted_in = self.changes.newest
@@ -82,7 +82,8 @@ class Sequencer:
             self._interrupt("restart")
             self._write(span.received)
 
-    def on_knobs(self, reading: KnobReading, span: Span) -> None:
+    def on_knobs(self, reading: KnobReading, lags_end: float, span: Span) -> None:
+        """By `lags_end` the beam has seen every motion that the instrument has shown."""
         self._read_at = span.received
         at_first = {name: knob.start for name, knob in self._config.knobs.items() if knob.start is not None}
         held = {name: value for name, value in self.head.held.items() if name in at_first}
@@ -102,16 +103,17 @@ class Sequencer:
             if span.sent < self._trusted_from:
                 return
             self._trusted_from = span.received + self._config.readback_lag_s
+            self._rests.wait_for(differing(self._config, reading.values, self.head.readback))
             self._interrupt("hand")
             self._write(span.received)
         move = self.head.move
         outdated = span.sent < self._trusted_from and (move or as_before)
         trusted = not outdated and not (move and move.state == "accepted")
-        self._rests.see(reading, move.targets if move else {}, span.received, trusted=trusted)
+        self._rests.see(reading, lags_end, move.targets if move else {}, span.received, trusted=trusted)
         self._cross(span)
 
     def on_knobs_silent(self, now: float) -> None:
-        self._rests.lose_sight()
+        self._rests.current = None
         if self.steady and now - self._read_at > BLIND_S:
             self._interrupt("hand", "readback: The knobs do not answer.")
             self._write(now)
@@ -127,7 +129,7 @@ class Sequencer:
         reply = self._log.decide(command, sender, self.timeline.epoch, earlier, after_decided, now)
         if self.head.order > order and (move := self.head.move):
             self._accepted_in = self.changes.newest + 1
-            self._rests.expect(list(move.targets))
+            self._rests.expect(move.targets)
             if not self.steady or command.confirm:
                 self._begin_move(move)
         if self._log.changed:
@@ -208,9 +210,9 @@ class Sequencer:
         if timeline.epoch is None and self.head.runs:
             self._begin("transition", "start", {})
         epoch = timeline.epoch
-        if self.steady and may_grow:  # The ledger lets a run's last epoch grow only if it is a transition.
-            self._interrupt("restart")
-        if self.steady and timeline.open and (not count_final or timeline.frame < timeline.counts.captured):
+        unvouched = timeline.open and (not count_final or timeline.frame < timeline.counts.captured)
+        # The ledger lets a run's last epoch grow only if it is a transition.
+        if self.steady and (may_grow or unvouched):
             self._interrupt("restart")
         timeline.enter_run(run, series.first_frame, end_seen=self._series_ended)
         self.head.runs = dict([*self.head.runs.items(), (series.id, run)][-MAX_SERIES:])
@@ -254,7 +256,7 @@ class Sequencer:
         self._log.conclude(settlement.failure)
         cause = self.timeline.epoch.cause if self.timeline.epoch else "start"
         self._begin("steady", cause, head.setting, *settlement.warnings)
-        self._rests = Rests(self._config, head.readback, head.stamp)
+        self._rests = Rests(self._config, head.stamp)
 
     def _vouch(self, span: Span) -> None:
         self.timeline.advance(self.timeline.counts.captured_before(span.sent - self._config.readback_lag_s))
@@ -268,8 +270,6 @@ class Sequencer:
         if move := self.head.move:
             self._begin_move(move)
         else:
-            if self.steady and cause != "hand":
-                self._rests.rule_out_motion()
             self._begin("transition", cause, self.head.setting, *warnings)
 
     def _begin(

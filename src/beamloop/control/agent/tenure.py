@@ -71,6 +71,7 @@ class Tenure:
         self._store = store
         self._term = term
         self._devices = devices
+        devices.resume_from(sequencer.head.readback, sequencer.head.stamp)
         self._commands: asyncio.Queue[_Waiting] = asyncio.Queue(MAX_WAITING_COMMANDS)
 
     async def run(self, mover: Mover) -> None:
@@ -132,13 +133,13 @@ class Tenure:
     async def _read_knobs(self) -> None:
         sent = self._host.now()
         try:
-            reading = await self._devices.read_knobs(self._term)
+            reading, lags_end = await self._devices.read_knobs(self._term)
         except BeamloopError as error:
             self._note("knobs", f"The knobs cannot be read: {error}")
             self.sequencer.on_knobs_silent(self._host.now())
             return
         self._note("knobs", None)
-        self.sequencer.on_knobs(reading, Span(sent, self._host.now()))
+        self.sequencer.on_knobs(reading, lags_end, Span(sent, self._host.now()))
 
     async def _keep_deciding(self, mover: Mover) -> NoReturn:
         while True:

@@ -45,9 +45,9 @@ class Motor:
         on_target = abs(readback - target) <= self.knob.tolerance
         return now < self._moved_at + (ON_TARGET_QUIET_S if on_target else self.knob.stall_s)
 
-    def lag_left_s(self, now: float) -> float:
-        """The monitors also show a motion that no reading does."""
-        return max(self._moved_at + self.knob.lag_s - now, 0.0)
+    @property
+    def lag_ends(self) -> float:
+        return self._moved_at + self.knob.lag_s
 
 
 class EpicsMotors:
@@ -56,7 +56,12 @@ class EpicsMotors:
         self._channels = channels
         self._motors = {name: Motor(knob) for name, knob in knobs.items()}
         self._boot = f"{host.random.getrandbits(48):x}"
-        self._read_at, self._gaps = host.now(), 0
+        self._read_at = host.now()
+
+    @property
+    def lags_end(self) -> float:
+        """When the beam has seen every motion so far."""
+        return max(motor.lag_ends for motor in self._motors.values())
 
     async def open(self) -> None:
         for name, motor in self._motors.items():
@@ -73,7 +78,8 @@ class EpicsMotors:
             if severity == _INVALID:
                 raise Unreachable(f"{motor.knob.pv} has an INVALID alarm. Check its controller.")
         if self._host.now() > self._read_at + LONGEST_GAP_S:
-            self._gaps += 1
+            for motor in self._motors.values():
+                self._disturb(motor)
         self._read_at = self._host.now()
         values: Setting = {}
         moving = tentative = False
@@ -84,9 +90,8 @@ class EpicsMotors:
             values[name] = readback
             moving |= not done
             tentative |= motor.tentative(readback, target, self._host.now())
-        stamp = f"{self._boot}-{self._gaps}-{sum(motor.motions for motor in self._motors.values())}"
-        lag_s = max((motor.lag_left_s(self._host.now()) for motor in self._motors.values()), default=0.0)
-        return KnobReading(values, moving, stamp, lag_s, tentative=tentative)
+        stamp = f"{self._boot}-{sum(motor.motions for motor in self._motors.values())}"
+        return KnobReading(values, moving, stamp, tentative=tentative)
 
     async def check(self, targets: Setting) -> None:
         """Raises `Refused` unless all these moves can be made."""

@@ -1,0 +1,61 @@
+"""Which of a gateway's knobs may have moved, and so when the beam has seen all of their motion. Pure.
+
+One stamp covers all the knobs, so a knob is suspect once its readback changes or it is ordered to move. The next rest
+starts the lag of every suspect and clears them. A new stamp without a suspect may be any knob's.
+"""
+
+import math
+from collections.abc import Iterable
+
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.control.agent.evidence import Span, differing
+from beamloop.control.instrument import KnobReading, Setting
+
+LONGEST_GAP_S = 0.25  # A stamp that changed during a longer one may stand for several motions.
+
+
+class GatewayLags:
+    """`readback` and `stamp` are of a rest that the beam has seen."""
+
+    def __init__(self, config: InstrumentConfig, readback: Setting, stamp: str) -> None:
+        self.end = -math.inf
+        self._config = config
+        self._rest = KnobReading(readback, moving=False, stamp=stamp)
+        self._suspects: dict[str, float] = {}  # With the latest time of the evidence.
+        self._left: dict[str, float] = {}  # The stamps of earlier rests, and when each was left.
+        self._stamp, self._asked_at = stamp, -math.inf  # Of the reading before.
+
+    def suspect(self, knobs: Iterable[str], now: float) -> None:
+        self._suspects |= dict.fromkeys(knobs, now)
+
+    def see(self, reading: KnobReading, span: Span) -> None:
+        now, new_stamp = span.received, reading.stamp != self._rest.stamp
+        if reading.stamp != self._stamp and now - self._asked_at > LONGEST_GAP_S:
+            self.suspect(reading.values, now)
+        self._stamp, self._asked_at = reading.stamp, span.sent
+        self._left = self._still_shown(self._left, span)
+        if new_stamp and reading.stamp in self._left:  # Lagging readings overtake each other.
+            if not reading.moving:
+                self._rest_at(reading, now)
+            return
+        changed = differing(self._config, reading.values, self._rest.values)
+        self.suspect(changed, now)
+        if new_stamp:
+            self.end = max(self.end, now + reading.lag_s)
+        if reading.moving:
+            return
+        if new_stamp or changed:
+            moved = self._suspects or dict.fromkeys(reading.values, now)
+            self.end = max([self.end, *(now + self._config.knobs[name].lag_s for name in moved)])
+            self._suspects = moved if reading.tentative else {}
+            self._rest_at(reading, now)
+        elif not reading.tentative:
+            self._suspects = self._still_shown(self._suspects, span)
+
+    def _rest_at(self, reading: KnobReading, now: float) -> None:
+        self._left[self._rest.stamp] = now
+        self._rest = reading
+
+    def _still_shown(self, times: dict[str, float], span: Span) -> dict[str, float]:
+        """Those of the times that a reading may be older than."""
+        return {key: at for key, at in times.items() if at > span.sent - self._config.readback_lag_s}

@@ -1,0 +1,171 @@
+"""Whose lag a transition waits for: reading by reading, then in stories that are drawn from a seed."""
+
+import asyncio
+
+import pytest
+
+from beamloop.config.instrument import InstrumentConfig, KnobConfig
+from beamloop.control.agent.evidence import Span
+from beamloop.control.agent.lags import GatewayLags
+from beamloop.control.instrument import KnobReading
+from tests.control.bench import Bench
+
+KNOBS = {"jet_um": KnobConfig((-9.0, 9.0)), "valve": KnobConfig((0.0, 9.0), lag_s=1.0)}
+ORDER = "the jet is ordered to move"
+
+
+def shows(stamp, jet_um=0.0, valve=0.0, moving=False, **more):
+    return KnobReading({"jet_um": jet_um, "valve": valve}, moving, str(stamp), **more)
+
+
+def lag_after(steps, readback_lag_s=0.0, every_s=0.01):
+    """How long the beam still needs after the last step."""
+    config = InstrumentConfig("gateway:1", "gateway:1", KNOBS, readback_lag_s)
+    lags = GatewayLags(config, shows(0).values, "0")
+    for place, step in enumerate([shows(0), *steps]):
+        now = place * every_s
+        if step is ORDER:
+            lags.suspect(["jet_um"], now)
+        else:
+            lags.see(step, Span(now, now))
+    return max(lags.end - now, 0.0)
+
+
+CASES = {
+    "a turn": ([shows(1, 3.0)], 0.0),
+    "a turn that came back": ([shows(1, 3.0, moving=True), shows(1)], 0.0),
+    "a turn of the valve that came back": ([shows(1, valve=1.0, moving=True), shows(2, 3.0)], 1.0),
+    "a nudge": ([shows(1)], 1.0),
+    "a nudge after a turn": ([shows(1, 3.0), shows(2, 3.0)], 1.0),
+    "a turn after a nudge": ([shows(1), shows(2, 3.0)], 0.99),
+    "an order to stay": ([ORDER, shows(1)], 0.0),
+    "a nudge after an order that moved nothing": ([ORDER, shows(0), shows(1)], 1.0),
+    "a stall that goes on": ([ORDER, shows(1, 2.0), shows(2, 5.0)], 0.0),
+    "a nudge during a stall": ([ORDER, shows(1, 2.0), shows(2, 2.0)], 1.0),
+    "a retry that is announced": ([ORDER, shows(1, 5.0, tentative=True), shows(2, 5.0)], 0.0),
+    "a nudge after the retries": ([shows(1, 5.0, tentative=True), shows(1, 5.0), shows(2, 5.0)], 1.0),
+    "an announced lag": ([shows(1, 3.0, lag_s=4.0), shows(1, 3.0, lag_s=4.0)], 3.99),
+    "an announced lag that the next move hides": (
+        [shows(1, 1.0, moving=True, lag_s=4.0), shows(2, 3.0)],
+        3.99,
+    ),
+    "the lag that an earlier move announced": ([shows(0, lag_s=4.0)], 0.0),
+    "a drift of the valve": ([shows(0, valve=1.0)], 1.0),
+    "a stamp that is used again": ([shows(1, 3.0), shows(0, 3.0, valve=1.0)], 1.0),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_the_lag_is_that_of_the_knobs_that_may_have_moved(case):
+    steps, lag_s = CASES[case]
+    assert lag_after(steps) == pytest.approx(lag_s)
+
+
+def test_readings_that_overtake_each_other_start_no_lag_and_hide_no_later_nudge():
+    steps = [shows(1, 3.0), shows(0), shows(1, 2.0, moving=True), *[shows(1, 3.0)] * 10]
+    assert lag_after(steps, readback_lag_s=0.05) == 0
+    assert lag_after([*steps, shows(2, 3.0)], readback_lag_s=0.05) == pytest.approx(1.0)
+
+
+def test_a_turn_explains_no_stamp_that_changed_while_nobody_looked():
+    assert lag_after([shows(1, 3.0)], every_s=0.3) == pytest.approx(1.0)
+    assert lag_after([shows(0)], every_s=0.3) == 0
+
+
+class Shift:
+    """A person and a client change the knobs at random. The gateway announces no lag, so no nudge overlaps a motion."""
+
+    def __init__(self, seed, faults):
+        lags = {"readback_lag_s": (0.0, 0.02, 0.1)[seed % 3], "counter_lag_s": (0.0, 0.03)[seed % 2]}
+        nozzle = KnobConfig((10.0, 200.0), lag_s=0.1, manual=True, start=50.0)
+        self.bench = Bench(seed, more_knobs={"nozzle_um": nozzle}, **lags)
+        self.instrument, self.random = self.bench.instrument, self.bench.world.random
+        self.faults = faults
+        self.slack_s = 0.15 + sum(lags.values())
+        self.apart_s = 0.06 + 2 * lags["readback_lag_s"]
+        self.waits = []  # When each cause of a transition began, and when its lag ended.
+        self.deeds = [self.turn, self.nudge, self.nudge, self.command, self.command, self.manual, self.stop]
+        self.deeds += [self.restart, *[self.pause, self.pause, self.meddle, self.meddle] * faults]
+
+    async def play(self):
+        for _ in range(25):
+            self.instrument.move_s = self.random.choice([0.001, 0.02, 0.3])
+            await self.random.choice(self.deeds)()
+            await self.bench.until(lambda: all(it.ended < self.now() for it in self.instrument.motions))
+            await asyncio.sleep(self.apart_s + self.random.choice([0, 0, 0.1, 0.7]) * self.random.random())
+        await asyncio.sleep(2 * self.faults)
+        await self.stop()
+        await asyncio.sleep(3)
+        assert self.bench.map.current.kind == "steady"
+
+    def now(self):
+        return self.bench.world.now()
+
+    def target(self):
+        knob = self.random.choice(["jet_um", "jet_um", "dilution"])
+        return knob, self.instrument.values(self.now())[knob] + self.random.choice([-0.1, 0.1])
+
+    async def turn(self):
+        self.instrument.turn(*self.target())
+
+    async def nudge(self):
+        knob, value = self.random.choice(list(self.instrument.values(self.now()).items()))
+        self.instrument.turn(knob, value)
+        self.waits.append((self.now(), self.now() + self.instrument.move_s + 0.5))
+
+    async def command(self):
+        knob, value = self.target()
+        here = self.instrument.values(self.now())[knob]
+        self.instrument.stalls_at = self.random.choice([None, None, here, (here + value) / 2])
+        await self.order(set={knob: self.random.choice([value, value, here])})
+
+    async def manual(self):
+        await self.order(0.1, **self.random.choice([{"set": {"nozzle_um": 75.0}}, {"confirm": True}]))
+
+    async def stop(self):
+        await self.order(0.1, stop=True)
+
+    async def order(self, lag_s=0.0, **fields):
+        if (await self.bench.send(**fields)).status == "accepted":
+            self.waits.append((self.now() - 0.05, self.now() + lag_s))
+            await asyncio.sleep(0.02)
+
+    async def restart(self):
+        self.instrument.restart()
+        self.waits.append((self.now(), self.now()))
+
+    async def pause(self):
+        agent = await self.bench.active_agent()
+        self.bench.world.pause(agent)
+        for deed in self.random.sample([self.turn, self.nudge], 2):
+            await asyncio.sleep(self.random.uniform(0.15, 0.6))
+            await deed()
+            await asyncio.sleep(self.instrument.move_s)
+        self.bench.world.resume(agent)
+
+    async def meddle(self):
+        self.instrument.move_s = 0.3
+        await self.order(set={"jet_um": self.random.uniform(-99, 99)})
+        await asyncio.sleep(self.random.uniform(0, 0.4))
+        self.instrument.turn("dilution", self.random.uniform(10, 60))
+
+    def overstays(self):
+        """For each steady epoch after a transition, how much later it began than it could have."""
+        waits = self.waits + [(it.began, self.instrument.effective_at(it)) for it in self.instrument.motions]
+        for epoch in self.bench.map.epochs[1:]:
+            if epoch.kind == "steady" and self.bench.map.final_end(epoch) > epoch.first_frame:
+                began = self.bench.times(epoch)[0]
+                yield began - max(ended for since, ended in waits if since <= began)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_a_transition_waits_for_every_knob_that_moved_and_no_longer(seed):
+    shift = Shift(seed, faults=False)
+    shift.bench.run(shift.play)
+    assert max(shift.overstays()) <= shift.slack_s
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_neither_a_pause_of_the_agent_nor_another_move_hides_a_motion(seed):
+    shift = Shift(seed, faults=True)
+    shift.bench.run(shift.play)
