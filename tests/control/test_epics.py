@@ -13,10 +13,12 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Node
 from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.control import agent_node
+from beamloop.control.agent.devices import Devices
+from beamloop.control.agent.state import Order
 from beamloop.control.epics.channels import Channels
 from beamloop.control.epics.motors import EpicsMotors
 from beamloop.control.epoch_map import EpochMap
-from beamloop.control.instrument import Series, serve_counter
+from beamloop.control.instrument import KnobReading, Series, serve_counter, serve_knobs
 from beamloop.control.steering import Steering
 from beamloop.deploy.layout import free_addresses
 from beamloop.model.commands import Command
@@ -170,6 +172,32 @@ def test_a_record_that_is_nudged_within_its_tolerance_starts_its_lag(beamline):
         assert nudged_at + 1.0 <= motors.lags_end <= host.now() + 1.0
         assert (await motors.read()).values["distance_mm"] <= 0.5
         await channels.close()
+
+    beamline.run(story)
+
+
+def test_the_motion_of_a_record_hides_no_nudge_of_a_gateways_knob(beamline):
+    class Valve:
+        stamp = "before"
+
+        def read(self):
+            return KnobReading({"valve": 0.0}, False, self.stamp)
+
+    async def story():
+        host, router, valve = beamline.stores.host("other"), Router(), Valve()
+        serve_knobs(router, valve)
+        knobs = {"distance_mm": KNOBS["distance_mm"], "valve": KnobConfig((0.0, 9.0), lag_s=600.0)}
+        config = InstrumentConfig("unused:1", next(free_addresses()), knobs, readback_lag_s=0.02)
+        devices = Devices(host, config)
+        devices.resume_from({"valve": 0.0}, valve.stamp)
+        async with host.listen(config.motors, router), devices.connected():
+            await patiently(lambda: devices.read_knobs(1))
+            await devices.move(1, Order(1, "far", {"distance_mm": 100.0}), lambda: True)
+            while not (read := await devices.read_knobs(1))[0].moving:
+                await asyncio.sleep(0.005)
+            assert read[1] <= host.now()
+            valve.stamp, nudged_at = "after", host.now()
+            assert (await devices.read_knobs(1))[1] >= nudged_at + 600
 
     beamline.run(story)
 
