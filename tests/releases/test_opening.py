@@ -2,6 +2,8 @@
 
 It holds a stopped cluster: its file, control store, edge logs, ledger checkpoint and archive. `expected.json` is what
 that release gave for it: every result, every command with its reply, and a digest of each exported hit.
+
+That of 0.2.0 also has indexes and parity, a calibration file, and missing frames with the ledger's pledges of them.
 """
 
 import asyncio
@@ -24,8 +26,10 @@ from beamloop.deploy.supervisor import Supervisor
 from beamloop.storage.offline import read_folder
 from tests.api.support import wait_until
 
+RELEASES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 
-@pytest.fixture(params=sorted(Path(__file__).parent.glob("*.tar.xz")), ids=lambda path: path.name)
+
+@pytest.fixture(params=RELEASES, ids=lambda path: path.name)
 def folder(request, tmp_path):
     with tarfile.open(request.param) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)
@@ -74,11 +78,30 @@ def exported_hits(folder):
 
 
 def test_every_log_holds_every_frame(folder, expected):
-    captured = expected["results"][-1]["end_frame"]
+    spans = [set(range(it["first_frame"], it["end_frame"])) for it in expected["results"]]
     for name in ("edge0", "edge1", "archive0", "archive1"):
         batches = [it for it in read_folder(folder / "data" / name) if it.records.kind.name == "FRAMES"]
         assert all(batch.whole for batch in batches)
-        assert {frame for batch in batches for frame in batch.records.rows["frame"]} == set(range(captured))
+        frames = {frame for batch in batches for frame in batch.records.rows["frame"]}
+        assert frames <= set().union(*spans)
+        assert [len(span - frames) for span in spans] == [it["edge"]["missing"] for it in expected["results"]]
+
+
+@pytest.mark.parametrize("folder", RELEASES[1:], ids=lambda path: path.name, indirect=True)
+def test_stored_parity_mends_a_bad_sector(folder):
+    def contents():
+        return [
+            (it.records.rows.tobytes(), it.records.details.tobytes(), bytes(it.records.bulk))
+            for it in read_folder(folder / "data/edge0")
+        ]
+
+    whole, [segment] = contents(), folder.glob("data/edge0/*.segment")
+    with segment.open("r+b") as file:
+        file.seek(8192)
+        file.write(bytes(512))
+    assert contents() == whole
+    segment.with_suffix(".parity").unlink()
+    assert len(contents()) < len(whole)
 
 
 @pytest.mark.system
