@@ -50,14 +50,17 @@ class LiveReducer:
         self._load = load
         self._using: _Loaded | None = None
         self._told = Reduction()  # The newest that it has heard of.
+        # The reducer in use, and the bits to flip in its version. One value, since other threads read it.
+        self._reducing: tuple[Reduces, int] | None = None
         # The latest load, and what it was begun for.
         self._loading: tuple[object, asyncio.Future[_Loaded | InputError]] | None = None
 
     def reduce(self, run: int, frames: npt.NDArray[Any], info: Table) -> Records:
-        if (using := self._using) is None:
+        if self._reducing is None:
             raise RuntimeError("Frames were taken before the reducer had started.")
-        records = using.reducer.reduce(run, frames, info)
-        if shift := self._told.version_of(using.digest) ^ reduction_version(using.digest):
+        reducer, shift = self._reducing
+        records = reducer.reduce(run, frames, info)
+        if shift:
             # The checksum must still tell this row from one that differs only in its version.
             records.rows["reduction"] ^= shift
             records.rows["checksum"] ^= shift
@@ -69,11 +72,12 @@ class LiveReducer:
 
     async def run(self) -> None:
         """Start with what was last steered, or failing that with the cluster file. The agent tells it the rest."""
-        self._told = await self._stored()
+        told = await self._stored()
         try:
-            self._using = await self._loaded(self._told)
+            using = await self._loaded(told)
         except InputError:
-            self._using = await self._loaded(Reduction())
+            using = await self._loaded(Reduction())
+        self._adopt(told, using)
         self.started.set()
 
     async def answer(self, request: LoadReduction, _: memoryview) -> ReductionLoading:
@@ -94,7 +98,7 @@ class LiveReducer:
     async def _follow(self, wanted: Reduction) -> _Loaded:
         """Returns what is in use afterwards. A replaced agent's older order changes nothing."""
         if wanted.order >= self._told.order:
-            self._told = wanted
+            self._adopt(wanted, self._using)
         using = self._using
         if using is None or (wanted.order >= using.order and not _is(using, wanted)):
             try:
@@ -104,10 +108,15 @@ class LiveReducer:
                 raise
             using = self._using or loaded
             if loaded.order > using.order or (loaded.order == using.order and _is(loaded, wanted)):
-                self._using = using = loaded
+                self._adopt(self._told, using := loaded)
         if wanted.order == using.order:
             self._note("" if _is(using, wanted) else _DIFFERS)
         return using
+
+    def _adopt(self, told: Reduction, using: _Loaded | None) -> None:
+        self._told, self._using = told, using
+        if using is not None:
+            self._reducing = using.reducer, told.version_of(using.digest) ^ reduction_version(using.digest)
 
     def _note(self, cause: str) -> None:
         trouble = cause and f"reduction: This node's frames stay out of verdicts. {cause}"
