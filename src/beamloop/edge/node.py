@@ -15,7 +15,7 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.control.keeping import Keeper
 from beamloop.control.reduction import LoadReduction
 from beamloop.edge.intake import ReducedBlock, Reduces, reduce_packet
-from beamloop.edge.protocol import HEARTBEAT_S, BlockAnswers
+from beamloop.edge.protocol import HEARTBEAT_S, LARGE_BLOCK_BYTES, LARGE_BLOCK_FRAMES, BlockAnswers
 from beamloop.edge.reduction import LiveReducer
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.net.calls import expect
@@ -30,7 +30,6 @@ BATCH_BYTES = 2 << 20  # Of pixels; the block that passes this ends a batch. It 
 WINDOW_BYTES = 1 << 30  # Raw bytes that one connection may have unanswered. Reduced, they take far less.
 # Reduced, over all connections. Beyond it the node is in trouble and takes no more.
 MAX_UNSAVED_BYTES = 1 << 30
-USUAL_BLOCK_FRAMES, USUAL_BLOCK_BYTES = 4, 32 << 20
 ALARM_S = 30.0
 # While lanes lose frames anyway, a repair costs as many whether it is done at once or slowly. So it goes first.
 OVERLOAD_LASTS_S = 2.0
@@ -200,5 +199,5 @@ def _load_reducer(node: Node, cluster: Cluster) -> Reduces:
     reducer = reducer_for(cluster)
     rows, columns = reducer.geometry.shape
     # For its own lane and for a neighbour's, in blocks of a few 16-bit frames.
-    reserve_buffers(2 * node.threads, min(USUAL_BLOCK_FRAMES * 2 * rows * columns, USUAL_BLOCK_BYTES))
+    reserve_buffers(2 * node.threads, min(LARGE_BLOCK_FRAMES * 2 * rows * columns, LARGE_BLOCK_BYTES))
     return reducer

@@ -11,6 +11,8 @@ from beamloop.net.wire import Buffer, Message
 HEARTBEAT_S = 0.25
 MAX_FRAMES_A_BLOCK = 4096
 MAX_BLOCK_BYTES = 128 << 20  # Of pixels, once expanded.
+# A good block of large frames. An edge node has buffers of this size ready.
+LARGE_BLOCK_FRAMES, LARGE_BLOCK_BYTES = 4, 32 << 20
 
 Count = Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)]
 PixelType = Literal["uint8", "uint16", "uint32", "uint64", "int8", "int16", "int32", "int64", "float32"]
