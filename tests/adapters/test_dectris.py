@@ -453,19 +453,23 @@ def test_while_nothing_can_be_saved_frames_wait_in_the_detector_and_none_is_lost
     beamline.run(story)
 
 
+async def move_during_a_stall_then_end(beamline):
+    beamline.stalled = True
+    await beamline.expose(100)
+    beamline.jet_um = 1.0
+    await beamline.expose(100)
+    beamline.stalled = False
+    await beamline.expose(300)
+    beamline.queue.append(end())
+
+
 def test_frames_that_a_stalled_stream_held_back_never_count_under_the_next_setting():
     beamline = Beamline()
 
     async def story():
         beamline.queue.append(start())
         await beamline.expose(200)
-        beamline.stalled = True
-        await beamline.expose(100)
-        beamline.jet_um = 1.0
-        await beamline.expose(100)
-        beamline.stalled = False
-        await beamline.expose(300)
-        beamline.queue.append(end())
+        await move_during_a_stall_then_end(beamline)
         assert await beamline.counts_when_final() == [[700, 700]]
 
     beamline.run(story)
@@ -493,13 +497,7 @@ def test_a_series_that_was_held_back_from_its_first_image_on_never_counts_under_
     async def story():
         beamline.queue.append(start())
         await asyncio.sleep(2)
-        beamline.stalled = True
-        await beamline.expose(100)
-        beamline.jet_um = 1.0
-        await beamline.expose(100)
-        beamline.stalled = False
-        await beamline.expose(300)
-        beamline.queue.append(end())
+        await move_during_a_stall_then_end(beamline)
         assert await beamline.counts_when_final() == [[500, 500]]
 
     beamline.run(story)
