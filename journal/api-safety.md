@@ -48,6 +48,15 @@ have been simpler, but the proof comes before TLS and is not bound to it.
 What remains: the archive may send records back to the edge, the witness of the control store among them. So a broker or archive
 machine is still trusted with the data, and with what a lost store is rebuilt from. A worker is not.
 
+Two ways to end that were weighed, and neither was taken:
+
+- **The edge refuses witness batches from the centre.** It cannot tell one that it lost from one that it never had, so it would refuse
+  them all. Tried by keeping the archive from sending them: with the edge's disks lost, and the store's 10 s later, the store
+  opened with none of its three epochs. With them, `a_witness_that_the_archive_gave_back_rebuilds_the_store` gets every epoch and the command back.
+- **The hutch signs each witness batch with its secret.** That is the right fix, but it changes a stored format. Batches of 0.1.0 and 0.2.0
+  have no signature, and replacing a leaked secret would void the rest, so both would have to be signed anew. A signature must also name
+  the data folder, or an earlier beam time's batches could be sent in. It was not built.
+
 ## Options off loopback
 
 A cookie would let the page use `EventSource` and plain `<img>` tags, but browsers attach cookies to other pages'

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from beamloop.archive import node as archive
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
@@ -124,7 +125,7 @@ class Instrument:
 
 
 class Bench:
-    def __init__(self, seed=0, agents=2, edges=3, more_knobs=None, **instrument):
+    def __init__(self, seed=0, agents=2, edges=3, more_knobs=None, archives=0, **instrument):
         knobs = {
             "jet_um": KnobConfig((-200.0, 200.0)),
             "dilution": KnobConfig((0.1, 64.0), lag_s=0.2),
@@ -134,6 +135,7 @@ class Bench:
         nodes = [Node("store0", "store", "store0:1")]
         nodes += [Node(f"agent{n}", "agent", f"agent{n}:1") for n in range(agents)]
         nodes += [Node(f"edge{n}", "edge", f"edge{n}:1") for n in range(edges)]
+        nodes += [Node(f"archive{n}", "archive", f"archive{n}:1") for n in range(archives)]
         self.cluster = Cluster(DetectorConfig("g", RATE_HZ), config, IndexingConfig("c"), tuple(nodes))
         self.world = World(seed)
         self.instrument = Instrument(self.world, config)
@@ -153,7 +155,7 @@ class Bench:
         self.world.run(whole())
 
     def start(self):
-        programs = {"store": run_store, "agent": agent_node.run, "edge": self.edge}
+        programs = {"store": run_store, "agent": agent_node.run, "edge": self.edge, "archive": archive.run}
         for node in self.cluster.node:
             self.world.start(node.name, lambda host, node=node: programs[node.role](host, self.cluster, node))
         self.world.start("instrument", self.instrument.serve)

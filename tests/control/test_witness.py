@@ -72,6 +72,29 @@ def test_the_store_is_rebuilt_with_every_epoch_and_decision(fault, agents_too):
     bench.run(story)
 
 
+def test_a_witness_that_the_archive_gave_back_rebuilds_the_store():
+    bench = Bench(archives=2)
+
+    async def story():
+        command = bench.command(set={"jet_um": 1.0})
+        await bench.steering.submit(command)
+        await bench.settled(command.epoch)
+        await asyncio.sleep(2)
+        epochs = list(bench.map.epochs)
+        for names in (["edge0", "edge1", "edge2"], ["store0", "agent0", "agent1"]):
+            for name in names:
+                bench.world.wipe(name)
+                bench.world.start(name)
+            await asyncio.sleep(10)
+        stored = EpochMap()
+        stored.apply(await patiently(lambda: bench.store.scan("map/")), None)
+        assert stored.epochs == epochs
+        assert (await bench.steering.submit(command)).order == 1
+        assert len(bench.instrument.actuations) == 1
+
+    bench.run(story)
+
+
 @pytest.mark.parametrize("edges_too", [False, True])
 def test_a_change_by_hand_while_the_store_and_every_agent_are_lost_takes_back_no_frame(edges_too):
     bench = Bench()
