@@ -11,6 +11,13 @@ The gateway needs only an HTTP client. httpx was a dependency already, but took 
 for aiohttp (three runs of 500 reads). At a few hundred requests a second that is the difference between a twentieth and a
 quarter of a core.
 
+## The format of the entries
+
+Only the SQLite file had a format number, so a store node would have served, and written over, entries that a later release had left in
+etcd. etcd has no header to hold one, and clusters of 0.1.0 have entries without it. So the number is a key of its own, and its absence
+means format 1. It is added by the first commit that finds it absent, which also covers a store that was wiped and rebuilt. Store nodes
+see it in their copy of the entries, hide it from clients, and stop at a later one. No other way was measured.
+
 ## Timers
 
 Oldest watermark after harming the leader, `benchmarks/control_plane.py`, median and worst in ms:
