@@ -362,6 +362,16 @@ def test_a_frame_is_not_lost_once_its_duplicate_has_come_back_from_the_archive(m
     hutch.run(story)
 
 
+async def lose_a_final_epoch(hutch):
+    await some_epochs(hutch, 1, 1)
+    await asyncio.sleep(0.5)
+    hutch.beam_on = False
+    await hutch.until(lambda: hutch.seen.results[0].state == "final")
+    for name in EDGES:
+        hutch.world.wipe(name)
+        hutch.world.start(name)
+
+
 async def stored_outcomes(hutch):
     held = BatchSet.union(it.batches for it in (await hutch.log.holdings()).values())
     batches = [await hutch.log.fetch(batch) for batch in of_kind(held, Kind.OUTCOMES)]
@@ -374,13 +384,7 @@ def test_a_lost_hit_that_is_found_again_is_indexed_again_if_its_outcome_is_gone(
     frames = np.arange(100, 150)
 
     async def story():
-        await some_epochs(hutch, 1, 1)
-        await asyncio.sleep(0.5)
-        hutch.beam_on = False
-        await hutch.until(lambda: hutch.seen.results[0].state == "final")
-        for name in EDGES:
-            hutch.world.wipe(name)
-            hutch.world.start(name)
+        await lose_a_final_epoch(hutch)
         await asyncio.sleep(saved_again_s)
         await hutch.save(frames)
         await asyncio.sleep(10)
@@ -389,26 +393,23 @@ def test_a_lost_hit_that_is_found_again_is_indexed_again_if_its_outcome_is_gone(
     hutch.run(story)
 
 
-def test_a_lost_hit_that_is_saved_again_during_the_survey_is_indexed_again(monkeypatch):
-    hutch = Hutch(ledgers=1)
-    frames, find_duplicates = np.arange(100, 150), Survey.find_duplicates
+@pytest.mark.parametrize("all_of_them", [False, True])
+def test_a_lost_hit_that_is_saved_again_during_the_survey_is_indexed_again(monkeypatch, all_of_them):
+    hutch, find_duplicates = Hutch(ledgers=1), Survey.find_duplicates
+
+    def frames():
+        return np.arange(hutch.captured) if all_of_them else np.arange(100, 150)
 
     async def save_then_find(survey, skipped):
         monkeypatch.undo()
-        await hutch.save(frames)
+        await hutch.save(frames())
         await asyncio.sleep(0.5)
         await find_duplicates(survey, skipped)
 
     async def story():
-        await some_epochs(hutch, 1, 1)
-        await asyncio.sleep(0.5)
-        hutch.beam_on = False
-        await hutch.until(lambda: hutch.seen.results[0].state == "final")
-        for name in EDGES:
-            hutch.world.wipe(name)
-            hutch.world.start(name)
+        await lose_a_final_epoch(hutch)
         await asyncio.sleep(30)
-        assert await stored_outcomes(hutch) == set(frames[is_hit(frames)])
+        assert await stored_outcomes(hutch) == set(filter(is_hit, frames()))
 
     monkeypatch.setattr(Survey, "find_duplicates", save_then_find)
     hutch.run(story)

@@ -47,6 +47,7 @@ async def watch_for_losses(accounts: Accounts, edge_log: LogClient, survey: Surv
             log.error("%d counted batches are on no edge node", len(newly_lost))
             await _mark_all(accounts, newly_lost)
             accounts.following.await_again(newly_lost)
+            lost_now = -1  # It was counted before these, which may all be found again by the next look.
         unsurveyed = reports.lost - surveyed - reports.accepted
         back = away & on_edge
         with suppress(BeamloopError):
