@@ -65,13 +65,28 @@ def test_an_extra_command_must_get_its_outcome(kind, name, reply, passes):
     assert "Every setting was carried out" in failed(check_outcomes(scenario, tries, []))
 
 
-def test_a_viewer_that_returns_to_an_earlier_epoch_has_stepped_backwards():
-    def held(t, epoch, version):
-        tier = {"coverage": {"included": 0, "captured": 0, "fraction": None}, "hits": 0}
-        tier |= dict.fromkeys(("hits_refined", "hits_pending", "hits_shed"), 0)
-        result = {"epoch": epoch, "version": version, "state": "open", "edge": tier, "remote": tier}
-        return {"viewer": "a", "t": t, "result": result}
+def held(t, epoch, version, **fields):
+    tier = {"coverage": {"included": 0, "captured": 0, "fraction": None}, "hits": 0}
+    tier |= dict.fromkeys(("hits_refined", "hits_pending", "hits_shed"), 0)
+    result = {"epoch": epoch, "version": version, "state": "open", "edge": tier, "remote": tier}
+    return {"viewer": "a", "t": t, "result": result | fields}
 
+
+@pytest.mark.parametrize("ends_seen", [False, True])
+@pytest.mark.parametrize(("kind", "next_run"), [("transition", 2), ("transition", 1), ("steady", 2)])
+def test_only_the_last_transition_before_an_unseen_end_may_close_without_a_fraction(
+    kind, next_run, ends_seen
+):
+    lines = [held(1, 0, 5, kind=kind, run=1, state="closed"), held(2, 1, 6, kind="steady", run=next_run)]
+    final = [line["result"] for line in lines]
+    record = Record(np.zeros(0, TRUTH), np.zeros(0, SAVED), lines, [], [], [], final, ends_seen=ends_seen)
+    allowed = (kind, next_run, ends_seen) == ("transition", 2, False)
+    assert failed(check_coverage(record)) == (
+        [] if allowed else ["Promise 3: every result's coverage adds up"]
+    )
+
+
+def test_a_viewer_that_returns_to_an_earlier_epoch_has_stepped_backwards():
     lines = [held(1, 0, 5), held(2, 1, 7), held(3, 0, 6)]
     for count, wrong in ((2, []), (3, ["Promise 3: no viewer steps backwards"])):
         record = Record(np.zeros(0, TRUTH), np.zeros(0, SAVED), lines[:count], [], [], [], [])

@@ -19,7 +19,7 @@ def check_coverage(record: Record) -> Iterator[Check]:
     open_ended = {
         last["epoch"]
         for last, after in pairwise(record.final)
-        if last["kind"] == "transition" and last["run"] != after["run"]
+        if last["kind"] == "transition" and last["run"] != after["run"] and not record.ends_seen
     }
     wrong = (_inconsistency(result, result["epoch"] in open_ended) for result in every)
     yield breaches("Promise 3: every result's coverage adds up", filter(None, wrong), seen)
@@ -36,7 +36,7 @@ def _counts(result: Json) -> dict[str, int]:
 
 
 def _inconsistency(result: Json, open_ended: bool) -> str | None:
-    """`open_ended`: it is a run's last transition, which may close without a fraction."""
+    """`open_ended`: it is the last transition of a run whose end went unseen, so it may lack a fraction."""
     said, edge, remote = (
         f"epoch {result['epoch']}, version {result['version']}",
         result["edge"],

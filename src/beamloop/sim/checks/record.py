@@ -33,6 +33,7 @@ class Record:
     history: list[Json] = field(
         default_factory=list
     )  # Results of any epoch, beyond those that viewers followed.
+    ends_seen: bool = False  # The counter said `ended` of every run before it listed the next.
 
     def __post_init__(self) -> None:
         self.truth = self.truth[np.argsort(identity(self.truth["run"], self.truth["frame"]), kind="stable")]

@@ -126,6 +126,7 @@ class _Run:
             self._faults.log,
             final,
             self._historian.lines,
+            ends_seen=True,
         )
         script = scenario.Scenario(
             duration_s=record.end_t or 1.0,
