@@ -5,6 +5,7 @@ ARCHIVES = "archive0+archive1+archive2"
 AGENTS = "agent0+agent1"
 READERS = "ledger0+ledger1+api0+api1"
 SHORT = {"seconds": 20, "no_retune": True}
+SCENES = {"plan": "", "seconds": 60, "scenes": [], "lag_s": 0.6, "rate_hz": 400, "unseen_ends": True}
 BOTH_COPIES = {"plan": f"1:kill:{ARCHIVES}:12,9:wipe:edge0+edge1:0.5", "seconds": 20, "beyond": True}
 
 # Plans that have found a breach.
@@ -25,6 +26,14 @@ CASES = {
     },
     # A turn by hand must be warned of, also in the middle of another change.
     "meddling": {"plan": "", "seconds": 40, "meddle": True},
+    # A short gap in the readings must not let a later move explain the stamp of a nudge.
+    "short-gap": SCENES
+    | {
+        "scenes": [
+            *(f"{veil}/0.17/0.02=valve-nudge/0.105=turn" for veil in ("pause:agent", "freeze", "restart")),
+            "restart/0.15/0.01=valve-nudge/0.05=step",
+        ]
+    },
     # Hits hang or kill an indexer that is slow to start. No other hit may be failed for it.
     "poison": {
         "plan": "4:kill:worker0:2,8:pause:worker1:4,12:kill:broker0+ledger0:1,18:pause:broker1:3",
@@ -41,6 +50,15 @@ CASES = {
 CASES |= {
     # The length of transitions is judged only without faults.
     "calm": {"plan": "", "seconds": 40},
+    # The valve moves by hand close to other events, while the agent sees badly.
+    "scenes": SCENES | {"seconds": 90},
+    # A person sets a knob and confirms, among racing commands and stops, while agents and the store fail.
+    "manual": {
+        "plan": f"5:kill:{AGENTS}:0.1,13:pause:agent0:2,18:pause:agent1:2,24:wipe:store0+{AGENTS}:0.1",
+        "seconds": 40,
+        "manual": True,
+        "lag_s": 0.6,
+    },
     # Two edge disks go at once, before the archive has their newest batches.
     "both-copies": BOTH_COPIES,
     # Many of the destroyed hits are saved again, before, during and after the ledger's search for them.

@@ -2,15 +2,19 @@
 
 from collections import Counter, defaultdict
 
-from audit.site import LIMIT, REDUCTION_KNOBS
+from audit.site import LIMIT, MANUAL, REDUCTION_KNOBS
 
 
 def _content(command):
-    return [command.get(name) or None for name in ("epoch", "set", "step", "stop", "after")]
+    return [command.get(name) or None for name in ("epoch", "set", "step", "stop", "confirm", "after")]
 
 
 def retunes(command):
     return bool((command.get("set") or {}).keys() & REDUCTION_KNOBS.keys())
+
+
+def _is_for_a_person(command):
+    return command.get("confirm") or list(command.get("set") or {}) == [MANUAL]
 
 
 def accepted_commands(record):
@@ -57,7 +61,11 @@ def only_current_commands_are_accepted(record):
         ]
         if command["epoch"] < max(seen, default=0):
             yield f"{command} was accepted after epoch {max(seen)} had been shown"
-        if not command.get("stop") and epochs.get(command["epoch"], {}).get("kind") != "steady":
+        if command.get("confirm"):
+            before = [each["command"] for each in accepted if each["number"] < decision["number"]]
+            if not before or MANUAL not in (before[-1].get("set") or {}):
+                yield f"{command} was accepted, but nothing waited for a person"
+        elif not command.get("stop") and epochs.get(command["epoch"], {}).get("kind") != "steady":
             yield f"{command} was accepted against no steady epoch"
         if after := command.get("after"):
             earlier = record["decisions"].get(after)
@@ -87,6 +95,7 @@ def moves_happen_once_and_in_order(record):
         setting = epochs.get(command["epoch"], {}).get("setting", {})
         steps = command.get("step") or {}
         wanted = command.get("set") or {knob: setting.get(knob, 0) + step for knob, step in steps.items()}
+        wanted = {knob: value for knob, value in wanted.items() if knob != MANUAL}
         targets = told["targets"] or {}
         if targets.keys() != wanted.keys() or any(
             abs(targets[knob] - value) > 1e-6 or abs(value) > LIMIT for knob, value in wanted.items()
@@ -95,7 +104,7 @@ def moves_happen_once_and_in_order(record):
     for name, decision in accepted.items():
         if decision["state"] not in ("settled", "failed"):
             yield f"{name} is still {decision['state']}"
-        elif retunes(decision["command"]):
+        elif retunes(decision["command"]) or _is_for_a_person(decision["command"]):
             continue
         elif decision["state"] == "settled" and not times_told[name] and not decision["command"].get("stop"):
             yield f"{name} is settled, but the motors were never told"

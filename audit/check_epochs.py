@@ -1,18 +1,51 @@
 """How epochs open: the length of transitions, and masks and thresholds."""
 
+import itertools
 from collections import defaultdict
 
 from audit.check_commands import accepted_commands, retunes
 from audit.check_results import armings_by_run
 from audit.check_storage import frames_in
-from audit.site import COUNTER_LAG_S, KNOB_LAG_S, MASK, READBACK_LAG_S, REDUCTION_KNOBS
+from audit.site import COUNTER_LAG_S, MANUAL, MASK, MOTORS, READBACK_LAG_S, REDUCTION_KNOBS
 
 TRANSITION_S = 0.15
+
+
+def manual_requests(record):
+    """Each accepted request for the manual knob, with the `confirm` or `stop` that followed it."""
+    tries = defaultdict(list)
+    for attempt in record["tries"]:
+        tries[attempt["command"]["id"]].append(attempt)
+    for request, ending in itertools.pairwise(each["command"] for each in accepted_commands(record)):
+        if MANUAL in (request.get("set") or {}):
+            yield {
+                "epoch": request["epoch"],
+                "value": request["set"][MANUAL],
+                "confirmed": bool(ending.get("confirm")),
+                "asked_t": tries[request["id"]][0]["sent_t"],
+                "done_t": tries[ending["id"]][0]["sent_t"],
+                "answered_t": min(each.get("reply_t", float("inf")) for each in tries[ending["id"]]),
+            }
+
+
+def manual_knobs_wait_for_a_person(record):
+    """A value holds from `confirm` and the knob's lag. A request that was withdrawn leaves the old one."""
+    armings = armings_by_run(record)
+    confirmed = [each for each in manual_requests(record) if each["confirmed"]]
+    for result in (each for each in record["final"] if each["kind"] == "steady"):
+        earlier = [each for each in confirmed if each["epoch"] < result["epoch"]]
+        if result["setting"][MANUAL] != (wanted := earlier[-1]["value"] if earlier else 0):
+            yield f"epoch {result['epoch']} shows {result['setting']}, but a person last confirmed {wanted}"
+        if earlier and frames_in(result):
+            waited_s = armings[result["run"]].time_of(result["first_frame"]) - earlier[-1]["done_t"]
+            if waited_s < record["lags_s"][MANUAL]:
+                yield f"steady epoch {result['epoch']} begins only {waited_s:.3f} s after {earlier[-1]}"
 
 
 def settled_in_transitions(record):
     """For each transition, its time without motion, less the declared lags at each end of each change."""
     armings, lags_s = armings_by_run(record), READBACK_LAG_S + COUNTER_LAG_S
+    requests = list(manual_requests(record))
     retuned = {each["command"]["epoch"] for each in accepted_commands(record) if retunes(each["command"])}
     for result in record["final"]:
         if result["kind"] == "transition" and (frames := frames_in(result)):
@@ -21,7 +54,13 @@ def settled_in_transitions(record):
             spans = [
                 (move["began"] - lags_s, move["ended"] + lags_s + lag_s)
                 for move in record["moves"]
-                for lag_s in [max(KNOB_LAG_S.values()) if move["by_hand"] else move["lag_s"]]
+                for lag_s in [
+                    max(record["lags_s"][knob] for knob in MOTORS) if move["by_hand"] else move["lag_s"]
+                ]
+            ]
+            spans += [
+                (each["asked_t"] - lags_s, each["answered_t"] + lags_s + record["lags_s"][MANUAL])
+                for each in requests
             ]
             spans = [span for span in spans if span[0] < end_t and begin_t < span[1]]
             if not spans or result["epoch"] - 1 in retuned:
@@ -46,7 +85,7 @@ def turns_by_hand_are_warned_of(record):
     for result in (each for each in record["final"] if each["kind"] == "steady" and each["run"] in armings):
         first_t = armings[result["run"]].time_of(result["first_frame"])
         move = [each for each in record["moves"] if each["began"] <= first_t][-1]
-        turned = [knob for knob in KNOB_LAG_S if abs(move["after"][knob] - move["before"][knob]) > 0.01]
+        turned = [knob for knob in move["after"] if abs(move["after"][knob] - move["before"][knob]) > 0.01]
         news = before and any(before["setting"][knob] != result["setting"][knob] for knob in turned)
         warned = any(warning.startswith("readback:") for warning in result["warnings"])
         if move["by_hand"] and news and frames_in(result) and not warned:
@@ -117,4 +156,10 @@ def _reduced_within(record, result):
     }
 
 
-CHECKS = [transitions_are_short, turns_by_hand_are_warned_of, retuning_opens_an_epoch, rows_follow_the_mask]
+CHECKS = [
+    transitions_are_short,
+    manual_knobs_wait_for_a_person,
+    turns_by_hand_are_warned_of,
+    retuning_opens_an_epoch,
+    rows_follow_the_mask,
+]

@@ -8,7 +8,7 @@ from collections import defaultdict
 import numpy as np
 
 from audit.detector import hit_chance
-from audit.instrument import Arming, Move
+from audit.instrument import Arming, Move, positions
 
 SLICE_S = 0.05
 # What a thread may need to wake and hand a result over, beyond the stalls that were measured.
@@ -170,7 +170,7 @@ def epochs_hold_one_setting(record):
         for move in moves:
             if move.began < last_t and first_t < move.ended + move.lag_s:
                 yield f"steady epoch {result['epoch']} spans t={first_t:.3f} to {last_t:.3f}, but there was {move}"
-        truth = [move for move in moves if move.began <= first_t][-1].after
+        truth = positions(moves, first_t)
         if any(abs(result["setting"][knob] - value) > 0.0011 for knob, value in truth.items()):
             yield f"epoch {result['epoch']} shows {result['setting']}, but its frames were taken at {truth}"
 

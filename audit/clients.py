@@ -8,7 +8,7 @@ import time
 
 import aiohttp
 
-from audit.site import KNOB_LAG_S, LIMIT, REDUCTION_KNOBS
+from audit.site import LIMIT, MANUAL, MOTORS, REDUCTION_KNOBS
 
 NO_ANSWER = (aiohttp.ClientError, TimeoutError)
 HEALTHY = ("ready", "standby")
@@ -129,14 +129,15 @@ class Clients:
                 self.post(command, self._rng.choice([0.005, 0.3, 4.0]))
                 for _ in range(self._rng.randint(1, 2))
             ]
-            if set(await asyncio.gather(*copies)) != {"unknown"}:
-                return
+            if answers := set(await asyncio.gather(*copies)) - {"unknown"}:
+                return answers.pop()
             await asyncio.sleep(0.05)
+        return "unknown"
 
     def _draw(self):
         rng = self._rng
         command = {"id": next(self._ids), "epoch": self.newest["epoch"]}
-        knob, fate = rng.choice(list(KNOB_LAG_S)), rng.random()
+        knob, fate = rng.choice(MOTORS), rng.random()
         if fate < 0.1:
             command["epoch"] = max(0, command["epoch"] + rng.choice([-2, -1, 50]))
         elif fate < 0.15:
@@ -146,6 +147,28 @@ class Clients:
         elif fate < 0.3:
             return command | {"stop": True}
         return command | {rng.choice(["set", "step"]): {knob: round(rng.uniform(-60, 60), 2)}}
+
+    async def order(self, **content):
+        """One command against the newest epoch that any viewer has seen."""
+        return await self._insist({"id": next(self._ids), "epoch": self.newest["epoch"]} | content)
+
+    async def set_by_hand(self, rng):
+        """Asks for the manual knob, at times with a motor, and confirms until that is accepted or withdrawn."""
+        name, knobs = next(self._ids), [MANUAL, *rng.sample(MOTORS, rng.choice([0, 0, 1]))]
+        status = await self.order(id=name, set={knob: round(rng.uniform(-60, 60), 2) for knob in knobs})
+        await asyncio.sleep(rng.choice([0.0, 0.1, 0.6]))
+        while status != "rejected":
+            decision = await self.get(f"/commands/{name}")
+            if not (decision["state"] in ("accepted", "started") if decision else self.steering):
+                return
+            await self.post({"id": next(self._ids), "epoch": self.newest["epoch"], "confirm": True})
+            await asyncio.sleep(0.1)
+
+    async def attend(self, rng):
+        while self.steering:
+            await asyncio.sleep(rng.uniform(0.5, 3))
+            if self.newest:
+                await self.set_by_hand(rng)
 
     async def retune(self, rng):
         """Changes the mask or a threshold, racing the other clients."""

@@ -62,6 +62,9 @@ class OutsideFaults:
     async def supervise(self):
         pass
 
+    async def interrupt(self, kind, role, seconds):
+        pass
+
     async def repaired(self):
         """What the manual tells an operator to wait for before taking the next disk away."""
         nodes = [
@@ -131,6 +134,10 @@ class Faults(OutsideFaults):
             else:
                 cluster.start(name)
         self._busy.difference_update(names)
+
+    async def interrupt(self, kind, role, seconds):
+        if names := [name for name in self._cluster.named(role) if name not in self._busy]:
+            await self.inflict(kind, names, seconds)
 
     async def _lose_disk(self, kind, names, seconds):
         await self.inflict(kind, names, seconds)

@@ -6,8 +6,12 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from audit.site import COUNTER_LAG_S, KNOB_LAG_S, READBACK_LAG_S
+from audit.site import COUNTER_LAG_S, MOTORS, READBACK_LAG_S
 from beamloop.control.instrument import KnobReading, Series
+from beamloop.errors import Refused
+
+# By the manual, one motion can hide another that is this close to it.
+HIDING_S = READBACK_LAG_S + 0.025
 
 
 @dataclass
@@ -72,85 +76,118 @@ class Counter:
 
 @dataclass
 class Move:
+    """Of the knobs in `after`. Others may move at the same time."""
+
     began: float
     ended: float
     lag_s: float
     before: dict
     after: dict
     by_hand: bool = False
-    # It began before two readings had shown the move before it at rest.
-    crowded: bool = False
+    # How far it strays on the way, and whether a reading has shown that.
+    swing: float = 0.0
+    shown: bool = False
 
     def values(self, at):
         if at >= self.ended:
             return dict(self.after)
         share = (at - self.began) / (self.ended - self.began)
-        return {knob: value + share * (self.after[knob] - value) for knob, value in self.before.items()}
+        astray = self.swing * min(share, 1 - share)
+        return {knob: old + share * (self.after[knob] - old) + astray for knob, old in self.before.items()}
+
+
+def positions(moves, at):
+    values = {}
+    for move in reversed(moves):
+        if move.began <= at:
+            values = move.values(at) | values
+            if len(values) == len(MOTORS):
+                break
+    return values
 
 
 class Motors:
     """Carries out whatever it is told, and records it."""
 
-    def __init__(self, rng):
-        self._rng = rng
-        self._read_at = 0.0
-        start = dict.fromkeys(KNOB_LAG_S, 0.0)
+    def __init__(self, rng, lags_s, readings):
+        self._rng, self._lags_s, self._readings = rng, lags_s, readings
+        self._read_at = {}
+        start = dict.fromkeys(MOTORS, 0.0)
         self.moves = [Move(-2.0, -1.0, 0.0, start, start)]
         self.told = []
         self.restarts = 0
-        self._rests_read = 0
-
-    def _latest(self, at):
-        return next(move for move in reversed(self.moves) if move.began <= at)
+        self.refusing = False
 
     def values(self, at):
-        return self._latest(at).values(at)
+        return positions(self.moves, at)
+
+    def _as_of(self, part):
+        at = time.monotonic() - self._rng.uniform(0, 0.9 * READBACK_LAG_S)
+        if self._readings != "unordered":
+            at = self._read_at[part] = max(at, self._read_at.get(part, 0.0))
+        return at
 
     def read(self):
-        at = self._read_at = max(self._read_at, time.monotonic() - self._rng.uniform(0, 0.9 * READBACK_LAG_S))
-        move = self._latest(at)
-        self._rests_read += at >= self.moves[-1].ended
-        stamp, lag_s = f"{self.restarts} {move.began}", max(0.0, self._hidden_until(at) - move.ended)
-        return KnobReading(move.values(at), at < move.ended, stamp=stamp, lag_s=lag_s)
-
-    def _hidden_until(self, at):
-        """The end of the lag of any nudge that another move hides. The manual asks to announce no other."""
+        at = self._as_of("motion")
+        values_at = self._as_of("values") if self._readings == "ragged" else at
+        for move in self.moves:
+            move.shown |= bool(move.swing) and move.began + 1e-4 < values_at < move.ended - 1e-4
         moves = [move for move in self.moves if move.began <= at]
+        rest_t = max(move.ended for move in moves)
+        stamp, lag_s = f"{self.restarts} {moves[-1].began}", max(0.0, self._hidden_until(moves) - rest_t)
+        return KnobReading(self.values(values_at), at < rest_t, stamp=stamp, lag_s=lag_s)
+
+    def _hidden_until(self, moves):
+        """The end of the lag of any nudge that another knob's move hides. The manual asks to announce no other."""
+        others = [(move.began, move.ended, move.after) for move in moves[-8:]]
+        others += [(told["t"], told["t"], told["targets"]) for told in self.told[-8:] if told["targets"]]
         ends = [
             move.ended + move.lag_s
-            for move, later in zip(moves, [*moves[1:], moves[-1]], strict=True)
-            if move.by_hand and move.before == move.after and (move.crowded or later.crowded)
+            for move in moves[-8:]
+            if move.by_hand and move.before == move.after and not move.shown
+            for began, ended, knobs in others
+            if knobs.keys() - move.after.keys() and max(began - move.ended, move.began - ended) <= HIDING_S
         ]
         return max(ends, default=-np.inf)
 
     def move(self, command_id, targets):
         self.told.append({"t": time.monotonic(), "id": command_id, "targets": dict(targets)})
-        self._travel(targets, self._rng.choice([0.005, 0.1, 0.3, 0.8]))
+        if self.refusing:
+            raise Refused("An interlock is open.")
+        if targets.items() <= self.values(time.monotonic()).items() and not self._moving(targets):
+            return
+        move = self._travel(targets, self._rng.choice([0.005, 0.1, 0.3, 0.8]))
         if self._rng.random() < 0.1:
-            stalled = self.moves[-1]
-            stalled.after = stalled.values((stalled.began + stalled.ended) / 2)
+            move.after = move.values((move.began + move.ended) / 2)
 
     def stop(self, command_id):
         self.told.append({"t": time.monotonic(), "id": command_id, "targets": None})
-        self._halt(time.monotonic())
+        self._halt(MOTORS, time.monotonic())
 
     def turn_by_hand(self):
         """Half of the turns are a short nudge that ends where it began, which only the stamp gives away."""
-        now = time.monotonic()
-        if now > self.moves[-1].ended:
-            knob, nudge = self._rng.choice(list(KNOB_LAG_S)), self._rng.random() < 0.5
-            self._travel({knob: self.values(now)[knob] if nudge else self._rng.uniform(-99, 99)}, 0.02)
-            self.moves[-1].by_hand = True
+        if not self._moving(MOTORS):
+            self.touch(self._rng.choice(MOTORS), self._rng.choice(["nudge", "turn"]), 0.02)
 
-    def _halt(self, now):
-        move = self.moves[-1]
-        if now < move.ended:
-            move.after, move.ended = move.values(now), now
+    def touch(self, knob, how, seconds):
+        """A `turn` ends elsewhere. A `swing` comes back, and a `nudge` shows in no readback at all."""
+        if not self._moving([knob]):
+            target = self._rng.uniform(-99, 99) if how == "turn" else self.values(time.monotonic())[knob]
+            move = self._travel({knob: target}, seconds)
+            move.by_hand, move.swing = True, 50.0 * (how == "swing")
+
+    def _moving(self, knobs):
+        now = time.monotonic()
+        return [move for move in self.moves if now < move.ended and move.after.keys() & set(knobs)]
+
+    def _halt(self, knobs, now):
+        for move in self._moving(knobs):
+            move.after, move.ended, move.swing = move.values(now), now, 0.0
 
     def _travel(self, targets, seconds):
         now = time.monotonic()
-        self._halt(now)
-        before = self.values(now)
-        lag_s = max(KNOB_LAG_S[knob] for knob in targets)
-        crowded, self._rests_read = self._rests_read < 2, 0
-        self.moves.append(Move(now, now + seconds, lag_s, before, before | dict(targets), crowded=crowded))
+        self._halt(targets, now)
+        before = {knob: self.values(now)[knob] for knob in targets}
+        lag_s = max(self._lags_s[knob] for knob in targets)
+        self.moves.append(Move(now, now + seconds, lag_s, before, dict(targets)))
+        return self.moves[-1]

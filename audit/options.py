@@ -4,6 +4,7 @@
 def add_site_options(parser):
     parser.add_argument("--rate-hz", type=float, default=1000)
     parser.add_argument("--edge-gib", type=float, default=0.3, help="small, so that pixels are trimmed")
+    parser.add_argument("--lag-s", type=float, default=0.2, help="of the valve and of the manual knob")
     parser.add_argument("--poison", action="store_true", help="some hits hang or kill the indexer")
     parser.add_argument("--port", type=int, default=14500, help="the first of 60 ports")
 
@@ -13,6 +14,11 @@ def add_load_options(parser):
     parser.add_argument("--seconds", type=float, default=60, help="how long faults go on")
     parser.add_argument("--no-retune", action="store_true", help="steer no masks and thresholds")
     parser.add_argument("--meddle", action="store_true", help="turn a knob by hand during many transitions")
+    parser.add_argument("--manual", action="store_true", help="a person sets a knob, and confirms")
+    parser.add_argument(
+        "--scenes", nargs="*", help="steer only by scenes.py: any, or VEIL, or VEIL/SECONDS/GAP_S=EVENT/..."
+    )
+    parser.add_argument("--readings", choices=["whole", "ragged", "unordered"], default="whole")
     parser.add_argument("--restart-gateway", action="store_true", help="about every 8 s")
     parser.add_argument("--unseen-ends", action="store_true", help="the counter misses the end of each run")
     parser.add_argument("--repeat", type=float, default=0.05, help="share of blocks that are offered twice")

@@ -15,7 +15,7 @@ from audit import (
     records,
 )
 from audit.report import CHECKS
-from audit.site import MASK
+from audit.site import MANUAL, MASK
 
 
 def _steady(record):
@@ -140,6 +140,9 @@ PLANTS = {
     check_results.the_plan_had_its_effect: lambda record: record.update(expect="refusals", blocks=[]),
     check_epochs.transitions_are_short: _linger,
     check_epochs.retuning_opens_an_epoch: lambda record: _steady(record)["setting"].update(min_peaks=99),
+    check_epochs.manual_knobs_wait_for_a_person: lambda record: _steady(record)["setting"].update(
+        {MANUAL: 99}
+    ),
     check_epochs.rows_follow_the_mask: _ignore_the_mask,
     check_indexing.only_poison_fails_an_indexer: lambda record: record["disks"]["hung"].update(
         {(1, 1): {"edge0"}}

@@ -59,6 +59,8 @@ def describe(record):
         f"Store formats: {record['formats']}",
         f"Results seen: {len(record['views'])}. The Python client gave {len(stale)}, {sum(stale)} of them stale",
         f"Commands: {dict(decisions)} in {len(record['tries'])} tries. Masks and thresholds: {dict(retuned)}",
+        f"Scenes: {len(record['scenes'])}. Manual requests, by whether confirmed: "
+        f"{dict(Counter(each['confirmed'] for each in check_epochs.manual_requests(record)))}",
         f"Settled time in {len(settled_s) - 1} transitions: at most {max(settled_s):.3f} s",
         f"Hit rate called changed when it was not: {false_count} of {len(null)}",
     ]

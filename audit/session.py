@@ -17,6 +17,7 @@ from audit.detector import LANE_SHARES, Detector
 from audit.formats import store_formats
 from audit.instrument import Counter, Motors
 from audit.patterns import Patterns
+from audit.scenes import Scenes
 from audit.site import WINDOW_S
 from audit.watcher import Watcher
 from beamloop.config.file import read_cluster
@@ -46,10 +47,12 @@ class Session:
         self.retuning_rng, self.watcher = rng("retuning"), Watcher(cluster)
         self.gateway_rng, self.gateway = rng("gateway"), contextlib.AsyncExitStack()
         self.counter = Counter(rng("counter"), cluster.settings["detector"]["rate_hz"], options.unseen_ends)
-        self.motors, patterns = Motors(rng("motors")), Patterns(options.seed, cluster.poison)
+        self.motors = Motors(rng("motors"), cluster.lags_s, options.readings)
+        patterns, self.person_rng = Patterns(options.seed, cluster.poison), rng("person")
         self.detector = Detector(rng("detector"), patterns, self.counter, self.motors, options)
         self.clients = Clients(rng("clients"), http, cluster.urls)
         self.faults = faults(rng("faults"), cluster, self.clients)
+        self.scenes = Scenes(rng("scenes"), self)
 
     async def _open_gateway(self):
         settings, router = read_cluster(self.cluster.file), Router()
@@ -58,14 +61,17 @@ class Session:
         host = host_in(settings, "gateway")
         await self.gateway.enter_async_context(host.listen(settings.instrument.counter, router))
 
-    async def _restart_gateway(self):
+    async def reopen_gateway(self, after_s):
         """The detector and the motors carry on, and all that the library kept is forgotten."""
+        await self.gateway.aclose()
+        self.motors.restarts += 1
+        await asyncio.sleep(after_s)
+        await self._open_gateway()
+
+    async def _restart_gateway(self):
         while self.options.restart_gateway and self.clients.steering:
             await asyncio.sleep(self.gateway_rng.uniform(1, 12))
-            await self.gateway.aclose()
-            self.motors.restarts += 1
-            await asyncio.sleep(self.gateway_rng.choice([0.01, 0.5, 3.0]))
-            await self._open_gateway()
+            await self.reopen_gateway(self.gateway_rng.choice([0.01, 0.5, 3.0]))
 
     async def connect(self, stack):
         settings, detector = read_cluster(self.cluster.file), self.detector
@@ -135,14 +141,20 @@ class Session:
             clients.stream,
         ]
         tasks = [sending, *(group.create_task(loop()) for loop in loops)]
-        steering = [group.create_task(clients.steer()) for _ in range(2)]
-        steering.append(group.create_task(self._restart_gateway()))
-        if not options.no_retune:
-            steering.append(group.create_task(clients.retune(self.retuning_rng)))
-        mischief = [group.create_task(loop()) for loop in (self._mischief, self._meddle, self._arm_often)]
+        steering, mischief = [group.create_task(self._restart_gateway())], []
+        if options.scenes is None:
+            steering += [group.create_task(clients.steer()) for _ in range(2)]
+            if not options.no_retune:
+                steering.append(group.create_task(clients.retune(self.retuning_rng)))
+            if options.manual:
+                steering.append(group.create_task(clients.attend(self.person_rng)))
+            mischief = [group.create_task(loop()) for loop in (self._mischief, self._meddle, self._arm_often)]
+        else:
+            steering.append(group.create_task(self.scenes.play()))
         with self.watcher:
             await asyncio.sleep(3)
             await self.faults.run(options)
+            self.scenes.playing = False
             for task in mischief:
                 task.cancel()
             recovered = await _until(self._fresh, SETTLE_S)
@@ -224,7 +236,9 @@ class Session:
             "told": self.motors.told,
             "blocks": self.detector.blocks,
             "faults": self.faults.log,
-            "calm": self.faults.calm and not self.options.restart_gateway,
+            "calm": self.faults.calm and not self.options.restart_gateway and self.options.scenes is None,
+            "scenes": self.scenes.log,
+            "lags_s": self.cluster.lags_s,
             "beyond": self.options.beyond,
             "expect": self.options.expect,
             "poison": self.cluster.poison,

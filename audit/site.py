@@ -12,7 +12,8 @@ from audit.patterns import CELL, CORNER, GEOMETRY, SHAPE
 
 BEAMLOOP = [sys.executable, "-m", "beamloop"]
 READBACK_LAG_S = COUNTER_LAG_S = 0.05
-KNOB_LAG_S = {"jet_um": 0.0, "valve": 0.2}
+# The jet has no lag. The valve, and the knob that a person sets, have `--lag-s`.
+MOTORS, MANUAL = ["jet_um", "valve"], "nozzle"
 LIMIT = 1000
 WINDOW_S = 5
 MASK = "corner.npy"
@@ -39,7 +40,9 @@ def write_site(folder, settings, instrument, options):
             "readback_lag_s": READBACK_LAG_S,
             "counter_lag_s": COUNTER_LAG_S,
             "knobs": {
-                knob: {"limits": [-LIMIT, LIMIT], "lag_s": lag_s} for knob, lag_s in KNOB_LAG_S.items()
+                "jet_um": {"limits": [-LIMIT, LIMIT], "lag_s": 0.0},
+                "valve": {"limits": [-LIMIT, LIMIT], "lag_s": options.lag_s},
+                MANUAL: {"limits": [-LIMIT, LIMIT], "lag_s": options.lag_s, "manual": True, "start": 0.0},
             },
         },
     }
@@ -52,6 +55,7 @@ class Site:
         self.settings = tomllib.loads(self.file.read_text())
         self.nodes = {node["name"]: node for node in self.settings["node"]}
         self.roles = {name: node["role"] for name, node in self.nodes.items()}
+        self.lags_s = {name: knob["lag_s"] for name, knob in self.settings["instrument"]["knobs"].items()}
         self.poison = "indexer" in self.settings["indexing"]
         addresses = [self.nodes[name]["address"] for name in self.named("api")]
         self.secure = not addresses[0].startswith(("127.", "localhost:"))

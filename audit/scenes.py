@@ -1,0 +1,89 @@
+"""Scenes that hide one motion of the valve among other events. Each ends in quiet, so a missed lag shows."""
+
+import asyncio
+import time
+
+# What keeps the agent from seeing or acting while a scene plays: a fault of a whole role, or of the gateway.
+VEILS = [
+    "none",
+    "none",
+    "pause:agent",
+    "pause:agent",
+    "pause:store",
+    "pause:edge",
+    "kill:agent",
+    "freeze",
+    "restart",
+]
+MOTIONS = ["nudge", "nudge", "nudge", "swing", "turn"]
+COVERS = ["turn", "turn", "nudge", "step", "step", "stay", "refused", "stop", "retune", "person", "arm"]
+
+
+class Scenes:
+    def __init__(self, rng, session):
+        self._rng, self._session = rng, session
+        self.log = []
+        self.playing = True
+
+    def _draw(self):
+        rng = self._rng
+        veil, *script = rng.choice(self._session.options.scenes or VEILS).split("/")
+        if script:
+            events = [(float(gap_s), event) for step in script[1:] for gap_s, event in [step.split("=")]]
+            return {"veil": veil, "veil_s": float(script[0]), "events": events}
+        events = [f"valve-{rng.choice(MOTIONS)}", *rng.choices(COVERS, k=rng.choice([1, 1, 2, 3]))]
+        rng.shuffle(events)
+        gaps_s = [rng.uniform(0, 0.03), *(rng.uniform(0, rng.choice([0.1, 0.2, 0.4])) for _ in events[1:])]
+        return {
+            "veil": veil,
+            "veil_s": sum(gaps_s) + rng.choice([0.02, 0.05, 0.3]),
+            "events": list(zip(gaps_s, events, strict=True)),
+        }
+
+    def _act(self, event, group):
+        rng, session = self._rng, self._session
+        orders = {
+            "step": {"step": {"jet_um": rng.choice([-30, 30])}},
+            "refused": {"step": {"jet_um": 1}},
+            "stay": {"step": {"jet_um": 0}},
+            "stop": {"stop": True},
+            "retune": {"set": {"min_peaks": rng.choice([10, 14, 16])}},
+        }
+        session.motors.refusing |= event == "refused"
+        if event in orders:
+            group.create_task(session.clients.order(**orders[event]))
+        elif event == "person":
+            group.create_task(session.clients.set_by_hand(rng))
+        elif event == "arm":
+            session.counter.arm()
+        else:
+            knob, how = event.split("-") if "-" in event else ("jet_um", event)
+            session.motors.touch(knob, how, rng.choice([0.005, 0.02, 0.02, 0.1]))
+
+    async def _perform(self, veil, veil_s, events):
+        session, end_t = self._session, time.monotonic() + veil_s
+
+        async def wait(seconds):
+            # The gateway runs on this loop, so to block the loop is to pause the gateway.
+            return time.sleep(seconds) if veil == "freeze" else await asyncio.sleep(seconds)
+
+        async with asyncio.TaskGroup() as group:
+            if ":" in veil:
+                group.create_task(session.faults.interrupt(*veil.split(":"), veil_s))
+            elif veil == "restart":
+                group.create_task(session.reopen_gateway(veil_s))
+            for gap_s, event in events:
+                await wait(gap_s)
+                self._act(event, group)
+            await wait(max(0, end_t - time.monotonic()))
+
+    async def play(self):
+        session = self._session
+        while self.playing:
+            await asyncio.sleep(0.3)
+            newest = session.clients.newest
+            if self.playing and newest and newest["kind"] == "steady" and not newest["edge"]["stale"]:
+                scene, session.motors.refusing = self._draw(), False
+                self.log.append(scene | {"t": time.monotonic()})
+                await self._perform(**scene)
+                await asyncio.sleep(session.cluster.lags_s["valve"] / 2)
