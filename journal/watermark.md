@@ -165,7 +165,11 @@ stories of 25 turns, nudges, stalls, stops, manual knobs and restarts, and compa
 The account belongs where the facts are. EPICS has monitors and needs no guesses. For a gateway it is one set of suspects, kept next to the calls, so it sees every
 reading, the answer to each order, and the gaps. The wrong answers came from those gaps: a turn during a pause explained the stamp of a nudge in the same
 pause. Reading the old code also showed that a record's motion could explain a gateway's stamp, which no gateway could have announced. The price of the
-new rule is that a move during which the agent stalls for 0.25 s may cost the longest lag.
+new rule is that a move that starts while the agent stalls may cost the longest lag.
+
+The first version charged gaps over 0.25 s, while the manual left only 25 ms to the gateway. The audit went straight for the time between: a pause of 0.17 s hid
+the nudge in 7 of 9 tries. The two figures must be one. At 25 ms every steady reading would be a gap, and at 50 ms an ordinary hiccup of the scheduler would cost a
+sample changer's 20 s. A stall of 0.1 s already uses up most of a transition's 150 ms, so both are now 0.1 s. That asks more of a gateway than the manual first did.
 
 A nudge during another motor's own move is still not seen, if no readback shows it. We thought of counting stamps against the command's targets. But a
 motor that backs off, or is jogged by hand, also gives spare stamps, and each would then cost the longest lag, 20 s with a sample changer. That breaks the

@@ -8,7 +8,7 @@ from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.lags import GatewayLags
 from beamloop.control.instrument import KnobReading
-from tests.control.bench import Bench
+from tests.control.bench import START, Bench
 
 KNOBS = {"jet_um": KnobConfig((-9.0, 9.0)), "valve": KnobConfig((0.0, 9.0), lag_s=1.0)}
 ORDER = "the jet is ordered to move"
@@ -67,9 +67,15 @@ def test_readings_that_overtake_each_other_start_no_lag_and_hide_no_later_nudge(
     assert lag_after([*steps, shows(2, 3.0)], readback_lag_s=0.05) == pytest.approx(1.0)
 
 
-def test_a_turn_explains_no_stamp_that_changed_while_nobody_looked():
-    assert lag_after([shows(1, 3.0)], every_s=0.3) == pytest.approx(1.0)
-    assert lag_after([shows(0)], every_s=0.3) == 0
+def test_a_late_reading_of_a_turn_does_not_lengthen_the_time_in_which_it_hides_a_nudge():
+    steps = [*[shows(1, 3.0)] * 4, shows(1, 2.0, moving=True), shows(1, 3.0), shows(2, 3.0)]
+    assert lag_after(steps, readback_lag_s=0.05) == pytest.approx(1.0)
+
+
+@pytest.mark.parametrize("gap_s", [0.11, 0.3])
+def test_a_turn_explains_no_stamp_that_changed_while_nobody_looked(gap_s):
+    assert lag_after([shows(1, 3.0)], every_s=gap_s) == pytest.approx(1.0)
+    assert lag_after([shows(0)], every_s=gap_s) == 0
 
 
 class Shift:
@@ -163,6 +169,26 @@ def test_a_transition_waits_for_every_knob_that_moved_and_no_longer(seed):
     shift = Shift(seed, faults=False)
     shift.bench.run(shift.play)
     assert max(shift.overstays()) <= shift.slack_s
+
+
+@pytest.mark.parametrize("paused", ["agent", "instrument"])
+@pytest.mark.parametrize("apart_s", [0.101, 0.15, 0.2])
+def test_no_short_pause_lets_a_turn_hide_a_nudge_that_the_gateway_need_not_announce(paused, apart_s):
+    bench = Bench()
+    instrument = bench.instrument
+
+    async def story():
+        await asyncio.sleep(1)
+        bench.world.pause(name := await bench.active_agent() if paused == "agent" else paused)
+        instrument.move_s = 0.001
+        instrument.turn("sample", START["sample"])
+        await asyncio.sleep(apart_s)
+        instrument.turn("jet_um", 5.0)
+        bench.world.resume(name)
+        await asyncio.sleep(2)
+        assert bench.times(bench.map.current)[0] >= instrument.effective_at(instrument.motions[0])
+
+    bench.run(story)
 
 
 @pytest.mark.parametrize("seed", range(12))

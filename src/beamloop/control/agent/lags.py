@@ -11,7 +11,8 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.evidence import Span, differing
 from beamloop.control.instrument import KnobReading, Setting
 
-LONGEST_GAP_S = 0.25  # A stamp that changed during a longer one may stand for several motions.
+# Between readings. A gateway answers for motions that lie closer together, so no pause can hide one.
+LONGEST_GAP_S = 0.1
 
 
 class GatewayLags:
@@ -37,6 +38,10 @@ class GatewayLags:
         if new_stamp and reading.stamp in self._left:  # Lagging readings overtake each other.
             if not reading.moving:
                 self._rest_at(reading, now)
+            return
+        if (
+            reading.moving and not new_stamp
+        ):  # It is of the motion before the rest, or nothing has started yet.
             return
         changed = differing(self._config, reading.values, self._rest.values)
         self.suspect(changed, now)
