@@ -30,8 +30,9 @@ CASES = {
     "short-gap": SCENES
     | {
         "scenes": [
-            *(f"{veil}/0.17/0.02=valve-nudge/0.105=turn" for veil in ("pause:agent", "freeze", "restart")),
-            "restart/0.15/0.01=valve-nudge/0.05=step",
+            *(f"{veil}/0.21/0.01=valve-nudge/0.175=turn" for veil in ("pause:agent", "freeze", "restart")),
+            "restart/0.2/0.01=valve-nudge/0.05=step",
+            "pause:agent/0.09/0=valve-nudge/0.175=turn",
         ]
     },
     # Hits hang or kill an indexer that is slow to start. No other hit may be failed for it.

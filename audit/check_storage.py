@@ -4,6 +4,7 @@ import itertools
 from collections import Counter
 
 from audit.check_results import armings_by_run, of_unknown_length
+from audit.site import COUNTER_LAG_S
 
 
 def frames_in(result):
@@ -121,6 +122,8 @@ def epochs_tile_each_run(record):
             # Nothing tells of last frames that were neither counted nor saved.
             known = [frame + 1 for each, frame in record["disks"]["rows"] if each == run]
             known += [arming.captured(arming.last_read)] if arming.unseen_end == "short" else []
+            # Without faults the counter was read all the time, until just before it forgot.
+            known += [arming.captured(arming.ended - COUNTER_LAG_S - 0.1)] if record["calm"] else []
             end = min(end, max([spans[-1][1], *known]))
         ends = [(None, arming.first_frame), *spans, (end, None)]
         if any(before[1] != after[0] for before, after in itertools.pairwise(ends)):

@@ -21,7 +21,7 @@ class Detector:
         self._rng, self._patterns, self._counter, self._motors = rng, patterns, counter, motors
         self._next_frame = {}
         self._tickets = {}
-        self._silent_until = 0.0
+        self._silent_until = self._dropping_until = 0.0
         self.lanes = []
         self.blocks = []
         self.delayed = 0
@@ -29,6 +29,10 @@ class Detector:
     def fall_silent(self, seconds):
         """The counter runs on, and the frames come late."""
         self._silent_until = time.monotonic() + seconds
+
+    def drop_frames(self, seconds):
+        """Only the counter tells of them."""
+        self._dropping_until = time.monotonic() + seconds
 
     def on_saved(self, run, info):
         self._settle(run, info)["acked_t"] = time.monotonic()
@@ -60,7 +64,7 @@ class Detector:
         for part in filter(None, [frames[::2], frames[1::2]] if rng.random() < 0.3 else [frames]):
             hits = [rng.random() < hit_chance(self._motors.values(arming.time_of(frame))) for frame in part]
             fate = rng.random()
-            if fate < 0.01:
+            if fate < 0.01 or time.monotonic() < self._dropping_until:
                 continue
             delay_s = rng.choice([0.3, 2.0, 9.0]) if fate < 0.03 else 0.0
             self._later(delay_s, arming, part, hits, 0)

@@ -10,9 +10,6 @@ from audit.site import COUNTER_LAG_S, MOTORS, READBACK_LAG_S
 from beamloop.control.instrument import KnobReading, Series
 from beamloop.errors import Refused
 
-# By the manual, one motion can hide another that is this close to it.
-HIDING_S = READBACK_LAG_S + 0.025
-
 
 @dataclass
 class Arming:
@@ -112,11 +109,14 @@ class Motors:
     def __init__(self, rng, lags_s, readings):
         self._rng, self._lags_s, self._readings = rng, lags_s, readings
         self._read_at = {}
+        # By the manual, one motion can hide another that is this close to it.
+        self._hiding_s = 0.1 + READBACK_LAG_S * (2 if readings == "unordered" else 1)
         start = dict.fromkeys(MOTORS, 0.0)
         self.moves = [Move(-2.0, -1.0, 0.0, start, start)]
         self.told = []
         self.restarts = 0
-        self.refusing = False
+        # What becomes of orders, if not left to chance: `refused`, `stuck` at the start, or a `stall` half way.
+        self.fate = None
 
     def values(self, at):
         return positions(self.moves, at)
@@ -146,18 +146,20 @@ class Motors:
             for move in moves[-8:]
             if move.by_hand and move.before == move.after and not move.shown
             for began, ended, knobs in others
-            if knobs.keys() - move.after.keys() and max(began - move.ended, move.began - ended) <= HIDING_S
+            if knobs.keys() - move.after.keys()
+            and max(began - move.ended, move.began - ended) <= self._hiding_s
         ]
         return max(ends, default=-np.inf)
 
     def move(self, command_id, targets):
         self.told.append({"t": time.monotonic(), "id": command_id, "targets": dict(targets)})
-        if self.refusing:
+        if self.fate == "refused":
             raise Refused("An interlock is open.")
-        if targets.items() <= self.values(time.monotonic()).items() and not self._moving(targets):
+        there = targets.items() <= self.values(time.monotonic()).items()
+        if (there or self.fate == "stuck") and not self._moving(targets):
             return
         move = self._travel(targets, self._rng.choice([0.005, 0.1, 0.3, 0.8]))
-        if self._rng.random() < 0.1:
+        if self._rng.random() < 0.1 or self.fate == "stall":
             move.after = move.values((move.began + move.ended) / 2)
 
     def stop(self, command_id):

@@ -16,7 +16,8 @@ VEILS = [
     "restart",
 ]
 MOTIONS = ["nudge", "nudge", "nudge", "swing", "turn"]
-COVERS = ["turn", "turn", "nudge", "step", "step", "stay", "refused", "stop", "retune", "person", "arm"]
+FATES = ["refused", "stuck", "stall"]
+COVERS = ["turn", "turn", "nudge", "step", "step", "stay", *FATES, "stop", "retune", "person", "arm"]
 
 
 class Scenes:
@@ -44,12 +45,13 @@ class Scenes:
         rng, session = self._rng, self._session
         orders = {
             "step": {"step": {"jet_um": rng.choice([-30, 30])}},
-            "refused": {"step": {"jet_um": 1}},
+            **{fate: {"step": {"jet_um": 1}} for fate in FATES},
             "stay": {"step": {"jet_um": 0}},
             "stop": {"stop": True},
             "retune": {"set": {"min_peaks": rng.choice([10, 14, 16])}},
         }
-        session.motors.refusing |= event == "refused"
+        if event in FATES:
+            session.motors.fate = event
         if event in orders:
             group.create_task(session.clients.order(**orders[event]))
         elif event == "person":
@@ -83,7 +85,7 @@ class Scenes:
             await asyncio.sleep(0.3)
             newest = session.clients.newest
             if self.playing and newest and newest["kind"] == "steady" and not newest["edge"]["stale"]:
-                scene, session.motors.refusing = self._draw(), False
+                scene, session.motors.fate = self._draw(), None
                 self.log.append(scene | {"t": time.monotonic()})
                 await self._perform(**scene)
                 await asyncio.sleep(session.cluster.lags_s["valve"] / 2)

@@ -96,6 +96,9 @@ class Session:
     async def _arm_often(self):
         while self.options.unseen_ends:
             await asyncio.sleep(self.rng.uniform(1, 8))
+            if self.rng.random() < 0.5:
+                self.detector.drop_frames(0.5)
+                await asyncio.sleep(0.4)
             self.counter.arm()
 
     async def _meddle(self):
