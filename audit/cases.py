@@ -35,6 +35,8 @@ CASES = {
             "pause:agent/0.09/0=valve-nudge/0.175=turn",
         ]
     },
+    # An order must not be given again when its agent and the gateway have both forgotten it.
+    "forgotten-order": {"plan": "", "seconds": 40, "no_retune": True, "strike": ["kill", "pause", "none"]},
     # Hits hang or kill an indexer that is slow to start. No other hit may be failed for it.
     "poison": {
         "plan": "4:kill:worker0:2,8:pause:worker1:4,12:kill:broker0+ledger0:1,18:pause:broker1:3",

@@ -1,5 +1,6 @@
 """A detector and motors whose truth is a function of time. Readings are as old as the declared lags allow."""
 
+import asyncio
 import time
 import uuid
 from dataclasses import dataclass, field
@@ -114,6 +115,7 @@ class Motors:
         start = dict.fromkeys(MOTORS, 0.0)
         self.moves = [Move(-2.0, -1.0, 0.0, start, start)]
         self.told = []
+        self.ordered = asyncio.Event()
         self.restarts = 0
         # What becomes of orders, if not left to chance: `refused`, `stuck` at the start, or a `stall` half way.
         self.fate = None
@@ -153,6 +155,7 @@ class Motors:
 
     def move(self, command_id, targets):
         self.told.append({"t": time.monotonic(), "id": command_id, "targets": dict(targets)})
+        self.ordered.set()
         if self.fate == "refused":
             raise Refused("An interlock is open.")
         there = targets.items() <= self.values(time.monotonic()).items()
@@ -164,6 +167,7 @@ class Motors:
 
     def stop(self, command_id):
         self.told.append({"t": time.monotonic(), "id": command_id, "targets": None})
+        self.ordered.set()
         self._halt(MOTORS, time.monotonic())
 
     def turn_by_hand(self):

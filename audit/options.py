@@ -20,6 +20,12 @@ def add_load_options(parser):
     )
     parser.add_argument("--readings", choices=["whole", "ragged", "unordered"], default="whole")
     parser.add_argument("--restart-gateway", action="store_true", help="about every 8 s")
+    parser.add_argument(
+        "--strike",
+        nargs="+",
+        choices=["kill", "pause", "none"],
+        help="the agents, at each order, and restart the gateway",
+    )
     parser.add_argument("--unseen-ends", action="store_true", help="the counter misses the end of each run")
     parser.add_argument("--repeat", type=float, default=0.05, help="share of blocks that are offered twice")
     parser.add_argument("--contradict", type=float, default=0.005, help="share of blocks with a rival frame")

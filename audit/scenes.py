@@ -24,7 +24,6 @@ class Scenes:
     def __init__(self, rng, session):
         self._rng, self._session = rng, session
         self.log = []
-        self.playing = True
 
     def _draw(self):
         rng = self._rng
@@ -81,10 +80,10 @@ class Scenes:
 
     async def play(self):
         session = self._session
-        while self.playing:
+        while session.harassing:
             await asyncio.sleep(0.3)
             newest = session.clients.newest
-            if self.playing and newest and newest["kind"] == "steady" and not newest["edge"]["stale"]:
+            if session.harassing and newest and newest["kind"] == "steady" and not newest["edge"]["stale"]:
                 scene, session.motors.fate = self._draw(), None
                 self.log.append(scene | {"t": time.monotonic()})
                 await self._perform(**scene)

@@ -53,6 +53,7 @@ class Session:
         self.clients = Clients(rng("clients"), http, cluster.urls)
         self.faults = faults(rng("faults"), cluster, self.clients)
         self.scenes = Scenes(rng("scenes"), self)
+        self.harassing = True
 
     async def _open_gateway(self):
         settings, router = read_cluster(self.cluster.file), Router()
@@ -72,6 +73,17 @@ class Session:
         while self.options.restart_gateway and self.clients.steering:
             await asyncio.sleep(self.gateway_rng.uniform(1, 12))
             await self.reopen_gateway(self.gateway_rng.choice([0.01, 0.5, 3.0]))
+
+    async def _strike(self):
+        """Just as an order arrives, the agents fail and the gateway forgets it."""
+        while self.options.strike and self.harassing:
+            self.motors.ordered.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(1):
+                    await self.motors.ordered.wait()
+                kind = self.gateway_rng.choice(self.options.strike)
+                faults = [] if kind == "none" else [self.faults.interrupt(kind, "agent", 0.8)]
+                await asyncio.gather(*faults, self.reopen_gateway(0.01))
 
     async def connect(self, stack):
         settings, detector = read_cluster(self.cluster.file), self.detector
@@ -144,7 +156,7 @@ class Session:
             clients.stream,
         ]
         tasks = [sending, *(group.create_task(loop()) for loop in loops)]
-        steering, mischief = [group.create_task(self._restart_gateway())], []
+        steering, mischief = [group.create_task(loop()) for loop in (self._restart_gateway, self._strike)], []
         if options.scenes is None:
             steering += [group.create_task(clients.steer()) for _ in range(2)]
             if not options.no_retune:
@@ -157,7 +169,7 @@ class Session:
         with self.watcher:
             await asyncio.sleep(3)
             await self.faults.run(options)
-            self.scenes.playing = False
+            self.harassing = False
             for task in mischief:
                 task.cancel()
             recovered = await _until(self._fresh, SETTLE_S)
@@ -239,7 +251,9 @@ class Session:
             "told": self.motors.told,
             "blocks": self.detector.blocks,
             "faults": self.faults.log,
-            "calm": self.faults.calm and not self.options.restart_gateway and self.options.scenes is None,
+            "calm": self.faults.calm
+            and not (self.options.restart_gateway or self.options.strike)
+            and self.options.scenes is None,
             "scenes": self.scenes.log,
             "lags_s": self.cluster.lags_s,
             "beyond": self.options.beyond,
