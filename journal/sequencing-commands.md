@@ -33,6 +33,9 @@ retries for 3 s, so a client sees only a slower reply. A command is answered in 
 - **A successor sends an accepted move again, and the instrument drops it if it has seen that order.** An agent can die
   between the commit and the move. Marking the command started beforehand would lose the move, and marking it
   afterwards would repeat it. Where the instrument keeps the highest order number, neither happens.
+- **That number dies with the gateway.** The audit restarted a gateway just after a move, and the successor sent it again. A gateway has no disk that we
+  may rely on, and never sending twice would lose a move at every failover. So each stamp now begins with a random name for the gateway's start, and an order
+  quotes the stamp at its acceptance. The price: a command that is accepted while the gateway is down fails, even though it was never sent. The restart would have ended its epoch anyway.
 - **SQLite sits behind a server process.** A client that is paused inside a transaction would hold the file's lock and
   stop everyone else.
 

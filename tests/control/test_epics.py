@@ -189,13 +189,12 @@ def test_the_motion_of_a_record_hides_no_nudge_of_a_gateways_knob(beamline):
         knobs = {"distance_mm": KNOBS["distance_mm"], "valve": KnobConfig((0.0, 9.0), lag_s=600.0)}
         config = InstrumentConfig("unused:1", next(free_addresses()), knobs, readback_lag_s=0.02)
         devices = Devices(host, config)
-        devices.resume_from({"valve": 0.0}, valve.stamp)
         async with host.listen(config.motors, router), devices.connected():
-            await patiently(lambda: devices.read_knobs(1))
-            await devices.move(1, Order(1, "far", {"distance_mm": 100.0}), lambda: True)
+            before = (await patiently(lambda: devices.read_knobs(1)))[1]
+            await devices.move(1, Order(1, "far", {"distance_mm": 100.0}, ""), lambda: True)
             while not (read := await devices.read_knobs(1))[0].moving:
                 await asyncio.sleep(0.005)
-            assert read[1] <= host.now()
+            assert read[1] == before
             valve.stamp, nudged_at = "after", host.now()
             assert (await devices.read_knobs(1))[1] >= nudged_at + 600
 

@@ -139,3 +139,35 @@ def test_without_the_store_the_answer_is_unknown_and_nothing_moves():
         assert (await bench.steering.submit(command)).status == "accepted"
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("sent_again_by", ["the same agent", "its successor"])
+@pytest.mark.parametrize("order", ["move", "stop"])
+def test_a_gateway_that_restarts_before_it_has_answered_is_not_told_twice(sent_again_by, order):
+    bench = Bench()
+    world, instrument = bench.world, bench.instrument
+    carry_out = getattr(instrument, order)
+
+    def carry_out_and_die(*arguments):
+        carry_out(*arguments)
+        setattr(instrument, order, carry_out)
+        world.power_loss("instrument")
+
+    async def story():
+        agent = await bench.active_agent()
+        setattr(instrument, order, carry_out_and_die)
+        replies = [await bench.send(set={"jet_um": 5.0})]
+        await asyncio.sleep(0.1)
+        if order == "stop":
+            replies.append(await bench.send(stop=True))
+            await asyncio.sleep(0.1)
+        if sent_again_by == "its successor":
+            world.kill(agent)
+        world.start("instrument", instrument.serve)
+        await asyncio.sleep(5)
+        assert [command for command, _ in instrument.actuations] == [reply.id for reply in replies]
+        assert "restarted" in (await bench.decision(replies[-1].id)).failure
+        assert any("restarted" in warning for warning in bench.map.current.warnings)
+        assert (await bench.change(set={"jet_um": 7.0})).setting["jet_um"] == 7.0
+
+    bench.run(story)

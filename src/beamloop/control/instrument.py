@@ -3,6 +3,7 @@
 A simulator, a replay or a gateway registers `serve_counter` and `serve_knobs` on its router.
 """
 
+import secrets
 from collections.abc import Callable, Sequence
 from typing import Protocol, TypeAlias
 
@@ -58,8 +59,8 @@ class KnobReading(Message, frozen=True):
 
     values: Setting
     moving: bool
-    # Differs from every earlier stamp once any knob has started to move, by command or by hand, and after a
-    # restart. Two readings with one stamp thus vouch for the time between them.
+    # Differs from every earlier stamp once any knob has started to move, by command or by hand.
+    # Two readings with one stamp thus vouch for the time between them.
     stamp: str
     lag_s: float = 0.0  # For the latest move, if longer than the knob's configured `lag_s`.
     cell: str = ""  # The text of the mounted sample's cell file, if the instrument knows it.
@@ -73,6 +74,7 @@ class MoveKnobs(Message, frozen=True):
     order: int
     command: str
     targets: Setting  # Absolute. Empty: stop everything.
+    stamp: str  # Begins with that of a reading from before the order was first sent.
 
 
 class Knobs(Protocol):
@@ -105,6 +107,8 @@ def serve_counter(
 def serve_knobs(router: Router, knobs: Knobs) -> None:
     """Fences off deposed agents, and carries out each order at most once and never after a later one."""
     newest_term, newest_order = 0, (0, False)
+    # A restart forgets those. So every stamp names this start, and only orders that quote it are taken.
+    start = secrets.token_hex(8)
 
     def fence(term: int) -> None:
         nonlocal newest_term
@@ -117,13 +121,19 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
 
     async def answer_read(request: ReadKnobs, _: memoryview) -> KnobReading:
         fence(request.term)
-        return knobs.read()
+        reading = knobs.read()
+        return msgspec.structs.replace(reading, stamp=start + reading.stamp)
 
     async def answer_move(request: MoveKnobs, _: memoryview) -> Done:
         nonlocal newest_order
         fence(request.term)
         # A move that takes too long is stopped under its own order number.
         if (order := (request.order, not request.targets)) > newest_order:
+            if not request.stamp.startswith(start):
+                raise Refused(
+                    "The gateway has restarted since the command was accepted, and may have carried it out already. "
+                    "If it has not, send a new one."
+                )
             newest_order = order
             if request.targets:
                 knobs.move(request.command, request.targets)

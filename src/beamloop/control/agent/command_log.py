@@ -1,7 +1,8 @@
 """Decides commands, and follows the accepted one from `accepted` through `started` to `settled` or `failed`. Pure.
 
-At most one command is under way. A gateway ignores an order that it has seen, so a successor sends it again. A motor
-record cannot, so a successor never does, and moves no record until the agent that may still send it has stood down.
+At most one command is under way. A gateway ignores an order that it has seen, and refuses one from before it
+started, so a successor sends it again. A motor record cannot, so a successor never does, and moves no record until the
+agent that may still send it has stood down.
 """
 
 from typing import Literal
@@ -90,13 +91,15 @@ class CommandLog:
         head.move = self._log(command, sender, reply, "started" if command.confirm else "accepted", targets)
         return reply
 
-    def order_due(self, now: float, *, at_rest: bool) -> Order | None:
-        """What must be done, once all changes are committed. The same until `on_ordered`."""
+    def order_due(self, now: float, stamp: str, *, at_rest: bool) -> Order | None:
+        """What must be done, once all changes are committed. The same until `on_ordered`. `stamp` is the latest."""
         if (move := self._head.move) is None or move.reply.order is None or self.waits_for_person:
             return None
         overdue = now - self._accepted_at > self._config.move_timeout_s and not at_rest
-        if move.state == "accepted" or (overdue and not move.failure):
-            return Order(move.reply.order, move.command.id, {} if overdue else move.targets)
+        if overdue and (move.state == "accepted" or not move.failure):
+            return Order(move.reply.order, move.command.id, {}, stamp)
+        if move.state == "accepted":
+            return Order(move.reply.order, move.command.id, move.targets, self._head.move_stamp)
         return None
 
     def is_current(self, order: Order) -> bool:

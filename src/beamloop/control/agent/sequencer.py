@@ -45,6 +45,7 @@ class Sequencer:
         self._trusted_from = now + config.readback_lag_s
         self._series_ended = self._counted = False
         self._series_waits_until = now
+        self._stamp = head.stamp  # Of the latest reading.
         self._rests = Rests(config, head.stamp)
         if head.move or not self.steady:
             self._rests.expect(config.knobs)  # A successor cannot know what was touched before it came.
@@ -84,7 +85,7 @@ class Sequencer:
 
     def on_knobs(self, reading: KnobReading, lags_end: float, span: Span) -> None:
         """By `lags_end` the beam has seen every motion that the instrument has shown."""
-        self._read_at = span.received
+        self._read_at, self._stamp = span.received, reading.stamp
         at_first = {name: knob.start for name, knob in self._config.knobs.items() if knob.start is not None}
         held = {name: value for name, value in self.head.held.items() if name in at_first}
         reading = replace(reading, values=reading.values | at_first | held | self.head.reduction.changes)
@@ -128,7 +129,7 @@ class Sequencer:
         order = self.head.order
         reply = self._log.decide(command, sender, self.timeline.epoch, earlier, after_decided, now)
         if self.head.order > order and (move := self.head.move):
-            self._accepted_in = self.changes.newest + 1
+            self._accepted_in, self.head.move_stamp = self.changes.newest + 1, self._stamp
             self._rests.expect(move.targets)
             if not self.steady or command.confirm:
                 self._begin_move(move)
@@ -146,7 +147,7 @@ class Sequencer:
         """The boundary need not be committed first: like any motion, this one keeps the watermark below it."""
         if self.steady or self.changes.committed < self._accepted_in:
             return None
-        return self._log.order_due(now, at_rest=self._rests.current is not None)
+        return self._log.order_due(now, self._stamp, at_rest=self._rests.current is not None)
 
     def on_ordered(self, order: Order, refusal: str, now: float) -> None:
         if self._log.is_current(order):

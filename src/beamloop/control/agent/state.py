@@ -25,6 +25,7 @@ class Order(NamedTuple):
     order: int
     command: str
     targets: Setting
+    stamp: str  # Of the knobs, when it was accepted.
 
 
 class Head(msgspec.Struct):
@@ -43,6 +44,7 @@ class Head(msgspec.Struct):
     decisions: int = 0
     order: int = 0
     move: Decision | None = None  # The command that the open transition waits for.
+    move_stamp: str = ""  # Of the knobs, when that was accepted.
 
 
 class Change(NamedTuple):
