@@ -116,7 +116,6 @@ class Motors:
         self.moves = [Move(-2.0, -1.0, 0.0, start, start)]
         self.told = []
         self.ordered = asyncio.Event()
-        self.restarts = 0
         # What becomes of orders, if not left to chance: `refused`, `stuck` at the start, or a `stall` half way.
         self.fate = None
 
@@ -136,7 +135,7 @@ class Motors:
             move.shown |= bool(move.swing) and move.began + 1e-4 < values_at < move.ended - 1e-4
         moves = [move for move in self.moves if move.began <= at]
         rest_t = max(move.ended for move in moves)
-        stamp, lag_s = f"{self.restarts} {moves[-1].began}", max(0.0, self._hidden_until(moves) - rest_t)
+        stamp, lag_s = str(moves[-1].began), max(0.0, self._hidden_until(moves) - rest_t)
         return KnobReading(self.values(values_at), at < rest_t, stamp=stamp, lag_s=lag_s)
 
     def _hidden_until(self, moves):

@@ -65,7 +65,6 @@ class Session:
     async def reopen_gateway(self, after_s):
         """The detector and the motors carry on, and all that the library kept is forgotten."""
         await self.gateway.aclose()
-        self.motors.restarts += 1
         await asyncio.sleep(after_s)
         await self._open_gateway()
 
