@@ -40,3 +40,12 @@ anything twice and never has to agree on an order. That removes leaders, electio
   that it kept copies for. A full network still confirms something all the time, so 0.25 s without any confirmation now ends it.
   With syncs of 0.15 s, in virtual time, the longest save across a pause fell from 1.01 s to under 0.3 s.
 - **A node never says "absent".** It cannot know that its disk was not rolled back, so the protocol has no such answer.
+
+## A restored folder is not yet on the disk
+
+A start rewrote the segment that had been open, and trusted the sealed ones: an index is written only after a sync. That holds for files that the node wrote itself.
+On real machines the audit put an old folder back by copying, and cut the power two minutes later. Only the rewritten segment survived, and the pixels of
+thousands of hits, which the node had vouched for, were down to one copy. No simulated disk had shown it, since their rollbacks are durable.
+
+A sync of each file costs a flush for every segment of a shift at every start. One `syncfs` costs only what is dirty, and covers the store's and the ledger's files too. The price is
+that a restart also waits for what other programs have left unwritten on that file system.

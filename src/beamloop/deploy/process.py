@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 SUPERVISOR_VARIABLE = "BEAMLOOP_SUPERVISOR"
+_LIBC = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _ORDERLY_EXIT_S = 3
@@ -60,7 +61,7 @@ def postpone_forced_exit(seconds: float) -> None:
 
 def keep_freed_memory() -> None:
     """For a process that allocates every frame anew. glibc would return each to the kernel, and fault it in again."""
-    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+    if mallopt := getattr(_LIBC, "mallopt", None):
         mallopt(_M_ARENA_MAX, 1)
         mallopt(_M_MMAP_THRESHOLD, 32 << 20)
         mallopt(_M_TRIM_THRESHOLD, 512 << 20)
@@ -93,7 +94,7 @@ def _end_on_bug(_: object, context: dict[str, Any]) -> None:
 
 def _end_with_supervisor() -> None:
     if supervisor := os.environ.pop(SUPERVISOR_VARIABLE, None):
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         if os.getppid() != int(supervisor):
             raise SystemExit
 
@@ -101,9 +102,11 @@ def _end_with_supervisor() -> None:
 def _claim(folder: Path) -> None:
     try:
         folder.mkdir(parents=True, exist_ok=True)
-        fcntl.flock(
-            os.open(folder, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB
-        )  # Held until the process ends.
+        descriptor = os.open(folder, os.O_RDONLY)
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)  # Held until the process ends.
+        # A node vouches for what it finds, and a folder that was just copied into place may be only in memory.
+        if any(folder.iterdir()) and _LIBC.syncfs(descriptor):
+            raise OSError(code := ctypes.get_errno(), os.strerror(code))
     except BlockingIOError:
         raise InputError(f"Another process is using {folder}. This node is running already.") from None
     except OSError as error:

@@ -1,0 +1,29 @@
+"""What a node's process does with its folder before it starts."""
+
+import ctypes
+import errno
+import os
+
+import pytest
+
+from beamloop.deploy import process
+from beamloop.errors import InputError
+
+
+def test_a_folder_that_was_copied_into_place_is_synced_before_it_is_used(tmp_path, monkeypatch):
+    synced, syncfs = [], process._LIBC.syncfs
+    monkeypatch.setattr(process._LIBC, "syncfs", lambda it: synced.append(os.fstat(it).st_ino) or syncfs(it))
+    (tmp_path / "restored").write_bytes(b"only in memory")
+    process._claim(tmp_path)
+    assert synced == [tmp_path.stat().st_ino]
+
+
+def test_a_folder_that_cannot_be_synced_is_not_used(tmp_path, monkeypatch):
+    def failing(_):
+        ctypes.set_errno(errno.EIO)
+        return -1
+
+    monkeypatch.setattr(process._LIBC, "syncfs", failing)
+    (tmp_path / "restored").touch()
+    with pytest.raises(InputError, match="Input/output error"):
+        process._claim(tmp_path)
