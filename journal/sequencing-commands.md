@@ -36,6 +36,7 @@ retries for 3 s, so a client sees only a slower reply. A command is answered in 
 - **That number dies with the gateway.** The audit restarted a gateway just after a move, and the successor sent it again. A gateway has no disk that we
   may rely on, and never sending twice would lose a move at every failover. So each stamp now begins with a random name for the gateway's start, and an order
   quotes the stamp at its acceptance. The price: a command that is accepted while the gateway is down fails, even though it was never sent. The restart would have ended its epoch anyway.
+  Stops were first refused in the same way, and a review showed a motor running on. A lost stop is worse than a second one, so a restarted gateway takes it if anything still moves.
 - **SQLite sits behind a server process.** A client that is paused inside a transaction would hold the file's lock and
   stop everyone else.
 

@@ -49,6 +49,14 @@ CASES = {
         [shows(1, 1.0, moving=True, lag_s=4.0), shows(2, 3.0)],
         3.99,
     ),
+    "a lag that is announced for a move that starts late": (
+        [
+            shows(1, tentative=True, lag_s=4.0),
+            shows(1, 1.0, moving=True, lag_s=4.0),
+            shows(1, 3.0, lag_s=4.0),
+        ],
+        4.0,
+    ),
     "the lag that an earlier move announced": ([shows(0, lag_s=4.0)], 0.0),
     "a drift of the valve": ([shows(0, valve=1.0)], 1.0),
     "a stamp that is used again": ([shows(1, 3.0), shows(0, 3.0, valve=1.0)], 1.0),

@@ -4,6 +4,7 @@ import asyncio
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from tests.control.bench import Bench, read_decisions
 
@@ -166,8 +167,37 @@ def test_a_gateway_that_restarts_before_it_has_answered_is_not_told_twice(sent_a
         world.start("instrument", instrument.serve)
         await asyncio.sleep(5)
         assert [command for command, _ in instrument.actuations] == [reply.id for reply in replies]
-        assert "restarted" in (await bench.decision(replies[-1].id)).failure
-        assert any("restarted" in warning for warning in bench.map.current.warnings)
+        if order == "move":
+            assert "restarted" in (await bench.decision(replies[0].id)).failure
+            assert any("restarted" in warning for warning in bench.map.current.warnings)
         assert (await bench.change(set={"jet_um": 7.0})).setting["jet_um"] == 7.0
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("by", ["a command", "the time limit", "a command, with a readback missing"])
+def test_a_motor_that_runs_on_through_a_restart_of_the_gateway_is_stopped(by):
+    bench = Bench(move_timeout_s=5.0 if by == "the time limit" else 120.0)
+    world, instrument = bench.world, bench.instrument
+    move, read = instrument.move, instrument.read
+    instrument.move_s = 100.0
+
+    def move_and_die(*arguments):
+        move(*arguments)
+        world.power_loss("instrument")
+
+    async def story():
+        instrument.move = move_and_die
+        await bench.send(set={"jet_um": 50.0})
+        await asyncio.sleep(0.3)
+        if by != "the time limit":
+            assert (await bench.send(stop=True, epoch=1)).status == "accepted"
+        if "readback" in by:
+            instrument.read = lambda: replace(read(), values={})
+        world.start("instrument", instrument.serve)
+        await asyncio.sleep(6)
+        assert [bool(targets) for _, targets in instrument.actuations] == [True, False]
+        instrument.read = read
+        assert 0 < (await bench.settled(0)).setting["jet_um"] < 3
 
     bench.run(story)

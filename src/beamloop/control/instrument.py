@@ -107,7 +107,8 @@ def serve_counter(
 def serve_knobs(router: Router, knobs: Knobs) -> None:
     """Fences off deposed agents, and carries out each order at most once and never after a later one."""
     newest_term, newest_order = 0, (0, False)
-    # A restart forgets those. So every stamp names this start, and only orders that quote it are taken.
+    # A restart forgets those. So every stamp names this start, and an order must quote it. Only a stop need
+    # not, while there is something to stop.
     start = secrets.token_hex(8)
 
     def fence(term: int) -> None:
@@ -129,7 +130,8 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
         fence(request.term)
         # A move that takes too long is stopped under its own order number.
         if (order := (request.order, not request.targets)) > newest_order:
-            if not request.stamp.startswith(start):
+            restarted = not request.stamp.startswith(start)
+            if restarted and request.targets:
                 raise Refused(
                     "The gateway has restarted since the command was accepted, and may have carried it out already. "
                     "If it has not, send a new one."
@@ -137,7 +139,7 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
             newest_order = order
             if request.targets:
                 knobs.move(request.command, request.targets)
-            else:
+            elif not restarted or (reading := knobs.read()).moving or reading.tentative:
                 knobs.stop(request.command)
         return Done()
 

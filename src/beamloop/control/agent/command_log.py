@@ -27,6 +27,7 @@ class CommandLog:
         self._head = head
         self._unwritten: list[Decision] = []
         self._accepted_at = now
+        self._too_long = f"It took more than {self._config.move_timeout_s:g} s, and was stopped."
         if (
             (move := head.move)
             and move.state == "accepted"
@@ -91,15 +92,14 @@ class CommandLog:
         head.move = self._log(command, sender, reply, "started" if command.confirm else "accepted", targets)
         return reply
 
-    def order_due(self, now: float, stamp: str, *, at_rest: bool) -> Order | None:
-        """What must be done, once all changes are committed. The same until `on_ordered`. `stamp` is the latest."""
+    def order_due(self, now: float, *, at_rest: bool) -> Order | None:
+        """What must be done, once all changes are committed. The same until `on_ordered`."""
         if (move := self._head.move) is None or move.reply.order is None or self.waits_for_person:
             return None
         overdue = now - self._accepted_at > self._config.move_timeout_s and not at_rest
-        if overdue and (move.state == "accepted" or not move.failure):
-            return Order(move.reply.order, move.command.id, {}, stamp)
-        if move.state == "accepted":
-            return Order(move.reply.order, move.command.id, move.targets, self._head.move_stamp)
+        if move.state == "accepted" or (overdue and move.failure != self._too_long):
+            targets = {} if overdue else move.targets
+            return Order(move.reply.order, move.command.id, targets, self._head.move_stamp)
         return None
 
     def is_current(self, order: Order) -> bool:
@@ -107,7 +107,7 @@ class CommandLog:
 
     def on_ordered(self, order: Order, refusal: str) -> None:
         if (move := self._head.move) and (order.targets != move.targets or move.state == "started"):
-            refusal = f"It took more than {self._config.move_timeout_s:g} s, and was stopped."
+            refusal = self._too_long
         self._start(refusal)
 
     def conclude(self, failure: str) -> None:

@@ -102,9 +102,9 @@ class Devices:
         if self._epics:
             await self._epics.check(by_epics)
         if by_gateway:
-            sent = self._host.now()
+            if order.stamp.startswith(self._lags.stamp):  # Otherwise an earlier try may have made its motion.
+                self._lags.suspect(by_gateway, self._host.now())
             await self._tell_gateway(term, order._replace(targets=by_gateway))
-            self._lags.suspect(by_gateway, sent)
         if self._epics:
             await self._epics.move(by_epics, in_office)
 

@@ -24,16 +24,16 @@ class GatewayLags:
         self._rest = KnobReading(readback, moving=False, stamp=stamp)
         self._suspects: dict[str, float] = {}  # With the latest time of the evidence.
         self._left: dict[str, float] = {}  # The stamps of earlier rests, and when each was left.
-        self._stamp, self._asked_at = stamp, -math.inf  # Of the reading before.
+        self.stamp, self._asked_at = stamp, -math.inf  # Of the latest reading.
 
     def suspect(self, knobs: Iterable[str], now: float) -> None:
         self._suspects |= dict.fromkeys(knobs, now)
 
     def see(self, reading: KnobReading, span: Span) -> None:
         now, new_stamp = span.received, reading.stamp != self._rest.stamp
-        if reading.stamp != self._stamp and now - self._asked_at > LONGEST_GAP_S:
+        if reading.stamp != self.stamp and now - self._asked_at > LONGEST_GAP_S:
             self.suspect(reading.values, now)
-        self._stamp, self._asked_at = reading.stamp, span.sent
+        self.stamp, self._asked_at = reading.stamp, span.sent
         self._left = self._still_shown(self._left, span)
         if new_stamp and reading.stamp in self._left:  # Lagging readings overtake each other.
             if not reading.moving:
@@ -45,7 +45,7 @@ class GatewayLags:
             return
         changed = differing(self._config, reading.values, self._rest.values)
         self.suspect(changed, now)
-        if new_stamp:
+        if new_stamp or changed:
             self.end = max(self.end, now + reading.lag_s)
         if reading.moving:
             return

@@ -147,7 +147,7 @@ class Sequencer:
         """The boundary need not be committed first: like any motion, this one keeps the watermark below it."""
         if self.steady or self.changes.committed < self._accepted_in:
             return None
-        return self._log.order_due(now, self._stamp, at_rest=self._rests.current is not None)
+        return self._log.order_due(now, at_rest=self._rests.current is not None)
 
     def on_ordered(self, order: Order, refusal: str, now: float) -> None:
         if self._log.is_current(order):
