@@ -39,9 +39,7 @@ class GatewayLags:
             if not reading.moving:
                 self._rest_at(reading, now)
             return
-        if (
-            reading.moving and not new_stamp
-        ):  # It is of the motion before the rest, or nothing has started yet.
+        if reading.moving and not new_stamp:  # A late reading, or nothing has started yet.
             return
         changed = differing(self._config, reading.values, self._rest.values)
         self.suspect(changed, now)
