@@ -43,3 +43,10 @@ grows to a whole link's worth, and all of it can be on its way when the link slo
 We tried letting a window grow only to 1.3 times what it had lately carried. On four shared cores the worst trip fell from
 225 and 281 ms to 153 and 173 ms, but one of the two runs used only 82% of the link. That is too little evidence, so it is not
 in the product. A window that opens only while most of it is in use did cure it ([archive-window.md](archive-window.md)).
+
+## The reworked lags cost nothing
+
+After the agent's account of lags was rewritten, the drills ran alternately with 0.2.0 on Zen 3, in six runs of each. With the built-in indexer the worst
+time for yield in a run was 0.81 to 3.33 s before and 0.73 to 1.12 s after, over 135 changes each. With the expensive one it was 1.35 to 1.99 s and 1.45 to 2.14 s, over 45.
+The 3.33 s came with stale results. In that drill a viewer also held a result as fresh until it was 1.10 s old, where the check allows 1.1. A stall of the
+viewer's own process would explain it, but the record was not kept.
