@@ -69,3 +69,15 @@ shows it as stale for one beat. That read as 3.1 s. The table now also gives the
 | 3 kHz again, on other machines, after each watermark came to be synced | Up to 4.7 s stale, unfinished backfill in seven of 18 drills, and 16 acknowledged frames lost in one archive drill. Five faults each on edge and ledger did not repeat this on idle cores. The machines and the new sync are both suspects |
 | 10 kHz, the archive only, with the faster scrub | Every check passed |
 | 10 kHz, every role, twice, on Zen 5 cores, after [slow-starts.md](slow-starts.md), [parity.md](parity.md) and [frame-loops.md](frame-loops.md) | No breach and no missing frame in 198 faults. The 4.7 s had most likely been processes that were slow to start. An earlier edge drill, on a machine short of CPU, went stale on three rows |
+
+## The matrix measures the machine too
+
+For 0.2.1 it was first run on 16 cores while simulation seeds filled the rest, to save time. That was a mistake: edge faults left viewers stale for up to 7 s, and
+frames aged out. Alone on 22 cores, with the same seed, no frame was missing, but two rows were stale for a moment and backfill did not end in time.
+
+| Edge rows, one after the other | Oldest result, 0.2.0 | 0.2.1 |
+|---|---|---|
+| All 15 | 1.48 s; two rows stale, backfill unfinished | 1.07 s; the same |
+| Four, in a shorter drill | 0.44 s; all targets met | 0.41 s; the same |
+
+0.2.0's code had once held every edge row under 0.4 s, so the likely cause is a slower host, and not the change. It is not proved. The worse rows came late in the long drills.
