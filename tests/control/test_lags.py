@@ -3,10 +3,12 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from beamloop.config.instrument import InstrumentConfig, KnobConfig
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.lags import GatewayLags
+from beamloop.control.agent.rests import Rests
 from beamloop.control.instrument import KnobReading
 from tests.control.bench import START, Bench
 
@@ -84,6 +86,19 @@ def test_a_late_reading_of_a_turn_does_not_lengthen_the_time_in_which_it_hides_a
 def test_a_turn_explains_no_stamp_that_changed_while_nobody_looked(gap_s):
     assert lag_after([shows(1, 3.0)], every_s=gap_s) == pytest.approx(1.0)
     assert lag_after([shows(0)], every_s=gap_s) == 0
+
+
+@pytest.mark.parametrize("nudged", [False, True])
+def test_a_turn_explains_only_its_own_stamp_while_a_threshold_is_being_loaded(nudged):
+    config, targets = InstrumentConfig("gateway:1", "gateway:1", KNOBS), {"min_peaks": 20.0}
+    lags, rests = GatewayLags(config, shows(0).values, "0"), Rests(config, "0")
+    rests.expect(targets)
+    for now, reading in [(0.1, shows(0)), (0.15, shows(1, 3.0)), (0.2, shows(2 if nudged else 1, 3.0))]:
+        lags.see(reading, Span(now, now))
+        loaded = now == 0.2
+        joined = replace(reading, values=reading.values | (targets if loaded else {}))
+        rests.see(joined, lags.end, targets, now, trusted=loaded)
+    assert rests.effective_at(rests.current) == pytest.approx(1.2 if nudged else 0.2)
 
 
 class Shift:
