@@ -63,14 +63,16 @@ def main(options, out):
             missing,
             "missing",
         )
-    for check in json.loads((out / "report.json").read_text())["checks"]:
-        if check["status"] == "failed":
-            print(f"failed: {check['name']}: {check['detail'][:120]}")
+    failed = [
+        it for it in json.loads((out / "report.json").read_text())["checks"] if it["status"] == "failed"
+    ]
+    for check in failed:
+        print(f"failed: {check['name']}: {check['detail'][:120]}")
     truth, saved = np.load(out / "truth.npy"), np.load(out / "saved.npy")
     acknowledged = truth["frame"][~np.isnan(truth["acked_t"])]
     n_lost = len(np.setdiff1d(acknowledged, saved["frame"]))
     print(f"{len(truth)} frames, {len(acknowledged)} acknowledged, {n_lost} of those lost")
-    return n_lost
+    return n_lost or failed
 
 
 if __name__ == "__main__":

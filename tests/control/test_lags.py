@@ -194,6 +194,27 @@ def test_a_transition_waits_for_every_knob_that_moved_and_no_longer(seed):
     assert max(shift.overstays()) <= shift.slack_s
 
 
+def test_an_order_that_is_sent_again_after_its_motion_hides_no_nudge():
+    bench = Bench(readback_lag_s=0.1)
+    instrument, move = bench.instrument, bench.instrument.move
+
+    def move_unanswered(command, targets):
+        move(command, targets)
+        bench.world.partition(["instrument"], ["agent0", "agent1"])
+
+    async def story():
+        instrument.move, instrument.move_s = move_unanswered, 0.001
+        await bench.send(set={"jet_um": 5.0})
+        await asyncio.sleep(1.35)
+        bench.world.heal()
+        await asyncio.sleep(0.3)
+        instrument.turn("sample", START["sample"])
+        await asyncio.sleep(2)
+        assert bench.times(bench.map.current)[0] >= instrument.effective_at(instrument.motions[-1])
+
+    bench.run(story)
+
+
 @pytest.mark.parametrize("paused", ["agent", "instrument"])
 @pytest.mark.parametrize("apart_s", [0.101, 0.15, 0.2])
 def test_no_short_pause_lets_a_turn_hide_a_nudge_that_the_gateway_need_not_announce(paused, apart_s):

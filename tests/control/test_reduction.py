@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from beamloop.control.reduction import Reduction
 from beamloop.edge import node as edge
 from beamloop.edge.lane import Lane
+from beamloop.edge.reduction import LiveReducer
 from beamloop.model.records import FRAME_INFO, Kind
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
@@ -17,7 +18,7 @@ from beamloop.science import reducer
 from beamloop.science.calibration import Calibration
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import follow
-from tests.control.bench import Bench
+from tests.control.bench import RATE_HZ, Bench
 
 GEOMETRY = """photon_energy = 9000
 clen = 0.1
@@ -37,8 +38,8 @@ p/ss = +1.0y
 class Hutch(Bench):
     """Each edge node has a folder of its own, as on separate machines."""
 
-    def __init__(self, folder):
-        super().__init__()
+    def __init__(self, folder, **instrument):
+        super().__init__(**instrument)
         self.folder, self.frames, self.edits = folder, 0, {}
         for node in self.cluster.nodes("edge"):
             (folder / node.name).mkdir()
@@ -151,6 +152,63 @@ def test_a_node_whose_file_was_replaced_never_uses_it_under_the_old_version(tmp_
         await asyncio.sleep(3)
         assert await hutch.reduced_by(1) == (True, 12)
         assert "reduction" not in await hutch.alarms("edge1")
+
+    hutch.run(story)
+
+
+def slow_down_loading(monkeypatch, load_s):
+    loaded = LiveReducer._loaded
+    ready_at = {}
+
+    async def slowly(self, wanted):
+        now = self._host.now()
+        await asyncio.sleep(ready_at.setdefault((self, wanted.order), now + load_s) - now)
+        return await loaded(self, wanted)
+
+    monkeypatch.setattr(LiveReducer, "_loaded", slowly)
+
+
+@pytest.mark.parametrize("slow", ["loading", "store"])
+def test_the_old_epoch_keeps_the_frames_that_are_taken_while_a_change_is_loaded_and_committed(
+    tmp_path, monkeypatch, slow
+):
+    hutch = Hutch(tmp_path, readback_lag_s=0.1)
+
+    async def story():
+        await asyncio.sleep(1)
+        old = hutch.map.current
+        if slow == "loading":
+            slow_down_loading(monkeypatch, 3.0)
+        else:
+            hutch.world.network.extra_delay_s["store0"] = 0.06
+        racers = await asyncio.gather(*(hutch.send(set={"min_peaks": 20.0 + n}) for n in range(3)))
+        assert sorted(reply.status for reply in racers) == ["accepted", "rejected", "rejected"]
+        if slow == "loading":
+            await asyncio.sleep(2)
+            assert "is outdated" in (await hutch.send(set={"jet_um": 1.0})).reason
+            assert (hutch.map.current, await hutch.reduced_by(0)) == (old, (True, 16))
+        new = await hutch.settled(old.number)
+        assert await hutch.reduced_by(0) == (True, 0)
+        assert new.number == old.number + 2 and new.reduction != old.reduction
+        assert (new.first_frame - hutch.map.epochs[old.number].end_frame) / RATE_HZ < 0.1 + 0.08
+
+    hutch.run(story)
+
+
+def test_a_change_can_be_stopped_while_it_loads(tmp_path, monkeypatch):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        old = hutch.map.current
+        slow_down_loading(monkeypatch, 3.0)
+        await hutch.send(id="change", set={"min_peaks": 20.0})
+        await asyncio.sleep(1)
+        outdated = await hutch.send(stop=True)
+        assert (await hutch.send(stop=True, epoch=outdated.epoch)).status == "accepted"
+        new = await hutch.settled(old.number)
+        assert (new.setting, new.reduction) == (old.setting, old.reduction)
+        assert (await hutch.decision("change")).state == "failed"
+        assert await hutch.reduced_by(0) == (True, 16)
 
     hutch.run(story)
 

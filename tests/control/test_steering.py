@@ -100,6 +100,27 @@ def test_a_bad_command_is_told_why_and_changes_nothing(fields, reason):
     bench.run(story)
 
 
+@pytest.mark.parametrize("silent_s", [0.25, 1.0, 1.9])
+def test_a_stop_reaches_a_motor_that_started_while_the_gateway_was_silent(silent_s):
+    bench = Bench()
+    instrument = bench.instrument
+
+    async def story():
+        await asyncio.sleep(1)
+        bench.world.pause("instrument")
+        instrument.move_s = 100.0
+        instrument.turn("jet_um", 100.0)
+        await asyncio.sleep(silent_s)
+        assert (await bench.send(id="halt", stop=True)).status == "accepted"
+        bench.world.resume("instrument")
+        epoch = await bench.settled(0)
+        assert instrument.actuations == [("halt", {})]
+        assert silent_s < epoch.setting["jet_um"] < silent_s + 0.5  # It moves 1 um a second.
+        assert "by hand" in epoch.warnings[0]
+
+    bench.run(story)
+
+
 def test_during_a_move_only_stop_is_accepted():
     bench = Bench()
     bench.instrument.move_s = 10.0

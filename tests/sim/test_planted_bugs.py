@@ -99,8 +99,9 @@ def publish_before_commit(patch):
 def no_epoch_check(patch):
     check = rules.check_turn
 
-    def against_any_epoch(command, epoch, *rest):
-        return check(msgspec.structs.replace(command, epoch=epoch.number) if epoch else command, epoch, *rest)
+    def against_any_epoch(command, turn):
+        number = turn.epoch.number if turn.epoch else command.epoch
+        return check(msgspec.structs.replace(command, epoch=number), turn._replace(move=None))
 
     patch.setattr(rules, "check_turn", against_any_epoch)
 

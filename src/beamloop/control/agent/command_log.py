@@ -53,13 +53,7 @@ class CommandLog:
         return bool(self._unwritten)
 
     def decide(
-        self,
-        command: Command,
-        sender: str,
-        epoch: Epoch | None,
-        earlier: Decision | None,
-        after_decided: bool,
-        now: float,
+        self, command: Command, sender: str, turn: rules.Turn, earlier: Decision | None, now: float
     ) -> Reply:
         """`earlier` is the decision already made under this id."""
         stored = Command(command.id[: rules.MAX_TEXT_CHARS], command.epoch)
@@ -70,9 +64,10 @@ class CommandLog:
                 if rules.same_content(earlier.command, command):
                     return earlier.reply
                 raise InputError(f"The id {command.id!r} was used for another command. Choose a new id.")
-            targets = self._targets(command, rules.check_turn(command, epoch, after_decided))
+            targets = self._targets(command, rules.check_turn(command, turn))
         except InputError as error:
-            reply = Reply("rejected", stored.id, reason=str(error), epoch=epoch.number if epoch else None)
+            current = turn.epoch.number if turn.epoch else None
+            reply = Reply("rejected", stored.id, reason=str(error), epoch=current)
             if earlier is None and stored.id == command.id:
                 self._log(stored, sender, reply, "rejected", {})
             return reply

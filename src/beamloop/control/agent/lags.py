@@ -45,13 +45,11 @@ class GatewayLags:
         self.suspect(changed, now)
         if new_stamp or changed:
             self.end = max(self.end, now + reading.lag_s)
-        if reading.moving:
-            return
-        if new_stamp or changed:
-            moved = self._suspects or dict.fromkeys(reading.values, now)
-            self.end = max([self.end, *(now + self._config.knobs[name].lag_s for name in moved)])
-            self._suspects = moved if reading.tentative else {}
-            self._rest_at(reading, now)
+            if not reading.moving:
+                moved = self._suspects or dict.fromkeys(reading.values, now)
+                self.end = max([self.end, *(now + self._config.knobs[name].lag_s for name in moved)])
+                self._suspects = moved if reading.tentative else {}
+                self._rest_at(reading, now)
         elif not reading.tentative:
             self._suspects = self._still_shown(self._suspects, span)
 

@@ -67,7 +67,7 @@ class Mover:
         with closing(reduction.Reducers(self._host, self._cluster.nodes("edge"))) as reducers:
             while True:
                 # A change under way is not told to any node before it is committed.
-                if not (head.move and head.move.targets.keys() & REDUCTION_KNOBS):
+                if not head.retuning:
                     in_use = await reducers.survey(told := head.reduction)
                     if in_use is not None and head.reduction is told:
                         self._sequencer.on_reducers(in_use, self._host.now())
@@ -105,6 +105,7 @@ class Mover:
                     )
                     if self._sequencer.on_loaded(order, new, self._host.now()):
                         await self._committer.flush()
+                        self._sequencer.end_outdated_epoch(self._host.now())
                         # It is decided now. A node that cannot follow says so in its own alarms.
                         with suppress(Refused):
                             await reducers.load(new, use=True)

@@ -32,7 +32,7 @@ class Rests:
         self._config = config
         self._last: Rest | None = None
         self._lags_end = -math.inf
-        self._lags_due: list[float] = []  # They run from the next rest.
+        self._lag_due_s = -math.inf  # It runs from the next rest.
         self._quiet_left_s = QUIET_S
         self._seen_at: float | None = None
         self._stamps = {stamp}
@@ -45,7 +45,8 @@ class Rests:
         self._starts_left, self.current = len(knobs), None
 
     def wait_for(self, knobs: Collection[str]) -> None:
-        self._lags_due += [knob.lag_s for name, knob in self._config.knobs.items() if name in knobs]
+        lags_s = [knob.lag_s for name, knob in self._config.knobs.items() if name in knobs]
+        self._lag_due_s = max([self._lag_due_s, *lags_s])
 
     def see(
         self, reading: KnobReading, lags_end: float, targets: Setting, now: float, *, trusted: bool
@@ -70,8 +71,8 @@ class Rests:
             self._starts_left = -1
         # A rest began before its first reading, and outlasts its last. Many short ones would add up unnoticed.
         self._quiet_left_s -= unseen_s
-        self._lags_end = max(self._lags_end, lags_end, *(now + lag_s for lag_s in self._lags_due))
-        self._lags_due = []
+        self._lags_end = max(self._lags_end, lags_end, now + self._lag_due_s)
+        self._lag_due_s = -math.inf
         self.current = self._last = rest
 
     def effective_at(self, rest: Rest) -> float:

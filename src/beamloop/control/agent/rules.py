@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -11,7 +11,7 @@ from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig, KnobCo
 from beamloop.control import reduction
 from beamloop.control.instrument import Setting
 from beamloop.errors import InputError
-from beamloop.model.commands import Command
+from beamloop.model.commands import Command, Decision
 from beamloop.model.epochs import Epoch
 from beamloop.science.cell import parse_cell
 
@@ -20,6 +20,15 @@ MAX_CELL_BYTES = 8192
 MAX_KNOBS = 32
 
 Kind = Literal["gateway", "record", "manual", "reduction"]
+
+
+class Turn(NamedTuple):
+    """What a command finds."""
+
+    epoch: Epoch | None
+    move: Decision | None  # The command under way.
+    predecessor_decided: bool
+    still: bool  # A readback has just shown that nothing moves.
 
 
 def check_size(command: Command) -> None:
@@ -40,16 +49,16 @@ def same_content(first: Command, second: Command) -> bool:
     return msgspec.structs.replace(first, by=second.by, after=second.after) == second
 
 
-def check_turn(command: Command, epoch: Epoch | None, predecessor_decided: bool) -> Epoch:
+def check_turn(command: Command, turn: Turn) -> Epoch:
     """Returns the epoch that the command ends."""
-    if command.after is not None and not predecessor_decided:
+    if command.after is not None and not turn.predecessor_decided:
         raise InputError(
             f"The earlier command {command.after!r} has not been decided. "
             "Send that one again, then this one under a new id."
         )
     if bool(command.set) + bool(command.step) + command.stop + command.confirm != 1:
         raise InputError("Give exactly one of `set`, `step`, `stop` and `confirm`.")
-    if epoch is None:
+    if (epoch := turn.epoch) is None:
         raise InputError("There is no epoch yet. Arm the detector first.")
     if command.epoch != epoch.number:
         problem = "is outdated" if command.epoch < epoch.number else "has not begun"
@@ -61,7 +70,12 @@ def check_turn(command: Command, epoch: Epoch | None, predecessor_decided: bool)
         raise InputError(
             f"Epoch {epoch.number} is a transition. Wait until the setting has settled, or stop it."
         )
-    if epoch.kind == "steady" and command.stop:
+    if epoch.kind == "steady" and turn.move:
+        raise InputError(
+            f"Epoch {epoch.number} is outdated: the edge nodes are loading the change {turn.move.command.id!r}. "
+            "Wait for the next steady epoch, then send a new command against it."
+        )
+    if epoch.kind == "steady" and command.stop and turn.still:
         raise InputError(f"Nothing is moving in epoch {epoch.number}, so there is nothing to stop.")
     return epoch
 

@@ -2,12 +2,14 @@
 
 - A steady epoch grows only by frames that were captured before a readback which shows that nothing has moved.
 - Anything else ends it at the watermark: a command, a changed readback, silent knobs, a new series.
+- A change of the reduction moves nothing until it is loaded and committed, so the outdated epoch grows until then.
 - Between two series the knobs can still be moved. The epochs that this makes hold no frames.
 - A transition ends at the first counter reading taken after the knobs came to rest and their lags have passed. Where
   rest needs confirming, the watermark waits at that reading meanwhile, so that no settled frame is given away.
   A new series waits with it, since the old run's frames could not be given an epoch afterwards.
 """
 
+import math
 from collections import Counter
 from typing import Literal
 
@@ -15,10 +17,12 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
+from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.control import reduction
 from beamloop.control.agent.command_log import CommandLog
 from beamloop.control.agent.evidence import Span, differing, unmoved
 from beamloop.control.agent.rests import Rests
+from beamloop.control.agent.rules import Turn
 from beamloop.control.agent.settling import settle, show
 from beamloop.control.agent.state import HEAD_KEY, Change, Changes, Head, Order
 from beamloop.control.agent.timeline import Timeline
@@ -30,6 +34,7 @@ from beamloop.model.epochs import Epoch, Watermark
 SERIES_WAITS_S = 1.0  # At most, from the beginning of a rest that is being confirmed.
 INHERITED_LAG_S = 3600.0  # Nobody knows how old the count is that a predecessor left.
 BLIND_S = 2.0  # After so long without a readback, frames are counted in a transition.
+STILL_WITHIN_S = 0.2  # Only so recent a readback proves that a stop is not needed.
 EDITED = "reduction: The edge nodes have started with another geometry, mask, calibration or threshold."
 
 
@@ -45,6 +50,7 @@ class Sequencer:
         self._trusted_from = now + config.readback_lag_s
         self._series_ended = self._counted = False
         self._series_waits_until = now
+        self._vouched_at = -math.inf
         self._stamp = head.stamp  # Of the latest reading.
         self._rests = Rests(config, head.stamp)
         if head.move or not self.steady:
@@ -88,7 +94,10 @@ class Sequencer:
         self._read_at, self._stamp = span.received, reading.stamp
         at_first = {name: knob.start for name, knob in self._config.knobs.items() if knob.start is not None}
         held = {name: value for name, value in self.head.held.items() if name in at_first}
-        reading = replace(reading, values=reading.values | at_first | held | self.head.reduction.changes)
+        reduced_by = self.head.reduction.changes
+        if self.steady and self.head.retuning:  # The change may be loaded, but no node uses it yet.
+            reduced_by = {name: it for name, it in self.head.readback.items() if name in REDUCTION_KNOBS}
+        reading = replace(reading, values=reading.values | at_first | held | reduced_by)
         as_before = unmoved(self._config, reading, self.head.readback, self.head.stamp)
         if self.steady:
             if as_before:
@@ -125,9 +134,11 @@ class Sequencer:
         self, command: Command, sender: str, earlier: Decision | None, after_decided: bool, now: float
     ) -> Reply:
         """The reply holds once all changes are committed."""
-        self.end_outdated_epoch(now)
-        order = self.head.order
-        reply = self._log.decide(command, sender, self.timeline.epoch, earlier, after_decided, now)
+        if command.stop or not self.head.retuning:
+            self.end_outdated_epoch(now)
+        order, still = self.head.order, now - self._vouched_at <= STILL_WITHIN_S
+        turn = Turn(self.timeline.epoch, self.head.move, after_decided, still)
+        reply = self._log.decide(command, sender, turn, earlier, now)
         if self.head.order > order and (move := self.head.move):
             self._accepted_in, self.head.move_stamp = self.changes.newest + 1, self._stamp
             self._rests.expect(move.targets)
@@ -137,22 +148,28 @@ class Sequencer:
             self._write(now)
         return reply
 
+    def on_decision_committed(self, now: float) -> None:
+        """Until now nothing could move, so the epoch has kept growing."""
+        if not self.head.retuning:
+            self.end_outdated_epoch(now)
+
     def end_outdated_epoch(self, now: float) -> None:
-        """Call this once an accepted command is committed. Until then nothing moves, so the epoch keeps growing."""
         if self.steady and (move := self.head.move):
             self._begin_move(move)
             self._write(now)
 
     def order_due(self, now: float) -> Order | None:
         """The boundary need not be committed first: like any motion, this one keeps the watermark below it."""
-        if self.steady or self.changes.committed < self._accepted_in:
+        if (self.steady and not self.head.retuning) or self.changes.committed < self._accepted_in:
             return None
         return self._log.order_due(now, at_rest=self._rests.current is not None)
 
     def on_ordered(self, order: Order, refusal: str, now: float) -> None:
         if self._log.is_current(order):
+            self.end_outdated_epoch(now)
+            lag_s = 0.0 if self.head.retuning else self._config.readback_lag_s
             self._log.on_ordered(order, refusal)
-            self._rests.current, self._trusted_from = None, now + self._config.readback_lag_s
+            self._rests.current, self._trusted_from = None, max(self._trusted_from, now + lag_s)
             self._write(now)
 
     def on_loaded(self, order: Order, loaded: reduction.Reduction, now: float) -> bool:
@@ -260,6 +277,7 @@ class Sequencer:
         self._rests = Rests(self._config, head.stamp)
 
     def _vouch(self, span: Span) -> None:
+        self._vouched_at = span.sent
         self.timeline.advance(self.timeline.counts.captured_before(span.sent - self._config.readback_lag_s))
 
     def _begin_move(self, move: Decision) -> None:

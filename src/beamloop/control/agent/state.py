@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.control.instrument import Setting
 from beamloop.control.reduction import Reduction
 from beamloop.errors import Unreachable
@@ -43,8 +44,13 @@ class Head(msgspec.Struct):
     blocked_by: str = ""  # An agent that may still send a move to a motor record.
     decisions: int = 0
     order: int = 0
-    move: Decision | None = None  # The command that the open transition waits for.
+    move: Decision | None = None  # The command under way.
     move_stamp: str = ""  # Of the knobs, when that was accepted.
+
+    @property
+    def retuning(self) -> bool:
+        """Whether the command under way changes the reduction."""
+        return bool(self.move and self.move.targets.keys() & REDUCTION_KNOBS)
 
 
 class Change(NamedTuple):

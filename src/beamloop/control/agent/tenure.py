@@ -154,7 +154,7 @@ class Tenure:
                     command, request.sender, earlier, bool(predecessor), self._host.now()
                 )
                 await self.committer.flush()
-                self.sequencer.end_outdated_epoch(self._host.now())
+                self.sequencer.on_decision_committed(self._host.now())
                 mover.wake()
                 log.info(
                     "command %.200r by %.200r from %.200r: %s", command.id, command.by, request.sender, reply
