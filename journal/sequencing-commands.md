@@ -52,3 +52,23 @@ price is a lost move and a blocked motor when an agent dies in the moment betwee
 They reuse ids, epoch checks, the log and transitions. Loading and using are two steps, so that a file that one machine
 lacks changes nothing anywhere. A first version cached each load by its content; a test that mended the file and steered
 again got the stale load. Loads are now kept by the command's order number.
+
+The audit then found 0.189 s of settled frames in a threshold's transition, on etcd and contended cores. The transition began at acceptance, as a
+motor's does, so loading and a second commit lay inside it. A mask that takes 3 s to load cost 3 s of beam.
+
+| Option | Outcome |
+|---|---|
+| Load before deciding | Not built. A reply is due within 1 s, and a load may take longer |
+| Open a second steady epoch while loading | Not built. The verdict would compare the new setting with that scrap |
+| Open the transition in the commit of the loaded change | Not built. Simplest, but one commit stays inside, and that took 77 ms in the failing run |
+| Let the outdated epoch grow until the change is committed | Chosen. In virtual time, a 3 s load or a store up to 60 ms late leaves under 80 ms beyond the readback's lag |
+
+The price is an epoch that is open and outdated at once. Racing commands must not end it, or the loser of a race would bring the cost back. A `stop`
+must, since two commands are never accepted against one epoch. So the first stop is rejected, and our clients send a second. That also mended an older
+fault: while results were stale, a stop named an old epoch and could not get through.
+
+## A stop in a steady epoch
+
+It was always rejected, with "Nothing is moving". While the gateway is silent that may be false, for the 2 s until silence ends the epoch. Accepting every
+stop would split an epoch for each stray click, and the next verdict would compare a setting with itself. So it is rejected only on the word of a readback
+of the last 0.2 s, which is less than a person needs to react.

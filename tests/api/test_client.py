@@ -26,6 +26,15 @@ def test_a_command_is_issued_against_the_epoch_that_the_caller_last_saw(beamline
     assert client.steer(jet_um=2).status == "accepted"
 
 
+def test_a_stop_reaches_the_newest_epoch_while_results_stand_still_unless_it_names_another(beamline, client):
+    client.current()
+    beamline.publishing = False
+    beamline.shown["epoch"] = 1
+    assert client.steer(stop=True, epoch=0).status == "rejected"
+    assert client.steer(stop=True).status == "accepted"
+    assert [request.command.epoch for request in beamline.received] == [0, 0, 1]
+
+
 def test_each_command_names_the_one_before_it(beamline, client):
     first = client.steer(jet_um=1)
     client.wait_for_verdict()

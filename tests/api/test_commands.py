@@ -54,6 +54,13 @@ def test_a_short_shift(run):
     assert "outdated" in text
 
 
+def test_a_stop_is_not_held_up_by_results_that_stand_still(beamline, client, run):
+    client.current()
+    beamline.publishing = False
+    beamline.shown["epoch"] = 1
+    assert run("steer", "--stop") == (0, "Accepted as command 1, against epoch 1.\n")
+
+
 @pytest.mark.parametrize(
     "command", ["status", "epochs", "compare 0 0", "watch --seconds 0.1", "steer jet_um=1"]
 )

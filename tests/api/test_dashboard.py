@@ -69,3 +69,13 @@ def test_steering_with_tokens_a_rejection_and_a_lost_reply(secure, page):
     expect(page.locator("#reply")).to_contain_text("Accepted")
     expect(page.locator("#change")).to_have_text("jet_um 0 → 7")
     assert [reply.status for reply in secure.replies.values()] == ["rejected", "accepted"]
+
+
+def test_stop_reaches_the_newest_epoch_while_results_stand_still(beamline, page):
+    page.goto(beamline.urls[0])
+    expect(page.locator("#title")).to_have_text("First setting")
+    beamline.publishing = False
+    beamline.shown["epoch"] = 1
+    page.click("#stop")
+    expect(page.locator("#reply")).to_contain_text("Accepted")
+    assert [request.command.epoch for request in beamline.received] == [0, 1]

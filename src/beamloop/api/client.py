@@ -61,7 +61,7 @@ class Client:
         self._steering = threading.Lock()
         self._seen_epoch: int | None = None  # The newest that the caller was shown since its last move.
         self._moved_from = -1  # The epoch that the last accepted command ended.
-        self._previous: Command | None = None
+        self.last_command: Command | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -134,11 +134,12 @@ class Client:
         """Ask for a move: `steer(jet_um=5)`, `steer({"jet_um": 5})`, `steer(step={"jet_um": -2})`.
 
         It is issued against `epoch`: by default the one that this client last showed, so that it is
-        rejected if somebody else has moved since. The reply is `unknown` if no decision was heard within
-        `timeout_s`; then `retry()` asks again.
+        rejected if somebody else has moved since. A stop is issued against the newest epoch, shown or not. The
+        reply is `unknown` if no decision was heard within `timeout_s`; then `retry()` asks again.
         """
         with self._steering:
-            previous = self._previous
+            stops_any_epoch = stop and epoch is None and id is None
+            previous = self.last_command
             after = previous.id if previous and not stop else None
             if previous and previous.id == id:
                 after, epoch = previous.after, previous.epoch if epoch is None else epoch
@@ -156,14 +157,20 @@ class Client:
                 "after": after,
                 "by": self._name,
             }
-            return self._send(_command(fields), time.monotonic() + timeout_s)
+            command, deadline_s = _command(fields), time.monotonic() + timeout_s
+            reply = self._send(command, deadline_s)
+            if stops_any_epoch and reply.status == "rejected" and (reply.epoch or 0) > command.epoch:
+                reply = self._send(
+                    _command(fields | {"id": secrets.token_hex(8), "epoch": reply.epoch}), deadline_s
+                )
+            return reply
 
     def retry(self, timeout_s: float = 10.0) -> Reply:
         """Send the last command again, unchanged. It still applies at most once."""
         with self._steering:
-            if self._previous is None:
+            if self.last_command is None:
                 raise InputError("This client has sent no command, so there is none to retry.")
-            return self._send(self._previous, time.monotonic() + timeout_s)
+            return self._send(self.last_command, time.monotonic() + timeout_s)
 
     def wait_for_verdict(
         self,
@@ -258,7 +265,7 @@ class Client:
                 return
 
     def _send(self, command: Command, deadline_s: float) -> Reply:
-        before, self._previous = self._previous, command
+        before, self.last_command = self.last_command, command
         while True:
             try:
                 answer = self._transport.request("/api/v1/commands", msgspec.json.encode(command))
@@ -268,7 +275,7 @@ class Client:
                     return Reply("unknown", command.id, reason=str(error))
                 time.sleep(RETRY_PAUSE_S)
         if answer.status not in (200, 409):  # It never reached the log, so nothing may come `after` it.
-            self._previous = before
+            self.last_command = before
             raise refusal(answer)
         reply = msgspec.json.decode(answer.body, type=Reply)
         if reply.status == "accepted" and command.epoch > self._moved_from:

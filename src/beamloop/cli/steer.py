@@ -46,11 +46,11 @@ def steer(
     if bool(targets) + bool(steps) + stop + confirm != 1:
         raise InputError("Give either targets (jet_um=5), or steps (jet_um+=5), or --stop, or --confirm.")
     with connect(url) as client:
-        epoch = client.current().epoch if epoch is None else epoch
         cell_text = cell.read_text(encoding="utf-8-sig", errors="replace") if cell else None
         reply = client.steer(
             targets, step=steps, stop=stop, confirm=confirm, cell=cell_text, epoch=epoch, id=command_id
         )
+        epoch = client.last_command.epoch if client.last_command else epoch
         if as_json:
             print_json(reply)
         elif reply.status == "accepted":

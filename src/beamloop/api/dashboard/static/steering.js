@@ -67,6 +67,8 @@ async function submit(fields) {
       followMove(command);
       return true;
     }
+    // The epoch on show may be an old one, and a stop is meant for whatever moves now.
+    if (command.stop && reply.epoch > command.epoch) return submit({ ...fields, epoch: reply.epoch });
     if (status < 500) {
       say("worse", `✕ Rejected, and nothing was moved. ${reply.reason ?? reply.detail}`);
       if (status === 403) askForToken(reply.detail);
