@@ -4,6 +4,7 @@ It holds a stopped cluster: its file, control store, edge logs, ledger checkpoin
 that release gave for it: every result, every command with its reply, and a digest of each exported hit.
 
 That of 0.2.0 also has indexes and parity, a calibration file, and missing frames with the ledger's pledges of them.
+That of 0.2.2 has open segments, and a checkpoint that lacks the last epochs.
 """
 
 import asyncio
