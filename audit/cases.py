@@ -35,6 +35,15 @@ CASES = {
             "pause:agent/0.09/0=valve-nudge/0.175=turn",
         ]
     },
+    # The same with a move so close that only the gap of over 0.1 s, and no announcement, gives the nudge away.
+    "shorter-gap": SCENES
+    | {
+        "scenes": [
+            *(f"{veil}/0.17/0.02=valve-nudge/0.105=turn" for veil in ("pause:agent", "freeze", "restart")),
+            "restart/0.15/0.01=valve-nudge/0.05=step",
+        ],
+        "hiding_s": 0.075,
+    },
     # An order must not be given again when its agent and the gateway have both forgotten it.
     "forgotten-order": {"plan": "", "seconds": 40, "no_retune": True, "strike": ["kill", "pause", "none"]},
     # Hits hang or kill an indexer that is slow to start. No other hit may be failed for it.
@@ -55,6 +64,69 @@ CASES |= {
     "calm": {"plan": "", "seconds": 40},
     # The valve moves by hand close to other events, while the agent sees badly.
     "scenes": SCENES | {"seconds": 90},
+    # A mask or threshold is slow to load or to commit, while other commands race it.
+    "slow-load": SCENES
+    | {
+        "scenes": [
+            "slow/0.8/0.01=mask",
+            "slow/2/0.01=mask/0.3=step/0.3=retune/0.3=person",
+            "slow/1/0.01=mask/0=step/0=unmask",
+            "pause:edge1/0.6/0.01=unmask",
+            "pause:edge1/3/0.01=retune",
+            "pause:edge/0.6/0.01=retune",
+            "slow/0.5/0.01=mask/0.4=pause:store",
+        ],
+        "expect": "slow loads",
+    },
+    # Stops, knobs and new runs end the epoch while a mask loads.
+    "crossed-load": SCENES
+    | {
+        "scenes": [
+            *(f"slow/1.2/0.01=mask/0.3={event}" for event in ("halt", "turn", "valve-nudge", "arm")),
+            "slow/2/0.01=mask/0.3=drive/0=halt",
+            "slow/0.5/0.01=mask/0.49=halt",
+            "slow/1.2/0.01=mask/0.2=halt/0.3=unmask",
+            "pause:edge1/0.8/0.01=unmask/0.2=halt",
+        ]
+    },
+    # Nodes fail while a mask loads, or just as it has loaded.
+    "failing-load": SCENES
+    | {
+        "scenes": [
+            *(
+                f"slow/1.5/0.01=mask/{gap_s}={fault}"
+                for fault in ("kill:agent0", "kill:agent1", "pause:agent", "kill:store", "kill:edge1")
+                for gap_s in (0.3, 1.5)
+            ),
+            "slow/1.5/0.01=mask/0.3=wipe:store/0=kill:agent",
+            "slow/1.5/0.01=mask/0.3=kill:edge",
+            "slow/1.5/0.01=mask/0.3=halt/0.02=kill:agent",
+            "pause:edge1/1/0.01=unmask/0.2=kill:agent",
+        ],
+        "seconds": 90,
+    },
+    # A knob is started by hand and a stop is sent, while the gateway is silent.
+    "silent-stop": SCENES
+    | {
+        "scenes": [
+            *(
+                f"{veil}/{script}"
+                for veil in ("freeze", "restart")
+                for script in ("0.5/0.27=drive/0.01=halt", "1.5/0.05=drive/0.5=halt", "2.6/1=drive/0.95=halt")
+            ),
+            "restart/1/0.3=halt/0.2=drive",
+            "restart/1/0.1=drive/0.2=halt/0.2=kill:agent0",
+            "restart/1/0.1=drive/0.2=halt/0.2=kill:agent1",
+        ],
+        "expect": "blind stops",
+    },
+    # The gateway restarts as a stop arrives. The knob has halted, or it runs on.
+    "forgotten-stop": SCENES
+    | {
+        "scenes": ["none/0.5/0=coast/0.3=halt", "none/0.5/0=drive/0.3=halt"],
+        "strike": ["kill", "pause", "none"],
+        "expect": "repeated stops",
+    },
     # A person sets a knob and confirms, among racing commands and stops, while agents and the store fail.
     "manual": {
         "plan": f"5:kill:{AGENTS}:0.1,13:pause:agent0:2,18:pause:agent1:2,24:wipe:store0+{AGENTS}:0.1",

@@ -1,8 +1,14 @@
 """Promise 5, from the replies that clients got and what the motors were told."""
 
+import itertools
+import math
 from collections import Counter, defaultdict
 
-from audit.site import LIMIT, MANUAL, REDUCTION_KNOBS
+from audit.site import LIMIT, MANUAL, MASK, REDUCTION_KNOBS
+
+# A readback of the last 0.2 s may refuse a stop. It has 50 ms more for its way to the agent.
+REST_S = 0.25
+HALT_S = 1.0
 
 
 def _content(command):
@@ -22,6 +28,38 @@ def accepted_commands(record):
         each for each in record["decisions"].values() if each and each["reply"]["status"] == "accepted"
     ]
     return sorted(decisions, key=lambda decision: decision["reply"]["order"])
+
+
+def answered(record):
+    """Each decision that a client heard of, with the times of its first try and its first reply."""
+    sent_t, reply_t = {}, defaultdict(lambda: math.inf)
+    for attempt in record["tries"]:
+        name = attempt["command"]["id"]
+        sent_t.setdefault(name, attempt["sent_t"])
+        reply_t[name] = min(reply_t[name], attempt.get("reply_t", math.inf))
+    for name, decision in record["decisions"].items():
+        if decision and reply_t[name] < math.inf:
+            yield decision | {"sent_t": sent_t[name], "reply_t": reply_t[name]}
+
+
+def accepted_changes(record):
+    return [
+        each
+        for each in answered(record)
+        if each["reply"]["status"] == "accepted" and retunes(each["command"])
+    ]
+
+
+def readable_at(record, change):
+    """Until when the mask that this change names was withheld."""
+    spans = record["unreadable"] if change["command"]["set"].get("mask") == MASK else []
+    return next(
+        (each["until_t"] for each in spans if each["t"] < change["sent_t"] < each["until_t"]), -math.inf
+    )
+
+
+def _readings(record, begin_t, end_t):
+    return [each for each in record["readings"] if begin_t <= each["t"] <= end_t]
 
 
 def replies_never_change(record):
@@ -73,13 +111,23 @@ def only_current_commands_are_accepted(record):
                 yield f"{command} was accepted before its predecessor was decided"
 
 
+def repeated_stops(record):
+    """Second calls of a stop that the manual allows: a restarted gateway has reported that a knob still moves."""
+    for first, second in itertools.pairwise(record["told"]):
+        if first["id"] == second["id"] and first["targets"] is None and second["targets"] is None:
+            restart_t = min((t for t in record["restarts"] if t > first["t"]), default=math.inf)
+            if any(each["moving"] for each in _readings(record, restart_t, second["t"])):
+                yield second["id"]
+
+
 def moves_happen_once_and_in_order(record):
     accepted = {decision["command"]["id"]: decision for decision in accepted_commands(record)}
     epochs = {result["epoch"]: result for result in record["final"]}
     times_told = Counter(told["id"] for told in record["told"])
-    yield from (
-        f"the motors were told {name} {count} times" for name, count in times_told.items() if count > 1
-    )
+    repeated = set(repeated_stops(record))
+    for name, count in times_told.items():
+        if count > (2 if name in repeated else 1):
+            yield f"the motors were told {name} {count} times"
     last_order = -1
     for told in record["told"]:
         if told["id"] not in accepted:
@@ -110,6 +158,36 @@ def moves_happen_once_and_in_order(record):
             yield f"{name} is settled, but the motors were never told"
 
 
+def stops(record):
+    return [
+        each for each in answered(record) if each["command"].get("stop") and not each["command"].get("after")
+    ]
+
+
+def blind_stops(record):
+    return [each for each in stops(record) if not _readings(record, each["sent_t"] - REST_S, each["reply_t"])]
+
+
+def stops_are_refused_only_at_rest(record):
+    """Or else the reply names another epoch, against which to send the stop again."""
+    for stop in stops(record):
+        command, reply = stop["command"], stop["reply"]
+        if reply["status"] == "rejected" and reply["epoch"] == command["epoch"]:
+            readings = _readings(record, stop["sent_t"] - REST_S, stop["reply_t"])
+            if all(each["moving"] for each in readings):
+                yield f"{command} got {reply}, but no recent readback showed a rest"
+
+
+def stops_reach_the_motors(record):
+    """If a knob is moving when the gateway next answers, and for 1 s more, it must have been told by then."""
+    for stop in (each for each in stops(record) if each["reply"]["status"] == "accepted"):
+        heard_t = next((each["t"] for each in record["readings"] if each["t"] > stop["reply_t"]), math.inf)
+        due_t = heard_t + HALT_S
+        told = any(each["targets"] is None and stop["sent_t"] < each["t"] < due_t for each in record["told"])
+        if not told and any(move["began"] < heard_t and due_t < move["ended"] for move in record["moves"]):
+            yield f"{stop['command']} was accepted at t={stop['reply_t']:.2f}, but a motor ran on untold"
+
+
 def tokens_are_needed(record):
     for answer in record["unentitled"]:
         if answer["status"] not in (401, 403):
@@ -120,5 +198,7 @@ CHECKS = [
     replies_never_change,
     only_current_commands_are_accepted,
     moves_happen_once_and_in_order,
+    stops_are_refused_only_at_rest,
+    stops_reach_the_motors,
     tokens_are_needed,
 ]

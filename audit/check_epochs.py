@@ -3,7 +3,7 @@
 import itertools
 from collections import defaultdict
 
-from audit.check_commands import accepted_commands, retunes
+from audit.check_commands import accepted_changes, accepted_commands, readable_at, retunes, stops
 from audit.check_results import armings_by_run
 from audit.check_storage import frames_in
 from audit.site import COUNTER_LAG_S, MANUAL, MASK, MOTORS, READBACK_LAG_S, REDUCTION_KNOBS
@@ -77,6 +77,52 @@ def transitions_are_short(record):
         for epoch, settled_s in settled_in_transitions(record):
             if settled_s > TRANSITION_S:
                 yield f"transition {epoch} holds {settled_s:.3f} s of settled frames beyond the declared lags"
+
+
+def lone_retunings(record):
+    """Accepted changes with their transition's settled time, unless a stop, knob or new run ended the epoch early."""
+    armings, epochs = armings_by_run(record), {result["epoch"]: result for result in record["final"]}
+    settled_s = dict(settled_in_transitions(record))
+    others = [(each["sent_t"], each["reply_t"]) for each in stops(record)]
+    others += [(move["began"], move["ended"]) for move in record["moves"]]
+    others += [(arming["ended"], arming["ended"]) for arming in record["armings"]]
+    for change in accepted_changes(record):
+        epoch = change["command"]["epoch"] + 1
+        if epoch in settled_s:
+            frames, arming = frames_in(epochs[epoch]), armings[epochs[epoch]["run"]]
+            begin_t, end_t = arming.time_of(frames.start), arming.time_of(frames.stop)
+            first_t = min(begin_t, change["sent_t"]) - TRANSITION_S
+            if not any(began < end_t + TRANSITION_S and first_t < ended for began, ended in others):
+                yield change | {"begin_t": begin_t, "end_t": end_t, "settled_s": settled_s[epoch]}
+
+
+def loading_costs_no_frames(record):
+    """Judged in scenes, however slow the load or the commit. Only a fault that strikes the switch may lengthen it."""
+    for change in lone_retunings(record) if record["scenes"] else []:
+        first_t = change["begin_t"] - TRANSITION_S
+        struck = any(first_t < fault["t"] < change["end_t"] for fault in record["faults"])
+        if change["settled_s"] > TRANSITION_S and not struck:
+            yield f"the transition after {change['command']} holds {change['settled_s']:.3f} s of settled frames"
+
+
+def old_epochs_grow_during_a_load(record):
+    """Also if nodes fail meanwhile. The transition may reach back by the declared lags and 150 ms."""
+    for change in lone_retunings(record):
+        early_s = readable_at(record, change) - change["begin_t"]
+        if change["state"] == "settled" and early_s > READBACK_LAG_S + COUNTER_LAG_S + TRANSITION_S:
+            yield f"the transition after {change['command']} begins {early_s:.3f} s before its mask could be read"
+
+
+def a_stop_withdraws_a_load(record):
+    """While its mask cannot be read, a change is not committed, so a stop against its transition undoes it."""
+    for change, stop in itertools.product(accepted_changes(record), stops(record)):
+        in_time = stop["reply_t"] < readable_at(record, change)
+        if (
+            stop["command"]["epoch"] == change["command"]["epoch"] + 1
+            and in_time
+            and change["state"] != "failed"
+        ):
+            yield f"{change['command']} is {change['state']}, although {stop['command']} got {stop['reply']}"
 
 
 def turns_by_hand_are_warned_of(record):
@@ -158,6 +204,9 @@ def _reduced_within(record, result):
 
 CHECKS = [
     transitions_are_short,
+    loading_costs_no_frames,
+    old_epochs_grow_during_a_load,
+    a_stop_withdraws_a_load,
     manual_knobs_wait_for_a_person,
     turns_by_hand_are_warned_of,
     retuning_opens_an_epoch,

@@ -7,6 +7,7 @@ from collections import defaultdict
 
 import numpy as np
 
+from audit.check_commands import accepted_changes, blind_stops, readable_at, repeated_stops
 from audit.detector import hit_chance
 from audit.instrument import Arming, Move, positions
 
@@ -328,6 +329,11 @@ def the_plan_had_its_effect(record):
         "refusals": any("lost" in block for block in record["blocks"]),
         "failures": record["disks"]["hung"] and record["disks"]["crashed"],
         "staleness": any(each["result"]["edge"]["stale"] for each in record["watched"][:-1]),
+        "slow loads": any(
+            readable_at(record, each) > each["sent_t"] + 0.5 for each in accepted_changes(record)
+        ),
+        "blind stops": blind_stops(record),
+        "repeated stops": any(repeated_stops(record)),
     }
     if not effects.get(record.get("expect"), True):
         yield f"there were no {record['expect']}, so the run shows nothing"

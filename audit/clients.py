@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import itertools
 import json
 import time
@@ -17,7 +18,7 @@ HEALTHY = ("ready", "standby")
 class Clients:
     def __init__(self, rng, session, urls):
         self._rng, self._session, self._urls = rng, session, urls
-        self._ids = (f"c{number}" for number in itertools.count())
+        self._ids = map("c{}".format, itertools.count())
         self.views, self.windows, self.tries, self.errors = [], [], [], []
         self.outages = []
         self.newest = None
@@ -151,6 +152,19 @@ class Clients:
     async def order(self, **content):
         """One command against the newest epoch that any viewer has seen."""
         return await self._insist({"id": next(self._ids), "epoch": self.newest["epoch"]} | content)
+
+    async def halt(self, connect):
+        """Sends `stop` over a connection of its own, and again against the epoch of a reply that names another."""
+        twin, epoch = copy.copy(self), self.newest["epoch"]
+        async with connect() as twin._session:
+            while self.steering:
+                command = {"id": next(self._ids), "epoch": epoch, "stop": True}
+                while await twin.post(command) == "unknown" and self.steering:
+                    await asyncio.sleep(0.05)
+                reply = next(each["reply"] for each in reversed(self.tries) if each["command"] is command)
+                if reply["status"] != "rejected" or reply["epoch"] == epoch:
+                    return
+                epoch = reply["epoch"]
 
     async def set_by_hand(self, rng):
         """Asks for the manual knob, at times with a motor, and confirms until that is accepted or withdrawn."""

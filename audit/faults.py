@@ -136,7 +136,8 @@ class Faults(OutsideFaults):
         self._busy.difference_update(names)
 
     async def interrupt(self, kind, role, seconds):
-        if names := [name for name in self._cluster.named(role) if name not in self._busy]:
+        """Of a whole role, or of the one node of that name."""
+        if names := [name for name in self._cluster.named(role) or [role] if name not in self._busy]:
             await self.inflict(kind, names, seconds)
 
     async def _lose_disk(self, kind, names, seconds):

@@ -107,16 +107,17 @@ def positions(moves, at):
 class Motors:
     """Carries out whatever it is told, and records it."""
 
-    def __init__(self, rng, lags_s, readings):
+    def __init__(self, rng, lags_s, readings, hiding_s):
         self._rng, self._lags_s, self._readings = rng, lags_s, readings
         self._read_at = {}
         # By the manual, one motion can hide another that is this close to it.
-        self._hiding_s = 0.1 + READBACK_LAG_S * (2 if readings == "unordered" else 1)
+        self._hiding_s = hiding_s or 0.1 + READBACK_LAG_S * (2 if readings == "unordered" else 1)
         start = dict.fromkeys(MOTORS, 0.0)
         self.moves = [Move(-2.0, -1.0, 0.0, start, start)]
-        self.told = []
+        self.told, self.answers = [], []
         self.ordered = asyncio.Event()
         # What becomes of orders, if not left to chance: `refused`, `stuck` at the start, or a `stall` half way.
+        # Motors that `coast` run on after a stop.
         self.fate = None
 
     def values(self, at):
@@ -136,6 +137,7 @@ class Motors:
         moves = [move for move in self.moves if move.began <= at]
         rest_t = max(move.ended for move in moves)
         stamp, lag_s = str(moves[-1].began), max(0.0, self._hidden_until(moves) - rest_t)
+        self.answers.append({"t": time.monotonic(), "moving": at < rest_t})
         return KnobReading(self.values(values_at), at < rest_t, stamp=stamp, lag_s=lag_s)
 
     def _hidden_until(self, moves):
@@ -167,7 +169,8 @@ class Motors:
     def stop(self, command_id):
         self.told.append({"t": time.monotonic(), "id": command_id, "targets": None})
         self.ordered.set()
-        self._halt(MOTORS, time.monotonic())
+        if self.fate != "coast":
+            self._halt(MOTORS, time.monotonic())
 
     def turn_by_hand(self):
         """Half of the turns are a short nudge that ends where it began, which only the stamp gives away."""

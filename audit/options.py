@@ -19,6 +19,7 @@ def add_load_options(parser):
         "--scenes", nargs="*", help="steer only by scenes.py: any, or VEIL, or VEIL/SECONDS/GAP_S=EVENT/..."
     )
     parser.add_argument("--readings", choices=["whole", "ragged", "unordered"], default="whole")
+    parser.add_argument("--hiding-s", type=float, help="announce only nudges this close to another move")
     parser.add_argument("--restart-gateway", action="store_true", help="about every 8 s")
     parser.add_argument(
         "--strike",
@@ -29,5 +30,9 @@ def add_load_options(parser):
     parser.add_argument("--unseen-ends", action="store_true", help="the counter misses the end of each run")
     parser.add_argument("--repeat", type=float, default=0.05, help="share of blocks that are offered twice")
     parser.add_argument("--contradict", type=float, default=0.005, help="share of blocks with a rival frame")
-    parser.add_argument("--expect", choices=["refusals", "failures", "staleness"], help="or the run is void")
+    parser.add_argument(
+        "--expect",
+        choices=["refusals", "failures", "staleness", "slow loads", "blind stops", "repeated stops"],
+        help="or the run is void",
+    )
     parser.add_argument("--beyond", action="store_true", help="the faults destroy both copies of frames")

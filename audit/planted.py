@@ -117,7 +117,53 @@ def _stretch_a_window(record):
     next(view for view in record["windows"] if view["windows"])["windows"][0]["edge"]["captured"] += 1
 
 
+def _decide(record, name, status, sent_t, **command):
+    reply, command = {"status": status, "epoch": command["epoch"]}, command | {"id": name}
+    record["tries"].append({"command": command, "reply": reply, "sent_t": sent_t, "reply_t": sent_t + 0.01})
+    record["decisions"][name] = {"command": command, "reply": reply | {"order": 0}, "state": "settled"}
+
+
+def _load_in_a_transition(record):
+    """The longest steady epoch becomes the transition of a mask that was withheld for its first second."""
+    result = _steady(record)
+    at = check_results.armings_by_run(record)[result["run"]].time_of(result["first_frame"])
+    result["kind"] = "transition"
+    record.update(scenes=[{}], faults=[], moves=[], tries=[], unreadable=[{"t": at - 1, "until_t": at + 1}])
+    record["decisions"] = {}
+    for arming in record["armings"]:
+        arming["ended"] = float("inf")
+    _decide(record, "mask", "accepted", at, epoch=result["epoch"] - 1, set={"mask": MASK})
+    return at, result["epoch"]
+
+
+def _load_despite_a_stop(record):
+    at, epoch = _load_in_a_transition(record)
+    _decide(record, "stop", "accepted", at + 0.5, epoch=epoch, stop=True)
+
+
+def _lose_a_stop(record):
+    at = record["readings"][0]["t"]
+    _decide(record, "stop", "accepted", at, epoch=0, stop=True)
+    record["moves"].append({"began": at - 1, "ended": float("inf")})
+    record["told"] = []
+
+
+def _stop_twice(record, restarts, moving, times=2):
+    _decide(record, "stop", "accepted", 0, epoch=0, stop=True)
+    record["told"][:0] = [{"t": 3 * turn, "id": "stop", "targets": None} for turn in range(times)]
+    record.update(restarts=restarts, readings=[{"t": 2, "moving": moving}, {"t": 5, "moving": moving}])
+
+
+# Each just misses the one case in which a stop may be called twice.
+NEAR_MISSES = [([], True), ([1], False), ([2.5], True), ([1, 4], True, 3)]
 PLANTS = {
+    check_epochs.loading_costs_no_frames: _load_in_a_transition,
+    check_epochs.old_epochs_grow_during_a_load: _load_in_a_transition,
+    check_epochs.a_stop_withdraws_a_load: _load_despite_a_stop,
+    check_commands.stops_are_refused_only_at_rest: lambda record: _decide(
+        record, "stop", "rejected", 0, epoch=0, stop=True
+    ),
+    check_commands.stops_reach_the_motors: _lose_a_stop,
     check_results.windows_have_fixed_denominators: _stretch_a_window,
     check_indexing.outcomes_belong_to_their_hits: lambda record: record["disks"]["indexed"].update(
         record["disks"]["hits"]
@@ -172,12 +218,14 @@ PLANTS = {
 def main(folder):
     clean = records.load(folder)
     frozen, missed = pickle.dumps(clean), False
-    for check in CHECKS:
+    plants = [(check, PLANTS[check], ()) for check in CHECKS]
+    plants += [(check_commands.moves_happen_once_and_in_order, _stop_twice, how) for how in NEAR_MISSES]
+    for check, plant, how in plants:
         record = pickle.loads(frozen)
-        PLANTS[check](record)
+        plant(record, *how)
         caught = any(check(record)) and not any(check(clean))
         missed |= not caught
-        print("caught" if caught else "MISSED", check.__name__)
+        print("caught" if caught else "MISSED", check.__name__, *how)
     return int(missed)
 
 

@@ -1,7 +1,12 @@
 """Scenes that hide one motion of the valve among other events. Each ends in quiet, so a missed lag shows."""
 
 import asyncio
+import fcntl
+import shutil
+import signal
 import time
+
+from audit.site import MASK
 
 # What keeps the agent from seeing or acting while a scene plays: a fault of a whole role, or of the gateway.
 VEILS = [
@@ -18,12 +23,13 @@ VEILS = [
 MOTIONS = ["nudge", "nudge", "nudge", "swing", "turn"]
 FATES = ["refused", "stuck", "stall"]
 COVERS = ["turn", "turn", "nudge", "step", "step", "stay", *FATES, "stop", "retune", "person", "arm"]
+DRIVE_S, FAULT_S = 5.0, 0.5
 
 
 class Scenes:
     def __init__(self, rng, session):
         self._rng, self._session = rng, session
-        self.log = []
+        self.log, self.unreadable = [], []
 
     def _draw(self):
         rng = self._rng
@@ -48,8 +54,10 @@ class Scenes:
             "stay": {"step": {"jet_um": 0}},
             "stop": {"stop": True},
             "retune": {"set": {"min_peaks": rng.choice([10, 14, 16])}},
+            "mask": {"set": {"mask": MASK, "min_peaks": rng.choice([10, 14, 16])}},
+            "unmask": {"set": {"mask": "none"}},
         }
-        if event in FATES:
+        if event in (*FATES, "coast"):
             session.motors.fate = event
         if event in orders:
             group.create_task(session.clients.order(**orders[event]))
@@ -57,9 +65,30 @@ class Scenes:
             group.create_task(session.clients.set_by_hand(rng))
         elif event == "arm":
             session.counter.arm()
+        elif event == "halt":
+            # In a thread, so that it is sent also while the gateway is frozen.
+            halt = session.clients.halt(session.cluster.connect)
+            sent = asyncio.get_running_loop().run_in_executor(None, asyncio.run, halt)
+            group.create_task(asyncio.wait_for(sent, None))
+        elif event in ("drive", "coast"):
+            session.motors.touch("jet_um", "turn", DRIVE_S)
+        elif ":" in event:
+            group.create_task(session.faults.interrupt(*event.split(":"), FAULT_S))
         else:
             knob, how = event.split("-") if "-" in event else ("jet_um", event)
             session.motors.touch(knob, how, rng.choice([0.005, 0.02, 0.02, 0.1]))
+
+    async def _withhold_mask(self, seconds):
+        """A lease on a fresh copy of the mask makes whoever opens it wait, as a slow file server would."""
+        path = self._session.cluster.folder / MASK
+        with shutil.copyfile(path, path.with_suffix(".new")).open("rb") as file:
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # The default, SIGIO, would end this process.
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            path.with_suffix(".new").replace(path)
+            began_t = time.monotonic()
+            await asyncio.sleep(seconds)
+            self.unreadable.append({"t": began_t, "until_t": time.monotonic()})
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
 
     async def _perform(self, veil, veil_s, events):
         session, end_t = self._session, time.monotonic() + veil_s
@@ -73,6 +102,8 @@ class Scenes:
                 group.create_task(session.faults.interrupt(*veil.split(":"), veil_s))
             elif veil == "restart":
                 group.create_task(session.reopen_gateway(veil_s))
+            elif veil == "slow":
+                group.create_task(self._withhold_mask(veil_s))
             for gap_s, event in events:
                 await wait(gap_s)
                 self._act(event, group)

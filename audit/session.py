@@ -7,7 +7,6 @@ import gc
 import random
 import time
 
-import aiohttp
 import h5py
 import hdf5plugin  # noqa: F401 (registers the filters that exported files use)
 
@@ -47,13 +46,13 @@ class Session:
         self.retuning_rng, self.watcher = rng("retuning"), Watcher(cluster)
         self.gateway_rng, self.gateway = rng("gateway"), contextlib.AsyncExitStack()
         self.counter = Counter(rng("counter"), cluster.settings["detector"]["rate_hz"], options.unseen_ends)
-        self.motors = Motors(rng("motors"), cluster.lags_s, options.readings)
+        self.motors = Motors(rng("motors"), cluster.lags_s, options.readings, options.hiding_s)
         patterns, self.person_rng = Patterns(options.seed, cluster.poison), rng("person")
         self.detector = Detector(rng("detector"), patterns, self.counter, self.motors, options)
         self.clients = Clients(rng("clients"), http, cluster.urls)
         self.faults = faults(rng("faults"), cluster, self.clients)
         self.scenes = Scenes(rng("scenes"), self)
-        self.harassing = True
+        self.harassing, self.restarts = True, []
 
     async def _open_gateway(self):
         settings, router = read_cluster(self.cluster.file), Router()
@@ -66,6 +65,7 @@ class Session:
         """The detector and the motors carry on, and all that the library kept is forgotten."""
         await self.gateway.aclose()
         await asyncio.sleep(after_s)
+        self.restarts.append(time.monotonic())
         await self._open_gateway()
 
     async def _restart_gateway(self):
@@ -248,6 +248,9 @@ class Session:
             "assignments": self.counter.assignments,
             "moves": [dataclasses.asdict(move) for move in self.motors.moves],
             "told": self.motors.told,
+            "readings": self.motors.answers,
+            "restarts": self.restarts,
+            "unreadable": self.scenes.unreadable,
             "blocks": self.detector.blocks,
             "faults": self.faults.log,
             "calm": self.faults.calm
@@ -274,11 +277,7 @@ async def record_run(cluster, faults, options):
     # A full collection walks the whole record, which halts the gateway for up to 0.2 s.
     gc.set_threshold(*gc.get_threshold()[:2], 10**9)
     async with contextlib.AsyncExitStack() as stack:
-        http = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=cluster.trust()),
-            headers={"Authorization": f"Bearer {cluster.token('steer')}"} if cluster.secure else {},
-        )
-        session = Session(cluster, faults, options, await stack.enter_async_context(http))
+        session = Session(cluster, faults, options, await stack.enter_async_context(cluster.connect()))
         await session.connect(stack)
         async with asyncio.TaskGroup() as group:
             supervisor = group.create_task(session.faults.supervise())

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import tomllib
 
+import aiohttp
 import numpy as np
 import tomli_w
 
@@ -66,8 +67,11 @@ class Site:
     def token(self, name):
         return (self.folder / "credentials" / f"{name}.token").read_text().strip()
 
-    def trust(self):
-        return ssl.create_default_context(cafile=self.authority)
+    def connect(self):
+        return aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=self.authority)),
+            headers={"Authorization": f"Bearer {self.token('steer')}"} if self.secure else {},
+        )
 
     def named(self, *roles):
         return [name for name, role in self.roles.items() if role in roles]
