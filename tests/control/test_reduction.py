@@ -161,8 +161,9 @@ def slow_down_loading(monkeypatch, load_s):
     ready_at = {}
 
     async def slowly(self, wanted):
-        now = self._host.now()
-        await asyncio.sleep(ready_at.setdefault((self, wanted.order), now + load_s) - now)
+        if wanted.order:
+            now = self._host.now()
+            await asyncio.sleep(ready_at.setdefault((self, wanted.order), now + load_s) - now)
         return await loaded(self, wanted)
 
     monkeypatch.setattr(LiveReducer, "_loaded", slowly)
@@ -209,6 +210,106 @@ def test_a_change_can_be_stopped_while_it_loads(tmp_path, monkeypatch):
         assert (new.setting, new.reduction) == (old.setting, old.reduction)
         assert (await hutch.decision("change")).state == "failed"
         assert await hutch.reduced_by(0) == (True, 16)
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("victim", ["edge", "agent"])
+def test_a_node_that_falls_silent_during_a_load_does_not_lengthen_the_transition(
+    tmp_path, monkeypatch, victim
+):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        name = "edge1" if victim == "edge" else await hutch.active_agent()
+        slow_down_loading(monkeypatch, 3.0)
+        await hutch.send(set={"min_peaks": 20.0})
+        hutch.world.pause(name)
+        new = await hutch.settled(0)
+        assert (new.first_frame - hutch.map.epochs[0].end_frame) / RATE_HZ < 0.08
+        hutch.world.resume(name)
+        await asyncio.sleep(4)
+        assert [await hutch.reduced_by(number) for number in range(3)] == [(True, 0)] * 3
+
+    hutch.run(story)
+
+
+def test_a_node_that_restarts_during_a_load_switches_with_the_others(tmp_path, monkeypatch):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        slow_down_loading(monkeypatch, 3.0)
+        await hutch.send(set={"min_peaks": 20.0})
+        await asyncio.sleep(1)
+        await hutch.restart("edge1")
+        await hutch.settled(0)
+        assert await hutch.reduced_by(1) == (True, 0)
+
+    hutch.run(story)
+
+
+def test_a_stop_does_not_wait_for_a_load(tmp_path, monkeypatch):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        slow_down_loading(monkeypatch, 10.0)
+        await hutch.send(set={"min_peaks": 20.0})
+        hutch.instrument.move_s = 100.0
+        hutch.instrument.turn("jet_um", 100.0)
+        await asyncio.sleep(0.5)
+        await hutch.send(id="halt", stop=True)
+        await asyncio.sleep(0.05)
+        assert hutch.instrument.actuations == [("halt", {})]
+        assert "min_peaks" not in (await hutch.settled(0)).setting
+        await hutch.change(set={"min_peaks": 20.0})
+        assert await hutch.reduced_by(0) == (True, 0)
+
+    hutch.run(story)
+
+
+def test_an_old_stop_does_not_end_the_epoch_that_grows_during_a_load(tmp_path, monkeypatch):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        stops = [hutch.command(stop=True), hutch.command(stop=True)]
+        await hutch.steering.submit(stops[0])
+        epoch = await hutch.change(set={"jet_um": 1.0})
+        slow_down_loading(monkeypatch, 3.0)
+        await hutch.send(set={"min_peaks": 20.0})
+        assert [(await hutch.steering.submit(stop)).status for stop in stops] == ["rejected"] * 2
+        await asyncio.sleep(1)
+        assert hutch.map.current == epoch
+
+    hutch.run(story)
+
+
+def test_settings_that_are_edited_during_a_load_end_the_growing_epoch(tmp_path, monkeypatch):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        slow_down_loading(monkeypatch, 8.0)
+        await hutch.send(set={"lone_pixels": 1.0})
+        hutch.edits = {"min_peaks": 20}
+        await hutch.restart("edge0")
+        assert hutch.map.current.kind == "steady"
+        await hutch.restart("edge1")
+        assert hutch.map.current.kind == "transition"
+
+    hutch.run(story)
+
+
+def test_a_commit_that_outlasts_the_time_limit_still_switches_the_nodes_first(tmp_path, monkeypatch):
+    hutch = Hutch(tmp_path, move_timeout_s=2.0)
+
+    async def story():
+        slow_down_loading(monkeypatch, 1.0)
+        await hutch.send(set={"min_peaks": 20.0})
+        await asyncio.sleep(0.9)
+        hutch.world.pause("store0")
+        await asyncio.sleep(2)
+        hutch.world.resume("store0")
+        assert not (await hutch.settled(0)).warnings
+        assert await hutch.reduced_by(0) == (True, 0)
 
     hutch.run(story)
 

@@ -55,6 +55,9 @@ class Reduction(msgspec.Struct, frozen=True):
         return (self if digest in self.versions else self.knowing([digest])).versions[digest] if digest else 0
 
 
+NO_NEWS = Reduction(order=-1)  # Older than any, so a node only says what it uses.
+
+
 class LoadReduction(Message, frozen=True):
     """Answered at once. It is sent again until the node is ready."""
 
@@ -104,20 +107,22 @@ def prevailing(in_use: Counter[int], digest: int) -> int:
 
 
 class Reducers:
-    """The agent's end. A node that does not answer is not waited for."""
+    """The agent's end. A node that does not answer a load is not waited for, nor asked again."""
 
     def __init__(self, host: Host, edges: Sequence[Node]) -> None:
         self._callers = {node.name: Caller(host, node.address) for node in edges}
 
     async def load(self, reduction: Reduction, *, use: bool) -> int:
         """Returns the digest on which the live nodes agree, or raises `Refused` with what they said."""
-        request = LoadReduction(reduction, use)
-        answers = await asyncio.gather(*(self._ask(name, request) for name in self._callers))
+        request, busy = LoadReduction(reduction, use), set[str]()
+        answers = await asyncio.gather(*(self._ask(name, request, busy) for name in self._callers))
         digests = {name: it for name, it in zip(self._callers, answers, strict=True) if isinstance(it, int)}
         if refusal := next((it for it in answers if isinstance(it, Refused)), None):
             raise refusal
         if not digests:
             raise Refused("No edge node answers.")
+        for name in self._callers.keys() - digests.keys():
+            self._callers.pop(name).close()
         first, digest = next(iter(digests.items()))
         if others := [name for name in digests if digests[name] != digest]:
             raise Refused(
@@ -145,14 +150,21 @@ class Reducers:
         for caller in self._callers.values():
             caller.close()
 
-    async def _ask(self, name: str, request: LoadReduction) -> int | Refused | None:
-        try:
-            while True:
+    async def _ask(self, name: str, request: LoadReduction, busy: set[str]) -> int | Refused | None:
+        """A node that is down may still join while others are `busy` loading."""
+        while True:
+            try:
                 answer = await self._callers[name].call(request, ReductionLoading, timeout_s=LIVE_WITHIN_S)
+            except Refused as error:
+                busy.discard(name)
+                return Refused(f"{name}: {error}")
+            except Unreachable:
+                busy.discard(name)
+                if not busy:
+                    return None
+            else:
                 if answer.digest is not None:
+                    busy.discard(name)
                     return answer.digest
-                await asyncio.sleep(POLL_S)
-        except Refused as error:
-            return Refused(f"{name}: {error}")
-        except Unreachable:
-            return None
+                busy.add(name)
+            await asyncio.sleep(POLL_S)

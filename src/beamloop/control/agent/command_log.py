@@ -91,7 +91,8 @@ class CommandLog:
         """What must be done, once all changes are committed. The same until `on_ordered`."""
         if (move := self._head.move) is None or move.reply.order is None or self.waits_for_person:
             return None
-        overdue = now - self._accepted_at > self._config.move_timeout_s and not at_rest
+        moving = not at_rest and not self._head.retuning  # Loading has a limit of its own.
+        overdue = moving and now - self._accepted_at > self._config.move_timeout_s
         if move.state == "accepted" or (overdue and move.failure != self._too_long):
             targets = {} if overdue else move.targets
             return Order(move.reply.order, move.command.id, targets, self._head.move_stamp)

@@ -4,6 +4,8 @@ import asyncio
 from contextlib import closing, suppress
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.control import reduction
@@ -40,10 +42,13 @@ class Mover:
         self._sequencer = sequencer
         self._committer = committer
         self._look = asyncio.Event()
+        self._loading: asyncio.Timeout | None = None
         self.surveyed = asyncio.Event()  # An edge node has said how it reduces frames.
 
     def wake(self) -> None:
         self._look.set()
+        if self._loading and not self._loading.expired() and not self._sequencer.head.retuning:
+            self._loading.reschedule(0)  # It has been stopped, and the motors must hear of that now.
 
     async def keep_ordering(self) -> NoReturn:
         sequencer = self._sequencer
@@ -67,11 +72,14 @@ class Mover:
         with closing(reduction.Reducers(self._host, self._cluster.nodes("edge"))) as reducers:
             while True:
                 # A change under way is not told to any node before it is committed.
-                if not head.retuning:
-                    in_use = await reducers.survey(told := head.reduction)
-                    if in_use is not None and head.reduction is told:
+                known, retuning = head.reduction, head.retuning
+                in_use = await reducers.survey(reduction.NO_NEWS if retuning else known)
+                if in_use is not None and head.reduction is known:
+                    if not retuning:
                         self._sequencer.on_reducers(in_use, self._host.now())
                         self.surveyed.set()
+                    elif head.loading and reduction.prevailing(in_use, known.digest) != known.digest:
+                        self._sequencer.end_outdated_epoch(self._host.now())  # By edited settings.
                 await asyncio.sleep(SURVEY_EVERY_S if self.surveyed.is_set() else RETRY_S)
 
     async def await_predecessor(self) -> None:
@@ -94,23 +102,24 @@ class Mover:
 
     async def _change_reduction(self, order: Order) -> None:
         head = self._sequencer.head
-        changes = head.reduction.changes | order.targets
+        wanted = reduction.Reduction(head.reduction.changes | order.targets, order.order)
         limit_s = self._cluster.instrument.move_timeout_s
         with closing(reduction.Reducers(self._host, self._cluster.nodes("edge"))) as reducers:
             try:
-                async with asyncio.timeout(limit_s):
-                    digest = await reducers.load(reduction.Reduction(changes, order.order), use=False)
-                    new = reduction.Reduction(
-                        changes, order.order, digest, head.reduction.knowing([digest]).versions
-                    )
-                    if self._sequencer.on_loaded(order, new, self._host.now()):
-                        await self._committer.flush()
-                        self._sequencer.end_outdated_epoch(self._host.now())
-                        # It is decided now. A node that cannot follow says so in its own alarms.
-                        with suppress(Refused):
-                            await reducers.load(new, use=True)
+                async with asyncio.timeout(limit_s) as self._loading:
+                    digest = await reducers.load(wanted, use=False)
             except TimeoutError:
                 raise Refused(f"The edge nodes did not load it within {limit_s:g} s.") from None
+            finally:
+                self._loading = None
+            new = replace(wanted, digest=digest, versions=head.reduction.knowing([digest]).versions)
+            if self._sequencer.on_loaded(order, new, self._host.now()):
+                await self._committer.flush()
+                self._sequencer.end_outdated_epoch(self._host.now())
+                # It is decided now. A node that cannot follow says so in its own alarms.
+                with suppress(Refused, TimeoutError):
+                    async with asyncio.timeout(limit_s):
+                        await reducers.load(new, use=True)
 
 
 async def _stands_by(agent: Caller) -> bool:

@@ -53,12 +53,14 @@ class Sequencer:
         self._vouched_at = -math.inf
         self._stamp = head.stamp  # Of the latest reading.
         self._rests = Rests(config, head.stamp)
-        if head.move or not self.steady:
+        growing = self.steady and (head.loading or not head.move)
+        if not growing:
             self._rests.expect(config.knobs)  # A successor cannot know what was touched before it came.
         self._write(now)  # The witness must know of this term before any of its watermarks is seen.
         # The change that must be committed before the knobs are told.
         self._accepted_in = self.changes.newest
-        self.end_outdated_epoch(now)
+        if not growing:
+            self.end_outdated_epoch(now)
 
     @property
     def steady(self) -> bool:
@@ -95,7 +97,9 @@ class Sequencer:
         at_first = {name: knob.start for name, knob in self._config.knobs.items() if knob.start is not None}
         held = {name: value for name, value in self.head.held.items() if name in at_first}
         reduced_by = self.head.reduction.changes
-        if self.steady and self.head.retuning:  # The change may be loaded, but no node uses it yet.
+        if (
+            self.steady and self.head.retuning
+        ):  # The change may be loaded, but no node has been told to use it.
             reduced_by = {name: it for name, it in self.head.readback.items() if name in REDUCTION_KNOBS}
         reading = replace(reading, values=reading.values | at_first | held | reduced_by)
         as_before = unmoved(self._config, reading, self.head.readback, self.head.stamp)
@@ -134,7 +138,10 @@ class Sequencer:
         self, command: Command, sender: str, earlier: Decision | None, after_decided: bool, now: float
     ) -> Reply:
         """The reply holds once all changes are committed."""
-        if command.stop or not self.head.retuning:
+        epoch = self.timeline.epoch
+        if not self.head.retuning or (
+            command.stop and not earlier and epoch and command.epoch >= epoch.number
+        ):
             self.end_outdated_epoch(now)
         order, still = self.head.order, now - self._vouched_at <= STILL_WITHIN_S
         turn = Turn(self.timeline.epoch, self.head.move, after_decided, still)
@@ -197,6 +204,7 @@ class Sequencer:
         head = self.head
         if cell != head.cell_on_file:
             if head.cell == head.cell_on_file:
+                self.end_outdated_epoch(now)
                 head.cell = cell
                 if self.steady:
                     self._begin("steady", "hand", head.setting, "indexer: The cell file has been edited.")

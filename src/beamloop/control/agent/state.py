@@ -52,6 +52,10 @@ class Head(msgspec.Struct):
         """Whether the command under way changes the reduction."""
         return bool(self.move and self.move.targets.keys() & REDUCTION_KNOBS)
 
+    @property
+    def loading(self) -> bool:
+        return self.retuning and self.reduction.order < self.order
+
 
 class Change(NamedTuple):
     writes: dict[str, bytes]  # They leave the store consistent.
