@@ -79,3 +79,12 @@ def test_stop_reaches_the_newest_epoch_while_results_stand_still(beamline, page)
     page.click("#stop")
     expect(page.locator("#reply")).to_contain_text("Accepted")
     assert [request.command.epoch for request in beamline.received] == [0, 1]
+
+
+def test_going_back_names_the_settings_that_the_form_cannot_move(beamline, page):
+    summary = {"best_epoch": 0, "indexed_so_far": 5, "multi_lattice_share": None}
+    page.route("**/summary?*", lambda route: route.fulfill(json=summary))
+    beamline.shown = {"epoch": 2, "setting": {"jet_um": 0.0, "min_peaks": 20.0}, "verdict": make_verdict(0)}
+    page.goto(beamline.urls[0])
+    page.click("#use-best")
+    expect(page.locator("#reply")).to_contain_text("It also had min_peaks default")

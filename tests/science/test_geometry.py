@@ -125,6 +125,12 @@ def test_a_broken_file_gets_its_line_and_cause(old, new, message):
         parse_geometry(TWO_PANELS.replace(old, new))
 
 
+@pytest.mark.parametrize("value", ["ss.", "rows"])
+def test_a_dimension_that_is_misspelt_is_told_the_choices(value):
+    with pytest.raises(InputError, match="expected %, ss, fs or"):
+        parse_geometry(f"dim1 = {value}\n" + TWO_PANELS)
+
+
 def test_the_bandwidth_is_passed_on():
     assert "\nbandwidth = 0.02\n" in parse_geometry("bandwidth = 2e-2\n" + TWO_PANELS).text()
 

@@ -56,7 +56,9 @@ def steer(
         elif reply.status == "accepted":
             print(f"Accepted as command {reply.order}, against epoch {epoch}.")
         elif reply.status == "rejected":
-            print(f"Rejected, and nothing was moved. {reply.reason}", file=sys.stderr)
+            print(
+                f"Rejected, and nothing was {'stopped' if stop else 'moved'}. {reply.reason}", file=sys.stderr
+            )
         else:
             print(
                 f"The outcome is unknown. {reply.reason}\n"

@@ -259,7 +259,11 @@ def _with_own_distance(panel: Panel, keys: Keys, distance_mm: float) -> Panel:
 
 
 def _dimensions(keys: Keys) -> list[Entry]:
-    return [keys[key][-1] for key in (f"dim{number}" for number in range(16)) if key in keys]
+    entries = [keys[key][-1] for key in (f"dim{number}" for number in range(16)) if key in keys]
+    for entry in entries:
+        if entry.value.lower() not in ("%", "ss", "fs") and not any(map(str.isdigit, entry.value)):
+            raise entry.error("expected %, ss, fs or a module's number.")
+    return entries
 
 
 def _unusual_axis(keys: Keys, n_slabs: int) -> str | None:

@@ -6,6 +6,7 @@ import { askForToken, get, pause, post } from "./server.js";
 
 const rows = new Map();
 let shownEpoch = null;
+let shownSetting = {};
 let editedAgainst = null;
 let latestId = null;
 
@@ -28,6 +29,7 @@ export function setUpSteering(knobs) {
 
 export function showSetting(result) {
   shownEpoch = result.epoch;
+  shownSetting = result.setting;
   byId("confirm").hidden = !result.warnings.some((warning) => warning.startsWith("manual:"));
   for (const [knob, { readback }] of rows) readback.textContent = knobValue(result.setting[knob]);
 }
@@ -39,7 +41,11 @@ export function propose({ epoch, setting }) {
   }
   const differs = Object.keys(targets()).length > 0;
   editedAgainst = differs ? shownEpoch : null;
-  say("same", differs ? `This is the setting of epoch ${epoch}. Press Move to go there.` : `The knobs are already as in epoch ${epoch}.`);
+  const others = Object.keys({ ...shownSetting, ...setting })
+    .filter((knob) => !rows.has(knob) && setting[knob] !== shownSetting[knob])
+    .map((knob) => `${knob} ${knobValue(setting[knob])}`);
+  const form = differs ? `The form has the knobs of epoch ${epoch}. Press Move to go there.` : `The form's knobs are already as in epoch ${epoch}.`;
+  say("same", others.length ? `${form} It also had ${others.join(", ")}: set that with beamloop steer.` : form);
   byId("move").focus();
 }
 
@@ -70,7 +76,7 @@ async function submit(fields) {
     // The epoch on show may be an old one, and a stop is meant for whatever moves now.
     if (command.stop && reply.epoch > command.epoch) return submit({ ...fields, epoch: reply.epoch });
     if (status < 500) {
-      say("worse", `✕ Rejected, and nothing was moved. ${reply.reason ?? reply.detail}`);
+      say("worse", `✕ Rejected, and nothing was ${command.stop ? "stopped" : "moved"}. ${reply.reason ?? reply.detail}`);
       if (status === 403) askForToken(reply.detail);
       return false;
     }
