@@ -112,7 +112,7 @@ def only_current_commands_are_accepted(record):
 
 
 def repeated_stops(record):
-    """Second calls of a stop that the manual allows: a restarted gateway has reported that a knob still moves."""
+    """Further calls of a stop that the manual allows: a restarted gateway has reported that a knob still moves."""
     for first, second in itertools.pairwise(record["told"]):
         if first["id"] == second["id"] and first["targets"] is None and second["targets"] is None:
             restart_t = min((t for t in record["restarts"] if t > first["t"]), default=math.inf)
@@ -124,9 +124,9 @@ def moves_happen_once_and_in_order(record):
     accepted = {decision["command"]["id"]: decision for decision in accepted_commands(record)}
     epochs = {result["epoch"]: result for result in record["final"]}
     times_told = Counter(told["id"] for told in record["told"])
-    repeated = set(repeated_stops(record))
+    repeated = Counter(repeated_stops(record))
     for name, count in times_told.items():
-        if count > (2 if name in repeated else 1):
+        if count > 1 + repeated[name]:
             yield f"the motors were told {name} {count} times"
     last_order = -1
     for told in record["told"]:

@@ -80,11 +80,10 @@ def transitions_are_short(record):
 
 
 def lone_retunings(record):
-    """Accepted changes with their transition's settled time, unless a stop, knob or new run ended the epoch early."""
+    """Accepted changes with their transition's settled time, unless a knob or a new run ended the epoch early."""
     armings, epochs = armings_by_run(record), {result["epoch"]: result for result in record["final"]}
     settled_s = dict(settled_in_transitions(record))
-    others = [(each["sent_t"], each["reply_t"]) for each in stops(record)]
-    others += [(move["began"], move["ended"]) for move in record["moves"]]
+    others = [(move["began"], move["ended"]) for move in record["moves"]]
     others += [(arming["ended"], arming["ended"]) for arming in record["armings"]]
     for change in accepted_changes(record):
         epoch = change["command"]["epoch"] + 1
@@ -106,10 +105,15 @@ def loading_costs_no_frames(record):
 
 
 def old_epochs_grow_during_a_load(record):
-    """Also if nodes fail meanwhile. The transition may reach back by the declared lags and 150 ms."""
+    """Until a stop, and also if nodes fail meanwhile. The transition may reach back by the declared lags and 150 ms."""
     for change in lone_retunings(record):
         early_s = readable_at(record, change) - change["begin_t"]
-        if change["state"] == "settled" and early_s > READBACK_LAG_S + COUNTER_LAG_S + TRANSITION_S:
+        stopped = any(stop["command"]["epoch"] == change["command"]["epoch"] for stop in stops(record))
+        if (
+            change["state"] == "settled"
+            and not stopped
+            and early_s > READBACK_LAG_S + COUNTER_LAG_S + TRANSITION_S
+        ):
             yield f"the transition after {change['command']} begins {early_s:.3f} s before its mask could be read"
 
 

@@ -154,8 +154,8 @@ def _stop_twice(record, restarts, moving, times=2):
     record.update(restarts=restarts, readings=[{"t": 2, "moving": moving}, {"t": 5, "moving": moving}])
 
 
-# Each just misses the one case in which a stop may be called twice.
-NEAR_MISSES = [([], True), ([1], False), ([2.5], True), ([1, 4], True, 3)]
+# Each just misses the one case in which a stop may be called again.
+NEAR_MISSES = [([], True), ([1], False), ([2.5], True), ([1], True, 3)]
 PLANTS = {
     check_epochs.loading_costs_no_frames: _load_in_a_transition,
     check_epochs.old_epochs_grow_during_a_load: _load_in_a_transition,
