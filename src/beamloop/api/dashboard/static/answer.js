@@ -4,6 +4,7 @@ import { SYMBOLS, angstrom, byId, count, duration, element, knobValue, percent, 
 
 const STALE_AFTER_S = 1;
 const STRIP_CELLS = 30;
+const SHORT_STAY = 5; // An epoch with this many times fewer frames than the next is what limits their verdict.
 
 // `span` is the factor at either end of the bar that shows the change.
 export const METRICS = [
@@ -30,7 +31,9 @@ export function showAnswer({ result, headline }, against) {
   setText("where", `epoch ${result.epoch} · ${settingText(result.setting)}`);
   setText("symbol", SYMBOLS[headline.tone]);
   setText("title", headline.title);
-  setText("detail", headline.detail);
+  const frames = against?.edge.coverage.included ?? Infinity;
+  const heldOpen = result.kind === "steady" && result.verdict.yield === "undecided" && SHORT_STAY * frames < result.edge.coverage.included;
+  setText("detail", heldOpen ? `${headline.detail} Epoch ${against.epoch} had only ${count(frames)} frames, so waiting may not settle the yield.` : headline.detail);
   setText("change", against ? changeText(against, result) : settingText(result.setting));
   byId("metrics").replaceChildren(...metricTiles(result, against));
   byId("warnings").replaceChildren(...result.warnings.map((warning) => element("li", {}, `⚠ ${warning}`)));
