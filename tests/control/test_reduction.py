@@ -234,16 +234,55 @@ def test_a_node_that_falls_silent_during_a_load_does_not_lengthen_the_transition
     hutch.run(story)
 
 
-def test_a_node_that_restarts_during_a_load_switches_with_the_others(tmp_path, monkeypatch):
+@pytest.mark.parametrize("down_at_first", [False, True])
+def test_a_node_that_restarts_during_a_load_switches_with_the_others(tmp_path, monkeypatch, down_at_first):
     hutch = Hutch(tmp_path)
 
     async def story():
         slow_down_loading(monkeypatch, 3.0)
+        if down_at_first:
+            hutch.world.kill("edge1")
         await hutch.send(set={"min_peaks": 20.0})
         await asyncio.sleep(1)
         await hutch.restart("edge1")
         await hutch.settled(0)
         assert await hutch.reduced_by(1) == (True, 0)
+
+    hutch.run(story)
+
+
+def test_a_node_that_loaded_early_and_then_restarted_loads_again_before_the_transition(tmp_path, monkeypatch):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        hutch.world.kill("edge0")
+        slow_down_loading(monkeypatch, 3.0)
+        await hutch.send(set={"min_peaks": 20.0})
+        await asyncio.sleep(2)
+        await hutch.restart("edge0")
+        await asyncio.sleep(0.5)
+        await hutch.restart("edge1")
+        new = await hutch.settled(0)
+        assert (new.first_frame - hutch.map.epochs[0].end_frame) / RATE_HZ < 0.08
+        assert [await hutch.reduced_by(number) for number in range(3)] == [(True, 0)] * 3
+
+    hutch.run(story)
+
+
+def test_the_frames_of_an_outage_during_a_load_stay_in_the_old_epoch(tmp_path, monkeypatch):
+    hutch = Hutch(tmp_path, readback_lag_s=0.05)
+
+    async def story():
+        slow_down_loading(monkeypatch, 1.5)
+        await hutch.send(set={"min_peaks": 20.0})
+        await asyncio.sleep(0.3)
+        for name in (names := ["agent0", "agent1"]):
+            hutch.world.kill(name)
+        await asyncio.sleep(2)
+        for name in names:
+            hutch.world.start(name)
+        new = await hutch.settled(0)
+        assert (new.first_frame - hutch.map.epochs[0].end_frame) / RATE_HZ < 0.05 + 0.08
 
     hutch.run(story)
 

@@ -159,10 +159,9 @@ class Client:
             }
             command, deadline_s = _command(fields), time.monotonic() + timeout_s
             reply = self._send(command, deadline_s)
-            if stops_any_epoch and reply.status == "rejected" and (reply.epoch or 0) > command.epoch:
-                reply = self._send(
-                    _command(fields | {"id": secrets.token_hex(8), "epoch": reply.epoch}), deadline_s
-                )
+            while stops_any_epoch and reply.status == "rejected" and (reply.epoch or 0) > command.epoch:
+                command = _command(fields | {"id": secrets.token_hex(8), "epoch": reply.epoch})
+                reply = self._send(command, deadline_s)
             return reply
 
     def retry(self, timeout_s: float = 10.0) -> Reply:

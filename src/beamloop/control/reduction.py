@@ -114,7 +114,7 @@ class Reducers:
 
     async def load(self, reduction: Reduction, *, use: bool) -> int:
         """Returns the digest on which the live nodes agree, or raises `Refused` with what they said."""
-        request, busy = LoadReduction(reduction, use), set[str]()
+        request, busy = LoadReduction(reduction, use), set(self._callers)
         answers = await asyncio.gather(*(self._ask(name, request, busy) for name in self._callers))
         digests = {name: it for name, it in zip(self._callers, answers, strict=True) if isinstance(it, int)}
         if refusal := next((it for it in answers if isinstance(it, Refused)), None):
@@ -151,7 +151,7 @@ class Reducers:
             caller.close()
 
     async def _ask(self, name: str, request: LoadReduction, busy: set[str]) -> int | Refused | None:
-        """A node that is down may still join while others are `busy` loading."""
+        """While any node is `busy` loading, all are asked again: one may come back, fall silent or restart."""
         while True:
             try:
                 answer = await self._callers[name].call(request, ReductionLoading, timeout_s=LIVE_WITHIN_S)
@@ -163,8 +163,10 @@ class Reducers:
                 if not busy:
                     return None
             else:
-                if answer.digest is not None:
+                if answer.digest is None:
+                    busy.add(name)
+                else:
                     busy.discard(name)
-                    return answer.digest
-                busy.add(name)
+                    if not busy:
+                        return answer.digest
             await asyncio.sleep(POLL_S)

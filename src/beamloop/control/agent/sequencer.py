@@ -48,7 +48,7 @@ class Sequencer:
         self._counted_at = self._read_at = self._steady_since = now
         # Readings asked for before this may still show the knobs as they were before the latest order, change or rest.
         self._trusted_from = now + config.readback_lag_s
-        self._series_ended = self._counted = False
+        self._series_ended = self._counted = self._caught_up = False
         self._series_waits_until = now
         self._vouched_at = -math.inf
         self._stamp = head.stamp  # Of the latest reading.
@@ -167,7 +167,9 @@ class Sequencer:
 
     def order_due(self, now: float) -> Order | None:
         """The boundary need not be committed first: like any motion, this one keeps the watermark below it."""
-        if (self.steady and not self.head.retuning) or self.changes.committed < self._accepted_in:
+        # A successor first vouches for the frames of the outage, or the transition would take them.
+        may_load = self.head.retuning and self._caught_up
+        if (self.steady and not may_load) or self.changes.committed < self._accepted_in:
             return None
         return self._log.order_due(now, at_rest=self._rests.current is not None)
 
@@ -285,8 +287,9 @@ class Sequencer:
         self._rests = Rests(self._config, head.stamp)
 
     def _vouch(self, span: Span) -> None:
-        self._vouched_at = span.sent
-        self.timeline.advance(self.timeline.counts.captured_before(span.sent - self._config.readback_lag_s))
+        frame = self.timeline.counts.captured_before(span.sent - self._config.readback_lag_s)
+        self._vouched_at, self._caught_up = span.sent, self._caught_up or frame is not None
+        self.timeline.advance(frame)
 
     def _begin_move(self, move: Decision) -> None:
         asked = ", ".join(f"{name} to {show(value)}" for name, value in move.targets.items())

@@ -74,7 +74,7 @@ async function submit(fields) {
       return true;
     }
     // The epoch on show may be an old one, and a stop is meant for whatever moves now.
-    if (command.stop && reply.epoch > command.epoch) return submit({ ...fields, epoch: reply.epoch });
+    if (command.stop && latestId === command.id && reply.epoch > command.epoch) return submit({ ...fields, epoch: reply.epoch });
     if (status < 500) {
       say("worse", `✕ Rejected, and nothing was ${command.stop ? "stopped" : "moved"}. ${reply.reason ?? reply.detail}`);
       if (status === 403) askForToken(reply.detail);
