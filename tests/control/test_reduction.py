@@ -270,7 +270,7 @@ def test_a_node_that_loaded_early_and_then_restarted_loads_again_before_the_tran
 
 
 def test_the_frames_of_an_outage_during_a_load_stay_in_the_old_epoch(tmp_path, monkeypatch):
-    hutch = Hutch(tmp_path, readback_lag_s=0.05)
+    hutch = Hutch(tmp_path, readback_lag_s=0.3)
 
     async def story():
         slow_down_loading(monkeypatch, 1.5)
@@ -282,7 +282,7 @@ def test_the_frames_of_an_outage_during_a_load_stay_in_the_old_epoch(tmp_path, m
         for name in names:
             hutch.world.start(name)
         new = await hutch.settled(0)
-        assert (new.first_frame - hutch.map.epochs[0].end_frame) / RATE_HZ < 0.05 + 0.08
+        assert (new.first_frame - hutch.map.epochs[0].end_frame) / RATE_HZ < 0.3 + 0.08
 
     hutch.run(story)
 
