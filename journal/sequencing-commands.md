@@ -67,6 +67,23 @@ The price is an epoch that is open and outdated at once. Racing commands must no
 must, since two commands are never accepted against one epoch. So the first stop is rejected, and our clients send a second. That also mended an older
 fault: while results were stale, a stop named an old epoch and could not get through.
 
+## What the growing epoch cost
+
+The first version passed its tests, and two reviews and the audit then found these. None gave a wrong count.
+
+| Found | Cause | Now |
+|---|---|---|
+| A motor ran on for 9 s after its stop was accepted | The stop queued behind the load. This was older than the change | A stop cancels the load |
+| An epoch kept a version that no node used | Nodes were not surveyed during a load, which had been a transition | They are asked, without being told anything |
+| One silent edge node put 0.95 s into every transition | The switch waited for it a second time | The switch asks only those that loaded |
+| A node that restarted was 3 s late for the new epoch | The fix above left it out | All are asked until the last has loaded |
+| A new agent put the whole load into the transition | It ended the epoch on taking office | It lets the epoch grow on |
+| So did an outage of the store, even after that | The successor found the change loaded, and switched before it had vouched for the outage's frames | It catches up first |
+
+We first took the last one for the price of a fault, and meant to write it into the manual. Our first test of its fix passed without the fix: its readback lag was too short.
+
+Still open: if a knob or a new run ends the epoch during a load, the transition lasts until the load ends. Avoiding that needs a steady epoch in the middle of a command.
+
 ## A stop in a steady epoch
 
 It was always rejected, with "Nothing is moving". While the gateway is silent that may be false, for the 2 s until silence ends the epoch. Accepting every
