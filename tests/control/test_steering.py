@@ -121,6 +121,23 @@ def test_a_stop_reaches_a_motor_that_started_while_the_gateway_was_silent(silent
     bench.run(story)
 
 
+@pytest.mark.parametrize("racers", [1, 3])
+def test_a_move_waits_for_late_readings_so_that_its_transition_takes_no_older_frames(racers):
+    bench = Bench(readback_lag_s=0.05)
+
+    async def story():
+        await asyncio.sleep(1)
+        bench.world.pause("instrument")
+        await asyncio.sleep(0.2)
+        await asyncio.gather(*(bench.send(set={"jet_um": 5.0}) for _ in range(racers)))
+        bench.world.resume("instrument")
+        await bench.settled(0)
+        [motion] = bench.instrument.motions
+        assert motion.began - bench.times(bench.map.epochs[0])[1] < 0.05 + 0.07
+
+    bench.run(story)
+
+
 def test_during_a_move_only_stop_is_accepted():
     bench = Bench()
     bench.instrument.move_s = 10.0

@@ -4,6 +4,7 @@ A reading shows the instrument at some instant between (sent - its declared lag)
 So the frames below a counter reading were captured before it was received, and the others after (sent - lag).
 """
 
+import math
 from collections import deque
 from typing import NamedTuple
 
@@ -25,6 +26,7 @@ class Counts:
 
     def __init__(self, config: InstrumentConfig, captured: int) -> None:
         self.captured = captured
+        self.passed_at = -math.inf  # When the reading behind the latest `captured_before` arrived.
         self._lag_s = config.counter_lag_s
         self._readings: deque[tuple[Span, int]] = deque()
 
@@ -43,7 +45,7 @@ class Counts:
         """All frames below the answer were captured before `time`. Forgets the readings that it passes."""
         frame = None
         while self._readings and self._readings[0][0].received <= time:
-            frame = self._readings.popleft()[1]
+            (_, self.passed_at), frame = self._readings.popleft()
         return frame
 
     def captured_after(self, time: float) -> int | None:

@@ -23,6 +23,7 @@ RETRY_S = 0.03
 LOOK_EVERY_S = 0.05
 ASK_PREDECESSOR_EVERY_S = 0.2
 SURVEY_EVERY_S = 0.25
+CATCH_UP_S, CATCH_UP_POLL_S = 0.3, 0.002
 
 
 class Mover:
@@ -59,6 +60,9 @@ class Mover:
                     async with asyncio.timeout(LOOK_EVERY_S):
                         await self._look.wait()
                 continue
+            if sequencer.steady and not sequencer.head.retuning:
+                await self._end_epoch(patient=bool(order.targets))
+                continue
             try:
                 await self._carry_out(order)
                 sequencer.on_ordered(order, "", self._host.now())
@@ -92,6 +96,14 @@ class Mover:
                         await asyncio.sleep(ASK_PREDECESSOR_EVERY_S)
         self._sequencer.on_unblocked(self._host.now())
 
+    async def _end_epoch(self, *, patient: bool) -> None:
+        """After slow readings or an outage, the transition would take every frame that is not vouched for yet."""
+        sequencer, now = self._sequencer, self._host.now
+        until = now() + CATCH_UP_S + self._cluster.instrument.readback_lag_s
+        while patient and sequencer.steady and not sequencer.caught_up(now()) and now() < until:
+            await asyncio.sleep(CATCH_UP_POLL_S)
+        sequencer.end_outdated_epoch(now())
+
     async def _carry_out(self, order: Order) -> None:
         if not order.targets:
             await self._devices.stop(self._lease.term, order)
@@ -115,7 +127,7 @@ class Mover:
             new = replace(wanted, digest=digest, versions=head.reduction.knowing([digest]).versions)
             if self._sequencer.on_loaded(order, new, self._host.now()):
                 await self._committer.flush()
-                self._sequencer.end_outdated_epoch(self._host.now())
+                await self._end_epoch(patient=True)
                 # It is decided now. A node that cannot follow says so in its own alarms.
                 with suppress(Refused, TimeoutError):
                     async with asyncio.timeout(limit_s):

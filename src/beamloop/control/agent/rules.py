@@ -72,7 +72,7 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
         )
     if epoch.kind == "steady" and turn.move:
         raise InputError(
-            f"Epoch {epoch.number} is outdated: the edge nodes are loading the change {turn.move.command.id!r}. "
+            f"Epoch {epoch.number} is outdated: command {turn.move.command.id!r} has been accepted against it. "
             "Wait for the next steady epoch, then send a new command against it."
         )
     if epoch.kind == "steady" and command.stop and turn.still:

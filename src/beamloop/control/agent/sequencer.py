@@ -2,7 +2,7 @@
 
 - A steady epoch grows only by frames that were captured before a readback which shows that nothing has moved.
 - Anything else ends it at the watermark: a command, a changed readback, silent knobs, a new series.
-- A change of the reduction moves nothing until it is loaded and committed, so the outdated epoch grows until then.
+- An outdated epoch grows until something is about to move: a reduction is loaded and committed first.
 - Between two series the knobs can still be moved. The epochs that this makes hold no frames.
 - A transition ends at the first counter reading taken after the knobs came to rest and their lags have passed. Where
   rest needs confirming, the watermark waits at that reading meanwhile, so that no settled frame is given away.
@@ -35,6 +35,7 @@ SERIES_WAITS_S = 1.0  # At most, from the beginning of a rest that is being conf
 INHERITED_LAG_S = 3600.0  # Nobody knows how old the count is that a predecessor left.
 BLIND_S = 2.0  # After so long without a readback, frames are counted in a transition.
 STILL_WITHIN_S = 0.2  # Only so recent a readback proves that a stop is not needed.
+CAUGHT_UP_S = 0.06  # Two beats. What the watermark trails by beyond the lags goes to the next transition.
 EDITED = "reduction: The edge nodes have started with another geometry, mask, calibration or threshold."
 
 
@@ -48,7 +49,7 @@ class Sequencer:
         self._counted_at = self._read_at = self._steady_since = now
         # Readings asked for before this may still show the knobs as they were before the latest order, change or rest.
         self._trusted_from = now + config.readback_lag_s
-        self._series_ended = self._counted = self._caught_up = False
+        self._series_ended = self._counted = False
         self._series_waits_until = now
         self._vouched_at = -math.inf
         self._stamp = head.stamp  # Of the latest reading.
@@ -139,9 +140,7 @@ class Sequencer:
     ) -> Reply:
         """The reply holds once all changes are committed."""
         epoch = self.timeline.epoch
-        if not self.head.retuning or (
-            command.stop and not earlier and epoch and command.epoch >= epoch.number
-        ):
+        if command.stop and not earlier and epoch and command.epoch >= epoch.number:
             self.end_outdated_epoch(now)
         order, still = self.head.order, now - self._vouched_at <= STILL_WITHIN_S
         turn = Turn(self.timeline.epoch, self.head.move, after_decided, still)
@@ -157,8 +156,11 @@ class Sequencer:
 
     def on_decision_committed(self, now: float) -> None:
         """Until now nothing could move, so the epoch has kept growing."""
-        if not self.head.retuning:
+        if self._log.waits_for_person or (self.caught_up(now) and not self.head.retuning):
             self.end_outdated_epoch(now)
+
+    def caught_up(self, now: float) -> bool:
+        return now - self.timeline.counts.passed_at <= self._config.readback_lag_s + CAUGHT_UP_S
 
     def end_outdated_epoch(self, now: float) -> None:
         if self.steady and (move := self.head.move):
@@ -166,10 +168,8 @@ class Sequencer:
             self._write(now)
 
     def order_due(self, now: float) -> Order | None:
-        """The boundary need not be committed first: like any motion, this one keeps the watermark below it."""
-        # A successor first vouches for the frames of the outage, or the transition would take them.
-        may_load = self.head.retuning and self._caught_up
-        if (self.steady and not may_load) or self.changes.committed < self._accepted_in:
+        """End the epoch before anything moves. That boundary need not be committed: the watermark stays below it."""
+        if self.changes.committed < self._accepted_in:
             return None
         return self._log.order_due(now, at_rest=self._rests.current is not None)
 
@@ -287,9 +287,8 @@ class Sequencer:
         self._rests = Rests(self._config, head.stamp)
 
     def _vouch(self, span: Span) -> None:
-        frame = self.timeline.counts.captured_before(span.sent - self._config.readback_lag_s)
-        self._vouched_at, self._caught_up = span.sent, self._caught_up or frame is not None
-        self.timeline.advance(frame)
+        self._vouched_at = span.sent
+        self.timeline.advance(self.timeline.counts.captured_before(span.sent - self._config.readback_lag_s))
 
     def _begin_move(self, move: Decision) -> None:
         asked = ", ".join(f"{name} to {show(value)}" for name, value in move.targets.items())
