@@ -269,12 +269,13 @@ def test_a_node_that_loaded_early_and_then_restarted_loads_again_before_the_tran
     hutch.run(story)
 
 
-def test_the_frames_of_an_outage_during_a_load_stay_in_the_old_epoch(tmp_path, monkeypatch):
+@pytest.mark.parametrize("change", [{"min_peaks": 20.0}, {"mask": "absent.npy"}])
+def test_the_frames_of_an_outage_during_a_load_stay_in_the_old_epoch(tmp_path, monkeypatch, change):
     hutch = Hutch(tmp_path, readback_lag_s=0.3)
 
     async def story():
         slow_down_loading(monkeypatch, 1.5)
-        await hutch.send(set={"min_peaks": 20.0})
+        await hutch.send(set=change)
         await asyncio.sleep(0.3)
         for name in (names := ["agent0", "agent1"]):
             hutch.world.kill(name)

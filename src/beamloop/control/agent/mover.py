@@ -67,6 +67,8 @@ class Mover:
                 await self._carry_out(order)
                 sequencer.on_ordered(order, "", self._host.now())
             except Refused as error:
+                if sequencer.head.retuning:
+                    await self._end_epoch(patient=True)
                 sequencer.on_ordered(order, str(error), self._host.now())
             except BeamloopError:
                 await asyncio.sleep(RETRY_S)
