@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import signal
+import threading
 import time
 from pathlib import Path
 
@@ -76,7 +77,8 @@ class OutsideFaults:
 class Faults(OutsideFaults):
     def __init__(self, rng, cluster, clients):
         super().__init__(rng, cluster, clients)
-        self._busy = set()
+        # Strikes come from the gateway's thread.
+        self._busy, self._lock = set(), threading.Lock()
         self._repairing = False
 
     async def run(self, options):
@@ -133,11 +135,19 @@ class Faults(OutsideFaults):
                 cluster.signal(name, signal.SIGCONT)
             else:
                 cluster.start(name)
-        self._busy.difference_update(names)
+        with self._lock:
+            self._busy.difference_update(names)
+
+    def _claim(self, names):
+        """Those that no other fault holds."""
+        with self._lock:
+            free = [name for name in names if name not in self._busy]
+            self._busy.update(free)
+        return free
 
     async def interrupt(self, kind, role, seconds):
         """Of a whole role, or of the one node of that name."""
-        if names := [name for name in self._cluster.named(role) or [role] if name not in self._busy]:
+        if names := self._claim(self._cluster.named(role) or [role]):
             await self.inflict(kind, names, seconds)
 
     async def _lose_disk(self, kind, names, seconds):
@@ -164,8 +174,7 @@ class Faults(OutsideFaults):
         while time.monotonic() < end:
             await asyncio.sleep(self._rng.expovariate(1 / gap_s))
             kind, names = self._draw()
-            if names := [name for name in names if name not in self._busy]:
-                self._busy.update(names)
+            if names := self._claim(names):
                 loses = kind in DISK_FAULTS and self._cluster.roles[names[0]] in ("edge", "archive")
                 self._repairing |= loses
                 action = self._lose_disk if loses else self.inflict
@@ -189,9 +198,10 @@ class Faults(OutsideFaults):
         """Starts again, as `beamloop up` would, a node that ended by itself."""
         while True:
             await asyncio.sleep(0.5)
-            for name, process in list(self._cluster.processes.items()):
-                if name not in self._busy and process.poll() is not None:
-                    now = time.monotonic()
-                    self.log.append({"kind": "ended", "names": [name], "t": now, "until_t": now})
-                    self._cluster.kill(name)
-                    self._cluster.start(name)
+            with self._lock:
+                for name, process in list(self._cluster.processes.items()):
+                    if name not in self._busy and process.poll() is not None:
+                        now = time.monotonic()
+                        self.log.append({"kind": "ended", "names": [name], "t": now, "until_t": now})
+                        self._cluster.kill(name)
+                        self._cluster.start(name)

@@ -1,6 +1,8 @@
 """A detector and motors whose truth is a function of time. Readings are as old as the declared lags allow."""
 
 import asyncio
+import functools
+import threading
 import time
 import uuid
 from dataclasses import dataclass, field
@@ -10,6 +12,19 @@ import numpy as np
 from audit.site import COUNTER_LAG_S, MOTORS, READBACK_LAG_S
 from beamloop.control.instrument import KnobReading, Series
 from beamloop.errors import Refused
+
+_TRUTH = threading.RLock()
+
+
+def _atomic(method):
+    """The gateway has a thread of its own. Under one lock, no thread sees a time whose change is half made."""
+
+    @functools.wraps(method)
+    def locked(*args, **kwargs):
+        with _TRUTH:
+            return method(*args, **kwargs)
+
+    return locked
 
 
 @dataclass
@@ -38,6 +53,7 @@ class Counter:
         self.armings = []
         self.assignments = []
 
+    @_atomic
     def arm(self):
         self.end()
         if self._unseen_ends and self.armings and (old := self.armings[-1]).run is not None:
@@ -45,10 +61,12 @@ class Counter:
             old.last_read = self._read_at if old.unseen_end == "short" else np.inf
         self.armings.append(Arming(time.monotonic(), self._rng.choice([0, 1, 70_000]), self._rate_hz))
 
+    @_atomic
     def end(self):
         if self.armings:
             self.armings[-1].ended = min(self.armings[-1].ended, time.monotonic())
 
+    @_atomic
     def series(self):
         at = self._read_at = max(self._read_at, time.monotonic() - self._rng.uniform(0, 0.9 * COUNTER_LAG_S))
         return [
@@ -65,6 +83,7 @@ class Counter:
             if each.began <= at and not (over and each.unseen_end == "forgotten")
         ]
 
+    @_atomic
     def assign(self, series_id, run):
         self.assignments.append((series_id, run))
         for arming in self.armings:
@@ -115,11 +134,12 @@ class Motors:
         start = dict.fromkeys(MOTORS, 0.0)
         self.moves = [Move(-2.0, -1.0, 0.0, start, start)]
         self.told, self.answers = [], []
-        self.ordered = asyncio.Event()
+        self.ordered = asyncio.Event()  # Of the gateway's loop.
         # What becomes of orders, if not left to chance: `refused`, `stuck` at the start, or a `stall` half way.
         # Motors that `coast` run on after a stop.
         self.fate = None
 
+    @_atomic
     def values(self, at):
         return positions(self.moves, at)
 
@@ -129,6 +149,7 @@ class Motors:
             at = self._read_at[part] = max(at, self._read_at.get(part, 0.0))
         return at
 
+    @_atomic
     def read(self):
         at = self._as_of("motion")
         values_at = self._as_of("values") if self._readings == "ragged" else at
@@ -154,6 +175,7 @@ class Motors:
         ]
         return max(ends, default=-np.inf)
 
+    @_atomic
     def move(self, command_id, targets):
         self.told.append({"t": time.monotonic(), "id": command_id, "targets": dict(targets)})
         self.ordered.set()
@@ -166,17 +188,20 @@ class Motors:
         if self._rng.random() < 0.1 or self.fate == "stall":
             move.after = move.values((move.began + move.ended) / 2)
 
+    @_atomic
     def stop(self, command_id):
         self.told.append({"t": time.monotonic(), "id": command_id, "targets": None})
         self.ordered.set()
         if self.fate != "coast":
             self._halt(MOTORS, time.monotonic())
 
+    @_atomic
     def turn_by_hand(self):
         """Half of the turns are a short nudge that ends where it began, which only the stamp gives away."""
         if not self._moving(MOTORS):
             self.touch(self._rng.choice(MOTORS), self._rng.choice(["nudge", "turn"]), 0.02)
 
+    @_atomic
     def touch(self, knob, how, seconds):
         """A `turn` ends elsewhere. A `swing` comes back, and a `nudge` shows in no readback at all."""
         if not self._moving([knob]):

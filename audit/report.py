@@ -11,6 +11,7 @@ from audit import (
     check_storage,
     formats,
 )
+from audit.gateway import TICK_S
 
 CHECKS = [
     check
@@ -64,6 +65,12 @@ def describe(record):
         f"Settled time in {len(settled_s) - 1} transitions: at most {max(settled_s):.3f} s",
         f"Hit rate called changed when it was not: {false_count} of {len(null)}",
     ]
+    if "gateway_delays" in record:
+        delays_s = [woken_t - due_t for due_t, woken_t in record["gateway_delays"]]
+        lines.append(
+            f"Delay of the audit's own gateway: at most {max(delays_s, default=TICK_S):.3f} s, "
+            f"and {sum(delay_s > 0.02 for delay_s in delays_s)} times over the manual's 0.020 s"
+        )
     print("\n".join(lines))
 
 

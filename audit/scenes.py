@@ -1,6 +1,7 @@
 """Scenes that hide one motion of the valve among other events. Each ends in quiet, so a missed lag shows."""
 
 import asyncio
+import contextlib
 import fcntl
 import shutil
 import signal
@@ -94,20 +95,21 @@ class Scenes:
         session, end_t = self._session, time.monotonic() + veil_s
 
         async def wait(seconds):
-            # The gateway runs on this loop, so to block the loop is to pause the gateway.
+            # A freeze also holds up the lanes and the clients, which run on this loop.
             return time.sleep(seconds) if veil == "freeze" else await asyncio.sleep(seconds)
 
         async with asyncio.TaskGroup() as group:
             if ":" in veil:
                 group.create_task(session.faults.interrupt(*veil.split(":"), veil_s))
             elif veil == "restart":
-                group.create_task(session.reopen_gateway(veil_s))
+                group.create_task(session.gateway.reopen(veil_s))
             elif veil == "slow":
                 group.create_task(self._withhold_mask(veil_s))
-            for gap_s, event in events:
-                await wait(gap_s)
-                self._act(event, group)
-            await wait(max(0, end_t - time.monotonic()))
+            with session.gateway.frozen() if veil == "freeze" else contextlib.nullcontext():
+                for gap_s, event in events:
+                    await wait(gap_s)
+                    self._act(event, group)
+                await wait(max(0, end_t - time.monotonic()))
 
     async def play(self):
         session = self._session

@@ -14,16 +14,15 @@ from audit.check_storage import frames_in
 from audit.clients import HEALTHY, Clients
 from audit.detector import LANE_SHARES, Detector
 from audit.formats import store_formats
+from audit.gateway import Gateway
 from audit.instrument import Counter, Motors
 from audit.patterns import Patterns
 from audit.scenes import Scenes
 from audit.site import WINDOW_S
 from audit.watcher import Watcher
 from beamloop.config.file import read_cluster
-from beamloop.control.instrument import serve_counter, serve_knobs
 from beamloop.edge.lane import Lane
 from beamloop.net.access import host_in
-from beamloop.net.calls import Router
 
 START_S, SETTLE_S = 150, 60
 
@@ -44,37 +43,26 @@ class Session:
 
         self.cluster, self.options, self.rng = cluster, options, rng("mischief")
         self.retuning_rng, self.watcher = rng("retuning"), Watcher(cluster)
-        self.gateway_rng, self.gateway = rng("gateway"), contextlib.AsyncExitStack()
         self.counter = Counter(rng("counter"), cluster.settings["detector"]["rate_hz"], options.unseen_ends)
         self.motors = Motors(rng("motors"), cluster.lags_s, options.readings, options.hiding_s)
+        self.gateway_rng, self.gateway = rng("gateway"), Gateway(cluster, self.counter, self.motors)
         patterns, self.person_rng = Patterns(options.seed, cluster.poison), rng("person")
         self.detector = Detector(rng("detector"), patterns, self.counter, self.motors, options)
         self.clients = Clients(rng("clients"), http, cluster.urls)
         self.faults = faults(rng("faults"), cluster, self.clients)
         self.scenes = Scenes(rng("scenes"), self)
-        self.harassing, self.restarts = True, []
-
-    async def _open_gateway(self):
-        settings, router = read_cluster(self.cluster.file), Router()
-        serve_counter(router, self.counter.series, self.counter.assign)
-        serve_knobs(router, self.motors)
-        host = host_in(settings, "gateway")
-        await self.gateway.enter_async_context(host.listen(settings.instrument.counter, router))
-
-    async def reopen_gateway(self, after_s):
-        """The detector and the motors carry on, and all that the library kept is forgotten."""
-        await self.gateway.aclose()
-        await asyncio.sleep(after_s)
-        self.restarts.append(time.monotonic())
-        await self._open_gateway()
+        self.harassing = True
 
     async def _restart_gateway(self):
         while self.options.restart_gateway and self.clients.steering:
             await asyncio.sleep(self.gateway_rng.uniform(1, 12))
-            await self.reopen_gateway(self.gateway_rng.choice([0.01, 0.5, 3.0]))
+            await self.gateway.reopen(self.gateway_rng.choice([0.01, 0.5, 3.0]))
 
     async def _strike(self):
-        """Just as an order arrives, the agents fail and the gateway forgets it."""
+        """Just as an order arrives, the agents fail and the gateway forgets it.
+
+        It runs on the gateway's loop. From any other, the agent has mostly noted the answer by then.
+        """
         while self.options.strike and self.harassing:
             self.motors.ordered.clear()
             with contextlib.suppress(TimeoutError):
@@ -82,12 +70,11 @@ class Session:
                     await self.motors.ordered.wait()
                 kind = self.gateway_rng.choice(self.options.strike)
                 faults = [] if kind == "none" else [self.faults.interrupt(kind, "agent", 0.8)]
-                await asyncio.gather(*faults, self.reopen_gateway(0.01))
+                await asyncio.gather(*faults, self.gateway.reopen(0.01))
 
     async def connect(self, stack):
         settings, detector = read_cluster(self.cluster.file), self.detector
         await stack.enter_async_context(self.gateway)
-        await self._open_gateway()
         for number in range(len(LANE_SHARES)):
             host, edges = host_in(settings, f"lane{number}"), settings.nodes("edge")
             lane = Lane(host, edges, number, WINDOW_S, on_saved=detector.on_saved, on_lost=detector.on_lost)
@@ -153,9 +140,11 @@ class Session:
             clients.poll_past,
             clients.poll_nodes,
             clients.stream,
+            self.gateway.record_delays,
         ]
         tasks = [sending, *(group.create_task(loop()) for loop in loops)]
-        steering, mischief = [group.create_task(loop()) for loop in (self._restart_gateway, self._strike)], []
+        strikes = self.gateway.on_own_loop(self._strike())
+        steering, mischief = [group.create_task(self._restart_gateway()), group.create_task(strikes)], []
         if options.scenes is None:
             steering += [group.create_task(clients.steer()) for _ in range(2)]
             if not options.no_retune:
@@ -249,7 +238,8 @@ class Session:
             "moves": [dataclasses.asdict(move) for move in self.motors.moves],
             "told": self.motors.told,
             "readings": self.motors.answers,
-            "restarts": self.restarts,
+            "restarts": self.gateway.restarts,
+            "gateway_delays": self.gateway.delays,
             "unreadable": self.scenes.unreadable,
             "blocks": self.detector.blocks,
             "faults": self.faults.log,
