@@ -81,3 +81,23 @@ frames aged out. Alone on 22 cores, with the same seed, no frame was missing, bu
 | Four, in a shorter drill | 0.44 s; all targets met | 0.41 s; the same |
 
 0.2.0's code had once held every edge row under 0.4 s, so the likely cause is a slower host, and not the change. It is not proved. The worse rows came late in the long drills.
+
+## The host's speed, measured
+
+The same seed and code (0.2.1) then passed all 15 edge rows on 32 idle cores, with no result older than 0.34 s. An hour later, with 0.2.2 and a few cores
+of other work, the edge rows failed again, and worse: `disk_error` left viewers stale for 5.4 s, and 5,426 frames aged out. Backfill was unfinished in all three drills of that run.
+
+This time we measured the machine. With nothing else running on it, one fixed Python loop took 0.27 s on a few cores and 0.51 to 0.58 s on most. So the host's other
+guests were taking about half of each core. The drill kept 21 cores busy in place of 17, and the busiest edge processes were at the limit of their GIL before any fault.
+
+In the collapse, one node held 259 MB of reduced but unsaved frames and missed its health checks, and it drained in a second once it had caught up. That looked like reducing threads
+starving the event loop that saves. So we tried holding them back, in a 28 s drill on 20 of the slow cores (all edge nodes paused for 1.5 s, then a disk error, then a kill; one run each):
+
+| Reducing threads may run ahead by | Most unsaved | Mean time to acknowledgement | Fresh | Missing |
+|---|---|---|---|---|
+| 256 blocks a connection, as released (two runs) | 129, 109 MB | 0.46, 0.49 s | 88% in the second | 0 |
+| One block | 34 MB | 1.07 s | 88% | 3,133 |
+| One block, and 16 MiB for the node | 20 MB | 0.76 s | 90% | 0 |
+
+The guess was wrong, or at least the cure was: the queue only moved into the lanes, and under 1% of the frames were saved twice in any variant. The nodes were simply short of CPU.
+Nothing was changed. Four edge processes have room for the loss of one at 10 kHz and 60% hits only on cores of full speed.

@@ -89,3 +89,12 @@ Still open: if a knob or a new run ends the epoch during a load, the transition 
 It was always rejected, with "Nothing is moving". While the gateway is silent that may be false, for the 2 s until silence ends the epoch. Accepting every
 stop would split an epoch for each stray click, and the next verdict would compare a setting with itself. So it is rejected only on the word of a readback
 of the last 0.2 s, which is less than a person needs to react.
+
+## A move waits for late readings
+
+Three audit runs then failed on ordinary moves, with 0.155 to 0.267 s of settled frames, each just after a burst of late frames. The knobs were being read 60 to 176 ms apart.
+We had put an earlier one down to too few cores, but these had eight. Most of the excess lay before the move: a readback vouches only for the count of the round before, so the
+watermark trails by two slow rounds, and the epoch ended wherever it stood.
+
+The mover now waits until the watermark is within 60 ms of the readback's lag, for 0.3 s at most. With prompt readings it never waits. That also replaced the successor's own rule for catching up.
+The slow readings were at least partly the audit's: its gateway shared an event loop with its detector, and was up to 141 ms late. It now has a thread of its own.
