@@ -98,3 +98,11 @@ watermark trails by two slow rounds, and the epoch ended wherever it stood.
 
 The mover now waits until the watermark is within 60 ms of the readback's lag, for 0.3 s at most. With prompt readings it never waits. That also replaced the successor's own rule for catching up.
 The slow readings were at least partly the audit's: its gateway shared an event loop with its detector, and was up to 141 ms late. It now has a thread of its own.
+
+| The same three runs | Longest settled time |
+|---|---|
+| Before | 0.267, 0.191 and 0.155 s |
+| With the wait, and the audit's gateway as slow as before | 0.015, 0.066 and 0.158 s |
+| With the wait, and a prompt gateway | 0.024, 0.041 and 0.016 s |
+
+So a gateway that stays slow can still pass the 150 ms. Reading the counter and the knobs in separate loops would save one more round; it was not tried.
