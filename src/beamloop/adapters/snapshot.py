@@ -18,6 +18,7 @@ from beamloop.net.access import folder_of, host_in
 from beamloop.net.host import Host
 
 _STORE_PATIENCE_S = 30.0
+_LEDGER_PATIENCE_S = 5.0  # An epoch that has just opened gets its first result a moment later.
 
 
 class Snapshot(NamedTuple):
@@ -58,17 +59,22 @@ async def open_cluster(cluster_file: Path, name: str) -> AsyncIterator[Snapshot]
 
 
 async def _snapshot(host: Host, cluster: Cluster, woken: bool) -> Snapshot:
-    deadline_s = host.now() + _STORE_PATIENCE_S
+    began_s = host.now()
     # No agent runs in a woken cluster, so none will vouch for its store.
     with closing(open_store(host, cluster, restoring=woken)) as store:
         while True:
             try:
-                entries = await store.scan(epoch_map.PREFIX, RESULTS_PREFIX)
-                break
+                snapshot = _decoded(host, cluster, await store.scan(epoch_map.PREFIX, RESULTS_PREFIX))
+                published = all(epoch.number in snapshot.results for epoch in snapshot.map.epochs)
+                if published or woken or host.now() > began_s + _LEDGER_PATIENCE_S:
+                    return snapshot
             except (Unreachable, Refused) as error:
-                if host.now() > deadline_s:
+                if host.now() > began_s + _STORE_PATIENCE_S:
                     raise Unreachable(f"The control store does not answer: {error} Start it.") from None
-                await asyncio.sleep(0.2)
+            await asyncio.sleep(0.2)
+
+
+def _decoded(host: Host, cluster: Cluster, entries: dict[str, bytes]) -> Snapshot:
     epochs = epoch_map.EpochMap()
     epochs.apply({key: value for key, value in entries.items() if key.startswith(epoch_map.PREFIX)}, None)
     results = (decode_result(value) for key, value in entries.items() if key.startswith(RESULTS_PREFIX))

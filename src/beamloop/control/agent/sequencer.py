@@ -98,9 +98,8 @@ class Sequencer:
         at_first = {name: knob.start for name, knob in self._config.knobs.items() if knob.start is not None}
         held = {name: value for name, value in self.head.held.items() if name in at_first}
         reduced_by = self.head.reduction.changes
-        if (
-            self.steady and self.head.retuning
-        ):  # The change may be loaded, but no node has been told to use it.
+        # The change may be loaded, but no node has been told to use it.
+        if self.steady and self.head.retuning:
             reduced_by = {name: it for name, it in self.head.readback.items() if name in REDUCTION_KNOBS}
         reading = replace(reading, values=reading.values | at_first | held | reduced_by)
         as_before = unmoved(self._config, reading, self.head.readback, self.head.stamp)
