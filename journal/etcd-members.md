@@ -105,3 +105,15 @@ The change logs showed faults in released versions, the tested one included:
 | A watch loses events after a compaction | 3.4.31 | The same. Before, the table would have been wrong for good |
 | A learner that has not started can be promoted | 3.4.24 | Only a learner that has published its name is |
 | 3.4 starts on Arm only with `ETCD_UNSUPPORTED_ARCH` | | That variable is no longer removed with the others |
+
+## The member that was never rolled back
+
+An audit rolled back two members together. They elected one of themselves, were sealed and restored, and results went on. For 3 s, until the next fault, one
+API process still gave a result from before, marked stale: a viewer stepped back three epochs. No earlier audit had shown it.
+
+The third member had applied more of the log than the new leader had. So every read that it confirmed with the leader looked caught up, and it applied nothing
+new, not even the seal. Its node doubted itself, as it should, but took the word of a restored neighbour. We had assumed that members of one quorum hold one history.
+
+A node now takes that word only after its own member has applied a fresh write. One that cannot is treated as having no quorum, and is replaced after 10 s.
+Comparing revisions with the neighbour was the other option; it was not built, since the two histories can pass through the same numbers.
+The first two versions of the test passed without the fix. The third member has to be paused for the election, or it wins and nothing is lost.

@@ -1,13 +1,16 @@
 """Real etcd members that come back with old, empty or damaged disks."""
 
 import asyncio
+import os
 import shutil
+import signal
 import ssl
 import subprocess
 import sys
 import urllib.request
 from contextlib import closing, suppress
 from functools import partial
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -34,6 +37,13 @@ def back_up(stores, name):
 def roll_back(stores, name):
     shutil.rmtree(folder(stores, name) / "etcd/data")
     folder(stores, f"{name}.old").rename(folder(stores, name) / "etcd/data")
+
+
+def etcd_of(stores, name):
+    children = " ".join(path.read_text() for path in Path("/proc/self/task").glob("*/children")).split()
+    return next(
+        int(pid) for pid in children if Path(f"/proc/{pid}/cwd").resolve() == folder(stores, name) / "etcd"
+    )
 
 
 async def put(store, **writes):
@@ -85,6 +95,43 @@ def test_an_old_disk_that_makes_a_majority_is_served_to_nobody(tmp_path):
                 await store.get("value")
         held = await patiently(partial(stores.client(restoring=True).scan, ""))
         assert held["value"] == b"old" and SEAL_KEY in held
+
+    stores.run(story)
+
+
+def test_a_member_that_outlives_the_rollback_of_both_others_never_serves_its_own_past(tmp_path):
+    """Plain etcd confirms its reads with the new leader, but answers them from a history that is gone."""
+    stores = RealStores("etcd", tmp_path, witnessed=True)
+
+    async def story(store):
+        await opened(stores)
+        await put(store, value=b"old")
+        await stores.all_serving()
+        await asyncio.sleep(1)
+        for name in ("store0", "store1"):
+            back_up(stores, name)
+        for _ in range(300):
+            await put(store, value=b"lost")
+        await stores.stop("store0", "store1")
+        member = etcd_of(stores, "store2")
+        os.kill(member, signal.SIGSTOP)  # Or it would win the election, and nothing would be lost.
+        for name in ("store0", "store1"):
+            roll_back(stores, name)
+            stores.start(name)
+        host = stores.host("other")
+        first, survivor = (
+            Store(host, [stores.cluster.named(name).address], restoring=True) for name in ("store0", "store2")
+        )
+        await patiently(partial(first.commit, {}, {SEAL_KEY: None, "value": b"new"}))
+        os.kill(member, signal.SIGCONT)
+        async with asyncio.timeout(60):
+            while True:
+                with suppress(Unreachable):
+                    assert await survivor.get("value") == b"new"
+                    break
+                await asyncio.sleep(0.1)
+        first.close()
+        survivor.close()
 
     stores.run(story)
 

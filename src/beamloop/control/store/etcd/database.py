@@ -4,7 +4,8 @@ Every commit also rewrites one key, the tip. A read asks the quorum for the tip'
 has reached it. The tip also counts the commits, so a watch that repeats or skips one, as some releases of etcd do, is
 given up and the table loaded again.
 
-A node that has been without a quorum for `DOUBT_S` cannot know which disks the next one is made of.
+A node that has been without a quorum for `DOUBT_S` cannot know which disks the next one is made of. If they are older than
+its own, its member still confirms reads, but applies no commit. So it is vouched for only once it has applied one.
 
 The first commit adds the entries' format under a key of its own. Entries without that key are of format 1.
 """
@@ -45,6 +46,7 @@ class EtcdDatabase:
         self._quorum_at = float("-inf")
         self._doubted = True
         self._stepped_back = False  # The revision has fallen, so nobody else's word counts.
+        self._deaf = False  # Its member did not apply the last such commit, so its reads prove no quorum.
         self._loaded = False
         self._has_format = False
         self._advanced = asyncio.Event()
@@ -58,7 +60,10 @@ class EtcdDatabase:
         return self._doubted or self._stepped_back or self.without_quorum_s > DOUBT_S
 
     async def vouched_for(self) -> bool:
-        return not self._stepped_back and await self._vouched_for()
+        if self._stepped_back or not await self._vouched_for():
+            return False
+        await self._prove_hearing()
+        return True
 
     def trust(self) -> None:
         self._doubted = self._stepped_back = False
@@ -66,6 +71,7 @@ class EtcdDatabase:
     def forget(self) -> None:
         """The member is about to be replaced, so its revisions will mean something else."""
         self._quorum_at, self._loaded, self.leads = float("-inf"), False, False
+        self._deaf = False
         self._reload.set()
 
     async def run(self) -> None:
@@ -114,11 +120,21 @@ class EtcdDatabase:
         if self.slow:
             raise Refused("This store node's disk is slow.")
 
+    async def _prove_hearing(self) -> None:
+        try:
+            await self._gateway.call("kv/put", {"key": self._key(_TIP)}, object, DOUBT_S)
+        except BeamloopError:
+            self._deaf = True
+            raise
+        self._deaf = False
+
     async def _catch_up(self, timeout_s: float) -> None:
         began, known = self._host.now(), self.revision if self._loaded else 0
         tip = await self._gateway.call("kv/range", {"key": self._key(_TIP)}, Range, timeout_s)
         revision = tip.kvs[0].mod_revision if tip.kvs else 0
-        self._doubted, self._quorum_at = self.doubted(), max(self._quorum_at, began)
+        self._doubted = self.doubted()
+        if not self._deaf:
+            self._quorum_at = max(self._quorum_at, began)
         if revision < known:
             self._loaded = False
             self._reload.set()
@@ -135,6 +151,8 @@ class EtcdDatabase:
         patience_s = PROBE_TIMEOUT_S
         while True:
             try:
+                if self._deaf:
+                    await self._prove_hearing()
                 await self._catch_up(patience_s)
                 status = await self._gateway.call("maintenance/status", {}, Status, patience_s)
                 self.leads, patience_s = status.leader == status.header.member_id, PROBE_TIMEOUT_S
