@@ -4,8 +4,8 @@ Every commit also rewrites one key, the tip. A read asks the quorum for the tip'
 has reached it. The tip also counts the commits, so a watch that repeats or skips one, as some releases of etcd do, is
 given up and the table loaded again.
 
-A node that has been without a quorum for `DOUBT_S` cannot know which disks the next one is made of. If they are older than
-its own, its member still confirms reads, but applies no commit. So it is vouched for only once it has applied one.
+A node that has been without a quorum for `DOUBT_S` cannot know which disks the next one is made of. If they are
+older than its own, its member still confirms reads, but applies no commit. So it must apply one to be vouched for.
 
 The first commit adds the entries' format under a key of its own. Entries without that key are of format 1.
 """
