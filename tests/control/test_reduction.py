@@ -80,6 +80,9 @@ class Hutch(Bench):
                     return version == self.map.current.reduction, n_peaks
         return None
 
+    def seconds_between(self, old_number, new):
+        return (new.first_frame - self.map.epochs[old_number].end_frame) / RATE_HZ
+
     async def alarms(self, name):
         caller = Caller(self.world.host("client"), self.cluster.named(name).address)
         return " ".join((await caller.call(HealthRequest(), Health, timeout_s=1)).alarms)
@@ -191,7 +194,7 @@ def test_the_old_epoch_keeps_the_frames_that_are_taken_while_a_change_is_loaded_
         new = await hutch.settled(old.number)
         assert await hutch.reduced_by(0) == (True, 0)
         assert new.number == old.number + 2 and new.reduction != old.reduction
-        assert (new.first_frame - hutch.map.epochs[old.number].end_frame) / RATE_HZ < 0.1 + 0.08
+        assert hutch.seconds_between(old.number, new) < 0.1 + 0.08
 
     hutch.run(story)
 
@@ -226,7 +229,7 @@ def test_a_node_that_falls_silent_during_a_load_does_not_lengthen_the_transition
         await hutch.send(set={"min_peaks": 20.0})
         hutch.world.pause(name)
         new = await hutch.settled(0)
-        assert (new.first_frame - hutch.map.epochs[0].end_frame) / RATE_HZ < 0.08
+        assert hutch.seconds_between(0, new) < 0.08
         hutch.world.resume(name)
         await asyncio.sleep(4)
         assert [await hutch.reduced_by(number) for number in range(3)] == [(True, 0)] * 3
@@ -263,7 +266,7 @@ def test_a_node_that_loaded_early_and_then_restarted_loads_again_before_the_tran
         await asyncio.sleep(0.5)
         await hutch.restart("edge1")
         new = await hutch.settled(0)
-        assert (new.first_frame - hutch.map.epochs[0].end_frame) / RATE_HZ < 0.08
+        assert hutch.seconds_between(0, new) < 0.08
         assert [await hutch.reduced_by(number) for number in range(3)] == [(True, 0)] * 3
 
     hutch.run(story)
@@ -283,7 +286,7 @@ def test_the_frames_of_an_outage_during_a_load_stay_in_the_old_epoch(tmp_path, m
         for name in names:
             hutch.world.start(name)
         new = await hutch.settled(0)
-        assert (new.first_frame - hutch.map.epochs[0].end_frame) / RATE_HZ < 0.3 + 0.08
+        assert hutch.seconds_between(0, new) < 0.3 + 0.08
 
     hutch.run(story)
 

@@ -46,7 +46,7 @@ class EtcdDatabase:
         self._quorum_at = float("-inf")
         self._doubted = True
         self._stepped_back = False  # The revision has fallen, so nobody else's word counts.
-        self._deaf = False  # Its member did not apply the last such commit, so its reads prove no quorum.
+        self._deaf = False  # Its member failed to apply a fresh write, so its reads prove no quorum.
         self._loaded = False
         self._has_format = False
         self._advanced = asyncio.Event()
