@@ -56,9 +56,19 @@ class Verdict(Snapshot, frozen=True):
     yield_: Call = msgspec.field(name="yield", default="undecided")
     resolution: Call = "undecided"
     headline: str = ""
-    change: dict[
-        str, Interval
-    ] = {}  # For each metric, by its name in JSON: this epoch's value over the other's.
+    # For each metric, by its name in JSON: this epoch's value over the other's.
+    change: dict[str, Interval] = {}
+    detail: str = ""  # What is known so far, or why waiting cannot help and what would.
+    frames: int = 0  # The frames of this epoch that the verdict rests on.
+    confidence: float = 0.95  # The least share of moves without effect that never get a direction.
+
+
+class JetStep(Snapshot, frozen=True):
+    """The jet changed by itself, while nothing was moved."""
+
+    metric: Literal["hit_rate", "yield"]
+    frame: int  # About where it happened.
+    factor: Interval  # The value after the step over the value before it.
 
 
 class Result(Snapshot, frozen=True):
@@ -74,6 +84,7 @@ class Result(Snapshot, frozen=True):
     remote: RemoteResult
     verdict: Verdict
     warnings: tuple[str, ...] = ()  # Each is "condition: a sentence", such as "ice: ...".
+    jet_steps: tuple[JetStep, ...] = ()  # The newest of this epoch, in the order in which they happened.
 
 
 class Window(Snapshot, frozen=True):
