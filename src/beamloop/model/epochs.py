@@ -22,6 +22,9 @@ class Epoch(msgspec.Struct, frozen=True):
     warnings: tuple[str, ...] = ()
     # A run's last transition, if the counter did not see that run end. Frames beyond `end_frame` may still join it.
     open_ended: bool = False
+    # The largest relative error of resolution that could follow if the detector's header is right about distance, beam
+    # centre and pixel size, and the epoch is wrong. 0 if they agree, or if there is no header.
+    resolution_doubt: float = 0.0
 
 
 class Watermark(msgspec.Struct, frozen=True):
