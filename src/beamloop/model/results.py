@@ -84,6 +84,7 @@ class Result(Snapshot, frozen=True):
     remote: RemoteResult
     verdict: Verdict
     warnings: tuple[str, ...] = ()  # Each is "condition: a sentence", such as "ice: ...".
+    experiment: str = ""  # The identity of the beam time. Versions and epochs count anew in each.
     jet_steps: tuple[JetStep, ...] = ()  # The newest of this epoch, in the order in which they happened.
 
 
