@@ -10,6 +10,7 @@ from typing import Protocol, TypeAlias
 import msgspec
 
 from beamloop.errors import Refused
+from beamloop.model.header import DetectorHeader
 from beamloop.net.calls import Done, Router
 from beamloop.net.health import Health, answer_health
 from beamloop.net.wire import Message
@@ -35,6 +36,7 @@ class Series(msgspec.Struct, frozen=True):
     late_s: float = 0.0
     warnings: tuple[str, ...] = ()  # Each is "detector: a sentence". They are added to the open epoch.
     may_grow: bool = False  # A later series is listed, but frames beyond `captured` may still turn up.
+    header: DetectorHeader | None = None  # The epochs of this series keep it, and are checked against it.
 
 
 class ReadCounter(Message, frozen=True):

@@ -8,6 +8,8 @@ from typing import Literal
 
 import msgspec
 
+from beamloop.model.header import DetectorHeader
+
 
 class Epoch(msgspec.Struct, frozen=True):
     number: int
@@ -25,6 +27,7 @@ class Epoch(msgspec.Struct, frozen=True):
     # The largest relative error of resolution that could follow if the detector's header is right about distance, beam
     # centre and pixel size, and the epoch is wrong. 0 if they agree, or if there is no header.
     resolution_doubt: float = 0.0
+    header: DetectorHeader | None = None  # Of this run's series, if the detector gave one.
 
 
 class Watermark(msgspec.Struct, frozen=True):

@@ -17,6 +17,7 @@ import numpy.typing as npt
 
 from beamloop.edge.protocol import CompressedFrame, PixelType
 from beamloop.errors import InputError
+from beamloop.model.header import DetectorHeader
 from beamloop.net.wire import Buffer
 
 _ROW_MAJOR_ARRAY, _COMPRESSED = 40, 56500
@@ -55,6 +56,24 @@ class Start(_Message, tag="start"):
     pixel_mask_enabled: bool = True
     number_of_images: float = math.inf
     saturation_value: float = math.inf  # The highest count that is no overload.
+    # These only check the epoch's geometry, so no value of theirs makes the message unreadable.
+    detector_translation: Any = None
+    beam_center_x: Any = None
+    beam_center_y: Any = None
+    pixel_size_x: Any = None
+    pixel_size_y: Any = None
+
+    @property
+    def header(self) -> DetectorHeader | None:
+        """The stream gives lengths in metres, and the distance as a translation whose sign varies."""
+        match self.detector_translation:
+            case [_, _, along_beam]:
+                distance_mm = abs(1000 * _number(along_beam))
+            case _:
+                distance_mm = math.nan
+        centre_px = _number(self.beam_center_x), _number(self.beam_center_y)
+        pixel_mm = 1000 * _number(self.pixel_size_x), 1000 * _number(self.pixel_size_y)
+        return DetectorHeader(distance_mm, centre_px, pixel_mm).plausible()
 
 
 class End(_Message, tag="end"):
@@ -95,6 +114,10 @@ def parse_message(raw: Buffer, channel: str | None = None) -> Start | Image | En
             f"Image {message.image_id} cannot be read: {error}. Check the detector's settings."
         )
     return Image(message.key, message.image_id, message.start_time[0] / message.start_time[1], pixels)
+
+
+def _number(value: object) -> float:
+    return float(value) if isinstance(value, int | float) and abs(value) < 1e9 else math.nan
 
 
 def _decoded(raw: memoryview) -> tuple[object, list[memoryview]]:

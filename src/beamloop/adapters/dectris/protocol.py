@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 
+from beamloop.model.header import DetectorHeader
 from beamloop.net.wire import Message
 
 
@@ -23,6 +24,7 @@ class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
     times_s: tuple[float, float] = (0.0, 0.0)  # The earliest and latest timestamp.
     saturation: float = math.inf
     announced: float = math.inf
+    header: DetectorHeader | None = None
 
 
 class ReportSightings(Message, frozen=True):
@@ -50,6 +52,7 @@ class Arming(msgspec.Struct):
     photon_ev: float = math.nan
     saturation: float = math.inf
     announced: float = math.inf  # The most images that it can have.
+    header: DetectorHeader | None = None
 
 
 class Noted(msgspec.Struct, frozen=True):

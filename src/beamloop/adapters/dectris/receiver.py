@@ -152,6 +152,7 @@ class Receiver:
                 not first.pixel_mask_enabled,
                 saturation=saturation,
                 announced=first.number_of_images,
+                header=first.header,
             )
         if isinstance(first, End):
             return Sighting(first.key, end=True)

@@ -141,6 +141,7 @@ class SeriesBook:
             late_s=entry.lateness.worst_s,
             warnings=tuple(entry.warnings.values()),
             may_grow=may_grow,
+            header=entry.arming.header,
         )
 
     def _note(self, sighting: Sighting, now: float) -> _Entry:
@@ -153,6 +154,7 @@ class SeriesBook:
         if sighting.start:
             entry.arming.start, entry.arming.photon_ev = sighting.start, sighting.photon_ev
             entry.arming.saturation, entry.arming.announced = sighting.saturation, sighting.announced
+            entry.arming.header = sighting.header
             if sighting.unmasked:
                 entry.warnings["mask"] = _UNMASKED
         if sighting.end and not entry.ended:
