@@ -8,6 +8,7 @@ from typing import Literal
 
 import msgspec
 
+from beamloop.model.clock_time import FrameTimes
 from beamloop.model.header import DetectorHeader
 
 
@@ -28,6 +29,7 @@ class Epoch(msgspec.Struct, frozen=True):
     # centre and pixel size, and the epoch is wrong. 0 if they agree, or if there is no header.
     resolution_doubt: float = 0.0
     header: DetectorHeader | None = None  # Of this run's series, if the detector gave one.
+    frame_times: FrameTimes = ()
 
 
 class Watermark(msgspec.Struct, frozen=True):
@@ -36,3 +38,4 @@ class Watermark(msgspec.Struct, frozen=True):
     captured: int  # The detector's counter: one more than the number of its newest frame.
     lag_s: float  # Upper bound on the age of that reading when it was sent to the store.
     beat: int  # Rises with every commit, also while the detector is idle.
+    readback: dict[str, float | str] = {}  # During a transition: where the knobs are, if they answer.

@@ -74,6 +74,9 @@ class Host(Protocol):
     def now(self) -> float:
         """Monotonic seconds. They mean nothing to another host."""
 
+    def unix_time(self) -> float:
+        """The wall clock, for people to read. It may be wrong and may jump, so nothing is decided by it."""
+
     async def offload(self, function: Callable[..., T], *arguments: Any) -> T:
         """Run blocking work on another thread."""
 

@@ -61,6 +61,9 @@ class RealHost:
     def now(self) -> float:
         return time.monotonic()
 
+    def unix_time(self) -> float:
+        return time.time()
+
     async def offload(self, function: Callable[..., T], *arguments: Any) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
 

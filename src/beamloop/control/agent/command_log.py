@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
 from beamloop.control.agent import rules
+from beamloop.control.agent.recent_changes import command_words, with_change
 from beamloop.control.agent.state import Head, Order
 from beamloop.control.instrument import Setting
 from beamloop.control.steering import command_key
@@ -85,6 +86,8 @@ class CommandLog:
         head.commanded = head.commanded | targets
         reply = Reply("accepted", command.id, head.order)
         head.move = self._log(command, sender, reply, "started" if command.confirm else "accepted", targets)
+        words = command_words(head.move, head.setting)
+        head.recent_changes = with_change(head.recent_changes, command.epoch, words)
         return reply
 
     def order_due(self, now: float, *, at_rest: bool) -> Order | None:

@@ -29,6 +29,7 @@ class Turn(NamedTuple):
     move: Decision | None  # The command under way.
     predecessor_decided: bool
     still: bool  # A readback has just shown that nothing moves.
+    changes: str  # Who has moved what since the command's epoch.
 
 
 def check_size(command: Command) -> None:
@@ -63,7 +64,8 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
     if command.epoch != epoch.number:
         problem = "is outdated" if command.epoch < epoch.number else "has not begun"
         raise InputError(
-            f"Epoch {command.epoch} {problem}: the current epoch is {epoch.number}. "
+            f"Epoch {command.epoch} {problem}: the current epoch is {epoch.number}. {turn.changes}"
+            f"{'A knob is being moved by hand. ' * (epoch.kind == 'transition' and epoch.cause == 'hand')}"
             "Look at its setting, then send a new command against it."
         )
     if epoch.kind == "transition" and not (command.stop or command.confirm):
@@ -73,7 +75,7 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
     if epoch.kind == "steady" and turn.move:
         raise InputError(
             f"Epoch {epoch.number} is outdated: command {turn.move.command.id!r} has been accepted against it. "
-            "Wait for the next steady epoch, then send a new command against it."
+            f"{turn.changes}Wait for the next steady epoch, then send a new command against it."
         )
     if epoch.kind == "steady" and command.stop and turn.still:
         raise InputError(f"Nothing is moving in epoch {epoch.number}, so there is nothing to stop.")

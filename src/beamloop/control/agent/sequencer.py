@@ -21,9 +21,10 @@ from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.control import reduction
 from beamloop.control.agent.command_log import CommandLog
 from beamloop.control.agent.evidence import Span, differing, unmoved
+from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
 from beamloop.control.agent.rests import Rests
 from beamloop.control.agent.rules import Turn
-from beamloop.control.agent.settling import settle, show
+from beamloop.control.agent.settling import settle
 from beamloop.control.agent.state import HEAD_KEY, Change, Changes, Head, Order
 from beamloop.control.agent.timeline import Timeline
 from beamloop.control.epoch_map import map_writes
@@ -53,6 +54,7 @@ class Sequencer:
         self._series_waits_until = now
         self._vouched_at = -math.inf
         self._stamp = head.stamp  # Of the latest reading.
+        self._readback: Setting = {}  # Its values. Empty while the knobs are silent.
         self._rests = Rests(config, head.stamp)
         growing = self.steady and (head.loading or not head.move)
         if not growing:
@@ -69,7 +71,8 @@ class Sequencer:
 
     def watermark(self, now: float) -> Watermark | None:
         lag_s = now - self._counted_at + self._config.counter_lag_s
-        return self.timeline.next_watermark(lag_s if self._counted else INHERITED_LAG_S)
+        readback = {} if self.steady else self._readback
+        return self.timeline.next_watermark(lag_s if self._counted else INHERITED_LAG_S, readback)
 
     def on_counter(self, listed: tuple[Series, ...], span: Span) -> None:
         timeline = self.timeline
@@ -102,6 +105,7 @@ class Sequencer:
         if self.steady and self.head.retuning:
             reduced_by = {name: it for name, it in self.head.readback.items() if name in REDUCTION_KNOBS}
         reading = replace(reading, values=reading.values | at_first | held | reduced_by)
+        self._readback = reading.values
         as_before = unmoved(self._config, reading, self.head.readback, self.head.stamp)
         if self.steady:
             if as_before:
@@ -127,7 +131,7 @@ class Sequencer:
         self._cross(span)
 
     def on_knobs_silent(self, now: float) -> None:
-        self._rests.current = None
+        self._rests.current, self._readback = None, {}
         if self.steady and now - self._read_at > BLIND_S:
             self._interrupt("hand", "readback: The knobs do not answer.")
             self._write(now)
@@ -142,7 +146,8 @@ class Sequencer:
         if command.stop and not earlier and epoch and command.epoch >= epoch.number:
             self.end_outdated_epoch(now)
         order, still = self.head.order, now - self._vouched_at <= STILL_WITHIN_S
-        turn = Turn(self.timeline.epoch, self.head.move, after_decided, still)
+        changes = told_since(self.head.recent_changes, command.epoch)
+        turn = Turn(self.timeline.epoch, self.head.move, after_decided, still, changes)
         reply = self._log.decide(command, sender, turn, earlier, now)
         if self.head.order > order and (move := self.head.move):
             self._accepted_in, self.head.move_stamp = self.changes.newest + 1, self._stamp
@@ -219,6 +224,7 @@ class Sequencer:
 
     def _count(self, series: Series, span: Span) -> None:
         counts = self.timeline.counts
+        captured_before = counts.captured
         if series.late_below > counts.captured and series.captured > counts.captured:
             earliest = self._counted_at - self._config.counter_lag_s - series.late_s
             if self.steady and earliest < self._steady_since:
@@ -227,7 +233,8 @@ class Sequencer:
             counts.add_late(span, series.captured, series.late_s)
         else:
             counts.add(span, series.captured)
-        if series.warnings and self.timeline.warn(series.warnings):
+        redated = self.timeline.date(captured_before)
+        if (series.warnings and self.timeline.warn(series.warnings)) or redated:
             self._write(span.received)
 
     def _on_series(self, series: Series, run: int, span: Span, count_final: bool, may_grow: bool) -> None:
@@ -278,6 +285,10 @@ class Sequencer:
 
     def _settle(self, reading: KnobReading) -> None:
         head, settlement = self.head, settle(self._config, self.head, reading)
+        by_hand = {knob: settlement.setting[knob] for knob in settlement.by_hand}
+        if by_hand and self.timeline.epoch:
+            words = f"Somebody moved {moves_words(head.setting, by_hand)} by hand"
+            head.recent_changes = with_change(head.recent_changes, self.timeline.epoch.number, words)
         head.setting, head.cell = settlement.setting, settlement.cell
         head.readback, head.stamp, head.commanded = reading.values, reading.stamp, {}
         self._log.conclude(settlement.failure)
@@ -292,7 +303,9 @@ class Sequencer:
     def _begin_move(self, move: Decision) -> None:
         asked = ", ".join(f"{name} to {show(value)}" for name, value in move.targets.items())
         notes = [f"manual: Set {asked}, then confirm."] * self._log.waits_for_person
-        self._begin("transition", move.command.id, self.head.setting | move.targets, *notes)
+        # A stop has no target, and leaves the motors about where they are.
+        setting = self.head.setting | (move.targets or self._readback)
+        self._begin("transition", move.command.id, setting, *notes)
 
     def _interrupt(self, cause: str, *warnings: str) -> None:
         if move := self.head.move:

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig
 from beamloop.control.agent.evidence import differing
+from beamloop.control.agent.recent_changes import show
 from beamloop.control.agent.state import Head
 from beamloop.control.instrument import KnobReading, Setting
 
@@ -13,6 +14,7 @@ class Settlement(NamedTuple):
     cell: str
     failure: str  # Of the command, if there is one.
     warnings: list[str]
+    by_hand: list[str]  # The knobs that have changed without a command.
 
 
 def settle(config: InstrumentConfig, head: Head, reading: KnobReading) -> Settlement:
@@ -25,10 +27,13 @@ def settle(config: InstrumentConfig, head: Head, reading: KnobReading) -> Settle
         motors = [name for name, knob in config.knobs.items() if not knob.manual]
         notes += _misses(config, {name: it for name, it in head.commanded.items() if name in motors}, values)
     subject = "reduction" if targets.keys() & REDUCTION_KNOBS else "readback"
-    warnings = [f"{subject}: {note}" for note in notes] + [
-        f"readback: {name} was changed to {show(values[name])} by hand."
+    by_hand = [
+        name
         for name in differing(config, head.readback, values)
         if name in values and name not in (*targets, *head.commanded)
+    ]
+    warnings = [f"{subject}: {note}" for note in notes] + [
+        f"readback: {name} was changed to {show(values[name])} by hand." for name in by_hand
     ]
     # Within its tolerance a knob keeps the value that was asked for, not the readback's noise.
     wanted = head.setting | targets
@@ -36,7 +41,7 @@ def settle(config: InstrumentConfig, head: Head, reading: KnobReading) -> Settle
     setting = {name: value if name in moved else wanted.get(name, value) for name, value in values.items()}
     announced = head.cell_asked if move and "sample" not in missed else None
     mounted = reading.cell if head.readback.get("sample") != values.get("sample") else ""
-    return Settlement(setting, announced or mounted or head.cell, failure, warnings)
+    return Settlement(setting, announced or mounted or head.cell, failure, warnings, by_hand)
 
 
 def _misses(config: InstrumentConfig, targets: Setting, values: Setting) -> list[str]:
@@ -44,7 +49,3 @@ def _misses(config: InstrumentConfig, targets: Setting, values: Setting) -> list
         f"{name} stopped at {show(values.get(name))}, not at {show(targets[name])}."
         for name in differing(config, targets, values)
     ]
-
-
-def show(value: float | str | None) -> str:
-    return f"{value:.6g}" if isinstance(value, float) else str(value)

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import msgspec
 
 from beamloop.config.instrument import REDUCTION_KNOBS
+from beamloop.control.agent.recent_changes import RecentChange
 from beamloop.control.instrument import Setting
 from beamloop.control.reduction import Reduction
 from beamloop.errors import Unreachable
@@ -46,6 +47,7 @@ class Head(msgspec.Struct):
     order: int = 0
     move: Decision | None = None  # The command under way.
     move_stamp: str = ""  # Of the knobs, when that was accepted.
+    recent_changes: tuple[RecentChange, ...] = ()
 
     @property
     def retuning(self) -> bool:

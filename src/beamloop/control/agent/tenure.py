@@ -15,6 +15,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.control import epoch_map
 from beamloop.control.agent.command_log import blocked_notice
 from beamloop.control.agent.committer import Committer
+from beamloop.control.agent.dating import Dating
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.mover import Mover
@@ -50,7 +51,8 @@ async def resume(host: Host, cluster: Cluster, store: Store, term: int) -> tuple
     known.apply(entries, None)
     if known.current is None:
         head.runs = {}  # A run is minted only together with its first epoch.
-    timeline = Timeline(cluster.instrument, term, known.current, known.watermark)
+    dating = Dating(host.unix_time, cluster.detector.rate_hz)
+    timeline = Timeline(cluster.instrument, term, known.current, known.watermark, dating)
     return Sequencer(cluster, head, timeline, host.name, host.now()), sequence
 
 

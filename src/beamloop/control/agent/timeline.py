@@ -9,7 +9,9 @@ from collections.abc import Iterable
 import msgspec
 
 from beamloop.config.instrument import InstrumentConfig
+from beamloop.control.agent.dating import Dating
 from beamloop.control.agent.evidence import Counts
+from beamloop.control.instrument import Setting
 from beamloop.model.epochs import Epoch, Watermark
 
 MAX_WARNINGS = 8
@@ -21,13 +23,14 @@ _BEATS_PER_TERM = 1 << 28
 
 class Timeline:
     def __init__(
-        self, config: InstrumentConfig, term: int, epoch: Epoch | None, mark: Watermark | None
+        self, config: InstrumentConfig, term: int, epoch: Epoch | None, mark: Watermark | None, dating: Dating
     ) -> None:
         self.epoch = epoch
         self.run = mark.run if mark else 0
         self.frame = mark.frame if mark else 0
         self.counts = Counts(config, mark.captured if mark else 0)
         self._config = config
+        self._dating = dating
         self._beat = max(mark.beat if mark else 0, term * _BEATS_PER_TERM)
         self._unwritten: dict[int, Epoch] = {}
 
@@ -43,8 +46,9 @@ class Timeline:
         """End the open epoch at the watermark, and begin one there. Only `like`'s place is ignored."""
         self.end()
         number = self.epoch.number + 1 if self.epoch else 0
+        times = self._dating.starting_at(self.frame, self.counts.captured)
         self.epoch = self._unwritten[number] = msgspec.structs.replace(
-            like, number=number, run=self.run, first_frame=self.frame, end_frame=None
+            like, number=number, run=self.run, first_frame=self.frame, end_frame=None, frame_times=times
         )
 
     def enter_run(self, run: int, first_frame: int, *, end_seen: bool) -> None:
@@ -67,15 +71,25 @@ class Timeline:
         self.epoch = self._unwritten[epoch.number] = msgspec.structs.replace(epoch, warnings=merged)
         return True
 
+    def date(self, captured_before: int) -> bool:
+        """After a reading of the counter. True if the open epoch's clock times had to be corrected."""
+        if (epoch := self.epoch) is None or not self.open or self.counts.captured <= captured_before:
+            return False
+        times = self._dating.corrected(epoch, captured_before, self.counts.captured)
+        if times == epoch.frame_times:
+            return False
+        self.epoch = self._unwritten[epoch.number] = msgspec.structs.replace(epoch, frame_times=times)
+        return True
+
     def take_unwritten(self) -> list[Epoch]:
         epochs, self._unwritten = list(self._unwritten.values()), {}
         return epochs
 
-    def next_watermark(self, lag_s: float) -> Watermark | None:
+    def next_watermark(self, lag_s: float, readback: Setting) -> Watermark | None:
         if self.epoch is None:
             return None
         self._beat += 1
-        return Watermark(self.run, self.frame, self.counts.captured, lag_s, self._beat)
+        return Watermark(self.run, self.frame, self.counts.captured, lag_s, self._beat, readback)
 
     def end(self) -> None:
         if self.epoch is not None and self.epoch.end_frame is None:

@@ -41,6 +41,9 @@ class VirtualHost:
     def now(self) -> float:
         return self._world.now() + self._clock_offset_s
 
+    def unix_time(self) -> float:
+        return self._world.now()
+
     async def offload(self, function: Callable[..., T], *arguments: Any) -> T:
         """The work happens at one instant, but its syncs take hold only when their time has passed."""
         self._check_alive()

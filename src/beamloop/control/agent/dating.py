@@ -1,0 +1,31 @@
+"""Gives frames their clock times, from the detector's counter and its rate."""
+
+from collections.abc import Callable
+
+from beamloop.model.clock_time import FrameTimes, unix_time_of
+from beamloop.model.epochs import Epoch
+
+MAX_ERROR_S = 2.0  # Longer than the gap between two pulse trains.
+MAX_TIMES = 16  # In one epoch. When they are full, the newest is replaced.
+
+
+class Dating:
+    """Reads the wall clock for the epoch map. `captured` is always the counter's newest reading."""
+
+    def __init__(self, unix_time: Callable[[], float], rate_hz: float) -> None:
+        self._unix_time = unix_time
+        self._rate_hz = rate_hz
+
+    def starting_at(self, frame: int, captured: int) -> FrameTimes:
+        return ((frame, round(self._unix_time() - (captured - frame) / self._rate_hz, 3)),)
+
+    def corrected(self, epoch: Epoch, captured_before: int, captured: int) -> FrameTimes:
+        """The epoch's times, with one more if the newest frames did not come when the others foretold."""
+        expected_s = unix_time_of(epoch.frame_times, captured, self._rate_hz)
+        if expected_s is None:
+            return self.starting_at(epoch.first_frame, captured)
+        if abs(self._unix_time() - expected_s) <= MAX_ERROR_S:
+            return epoch.frame_times
+        frame = max(captured_before, epoch.first_frame)
+        earlier = tuple(pair for pair in epoch.frame_times if pair[0] < frame)
+        return earlier[: MAX_TIMES - 1] + self.starting_at(frame, captured)

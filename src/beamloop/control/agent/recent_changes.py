@@ -1,0 +1,46 @@
+"""The latest changes of setting in words, so that a rejection can say who moved what."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from beamloop.control.instrument import Setting
+from beamloop.model.commands import Decision
+
+MAX_CHANGES = 4
+MAX_CHARS = 300
+
+
+class RecentChange(msgspec.Struct, frozen=True, array_like=True):
+    epoch: int  # The one that it ended.
+    words: str
+
+
+def show(value: float | str | None) -> str:
+    return f"{value:.6g}" if isinstance(value, float) else str(value)
+
+
+def with_change(changes: Sequence[RecentChange], epoch: int, words: str) -> tuple[RecentChange, ...]:
+    return (*changes, RecentChange(epoch, words[:MAX_CHARS]))[-MAX_CHANGES:]
+
+
+def told_since(changes: Sequence[RecentChange], epoch: int) -> str:
+    """What has happened since that epoch was current, with a space after each sentence."""
+    return "".join(f"{change.words}. " for change in changes if change.epoch >= epoch)
+
+
+def command_words(decision: Decision, before: Setting) -> str:
+    command, machine = decision.command, decision.sender.partition(" via ")[0]
+    who = (command.by or "A client") + (f" at {machine}" if machine else "")
+    if command.stop:
+        return f"{who} stopped the motors"
+    if command.confirm:
+        return f"{who} confirmed a change by hand"
+    return f"{who} moved {moves_words(before, decision.targets)}"
+
+
+def moves_words(before: Setting, after: Setting) -> str:
+    return " and ".join(
+        f"{knob} from {show(before.get(knob, 'its default'))} to {show(value)}"
+        for knob, value in after.items()
+    )
