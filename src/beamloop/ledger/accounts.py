@@ -22,6 +22,8 @@ from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 
 UNKNOWN_AGE_S = 86_400.0
+PLAUSIBLE_AHEAD_S = 10.0  # No frame is this far ahead of a counter that was read lately.
+READ_LATELY_S = 5.0
 SAVING_SLACK_S = 1.0  # A frame resent at the last moment still has to be saved and reported.
 
 
@@ -42,6 +44,7 @@ class Accounts:
 
     def restore(self, progress: Progress, books: dict[int, tuple[SavedBook, bytes]]) -> None:
         self.reports.accepted = progress.counted
+        self.tally.aside = progress.strays or self.tally.aside
         for saved, judged in books.values():
             self.judge.restore(self.tally.restore(saved), judged)
         self.tally.expire(progress.expired)
@@ -54,6 +57,8 @@ class Accounts:
 
     def fold(self) -> None:
         self.folded_at = self._host.now()
+        if reached := self.tally.take_reached():
+            self.following.await_again(reached & self.reports.accepted)
         # A pledge may be read long before the frames that it speaks of.
         if self.following.caught_up():
             self.tally.expire(self.tally.expired)
@@ -76,6 +81,14 @@ class Accounts:
                     min(self.clock.age_s(book.epoch.run, end_frame, self._host.now()), UNKNOWN_AGE_S), 4
                 )
         return UNKNOWN_AGE_S
+
+    def stray_alarms(self) -> tuple[str, str]:
+        """Only a fresh counter proves that a sender is ahead of it. Otherwise it is the map that is behind."""
+        mark, heard_at, ahead = self.map.watermark, self.map.heard_at, ""
+        if mark and heard_at is not None and self._host.now() - heard_at + mark.lag_s < READ_LATELY_S:
+            margin = round(PLAUSIBLE_AHEAD_S * self.tally.grid.rate_hz)
+            ahead = self.tally.alarm_ahead(Place(mark.run, mark.captured + margin))
+        return ahead, self.tally.aside.alarm_passed()
 
     def _take(self, batch: BatchId, records: Records) -> None:
         self.batches_taken += 1

@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.control.store import Update
+from beamloop.ledger.aside import Strays
 from beamloop.ledger.capture_clock import Place
 from beamloop.ledger.published import (
     HEAD_KEY,
@@ -31,6 +32,7 @@ class Progress(msgspec.Struct, frozen=True):
     counted: BatchSet
     expired: Place
     term: int = 0  # Of the ledger that wrote it.
+    strays: Strays | None = None  # Only in a checkpoint: what `counted` holds that is in no book.
 
 
 def coverage(included: int, captured: int, *, closed: bool) -> Coverage:

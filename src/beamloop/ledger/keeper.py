@@ -119,7 +119,8 @@ class Keeper:
         accounts = self._accounts
         accounts.fold()
         changed, accounts.unsaved, began = accounts.unsaved, set(), self._host.now()
-        progress = Progress(accounts.reports.accepted - accounts.tally.unfolded(), accounts.tally.expired)
+        counted = accounts.reports.accepted - accounts.tally.unfolded()
+        progress = Progress(counted, accounts.tally.expired, strays=accounts.tally.aside.copy())
         books = {n: (accounts.tally.books[n].saved(), accounts.judge.saved(n)) for n in sorted(changed)}
         frames = sum(book.included for book in accounts.tally.books)
         self._copying_s = min(self._host.now() - began, 60 * MOST_TIME_COPYING)

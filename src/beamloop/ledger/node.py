@@ -208,8 +208,8 @@ class Ledger:
             down and f"edge: no word from {', '.join(down)}.",
             conflicts
             and f"identity: {conflicts} records are of another frame than one with the same number.",
-            tally.strays and f"identity: {tally.strays} records lie in no epoch. Check the frame numbers.",
-            tally.full and "memory: counting has stopped. Check the instrument agent and this node's disk.",
+            *accounts.stray_alarms(),
+            tally.full and "memory: counting waits for this node's disk. Check the disk.",
             accounts.reports.lost
             and f"lost: {len(accounts.reports.lost)} counted batches are on no edge node.",
         )

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 import numpy.typing as npt
 
+from beamloop.ledger.capture_clock import Place
 from beamloop.ledger.vectors import spans_of
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records, Table
 
@@ -45,6 +46,11 @@ class Parcel:
         origins["row"] = np.arange(len(rows)) - first_rows
         origins["first_detail"] = starts - starts[first_rows]
         return cls(kind, run, ids, rows, origins, details, starts, np.argsort(rows["frame"], kind="stable"))
+
+    @property
+    def first(self) -> Place:
+        """Of the first row that is waiting."""
+        return Place(self.run, int(self.rows["frame"][self.waiting[0]]))
 
     @property
     def size_bytes(self) -> int:

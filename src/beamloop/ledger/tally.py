@@ -2,6 +2,7 @@
 
 A row waits until its frame lies below the watermark and its page is in memory. It is then folded into the book of
 the epoch that holds its frame number. Nothing else about a row, least of all when it arrived, chooses its epoch.
+Rows that the map does not hold never keep out those that it does: see `aside`.
 """
 
 from bisect import bisect_right
@@ -11,6 +12,7 @@ import numpy as np
 
 from beamloop.errors import Corrupt
 from beamloop.ledger import kernels, plots
+from beamloop.ledger.aside import Strays
 from beamloop.ledger.book import Book, SavedBook
 from beamloop.ledger.capture_clock import Place
 from beamloop.ledger.pages import MAX_UNSAVED_BYTES, PLOTS_PAGE, Pages
@@ -39,7 +41,7 @@ class Tally:
         self.vectors = RecentVectors()
         self.books: list[Book] = []  # `books[n].epoch.number == n`.
         self.expired = Place(-1, 0)  # Absent frames before this are missing, once `expire` has been called.
-        self.strays = 0  # Rows of frames that the detector's counter never reached or that no epoch holds.
+        self.aside = Strays()
         self.waiting_bytes = 0
         self._unsaved_bytes = 0
         self._frontier = Place(-1, 0)
@@ -52,6 +54,18 @@ class Tally:
     @property
     def full(self) -> bool:
         return self.waiting_bytes > MAX_WAITING_BYTES or self._unsaved_bytes > MAX_UNSAVED_BYTES
+
+    @property
+    def strays(self) -> int:
+        """Rows of frames that the map has passed, and that no epoch holds."""
+        return sum(self.aside.passed.values())
+
+    def alarm_ahead(self, plausible: Place) -> str:
+        return self.aside.alarm_ahead(self._parcels, plausible)
+
+    def take_reached(self) -> BatchSet:
+        """The batches that were set aside, and must be taken again because the map has reached them."""
+        return self.aside.take_reached(self._frontier)
 
     def restore(self, saved: SavedBook) -> Book:
         """Books come in order, before the map."""
@@ -111,7 +125,7 @@ class Tally:
         self._pledges = [(batch, pledge) for batch, pledge in self._pledges if not self._honour(pledge)]
         for parcel in self._parcels:
             self._fold_parcel(parcel)
-        self._parcels = [parcel for parcel in self._parcels if len(parcel.waiting)]
+        self._parcels = self.aside.make_room([it for it in self._parcels if len(it.waiting)], self._frontier)
         self.waiting_bytes = sum(parcel.size_bytes for parcel in self._parcels)
         self._unsaved_bytes = self.pages.unsaved_bytes
         touched, self._touched = sorted(self._touched), set()
@@ -122,14 +136,14 @@ class Tally:
         self._touched.add(book.epoch.number)
 
     def unfolded(self) -> BatchSet:
-        """The batches taken of which some row may still be waiting."""
+        """The batches taken of which some row may still be waiting in memory."""
         arrived = [batch for batches in self._arrived.values() for batch, _ in batches]
         arrived += [batch for batch, _ in self._pledges]
         return BatchSet.of([*arrived, *(batch for parcel in self._parcels for batch in parcel.batches)])
 
     def waits_for_pages(self) -> bool:
         """Whether, after `fold`, a row below the watermark is still waiting."""
-        return any(self._first_place(parcel) < self._frontier for parcel in self._parcels)
+        return any(parcel.first < self._frontier for parcel in self._parcels)
 
     def locate(self, run: int, frame: int) -> Book | None:
         """The book that holds this frame for good."""
@@ -164,19 +178,23 @@ class Tally:
         self._first_young = min(self._first_young, index)
         return self.books[index]
 
-    @staticmethod
-    def _first_place(parcel: Parcel) -> Place:
-        return Place(parcel.run, int(parcel.rows["frame"][parcel.waiting[0]]))
+    def _strays_end(self, run: int, frames: kernels.Places, start: int) -> int:
+        """No epoch holds the frame at `start`. Nor does one hold those after it, up to the returned place."""
+        following = self.books[self._index_at(run, int(frames[start])) + 1 :][:1]
+        if following and following[0].epoch.run == run:
+            return int(np.searchsorted(frames, following[0].epoch.first_frame))
+        return len(frames)
 
     def _fold_parcel(self, parcel: Parcel) -> None:
-        if self._first_place(parcel) >= self._frontier:
+        if parcel.first >= self._frontier:
             return
         frames = parcel.rows["frame"][parcel.waiting]
         left, start = [], 0
         while start < len(frames) and (parcel.run, frame := int(frames[start])) < self._frontier:
             if (book := self.locate(parcel.run, frame) or self._stretch(parcel, frame)) is None:
-                self.strays += 1
-                start += 1
+                end = self._strays_end(parcel.run, frames, start)
+                self.aside.note_passed(parcel.kind, parcel.rows[parcel.waiting[start:end]])
+                start = end
                 continue
             first, size = book.epoch.first_frame, self.grid.window_frames
             number = (frame - first) // size
