@@ -6,6 +6,7 @@ import msgspec
 
 from beamloop.api.wording import Headline
 from beamloop.model.results import Interval, Result
+from beamloop.net.restarts import Restart
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -15,11 +16,19 @@ class Problem(msgspec.Struct, frozen=True):
 
 
 class NodeReport(msgspec.Struct, frozen=True):
+    """One node's health, or that of `count` workers in the same state.
+
+    Only workers are `stuck` (they hold hits and answer none) or have `left` (they are not in the cluster file, and
+    have gone in the last ten minutes).
+    """
+
     name: str
     role: str
-    state: Literal["ready", "standby", "starting", "silent"]
+    state: Literal["ready", "standby", "starting", "silent", "stuck", "left"]
     gauges: dict[str, float] = {}
     alarms: tuple[str, ...] = ()
+    restarts: tuple[Restart, ...] = ()  # Those of the last hour, newest first.
+    count: int = 1
 
 
 class Instrument(msgspec.Struct, frozen=True):

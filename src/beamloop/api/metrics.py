@@ -1,6 +1,7 @@
 """Prometheus metrics: every node's health and the current result, from any one API process."""
 
 import re
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
@@ -18,6 +19,8 @@ _NODE_HELP = {
     "node_ready": "1 if the node has caught up, or stands by.",
     "node_active": "1 if the node is ready and no standby.",
     "node_alarms": "Alarms that the node is raising. /api/v1/nodes has their words.",
+    "node_recent_restarts": "How often the node was started again in the last hour.",
+    "node_recent_deaths": "Those of its recent restarts that followed no orderly stop.",
 }
 
 
@@ -35,9 +38,16 @@ class _Scrape:
     result: Result | None
 
     def collect(self) -> Iterator[Metric]:
-        yield from _node_metrics(self.nodes)
+        # Workers that the cluster file does not list have a new name at each start, so none gets a series of its own.
+        yield from _node_metrics([node for node in self.nodes if node.role != "worker"])
+        yield from _worker_metrics([node for node in self.nodes if node.role == "worker"])
         stale = self.result is None or self.result.edge.stale
         yield GaugeMetricFamily("beamloop_result_stale", "1 unless the current result is fresh.", stale)
+        yield GaugeMetricFamily(
+            "beamloop_result_remote_stale",
+            "1 unless the current result's yield is fresh.",
+            self.result is None or self.result.remote.stale,
+        )
         if self.result:
             yield from _result_metrics(self.result)
 
@@ -50,6 +60,8 @@ def _node_metrics(nodes: Sequence[NodeReport]) -> Iterator[Metric]:
             "node_ready": node.state in ("ready", "standby"),
             "node_active": node.state == "ready",
             "node_alarms": len(node.alarms),
+            "node_recent_restarts": len(node.restarts),
+            "node_recent_deaths": sum(restart.died for restart in node.restarts),
         }
         for gauge, value in values.items():
             name = "beamloop_" + re.sub(r"_s$", "_seconds", re.sub(r"\W", "_", gauge, flags=re.ASCII))
@@ -61,11 +73,23 @@ def _node_metrics(nodes: Sequence[NodeReport]) -> Iterator[Metric]:
     yield from families.values()
 
 
+def _worker_metrics(workers: Sequence[NodeReport]) -> Iterator[Metric]:
+    counts = Counter(worker.state for worker in workers)
+    family = GaugeMetricFamily("beamloop_workers_by_state", "The workers in each state.", labels=["state"])
+    for state in ("ready", "stuck", "silent", "left"):
+        family.add_metric([state], counts[state])
+    yield family
+    deaths = sum(restart.died for worker in workers for restart in worker.restarts)
+    words = "How often a worker died and came back in the last hour."
+    yield GaugeMetricFamily("beamloop_workers_recent_deaths", words, deaths)
+
+
 def _result_metrics(result: Result) -> Iterator[Metric]:
     edge, remote = result.edge, result.remote
     counts = {
         "epoch": result.epoch,
         "age_seconds": edge.age_s,
+        "remote_age_seconds": remote.age_s,
         "frames_captured": edge.coverage.captured,
         "frames_included": edge.coverage.included,
         "frames_missing": edge.missing,

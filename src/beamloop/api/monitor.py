@@ -6,6 +6,7 @@ from typing import NoReturn
 
 from beamloop.api.coalesce import Coalescer
 from beamloop.api.documents import NodeReport
+from beamloop.api.workers import worker_reports
 from beamloop.config.cluster import Cluster
 from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller
@@ -17,6 +18,8 @@ REUSE_FOR_S = 0.5
 
 
 class Monitor:
+    """Asks the nodes that have a port. The brokers among them answer for the workers, each of which is listed."""
+
     def __init__(self, host: Host, cluster: Cluster) -> None:
         self._host = host
         addresses: dict[tuple[str, str], str] = {
@@ -25,6 +28,7 @@ class Monitor:
         for place, address in enumerate(cluster.instrument.counters):
             addresses[f"detector{place or ''}", "gateway"] = address
         self._callers = {named: Caller(host, address) for named, address in addresses.items() if address}
+        self._listed_workers = [node.name for node in cluster.nodes("worker")]
         self._reports: list[NodeReport] = []
         self._asked_s = -math.inf
         self.reports = Coalescer(self._ask_all)
@@ -38,15 +42,26 @@ class Monitor:
 
     async def _ask_all(self) -> list[NodeReport]:
         if self._host.now() > self._asked_s + REUSE_FOR_S:
-            self._reports = await asyncio.gather(*map(self._ask, self._callers))
+            answers = await asyncio.gather(*map(self._ask, self._callers.values()))
+            workers = [worker for health in answers if health for worker in health.workers]
+            self._reports = [
+                *map(_report, self._callers, answers),
+                *worker_reports(self._listed_workers, workers),
+            ]
             self._asked_s = self._host.now()
         return self._reports
 
-    async def _ask(self, named: tuple[str, str]) -> NodeReport:
+    async def _ask(self, caller: Caller) -> Health | None:
         try:
-            health = await self._callers[named].call(HealthRequest(), Health, timeout_s=ANSWER_WITHIN_S)
+            return await caller.call(HealthRequest(), Health, timeout_s=ANSWER_WITHIN_S)
         except BeamloopError:
-            return NodeReport(*named, "silent")
-        if not health.ready:
-            return NodeReport(*named, "starting", health.gauges, health.alarms)
-        return NodeReport(*named, "ready" if health.active else "standby", health.gauges, health.alarms)
+            return None
+
+
+def _report(named: tuple[str, str], health: Health | None) -> NodeReport:
+    if health is None:
+        return NodeReport(*named, "silent")
+    said = health.gauges, health.alarms, health.restarts
+    if not health.ready:
+        return NodeReport(*named, "starting", *said)
+    return NodeReport(*named, "ready" if health.active else "standby", *said)

@@ -7,6 +7,7 @@ import msgspec
 Call = Literal["better", "worse", "same", "undecided"]
 
 STALE_AFTER_S = 1.0
+REMOTE_STALE_AFTER_S = 5.0
 
 
 class Snapshot(msgspec.Struct, frozen=True):
@@ -47,6 +48,9 @@ class RemoteResult(Snapshot, frozen=True):
     index_rate: Interval | None
     yield_: Interval | None = msgspec.field(name="yield")
     resolution_a: Interval | None
+    # Since the capture of the oldest hit that is newer than every answered one. The edge's age if there is none.
+    age_s: float = 0.0
+    stale: bool = False
 
 
 class Verdict(Snapshot, frozen=True):

@@ -1,8 +1,12 @@
 """The one question that every node with a port answers."""
 
 from collections.abc import Callable
+from typing import Literal
+
+import msgspec
 
 from beamloop.net.calls import Router
+from beamloop.net.restarts import Restart, recent_restarts
 from beamloop.net.wire import Message
 
 
@@ -10,15 +14,27 @@ class HealthRequest(Message, frozen=True):
     pass
 
 
+class WorkerHealth(msgspec.Struct, frozen=True):
+    """What a broker knows of one worker. Workers have no port, so they cannot be asked."""
+
+    name: str
+    state: Literal["ready", "stuck", "left"]
+    slots: int
+    for_s: float  # How long it has held hits without answering one, or how long ago it left.
+    restarts: tuple[Restart, ...] = ()
+
+
 class Health(Message, frozen=True):
     ready: bool = True  # It has caught up, and can do its job.
     active: bool = True  # False for a standby.
     gauges: dict[str, float] = {}  # Names end in their unit, or in `_total` for a counter.
     alarms: tuple[str, ...] = ()
+    restarts: tuple[Restart, ...] = ()  # `answer_health` fills them in.
+    workers: tuple[WorkerHealth, ...] = ()  # Only a broker has any.
 
 
 def answer_health(router: Router, report: Callable[[], Health]) -> None:
     async def answer(_: HealthRequest, __: memoryview) -> Health:
-        return report()
+        return msgspec.structs.replace(report(), restarts=recent_restarts())
 
     router.call(HealthRequest, answer)

@@ -3,7 +3,17 @@
 import { byId, count, duration, element, setText } from "./page.js";
 
 const DAY_S = 86400;
-const LOOKS = { ready: ["✓", "better"], standby: ["○", "undecided"], starting: ["…", "mixed"], silent: ["✕", "worse"] };
+const LOOKS = { ready: ["✓", "better"], standby: ["○", "undecided"], starting: ["…", "mixed"], silent: ["✕", "worse"], stuck: ["✕", "worse"], left: ["○", "quiet"] };
+const MOST_NAMES = 6;
+
+const names = (nodes) => `${nodes.slice(0, MOST_NAMES).map(({ name }) => name).join(", ")}${nodes.length > MOST_NAMES ? " and more" : ""}`;
+
+function restartText({ name, restarts }) {
+  const deaths = restarts.filter(({ died }) => died);
+  const shown = deaths.length ? deaths : restarts;
+  const often = shown.length > 1 ? `, ${shown.length} times in the last hour` : "";
+  return `↻ ${name} ${deaths.length ? "died and came back" : "was restarted"} ${duration(shown[0].ago_s)} ago${often}.`;
+}
 
 export function showNodes(nodes) {
   const gauges = (role, name) => nodes.filter((node) => node.role === role && name in node.gauges).map((node) => node.gauges[name]);
@@ -20,12 +30,21 @@ export function showNodes(nodes) {
     "div", { className: "metric" }, name, element("div", { className: "value" }, value), element("p", { className: "quiet" }, note),
   )));
   const alarms = nodes.flatMap(({ name, alarms }) => alarms.map((alarm) => `⚠ ${name}: ${alarm}`));
+  const restarted = nodes.filter(({ restarts }) => restarts.length);
   byId("nodes").replaceChildren(
     ...nodes.map(({ name, state }) => element("span", { className: LOOKS[state][1] }, `${LOOKS[state][0]} ${name}${state === "ready" ? "" : ` ${state}`}`)),
     ...alarms.map((alarm) => element("p", { className: "toned mixed" }, alarm)),
+    ...restarted.map((node) => element("p", { className: "quiet" }, restartText(node))),
   );
-  const silent = nodes.filter(({ state }) => state === "silent").map(({ name }) => name);
-  const trouble = [silent.length && `✕ Silent: ${silent.slice(0, 6).join(", ")}${silent.length > 6 ? " and more" : ""}.`, alarms[0]].filter(Boolean);
-  const well = `✓ All ${nodes.length} nodes answer${disk === "–" ? "" : ` · disks last ${disk}`}`;
-  setText("machines", trouble.join(" ") || well, trouble.length ? "toned mixed" : "quiet");
+  const inState = (...states) => nodes.filter(({ state }) => states.includes(state));
+  const list = (label, state) => inState(state).length && `${label}: ${names(inState(state))}.`;
+  const trouble = [list("✕ Silent", "silent"), list("✕ Stuck", "stuck"), list("… Starting", "starting"), alarms[0]].filter(Boolean);
+  const died = restarted.filter(({ restarts }) => restarts.some((restart) => restart.died));
+  const answering = sum(0, ...inState("ready", "standby").map((node) => node.count));
+  const well = [
+    `✓ All ${count(answering)} nodes answer`,
+    died.length && (died.length === 1 ? restartText(died[0]).slice(0, -1) : `↻ ${names(died)} died and came back in the last hour`),
+    disk !== "–" && `disks last ${disk}`,
+  ];
+  setText("machines", trouble.join(" ") || well.filter(Boolean).join(" · "), trouble.length ? "toned mixed" : "quiet");
 }
