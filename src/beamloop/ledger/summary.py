@@ -6,6 +6,7 @@ from beamloop.ledger import plots
 from beamloop.ledger.book import Book
 from beamloop.ledger.judging import Judge
 from beamloop.ledger.tally import Tally
+from beamloop.ledger.warnings import knows_its_setting
 from beamloop.model.insights import Summary
 from beamloop.model.records import Table
 from beamloop.model.results import Interval
@@ -32,8 +33,8 @@ def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_inde
         no_beam_s=totals["no_beam"] / rate_hz,
         no_jet_s=totals["no_jet"] / rate_hz,
         multi_lattice_share=totals["multiple"] / totals["indexed"] if totals["indexed"] else None,
-        cell=plots.cell_of(drawn, plots.axes_of(tally.reader, book.epoch)),
-        second_form_share=plots.second_form_share(drawn),
+        cell=plots.cell_of(drawn, plots.axes_of(tally.reader, book.epoch)) if knows_its_setting(book) else {},
+        second_form_share=plots.second_form_share(drawn) if knows_its_setting(book) else 0.0,
         best_epoch=judge.review.best(each.epoch.number for each in books),
         indexed_so_far=int(indexed),
         indexed_expected=round(indexed + expected),

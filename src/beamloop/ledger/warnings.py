@@ -15,6 +15,7 @@ LEAST_LOST_S = 0.25
 LEAST_FOREIGN = 4
 LEAST_FOREIGN_SHARE = 0.015  # Of the failures. The indexer examines only one in eight of them.
 LEAST_OTHER_REDUCTION_SHARE = 0.05  # A few are normal just after a change of mask or thresholds.
+_NEED_THE_DISTANCE = Finding.ICE | Finding.SALT | Finding.NO_JET
 
 
 def warnings_of(book: Book) -> tuple[str, ...]:
@@ -24,7 +25,14 @@ def warnings_of(book: Book) -> tuple[str, ...]:
         *_on_counts(book),
         *_on_coverage(book),
         *_on_lattices(book),
+        *_on_indexer(book),
     )
+
+
+def knows_its_setting(book: Book) -> bool:
+    """A transition is read with one distance and cell, though its frames were taken on the way between two. So nothing
+    that rests on those says anything about the sample."""
+    return book.epoch.kind == "steady"
 
 
 def lost_warning(frames: int) -> str:
@@ -41,6 +49,8 @@ def _on_screening(book: Book) -> Iterator[str]:
     first = max(0, len(rejected) - RECENT_WINDOWS)
     recent = book.slices[first * book.grid.window_slices :]
     for finding in Finding:
+        if finding in _NEED_THE_DISTANCE and not knows_its_setting(book):
+            continue
         counts = book.marked(finding << FINDINGS_SHIFT)
         if not (count := int(counts.sum())):
             continue
@@ -94,6 +104,8 @@ def _on_coverage(book: Book) -> Iterator[str]:
 
 
 def _on_lattices(book: Book) -> Iterator[str]:
+    if not knows_its_setting(book):
+        return
     reasons = book.notes["reasons"].sum(axis=0)
     foreign = reasons[Reason.OTHER_LATTICE]
     if share := book.findings.second_form_share:
@@ -103,5 +115,8 @@ def _on_lattices(book: Book) -> Iterator[str]:
             "second_cell: many hits that fail to index lie on another lattice than the given cell. The sample "
             "has a second crystal form, or the cell file or the detector distance is wrong."
         )
-    if poisoned := int(reasons[list(MISHAPS)].sum()):
+
+
+def _on_indexer(book: Book) -> Iterator[str]:
+    if poisoned := int(book.notes["reasons"][:, list(MISHAPS)].sum()):
         yield f"indexer: {poisoned:,} hits hung or killed it. The epoch's list of failed frames names them."
