@@ -8,6 +8,8 @@ from beamloop.api.wording import Headline
 from beamloop.model.results import Interval, Result
 from beamloop.net.restarts import Restart
 
+NodeState = Literal["ready", "standby", "starting", "silent", "stuck", "left"]
+
 
 class Problem(msgspec.Struct, frozen=True):
     """The body of every HTTP error, except for the reply to a command."""
@@ -24,7 +26,7 @@ class NodeReport(msgspec.Struct, frozen=True):
 
     name: str
     role: str
-    state: Literal["ready", "standby", "starting", "silent", "stuck", "left"]
+    state: NodeState
     gauges: dict[str, float] = {}
     alarms: tuple[str, ...] = ()
     restarts: tuple[Restart, ...] = ()  # Those of the last hour, newest first.

@@ -5,7 +5,7 @@ import math
 from typing import NoReturn
 
 from beamloop.api.coalesce import Coalescer
-from beamloop.api.documents import NodeReport
+from beamloop.api.documents import NodeReport, NodeState
 from beamloop.api.workers import worker_reports
 from beamloop.config.cluster import Cluster
 from beamloop.errors import BeamloopError
@@ -61,7 +61,6 @@ class Monitor:
 def _report(named: tuple[str, str], health: Health | None) -> NodeReport:
     if health is None:
         return NodeReport(*named, "silent")
-    said = health.gauges, health.alarms, health.restarts
-    if not health.ready:
-        return NodeReport(*named, "starting", *said)
-    return NodeReport(*named, "ready" if health.active else "standby", *said)
+    name, role = named
+    state: NodeState = "starting" if not health.ready else "ready" if health.active else "standby"
+    return NodeReport(name, role, state, health.gauges, health.alarms, health.restarts)

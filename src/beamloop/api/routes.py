@@ -10,6 +10,7 @@ from beamloop.api.documents import NodeReport
 from beamloop.api.guard import bounded_body
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
+from beamloop.api.workers import summarised
 from beamloop.control.steering import read_decision
 from beamloop.ledger import queries
 from beamloop.model.commands import Command, Decision, Reply
@@ -88,9 +89,10 @@ def add_result_routes(routes: Routes, services: Services) -> None:
         return as_json((await services.ask_ledger(queries.FrameQuery(run, frame), queries.FrameAnswer)).story)
 
     @routes.get("/nodes", list[NodeReport])
-    async def nodes() -> Response:
-        """The health of every node that has a port."""
-        return as_json(await services.monitor.reports())
+    async def nodes(every_worker: bool = False) -> Response:
+        """The health of every node. Many workers in the same state share a row, unless `every_worker` is set."""
+        reports = await services.monitor.reports()
+        return as_json(reports if every_worker else summarised(reports))
 
 
 def add_command_routes(routes: Routes, services: Services) -> None:

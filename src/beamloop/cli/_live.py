@@ -10,7 +10,7 @@ from rich.live import Live
 
 from beamloop.api.client import Client
 from beamloop.api.wording import headline
-from beamloop.cli._render import EpochTable, is_stale, plain, result_line, result_view
+from beamloop.cli._render import EpochTable, is_stale, plain, result_line, result_view, yield_is_stale
 from beamloop.errors import Unreachable
 from beamloop.model.results import Result
 
@@ -54,7 +54,7 @@ class LiveView:
         for result in results:
             if self.note != noted:
                 self._console.print(plain(noted := self.note), soft_wrap=True)
-            news = (result.epoch, headline(result), is_stale(result))
+            news = (result.epoch, headline(result), is_stale(result), yield_is_stale(result))
             if news != said or time.monotonic() >= due_s:
                 self._console.print(result_line(result), soft_wrap=True)
                 said, due_s = news, time.monotonic() + LINE_EVERY_S

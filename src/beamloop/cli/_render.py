@@ -12,7 +12,6 @@ from rich.segment import Segment
 from rich.table import Column, Table
 from rich.text import Text
 
-from beamloop.api.documents import NodeReport
 from beamloop.api.wording import SYMBOLS, change_text, headline, knob_value, metrics, percent, setting_text
 from beamloop.model.results import Coverage, Result
 
@@ -51,6 +50,9 @@ def result_view(result: Result, against: Result | None) -> RenderableType:
         counted = result.edge.coverage.included
         why = f"the newest data is {result.edge.age_s:.0f} s old" if counted else "no frames have arrived"
         parts.append(Text(f" STALE: {why} ", "bold white on red"))
+    elif yield_is_stale(result):
+        why = f"no hit of the last {result.remote.age_s:.0f} s has been indexed"
+        parts.append(Text(f" YIELD IS STALE: {why} ", "bold black on yellow"))
     parts.append(Text.assemble((f"{SYMBOLS[tone]} {title.upper()}", f"bold {COLOURS[tone]}"), "   ", detail))
     if against is not None:
         parts.append(plain(f"against epoch {against.epoch}: {change_text(against.setting, result.setting)}"))
@@ -112,8 +114,9 @@ def result_line(result: Result) -> Text:
     judged = result.verdict.against is not None
     values = ", ".join(f"{m.name} {m.value}{f' ({m.call})' * judged}" for m in metrics(result) if m.interval)
     coverage = result.edge.coverage
+    stale = "STALE " * is_stale(result) + "YIELD IS STALE " * yield_is_stale(result)
     parts = [
-        f"{'STALE ' * is_stale(result)}epoch {result.epoch} {SYMBOLS[tone]} {title}{detail and f' ({detail})'}",
+        f"{stale}epoch {result.epoch} {SYMBOLS[tone]} {title}{detail and f' ({detail})'}",
         setting_text(result.setting),
         values or "no rates yet",
         f"{coverage.included:,} of {coverage.captured:,} frames",
@@ -124,6 +127,11 @@ def result_line(result: Result) -> Text:
 
 def is_stale(result: Result) -> bool:
     return result.edge.stale and result.state == "open"
+
+
+def yield_is_stale(result: Result) -> bool:
+    """Frames are counted, but the figures that need indexing stand still."""
+    return result.remote.stale and not result.edge.stale and (result.state, result.kind) == ("open", "steady")
 
 
 class _MetricTable:
@@ -170,14 +178,3 @@ def _coverage_table(result: Result) -> Table:
 def _counts(coverage: Coverage) -> str:
     share = "" if coverage.fraction is None else f" ({percent(coverage.fraction)})"
     return f"{coverage.included:,} of {coverage.captured:,} frames{share}"
-
-
-def node_view(nodes: Sequence[NodeReport]) -> RenderableType:
-    lines = [
-        Text(f"{sum(node.state in ('ready', 'standby') for node in nodes)} of {len(nodes)} nodes are well.")
-    ]
-    for state in ("silent", "starting"):
-        if names := [node.name for node in nodes if node.state == state]:
-            lines.append(plain(f"! {state}: {', '.join(names)}", "bold red"))
-    lines += [plain(f"! {node.name}: {alarm}", "bold yellow") for node in nodes for alarm in node.alarms]
-    return Group(*lines)

@@ -27,6 +27,7 @@ def gateway(
 ) -> None:
     """Feed the cluster from a DECTRIS detector, and serve as its frame counter."""
     from beamloop.config.file import read_cluster
+    from beamloop.deploy.logs import starts_of
     from beamloop.deploy.machine import is_here
     from beamloop.deploy.process import keep_freed_memory, run_process
     from beamloop.errors import InputError, require
@@ -66,4 +67,4 @@ def gateway(
             )
 
     keep_freed_memory()
-    run_process(host.name, serve, host.folder)
+    run_process(host.name, serve, host.folder, starts_of(cluster, host.name))

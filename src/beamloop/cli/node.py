@@ -23,6 +23,7 @@ def node(
 
     from beamloop.config.cluster import REMOTE_ROLES, Node
     from beamloop.config.file import read_cluster
+    from beamloop.deploy.logs import starts_of
     from beamloop.deploy.process import run_process
     from beamloop.deploy.roles import program_of, serve_log
     from beamloop.errors import InputError
@@ -41,4 +42,7 @@ def node(
     chosen = matching[0]
     host = host_in(cluster, chosen.name, chosen.role in REMOTE_ROLES)
     run = serve_log if log_only else program_of(chosen.role)
-    run_process(chosen.name, lambda: run(host, cluster, chosen), None if role == "worker" else host.folder)
+    starts = starts_of(cluster, chosen.name) if chosen in cluster.node else None
+    run_process(
+        chosen.name, lambda: run(host, cluster, chosen), None if role == "worker" else host.folder, starts
+    )

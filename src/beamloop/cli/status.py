@@ -13,7 +13,8 @@ def status(url: Url = None, as_json: Json = False) -> None:
             print_json(client.current())
             return
         from beamloop.api.documents import NodeReport
-        from beamloop.cli._render import node_view, result_view, show
+        from beamloop.cli._nodes import node_view
+        from beamloop.cli._render import result_view, show
 
         # The nodes are shown even if there is no result: they say why.
         nodes = node_view(client.get("nodes", list[NodeReport]))

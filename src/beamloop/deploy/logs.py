@@ -7,6 +7,7 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+from beamloop.config.cluster import Cluster
 from beamloop.errors import InputError
 
 MAX_LOG_BYTES = 64 << 20
@@ -43,6 +44,15 @@ def log_as_json(node: str, level: str = "INFO") -> None:
     handler.setFormatter(_JsonLines(node))
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
     logging.getLogger("beamloop").setLevel(level)
+
+
+def logs_of(cluster: Cluster) -> Path:
+    return cluster.path(cluster.data) / ".logs"
+
+
+def starts_of(cluster: Cluster, name: str) -> Path:
+    """Where this node notes its restarts."""
+    return logs_of(cluster) / f"{name}.starts"
 
 
 def rotate(path: Path) -> None:

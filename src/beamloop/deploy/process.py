@@ -12,7 +12,7 @@ import os
 import resource
 import signal
 from collections.abc import Callable, Coroutine
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -20,6 +20,7 @@ import uvloop
 
 from beamloop.deploy.logs import log_as_json
 from beamloop.errors import InputError
+from beamloop.net.restarts import noting_restarts
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -39,16 +40,22 @@ def run_to_end(name: str, program: Callable[[], Coroutine[Any, Any, T]]) -> T:
 
 
 def run_process(
-    name: str, program: Callable[[], Coroutine[Any, Any, T]], folder: Path | None = None
+    name: str,
+    program: Callable[[], Coroutine[Any, Any, T]],
+    folder: Path | None = None,
+    starts: Path | None = None,
 ) -> T | None:
-    """None after a signal. With `folder`, refuse to run while another process uses it."""
+    """None after a signal. With `folder`, refuse to run while another process uses it.
+
+    `starts` is the file in which a node notes its restarts.
+    """
     log_as_json(name, os.environ.get("BEAMLOOP_LOG", "INFO").upper())
     _end_with_supervisor()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     if folder is not None:
         _claim(folder)
-    with suppress(asyncio.CancelledError):
+    with noting_restarts(starts) if starts else nullcontext(), suppress(asyncio.CancelledError):
         return uvloop.run(_until_signalled(program))
     return None
 

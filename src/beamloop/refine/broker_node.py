@@ -15,6 +15,7 @@ from beamloop.refine.broker import Broker
 from beamloop.refine.intake import Intake
 from beamloop.refine.protocol import (
     CREDIT_EVERY_S,
+    MISHAPS,
     SILENCE_S,
     OfferSlots,
     WorkCredit,
@@ -22,6 +23,7 @@ from beamloop.refine.protocol import (
     WorkDone,
     unpack_answers,
 )
+from beamloop.refine.roster import Roster
 
 
 async def run(host: Host, cluster: Cluster, node: Node) -> None:
@@ -40,19 +42,24 @@ class _BrokerNode:
     def __init__(self, host: Host) -> None:
         self._host = host
         self._broker = Broker()
+        self._roster = Roster()
         self._changed = asyncio.Event()
         self._answered = 0
         self.intake = Intake(host, self._broker, self._changed.set)
 
-    async def serve_worker(self, _: OfferSlots, worker: Connection) -> None:
+    async def serve_worker(self, offer: OfferSlots, worker: Connection) -> None:
+        self._roster.joined(worker, offer, self._host.now())
         try:
             while True:
                 message, payload, _call = await receive_within(worker, SILENCE_S)
                 if isinstance(message, WorkCredit):
                     self._broker.worker_offered(worker, message)
+                    self._roster.offered(worker, message.slots)
                     worker.send(WorkCreditSeen(message.stamp))
                 elif isinstance(message, WorkDone):
                     answers = unpack_answers(message, payload)
+                    if any(answer.reason not in MISHAPS for answer in answers):
+                        self._roster.answered(worker)
                     for job, answer in self._broker.worker_answered(worker, message.run, answers):
                         self.intake.answer(job, answer)
                         self._answered += 1
@@ -61,6 +68,7 @@ class _BrokerNode:
                 self._changed.set()
         finally:
             self._broker.worker_lost(worker)
+            self._roster.left(worker, self._host.now())
             self._changed.set()
 
     async def keep_dealing(self) -> None:
@@ -78,7 +86,9 @@ class _BrokerNode:
     async def keep_hedging(self) -> None:
         while True:
             await asyncio.sleep(CREDIT_EVERY_S)
-            self._broker.hedge(self._host.now())
+            self._broker.hedge(now := self._host.now())
+            busy = (connection for connection, it in self._broker.workers.items() if any(it.leases))
+            self._roster.held_hits(busy, CREDIT_EVERY_S, now)
             self._changed.set()
 
     def health(self) -> Health:
@@ -94,4 +104,4 @@ class _BrokerNode:
             "hedges_total": broker.hedges,
             "tries_hung_or_crashed_total": broker.mishaps,
         }
-        return Health(gauges=gauges)
+        return Health(gauges=gauges, workers=tuple(self._roster.report(credit.cost_s, self._host.now())))

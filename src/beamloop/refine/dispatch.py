@@ -136,6 +136,7 @@ class Dispatcher:
         return {
             "brokers": len(self._brokers),
             "slots": sum(broker.credit.slots for broker in self._brokers),
+            "hit_cost_s": max((it.credit.cost_s for it in self._brokers if it.credit.slots), default=0.0),
             "hits_outstanding": sum(broker.count for broker in self._brokers),
             "outcomes_unsaved": self._n_unsaved,
         }

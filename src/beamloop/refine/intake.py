@@ -12,6 +12,7 @@ from typing import Protocol
 from beamloop.errors import Corrupt, Refused
 from beamloop.net.calls import Refusal, receive_within, session
 from beamloop.net.host import Connection, Host
+from beamloop.net.restarts import recent_restarts
 from beamloop.refine.backlog import Backlog, Job, Key
 from beamloop.refine.protocol import (
     CREDIT_EVERY_S,
@@ -52,7 +53,7 @@ class Intake:
 
     async def take_from(self, address: str) -> None:
         """One session. It ends only by an error."""
-        async with session(self._host, address, OfferSlots(self._host.name)) as giver:
+        async with session(self._host, address, OfferSlots(self._host.name, recent_restarts())) as giver:
             self._round_trips_s[giver] = 0.0
             try:
                 async with asyncio.TaskGroup() as tasks:

@@ -24,6 +24,8 @@ from msgspec import Meta
 
 from beamloop.errors import Corrupt
 from beamloop.model.records import CRYSTAL, OUTCOME, Kind, Reason, Records, Status, Table
+from beamloop.model.results import REMOTE_STALE_AFTER_S
+from beamloop.net.restarts import Restart
 from beamloop.net.wire import Buffer, Message
 
 CREDIT_EVERY_S = 0.1
@@ -31,6 +33,11 @@ SILENCE_S = 1.5
 VECTOR_BYTES = 12
 MAX_VECTOR_BYTES = 32 << 20
 MISHAPS = (Reason.HUNG, Reason.CRASHED)  # These say something about a try, and nothing about the peaks.
+
+
+def patience_s(cost_s: float) -> float:
+    """How long hits may wait without any answer before that is a fault. Failures take far longer than the mean."""
+    return max(REMOTE_STALE_AFTER_S, 8 * cost_s)
 
 
 class Priority(IntEnum):
@@ -43,6 +50,7 @@ class Priority(IntEnum):
 
 class OfferSlots(Message, frozen=True):
     name: str
+    restarts: tuple[Restart, ...] = ()
 
 
 class WorkCredit(Message, frozen=True):

@@ -1,0 +1,56 @@
+"""The nodes' health as it looks in a terminal."""
+
+from collections.abc import Iterator, Sequence
+
+from rich.console import Group, RenderableType
+from rich.text import Text
+
+from beamloop.api.documents import NodeReport
+from beamloop.cli._render import plain
+
+_TROUBLES = {"silent": "silent", "stuck": "stuck (holding hits and answering none)", "starting": "starting"}
+
+
+def node_view(nodes: Sequence[NodeReport]) -> RenderableType:
+    expected = [node for node in nodes if node.state != "left"]
+    well = [node for node in expected if node.state in ("ready", "standby") and not node.alarms]
+    lines = [Text(f"{_count(well):,} of {_count(expected):,} nodes are well."), _worker_line(nodes)]
+    for state, words in _TROUBLES.items():
+        if names := [node.name for node in nodes if node.state == state]:
+            lines.append(plain(f"! {words}: {', '.join(names)}", "bold red"))
+    lines += [plain(f"! {node.name}: {alarm}", "bold yellow") for node in nodes for alarm in node.alarms]
+    return Group(*lines, *_restart_lines(nodes))
+
+
+def _count(nodes: Sequence[NodeReport]) -> int:
+    return sum(node.count for node in nodes)
+
+
+def _worker_line(nodes: Sequence[NodeReport]) -> Text:
+    ready = [node for node in nodes if node.role == "worker" and node.state == "ready"]
+    slots = sum(node.gauges["slots"] for node in ready)
+    names = ", ".join(node.name for node in ready)
+    words = (
+        f"Indexing on {names}, with {slots:,.0f} slot{'s' * (slots != 1)}."
+        if ready
+        else "No worker is ready."
+    )
+    if left := [node.name for node in nodes if node.state == "left"]:
+        words += f" Left in the last ten minutes: {', '.join(left)}."
+    return plain(words)
+
+
+def _restart_lines(nodes: Sequence[NodeReport]) -> Iterator[Text]:
+    stopped = []
+    for node in nodes:
+        if deaths := [restart for restart in node.restarts if restart.died]:
+            often = f", {len(deaths)} times in the last hour" if len(deaths) > 1 else ""
+            yield plain(f"! {node.name} died and was restarted {_ago(deaths[0].ago_s)}{often}.", "yellow")
+        elif node.restarts:
+            stopped.append(f"{node.name} ({_ago(node.restarts[0].ago_s)})")
+    if stopped:
+        yield plain(f"Restarted after an orderly stop: {', '.join(stopped)}.")
+
+
+def _ago(seconds: float) -> str:
+    return f"{seconds:.0f} s ago" if seconds < 90 else f"{seconds / 60:.0f} min ago"

@@ -1,0 +1,75 @@
+"""Whether indexing keeps up: the age of the remote results, and the alarm when it has stopped. No I/O."""
+
+import math
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+
+from beamloop.ledger.book import Book
+from beamloop.ledger.capture_clock import CaptureClock
+from beamloop.refine.protocol import patience_s
+from beamloop.refine.scheduler import RECENT_SLICES
+
+
+class RemoteAge:
+    """Finds the oldest hit of the open epoch that is newer than every answered one. The yield says nothing of the
+    time since. Only recent slices are searched, so the work does not grow with the epoch."""
+
+    def __init__(self, clock: CaptureClock) -> None:
+        self._clock = clock
+        self._epoch = -1
+        self._waiting = 0  # That hit's slice, or the next slice that could hold it.
+
+    def age_s(self, book: Book, edge_age_s: float, now: float) -> float:
+        if book.epoch.end_frame is not None:
+            return edge_age_s
+        slices, end = book.slices, book.newest_full_slice + 1
+        first = max(self._waiting, end - RECENT_SLICES)
+        if book.epoch.number != self._epoch:
+            self._epoch, self._waiting, first = book.epoch.number, 0, 0
+        if len(answered := np.flatnonzero(slices["refined"][first:])):
+            self._waiting = first + int(answered[-1]) + 1
+        while self._waiting < end and not slices["hits"][self._waiting]:
+            self._waiting += 1
+        if self._waiting >= end:
+            return edge_age_s
+        age_s = self._clock.age_s(book.epoch.run, book.first_frame_of(self._waiting) + 1, now)
+        if math.isinf(age_s):  # The clock does not reach back so far.
+            age_s = edge_age_s + (end - self._waiting) * book.grid.slice_s
+        return round(max(age_s, edge_age_s), 4)
+
+
+class IndexingWatch:
+    """Goes by the outcomes that are counted, so it notices a fault anywhere between the ledger and the indexer."""
+
+    def __init__(self) -> None:
+        self._refined: dict[int, int] = {}
+        self._waiting = 0
+        self._since = math.inf  # Hits have waited, with no outcome, from this time on.
+
+    def look(self, unfinished: Iterable[Book], now: float) -> None:
+        totals = {book.epoch.number: book.totals for book in unfinished}
+        refined = {number: it["refined"] for number, it in totals.items() if it["refined"]}
+        self._waiting = sum(it["hits"] - it["refined"] for it in totals.values())
+        if not self._waiting or refined != self._refined:
+            self._since = math.inf
+        if self._waiting:
+            self._since = min(self._since, now)
+        self._refined = refined
+
+    def stalled_s(self, now: float) -> float:
+        return max(now - self._since, 0.0)
+
+    def alarm(self, dispatch: Mapping[str, float], now: float) -> str:
+        """`dispatch` holds the dispatcher's gauges. Empty if all is well."""
+        if (stalled_s := self.stalled_s(now)) <= patience_s(dispatch["hit_cost_s"]):
+            return ""
+        if not dispatch["brokers"]:
+            advice = "No broker is connected. Check the link and the brokers."
+        elif not dispatch["slots"]:
+            advice = "No worker is connected. Start one."
+        elif dispatch["outcomes_unsaved"]:
+            advice = "Outcomes come back, but the edge nodes do not save them."
+        else:
+            advice = "The workers do not answer. Check their logs, or restart them."
+        return f"indexing: {self._waiting:,} hits wait, and none has been indexed for {stalled_s:.0f} s. {advice}"
