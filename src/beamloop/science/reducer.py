@@ -50,6 +50,11 @@ class Reducer:
                 raise InputError(f"The mask has shape {np.shape(mask)}, but frames have {geometry.shape}.")
             bad |= np.asarray(mask, bool)
         self._converter = Converter(geometry, calibration, bad)
+        self.calibration, self.bad_pixels, self.saturation = (
+            calibration,
+            bad,
+            self._converter.limits.saturation,
+        )
         self.digest = _digest(geometry, calibration, bad, self._converter.limits.saturation, self.thresholds)
         self._finder = PeakFinder(geometry, self._converter, self.thresholds.false_peaks)
         self._thread = threading.local()
