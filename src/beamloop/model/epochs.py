@@ -10,6 +10,7 @@ import msgspec
 
 from beamloop.model.clock_time import FrameTimes
 from beamloop.model.header import DetectorHeader
+from beamloop.model.setups import Setup
 
 
 class Epoch(msgspec.Struct, frozen=True):
@@ -30,6 +31,9 @@ class Epoch(msgspec.Struct, frozen=True):
     resolution_doubt: float = 0.0
     header: DetectorHeader | None = None  # Of this run's series, if the detector gave one.
     frame_times: FrameTimes = ()
+    setup: Setup | None = None  # None if a release before 0.3 opened it.
+    # A transition in which the detector may have stood elsewhere than at the `distance_mm` of its setting.
+    distance_unknown: bool = False
 
 
 class Watermark(msgspec.Struct, frozen=True):

@@ -97,6 +97,7 @@ class Author(IntEnum):
 
     AGENT = 0
     LEDGER = 1
+    EDGE = 2  # A piece of a stored file: see `storage.files`.
 
 
 class BatchId(NamedTuple):
@@ -113,7 +114,7 @@ class Records:
     | Kind     | rows    | details                   | bulk                                  |
     | FRAMES   | ROW     | PEAK, `n_peaks` a row     | compressed pixels, `pixel_bytes` a row |
     | OUTCOMES | OUTCOME | CRYSTAL, `n_crystals` a row | empty                               |
-    | WITNESS  | bytes   | empty                     | empty                                 |
+    | WITNESS  | bytes   | empty                     | empty, or a piece of a stored file    |
     """
 
     kind: Kind
