@@ -10,5 +10,6 @@
 #SBATCH --no-kill
 
 export OPENBLAS_NUM_THREADS=1
-exec srun --kill-on-bad-exit=0 --wait=0 --cpus-per-task="$SLURM_CPUS_PER_TASK" \
+# Each of sbatch and srun needs its own --no-kill, or one failed node ends the workers on all the others.
+exec srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpus-per-task="$SLURM_CPUS_PER_TASK" \
   beamloop node worker "${1:?give the cluster file}" --slots "$SLURM_CPUS_PER_TASK"
