@@ -15,7 +15,8 @@ from tests.control.bench import Bench
 def bench(monkeypatch):
     bench = Bench(more_knobs={"x_mm": KnobConfig((-9.0, 9.0), pv="m")}, readback_lag_s=0.001)
     fields = {"m.RBV": 0.0, "m.VAL": 0.0, "m.DMOV": 1.0, "m.SET": 0, "m.LLM": -5.0, "m.HLM": 5.0}
-    fields |= {"m.SEVR": 0, "m.SPMG": 3}
+    fields |= {"m.SEVR": 0, "m.SPMG": 3, "m.DISV": 1}
+    fields |= {f"m.{name}": 0 for name in ("STAT", "MSTA", "DISP", "DISA", "STUP")}
     bench.fields = fields
     bench.written, bench.checking = [], asyncio.Event()
 
@@ -36,7 +37,8 @@ def bench(monkeypatch):
             return [fields[name] for name in names]
 
         async def write(self, name, value):
-            bench.written.append((name, value))
+            if name != "m.PROC":  # That only asks for the status.
+                bench.written.append((name, value))
             if name == "m.VAL":
                 fields["m.VAL"] = fields["m.RBV"] = value
 

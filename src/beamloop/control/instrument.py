@@ -37,6 +37,7 @@ class Series(msgspec.Struct, frozen=True):
     warnings: tuple[str, ...] = ()  # Each is "detector: a sentence". They are added to the open epoch.
     may_grow: bool = False  # A later series is listed, but frames beyond `captured` may still turn up.
     header: DetectorHeader | None = None  # The epochs of this series keep it, and are checked against it.
+    joined_late: bool = False  # Its frames are numbered from 0, but those before `first_frame` were missed.
 
 
 class ReadCounter(Message, frozen=True):

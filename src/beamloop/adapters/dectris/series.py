@@ -142,6 +142,7 @@ class SeriesBook:
             warnings=tuple(entry.warnings.values()),
             may_grow=may_grow,
             header=entry.arming.header,
+            joined_late=entry.arming.first_frame > 0,
         )
 
     def _note(self, sighting: Sighting, now: float) -> _Entry:

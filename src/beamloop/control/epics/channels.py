@@ -63,6 +63,8 @@ class Channels:
             raise Unreachable(f"{name} does not answer.")
         if isinstance(response, BaseException):
             raise response
+        if response.data_type.name == "CHAR" and not len(response.data):
+            return 0.0  # A caproto server takes a field of one byte for text, so its 0 is empty.
         try:
             value = float(response.data[0])
         except (ValueError, IndexError):

@@ -10,16 +10,14 @@ from functools import partial
 
 from beamloop.config.instrument import KnobConfig
 from beamloop.control.epics.channels import Channels
+from beamloop.control.epics.record import ALARM_FIELDS, MOTION_FIELDS, Record
 from beamloop.control.instrument import KnobReading, Setting
 from beamloop.errors import Refused, Unreachable
 from beamloop.net.host import Host
 
 ON_TARGET_QUIET_S = 0.15
 LONGEST_GAP_S = 1.0  # After a longer one, monitor events may have been dropped or still be on their way.
-_WATCHED = ("RBV", "VAL", "DMOV")
-_READ = (*_WATCHED, "SEVR")
-_INVALID = 3  # The alarm severity of a record that has lost its controller. It keeps its last position.
-_HELD = (0, 1)  # Stop and Pause, of the switch SPMG.
+_READ = (*MOTION_FIELDS, *ALARM_FIELDS)
 
 
 class Motor:
@@ -51,10 +49,13 @@ class Motor:
 
 
 class EpicsMotors:
+    """Reads, moves and stops all the knobs that are motor records."""
+
     def __init__(self, host: Host, channels: Channels, knobs: Mapping[str, KnobConfig]) -> None:
         self._host = host
         self._channels = channels
         self._motors = {name: Motor(knob) for name, knob in knobs.items()}
+        self._records = {name: Record(host, channels, str(knob.pv)) for name, knob in knobs.items()}
         self._boot = f"{host.random.getrandbits(48):x}"
         self._read_at = host.now()
 
@@ -65,27 +66,19 @@ class EpicsMotors:
 
     async def open(self) -> None:
         for name, motor in self._motors.items():
-            await self._channels.open(self._fields(name, *_READ, "STOP", "LLM", "HLM", "SET", "SPMG"))
-            for field, channel in zip(_WATCHED, self._fields(name, *_WATCHED), strict=True):
-                self._channels.monitor(
-                    channel, partial(self._hear, motor, field), partial(self._disturb, motor)
-                )
+            await self._records[name].open(partial(self._hear, motor), partial(self._disturb, motor))
 
     async def read(self) -> KnobReading:
-        read = await self._channels.read(*(it for name in self._motors for it in self._fields(name, *_READ)))
-        records = [read[start : start + len(_READ)] for start in range(0, len(read), len(_READ))]
-        for motor, (*_, severity) in zip(self._motors.values(), records, strict=True):
-            if severity == _INVALID:
-                raise Unreachable(f"{motor.knob.pv} has an INVALID alarm. Check its controller.")
+        fields_of = await self._read_sound_records()
         if self._host.now() > self._read_at + LONGEST_GAP_S:
             for motor in self._motors.values():
                 self._disturb(motor)
         self._read_at = self._host.now()
         values: Setting = {}
         moving = tentative = False
-        for (name, motor), (*fields, _) in zip(self._motors.items(), records, strict=True):
-            readback, target, done = fields
-            for field, value in zip(_WATCHED, fields, strict=True):
+        for name, motor in self._motors.items():
+            readback, target, done = fields_of[name]
+            for field, value in zip(MOTION_FIELDS, fields_of[name], strict=True):
                 motor.see(field, value, self._host.now(), monitored=False)
             values[name] = readback
             moving |= not done
@@ -96,46 +89,49 @@ class EpicsMotors:
     async def check(self, targets: Setting) -> None:
         """Raises `Refused` unless all these moves can be made."""
         for name, target in targets.items():
-            low, high, redefining, switch = await self._channels.read(
-                *self._fields(name, "LLM", "HLM", "SET", "SPMG")
-            )
-            if switch in _HELD:
-                raise Refused(
-                    f"{self._motors[name].knob.pv}.SPMG holds the motor, so it could move only later. Switch it to Go."
-                )
-            if redefining:
-                raise Refused(
-                    f"{self._motors[name].knob.pv}.SET is on, so a move would only redefine the position. "
-                    "Switch it to Use."
-                )
-            # Limits are off when both are 0 on the dial. In user units, both are then the offset.
-            if low != high and not low <= float(target) <= high:
-                raise Refused(f"{self._motors[name].knob.pv} allows only {low:g} to {high:g}.")
-            if not self._channels.writable(channel := self._fields(name, "VAL")[0]):
-                raise Refused(f"The IOC does not let this machine write to {channel}.")
+            await self._records[name].check_target(float(target))
+        for name in targets:
+            await self._records[name].check_ready()
 
     async def move(self, targets: Setting, in_office: Callable[[], bool]) -> None:
         """`Unreachable` means that nothing was written."""
+        former = {name: await self._records[name].target() for name in targets}
         for index, (name, target) in enumerate(targets.items()):
             # A record cannot turn away a deposed agent, so this is asked at the last moment.
             if not in_office():
                 raise (Refused if index else Unreachable)("The agent's lease was not confirmed in time.")
             self._disturb(self._motors[name])
-            await self._channels.write(self._fields(name, "VAL")[0], float(target))
+            await self._records[name].write_target(float(target))
+            await self._records[name].confirm_target(float(target), former[name])
 
     async def stop(self) -> None:
         """One motor that cannot be stopped does not keep the others from it."""
         refusals = []
-        for name in self._motors:
-            try:
-                await self._channels.write(self._fields(name, "STOP")[0], 1)
-            except Refused as error:
-                refusals.append(str(error))
+        for step in (Record.stop, Record.confirm_stop):
+            for record in self._records.values():
+                try:
+                    await step(record)
+                except Refused as error:
+                    refusals.append(str(error))
         if refusals:
             raise Refused(" ".join(refusals))
 
-    def _fields(self, name: str, *fields: str) -> list[str]:
-        return [f"{self._motors[name].knob.pv}.{field}" for field in fields]
+    async def _read_sound_records(self) -> dict[str, list[float]]:
+        """The `MOTION_FIELDS` of each."""
+        records = self._records
+        for name, record in records.items():
+            if record.doubted:
+                self._disturb(self._motors[name])  # It may have moved unseen during the fault.
+                await record.settle_doubt()
+        read = await self._channels.read(
+            *(it for record in records.values() for it in record.channels(*_READ))
+        )
+        fields_of = {}
+        for (name, record), start in zip(records.items(), range(0, len(read), len(_READ)), strict=True):
+            middle = start + len(MOTION_FIELDS)
+            record.require_sound(*read[middle : start + len(_READ)])
+            fields_of[name] = read[start:middle]
+        return fields_of
 
     def _hear(self, motor: Motor, field: str, value: float) -> None:
         motor.see(field, value, self._host.now(), monitored=True)

@@ -1,0 +1,38 @@
+# Believing a motor record
+
+## The problem
+
+Release 0.2.2 knew one fault of a motor record, the severity `INVALID`, and had met only caproto's imitation of the record.
+To see the real behaviour, we compiled `motorRecord.cc` of epics-modules/motor (b43050de) against EPICS base, with a
+device support of twenty lines that reports only on a change or on request, as asyn controllers do. The IOC ran on
+loopback, and one script drove it with the old code and the new. No hardware and no real driver took part.
+
+| Case | What the record did | 0.2.2 | Now |
+|---|---|---|---|
+| Problem bit | `MAJOR`, `STATE`; `DMOV` 1 and the last position | Healthy. It wrote a target, to which our controller moved when it was back | Silent; the move fails |
+| Communication error, then a stop from anybody | `INVALID`, `COMM`; after the stop, no alarm and no bit in `MSTA` | Healthy | Silent, and the alarm is back in 20 ms |
+| `DISP` on | Ignored the target and the stop | No error | The move fails; so does a stop of a moving motor |
+| `SDIS` disables | Stored the target, left `DMOV` at 0, and moved when next processed after being enabled | No error, and the late move | The move fails, and nothing moves later |
+
+## Options
+
+- **Read `DISA` and `DISV` before a move.** They change only when the record is processed. On the real record `DISA` was
+  still 1 after the motor had been enabled, and the source shows that it is still 0 after a disabling. So this alone would
+  refuse good moves and allow bad ones.
+- **Write the target, then read `DISA`, and take the target back.** The record lowers `DMOV` before it finds that it is
+  disabled, and `DMOV` stayed 0 until the record was enabled and processed. No epoch could begin meanwhile. This is kept
+  only for a record that is disabled in the milliseconds between the check and the write.
+- **Ask for a status through `STUP`.** Not tried. By the source, a disabled record leaves the request standing and then
+  rejects further ones.
+- **Write `PROC` first.** Chosen. A record at rest then reads `SDIS` and asks its driver for the status, so one write answers
+  both questions. A move took 8 to 24 ms to send where it had taken 1 to 2, with a controller that polls every 20 ms.
+
+The same write ends the doubt after a fault. Remembering the fault until the driver next reports by itself would not do:
+a recovery then changes no field, because the stop has cleared them already.
+
+## What remains
+
+- A disabled record's position is believed, although it is frozen. Motors are often disabled in order to lock them, and
+  calling that silence would end all epochs.
+- Processing a record also starts a target that somebody else left in it while it was disabled. Ours follows at once.
+- A first guess, that `DISP` reads as a number everywhere, was wrong: caproto serves it as empty text.

@@ -1,0 +1,38 @@
+"""A `counter_pv` beside the gateway's own count."""
+
+from random import Random
+
+import pytest
+
+from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
+from beamloop.adapters.dectris.series import SeriesBook
+from beamloop.control.agent.evidence import Span
+from beamloop.control.epics.counter import ImageCount
+from beamloop.control.instrument import Series
+
+
+@pytest.mark.parametrize(
+    ("pv_at", "warns"),
+    [
+        (lambda tick: 0, True),
+        (lambda tick: 5 * tick, True),
+        (lambda tick: max(10 * tick - 30, 0), False),
+        (lambda tick: 10 * tick if tick < 20 else 0, False),
+    ],
+    ids=["counts nothing", "counts its share", "only lags", "was reset"],
+)
+def test_a_pv_that_counts_only_what_its_ioc_receives_is_named(pv_at, warns):
+    count, warnings = ImageCount(lag_s=0.3), set()
+    for tick in range(100):
+        for series in count.join(pv_at(tick), (Series("a", 0, 10 * tick),), Span(tick / 10, tick / 10)) or ():
+            assert series.captured == 10 * tick
+            warnings.update(series.warnings)
+    assert ["counter_pv" in warning for warning in warnings] == [True] * warns
+
+
+def test_a_series_that_the_gateway_joined_midway_is_not_counted_twice_over():
+    book, count = SeriesBook(0.1, Random(0), None, 0.0), ImageCount(lag_s=0.1)
+    book.note(ReportSightings(0, [Sighting("a/1", images=10, numbers=(5000, 5009))], drained=True), 0.0)
+    assert count.join(5010, tuple(book.read(0.0)), Span(0.0, 0.0)) is None
+    [series] = count.join(5012, tuple(book.read(0.2)), Span(0.2, 0.2))
+    assert (series.first_frame, series.captured) == (5000, 5012)

@@ -1,0 +1,187 @@
+"""Motor records that have lost their controller or are disabled, in virtual time.
+
+`Ioc` stands in for Channel Access and one record. It behaves as the real record was seen to in
+journal/motor-record-faults.md, which caproto's imitation does not.
+"""
+
+import asyncio
+from collections import defaultdict
+
+import pytest
+
+from beamloop.config.instrument import KnobConfig
+from beamloop.control.epics.motors import EpicsMotors
+from beamloop.errors import Refused, Unreachable
+from beamloop.sim.virtual import World
+
+STALL, PROBLEM, COMM_ERROR = 1 << 6, 1 << 9, 1 << 12
+
+
+class Ioc:
+    def __init__(self):
+        self.fields = defaultdict(float, DMOV=1, DISV=1, SPMG=3)
+        self.faults = self.disable_link = 0
+        self.at_limit = self.driver_hangs = False
+        self.monitors = {}
+
+    async def open(self, names):
+        pass
+
+    def monitor(self, name, on_value, on_connection):
+        self.monitors[name.partition(".")[2]] = on_value
+
+    def writable(self, name):
+        return True
+
+    async def read(self, *names):
+        return [self.fields[name.partition(".")[2]] for name in names]
+
+    async def write(self, name, value):
+        if not self.fields["DISP"]:
+            self.fields[name.partition(".")[2]] = value
+            self.process()
+
+    def report(self, faults=None):
+        """The driver calls back: on a change, or when asked."""
+        self.faults = self.faults if faults is None else faults
+        if not self.driver_hangs:
+            self.process(from_driver=True)
+
+    def process(self, from_driver=False):
+        fields = self.fields
+        fields["DISA"] = self.disable_link
+        if self.disable_link:
+            return self.alarm(0, 18)
+        if from_driver:
+            fields["MSTA"], fields["STUP"] = self.faults, 0
+        if fields.pop("STOP", 0):
+            fields["VAL"] = fields["LVAL"] = fields["RBV"]
+            fields["DMOV"] = 1
+        elif fields["VAL"] != fields["LVAL"]:
+            fields["RBV"] = fields["LVAL"] = fields["VAL"]
+        elif not from_driver:
+            fields["STUP"] = 2
+            asyncio.get_running_loop().call_later(0.02, self.report)
+        bits = int(fields["MSTA"])
+        if self.at_limit:
+            return self.alarm(1, 4)
+        fields["MSTA"] = bits & ~COMM_ERROR
+        return self.alarm(*((3, 9) if bits & COMM_ERROR else (2, 7) if bits else (0, 0)))
+
+    def alarm(self, severity, status):
+        self.fields |= {"SEVR": severity, "STAT": status}
+        self.monitors.get("STAT", float)(status)
+
+
+def with_motor(story):
+    async def begin():
+        await motors.open()
+        await story(ioc, motors)
+
+    world, ioc = World(), Ioc()
+    motors = EpicsMotors(world.host("agent"), ioc, {"z": KnobConfig((0.0, 9.0), pv="m")})
+    world.run(begin())
+
+
+async def move(motors, target):
+    await motors.check({"z": target})
+    await motors.move({"z": target}, lambda: True)
+
+
+@pytest.mark.parametrize("at_limit", [False, True])
+@pytest.mark.parametrize("fault", [PROBLEM, COMM_ERROR])
+def test_a_record_without_its_controller_is_neither_believed_nor_moved_until_it_is_back(fault, at_limit):
+    async def story(ioc, motors):
+        before, ioc.at_limit = await motors.read(), at_limit
+        ioc.report(fault)
+        with pytest.raises(Unreachable, match="controller"):
+            await motors.read()
+        with pytest.raises(Refused, match="controller"):
+            await move(motors, 1.0)
+        ioc.report(0)
+        after = await motors.read()
+        assert after.values == {"z": 0} and after.stamp != before.stamp
+        await move(motors, 2.0)
+        assert (await motors.read()).values == {"z": 2}
+
+    with_motor(story)
+
+
+@pytest.mark.parametrize("ours", [True, False])
+def test_a_stop_that_clears_the_alarm_does_not_make_the_record_healthy(ours):
+    async def story(ioc, motors):
+        ioc.report(COMM_ERROR)
+        await (motors.stop() if ours else ioc.write("m.STOP", 1))
+        assert ioc.fields["SEVR"] == 0
+        with pytest.raises(Unreachable, match="communication error"):
+            await motors.read()
+        assert ioc.fields["SEVR"] == 3, "the alarm is back for the next agent, and for everybody else"
+
+    with_motor(story)
+
+
+def test_a_fault_whose_alarm_was_cleared_before_the_agent_started_refuses_the_first_move():
+    async def story(ioc, motors):
+        ioc.faults = COMM_ERROR
+        with pytest.raises(Refused, match="communication error"):
+            await move(motors, 1.0)
+        assert ioc.fields["VAL"] == 0
+
+    with_motor(story)
+
+
+def test_a_driver_that_gives_no_status_gets_no_move():
+    async def story(ioc, motors):
+        ioc.driver_hangs = True
+        with pytest.raises(Refused, match="no status"):
+            await move(motors, 1.0)
+
+    with_motor(story)
+
+
+def test_a_stalled_motor_still_has_a_position_and_can_be_moved():
+    async def story(ioc, motors):
+        ioc.report(STALL)
+        await move(motors, 1.0)
+        assert (await motors.read()).values == {"z": 1}
+
+    with_motor(story)
+
+
+def test_a_record_that_ignores_writes_refuses_a_move_and_admits_a_stop_that_failed():
+    async def story(ioc, motors):
+        ioc.fields["DISP"] = 1
+        with pytest.raises(Refused, match="DISP"):
+            await move(motors, 1.0)
+        await motors.stop()
+        assert (await motors.read()).values == {"z": 0}
+        ioc.fields["DMOV"] = 0
+        with pytest.raises(Refused, match="ignored the stop"):
+            await motors.stop()
+
+    with_motor(story)
+
+
+@pytest.mark.parametrize("after_the_check", [False, True])
+def test_a_record_disabled_by_its_link_does_not_move_when_it_is_enabled_again(after_the_check):
+    async def story(ioc, motors):
+        with pytest.raises(Refused, match="SDIS"):
+            ioc.disable_link = not after_the_check
+            await motors.check({"z": 1.0})
+            ioc.disable_link = 1
+            await motors.move({"z": 1.0}, lambda: True)
+        assert (await motors.read()).values == {"z": 0}
+        ioc.disable_link = 0
+        ioc.report()
+        assert (await motors.read()).values == {"z": 0}
+
+    with_motor(story)
+
+
+def test_a_record_that_is_enabled_but_has_not_been_processed_since_is_moved():
+    async def story(ioc, motors):
+        ioc.fields["DISA"] = 1
+        await move(motors, 1.0)
+        assert (await motors.read()).values == {"z": 1}
+
+    with_motor(story)
