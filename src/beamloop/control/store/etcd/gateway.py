@@ -2,6 +2,7 @@
 
 import ssl
 from collections.abc import AsyncGenerator, Sequence
+from http import HTTPStatus
 from typing import Any, TypeVar
 
 import aiohttp
@@ -48,6 +49,9 @@ class Events(msgspec.Struct):
 class Status(msgspec.Struct):
     header: Header
     leader: int = 0
+    errors: list[str] = []  # Alarms are among them, as "memberID:1 alarm:NOSPACE".
+    size_bytes: int = msgspec.field(name="dbSize", default=0)
+    used_bytes: int = msgspec.field(name="dbSizeInUse", default=0)
 
 
 class Member(msgspec.Struct):
@@ -63,6 +67,11 @@ class Members(msgspec.Struct):
 
 class _Streamed(msgspec.Struct):
     result: Events | None = None
+
+
+def keys_below(prefix: str) -> dict[str, bytes]:
+    """The range of the keys that begin with the prefix and a slash."""
+    return {"key": prefix.encode() + b"/", "range_end": prefix.encode() + b"0"}
 
 
 class Gateway:
@@ -85,13 +94,15 @@ class Gateway:
                 body = await response.read()
         except aiohttp.ClientConnectorError as error:
             self._leave(url)
-            raise Refused(f"etcd does not take connections: {error}") from None
+            raise Refused(f"etcd does not take connections: {error}{_tls_advice(error)}") from None
         except (aiohttp.ClientError, TimeoutError) as error:
             self._leave(url)
-            raise Unreachable(f"etcd did not answer: {str(error) or 'it timed out'}.") from None
+            raise Unreachable(
+                f"etcd did not answer: {str(error) or 'it timed out'}.{_tls_advice(error)}"
+            ) from None
         if not response.ok:
             self._leave(url)
-            raise Unreachable(f"etcd answered {response.status}: {body[:200].decode(errors='replace')}")
+            raise Unreachable(_failure(url, response.status, body[:200].decode(errors="replace").strip()))
         try:
             return msgspec.json.decode(body, type=reply, strict=False)
         except msgspec.DecodeError:
@@ -121,3 +132,27 @@ class Gateway:
     def _leave(self, url: str) -> None:
         if self._urls[0] == url:
             self._urls.append(self._urls.pop(0))
+
+
+def _failure(url: str, status: int, body: str) -> str:
+    if status == HTTPStatus.NOT_FOUND and "etcdserver:" not in body:
+        return (
+            f"{url} has no JSON gateway (it answered 404). Start etcd with --enable-grpc-gateway, or put "
+            "`enable-grpc-gateway: true` in its configuration file. The URL must have no path."
+        )
+    # The gateway dials its own etcd, and shows the server's certificate as that of a client.
+    if status == HTTPStatus.SERVICE_UNAVAILABLE and url.startswith("https") and "etcdserver:" not in body:
+        return (
+            f"The JSON gateway of {url} cannot reach its own etcd. Where client certificates are required, the "
+            f"server's certificate (--cert-file) needs the extended key usage clientAuth as well as serverAuth, "
+            f"and an authority in --trusted-ca-file. It answered 503: {body}"
+        )
+    return f"etcd answered {status}: {body}"
+
+
+def _tls_advice(error: Exception) -> str:
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return " Check `authority` under [store], and that etcd's certificate names this host."
+    if "ALERT" in str(error):
+        return " etcd refuses this client. Check `certificate` and `key` under [store]."
+    return ""
