@@ -25,6 +25,7 @@ from beamloop.ledger.backlog import Backlog
 from beamloop.ledger.desk import Desk
 from beamloop.ledger.expiry import keep_expiring
 from beamloop.ledger.floor import PROGRESS_KEY, Floor
+from beamloop.ledger.indexing_watch import IndexingWatch
 from beamloop.ledger.keeper import Keeper, Overtaken
 from beamloop.ledger.lending import Lending
 from beamloop.ledger.losses import watch_for_losses
@@ -53,6 +54,7 @@ FOLD_EVERY_S = 0.025
 TIMER_S = 0.002  # How early a timer may fire.
 VOUCH_EVERY_S = 1.0
 READ_BEAT_EVERY_S = 0.04
+WATCH_INDEXING_EVERY_S = 0.5
 
 
 async def run(
@@ -131,6 +133,7 @@ class Ledger:
             host, store, node.address, accounts, floor, self._rivals, self._dispatcher
         )
         self._desk = Desk(accounts.tally, accounts.judge, edge_log, lambda: tenure.active)
+        self._indexing = IndexingWatch()
         self._ready = False  # It has caught up with the edge logs at some time.
 
     async def run(self) -> None:
@@ -155,6 +158,7 @@ class Ledger:
                 self._keep_hearing_published(),
                 self._keep_vouching(),
                 self._keep_reading_beat(),
+                self._keep_watching_indexing(),
             ):
                 tasks.create_task(work)
             while not accounts.following.caught_up():
@@ -194,6 +198,13 @@ class Ledger:
             await asyncio.sleep(VOUCH_EVERY_S)
             self._accounts.following.vouch(counted)
 
+    async def _keep_watching_indexing(self) -> NoReturn:
+        """A standby watches too, so that the alarm outlasts a failover."""
+        while True:
+            await asyncio.sleep(WATCH_INDEXING_EVERY_S)
+            books, retired = self._accounts.tally.books, self._accounts.judge.retired
+            self._indexing.look((it for it in books if it.epoch.number not in retired), self._host.now())
+
     def _fitness(self) -> Fitness:
         accounts = self._accounts
         return Fitness(
@@ -203,8 +214,10 @@ class Ledger:
     def _health(self) -> Health:
         accounts, tally = self._accounts, self._accounts.tally
         down, conflicts = accounts.following.down(), sum(book.findings.conflicts for book in tally.books)
+        dispatch, now = self._dispatcher.gauges(), self._host.now()
         alarms = (
             self._keeper.trouble,
+            self._tenure.active and self._indexing.alarm(dispatch, now),
             down and f"edge: no word from {', '.join(down)}.",
             conflicts
             and f"identity: {conflicts} records are of another frame than one with the same number.",
@@ -219,6 +232,7 @@ class Ledger:
             "epochs_total": len(tally.books),
             "waiting_bytes": tally.waiting_bytes,
             "resident_bytes": tally.pages.resident_bytes,
+            "indexing_stalled_s": self._indexing.stalled_s(now),
         }
         raised = tuple(str(alarm) for alarm in alarms if alarm)
-        return Health(self._ready, self._tenure.active, gauges | self._dispatcher.gauges(), raised)
+        return Health(self._ready, self._tenure.active, gauges | dispatch, raised)
