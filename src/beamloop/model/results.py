@@ -4,6 +4,8 @@ from typing import Any, Literal
 
 import msgspec
 
+from beamloop.model.clock_time import FrameTimes
+
 Call = Literal["better", "worse", "same", "undecided"]
 
 STALE_AFTER_S = 1.0
@@ -73,6 +75,7 @@ class JetStep(Snapshot, frozen=True):
     metric: Literal["hit_rate", "yield"]
     frame: int  # About where it happened.
     factor: Interval  # The value after the step over the value before it.
+    unix_s: float | None = None  # The clock time of `frame`.
 
 
 class Result(Snapshot, frozen=True):
@@ -90,6 +93,10 @@ class Result(Snapshot, frozen=True):
     warnings: tuple[str, ...] = ()  # Each is "condition: a sentence", such as "ice: ...".
     experiment: str = ""  # The identity of the beam time. Versions and epochs count anew in each.
     jet_steps: tuple[JetStep, ...] = ()  # The newest of this epoch, in the order in which they happened.
+    began_unix_s: float | None = None  # The clock time of its first frame. None if it was stored without one.
+    frame_times: FrameTimes = ()  # For `clock_time.unix_time_of`.
+    cause: str = ""  # The id of the command behind it, or "start", "hand", "restart", "late".
+    readback: dict[str, float | str] = {}  # In an open transition: where the knobs are, if they answer.
 
 
 class Window(Snapshot, frozen=True):
