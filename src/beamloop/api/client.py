@@ -70,8 +70,9 @@ class Client:
         self._transport.close()
 
     def get(self, path: str, kind: type[T] | Any = Any) -> T:
-        """Any resource below /api/v1/, such as "epochs/4/windows"."""
-        return _decoded(self._transport.request(f"/api/v1/{path}"), kind)
+        """Any resource below /api/v1/, such as "epochs/4/windows". The path may be given in full."""
+        below = path.lstrip("/").removeprefix("api/v1/")
+        return _decoded(self._transport.request(f"/api/v1/{below}"), kind)
 
     def current(self) -> Result:
         """The current epoch's result. While no API answers, it is the last one known, growing stale."""

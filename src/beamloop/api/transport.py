@@ -18,6 +18,7 @@ import msgspec
 from beamloop.api.documents import Problem
 from beamloop.config.api import names_loopback
 from beamloop.errors import InputError, Refused, Unreachable
+from beamloop.model.commands import Reply
 
 ANSWER_WITHIN_S = 5.0
 STREAM_SILENCE_S = 0.75  # Three of the server's keep-alives. After it, another address is tried.
@@ -138,10 +139,13 @@ def refusal(answer: Answer) -> Exception:
 
 
 def _detail(answer: Answer) -> str:
-    try:
+    with suppress(msgspec.DecodeError):
         return msgspec.json.decode(answer.body, type=Problem).detail
-    except msgspec.DecodeError:
-        return f"HTTP {answer.status} is not beamloop's answer: {answer.body[:200]!r}. Check the address."
+    with suppress(msgspec.DecodeError):  # A command that has not been decided.
+        return msgspec.json.decode(answer.body, type=Reply).reason or "The command is undecided."
+    if answer.status >= 500:  # It may be a proxy's, or that of an API process that has failed.
+        return f"HTTP {answer.status}: {answer.body[:200]!r}."
+    return f"HTTP {answer.status} is not beamloop's answer: {answer.body[:200]!r}. Check the address."
 
 
 def _checked(url: str) -> str:

@@ -9,15 +9,16 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 from typing import Any
 
+from beamloop.adapters.scans.moves import Moves
 from beamloop.api.client import Client
 from beamloop.api.documents import Instrument
 from beamloop.api.wording import intervals
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.results import Result
 
-EPOCH_WITHIN_S = 60.0
 NO_EPOCH = -1
 
 Reading = dict[str, dict[str, Any]]
@@ -70,6 +71,7 @@ class Verdicts:
         self.hints = {"fields": [f"{name}_{metric}", f"{name}_{metric}_verdict"]}
         # One thread, since a second move would be rejected while the first is under way.
         self._worker = ThreadPoolExecutor(1, name)
+        self.moves = Moves(client)
         knobs: Instrument = client.get("instrument", Instrument)
         self.knobs = {knob: Knob(self, knob, limits) for knob, limits in knobs.knobs.items() if limits}
 
@@ -133,7 +135,6 @@ class Knob:
         self.name, self.limits = name, limits
         self.hints = {"fields": [name]}
         self._verdicts = verdicts
-        self._moving: Status | None = None
 
     @property
     def position(self) -> float:
@@ -144,27 +145,21 @@ class Knob:
             raise InputError(f"{self.name} = {value:g} is outside {self.limits[0]:g} to {self.limits[1]:g}.")
 
     def set(self, value: float) -> Status:
-        self._moving = self._verdicts.begin(lambda: self._move(value))
-        return self._moving
+        moves = self._verdicts.moves
+        return self._verdicts.begin(partial(moves.carry_out, moves.add(self.name, value)))
 
     def stop(self, success: bool = True) -> None:
-        """Bluesky calls this at the end of every plan. Only a move of this device's own is halted."""
-        if self._moving and not self._moving.done:
-            self._verdicts.client.steer(stop=True)
+        """Bluesky calls this at the end of every plan, and to pause it.
+
+        It halts a move of this device's own, and those that wait behind it. They fail unless `success` is true.
+        """
+        self._verdicts.moves.stop(self.name, excused=success)
 
     def read(self) -> Reading:
         return _reading({self.name: self.position})
 
     def describe(self) -> Reading:
         return _description({self.name: 0.0})
-
-    def _move(self, value: float) -> None:
-        client = self._verdicts.client
-        client.current()
-        client.wait_for_move(client.steer({self.name: value}))
-        with closing(client.follow(timeout_s=EPOCH_WITHIN_S)) as results:
-            if next(results, None) is None:
-                raise Unreachable(f"{self.name} has moved, but no epoch began within {EPOCH_WITHIN_S:g} s.")
 
 
 def _reading(values: dict[str, float | str]) -> Reading:

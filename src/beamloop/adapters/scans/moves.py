@@ -1,0 +1,93 @@
+"""The moves of a plan, which are sent one after the other, and what a stop does to them.
+
+Bluesky stops its devices in any order. So a move that is halted, or that fails, takes with it every move that waits
+behind it: the next one would otherwise be sent before its own device is told to stop.
+"""
+
+import threading
+from contextlib import closing
+from dataclasses import dataclass
+
+from beamloop.api.client import Client
+from beamloop.errors import Refused, Unreachable
+
+EPOCH_WITHIN_S = 60.0
+
+
+@dataclass(eq=False)
+class Move:
+    """One knob's move to one position."""
+
+    knob: str
+    value: float
+    sent: bool = False  # And the motor may still be moving.
+    halted: bool = False
+    excused: bool = False  # It was halted as planned, as for a pause, so it has not failed.
+
+
+class Moves:
+    """`carry_out` runs on one thread, in the order of `add`. The other methods may be called from any."""
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._unfinished: list[Move] = []
+        self._changing = threading.Lock()
+        self._sending = threading.Lock()  # A stop must not overtake the command that it is meant for.
+
+    def add(self, knob: str, value: float) -> Move:
+        with self._changing:
+            self._unfinished.append(move := Move(knob, value))
+        return move
+
+    def carry_out(self, move: Move) -> None:
+        """Returns once the steady epoch after it has begun, so that the next command can be accepted."""
+        try:
+            self._steer(move)
+        except Exception:
+            if not move.halted:
+                self._halt(move.knob, excused=False)
+            raise
+        finally:
+            with self._changing:
+                self._unfinished.remove(move)
+        if move.halted and not move.excused:
+            raise Refused(f"The move of {move.knob} was given up, because a move was stopped or failed.")
+
+    def stop(self, knob: str, *, excused: bool) -> None:
+        """The motors are stopped only if one of the halted moves is under way."""
+        halted = self._halt(knob, excused=excused)
+        with self._sending:
+            if any(move.sent for move in halted):
+                reply = self._client.steer(stop=True)
+                if reply.status == "unknown":
+                    raise Unreachable(f"{knob} may still be moving. {reply.reason}")
+
+    def _halt(self, knob: str, *, excused: bool) -> list[Move]:
+        """From this knob's first move on. Returns those that had not been halted before."""
+        with self._changing:
+            running = [move for move in self._unfinished if not move.halted]
+            first = next((place for place, move in enumerate(running) if move.knob == knob), len(running))
+            for move in running[first:]:
+                move.excused, move.halted = excused, True
+        return running[first:]
+
+    def _steer(self, move: Move) -> None:
+        client = self._client
+        if move.halted:
+            return
+        client.current()
+        with self._sending:
+            if move.halted:
+                return
+            reply = client.steer({move.knob: move.value})
+            move.sent = reply.status != "rejected"
+        try:
+            client.wait_for_move(reply)
+        except Refused:
+            if not (move.halted and move.sent):
+                raise
+        finally:
+            move.sent = False
+        with closing(client.follow(timeout_s=EPOCH_WITHIN_S)) as results:
+            if next(results, None) is None:
+                raise Unreachable(f"{move.knob} has moved, but no epoch began within {EPOCH_WITHIN_S:g} s.")

@@ -1,0 +1,100 @@
+"""A real RunEngine moves two knobs together, through a client whose first move lasts until it is stopped."""
+
+import threading
+
+import pytest
+from bluesky import RunEngine
+from bluesky.plan_stubs import mv
+from bluesky.utils import FailedStatus, RunEngineInterrupted
+
+from beamloop.adapters.scans import Verdicts
+from beamloop.api.documents import Instrument
+from beamloop.errors import Refused
+from beamloop.model.commands import Reply
+
+
+class SlowClient:
+    def __init__(self):
+        self.sent = []
+        self.moving, self.stopped = threading.Event(), threading.Event()
+
+    def get(self, *_):
+        return Instrument(100.0, {"a": (0, 9), "b": (0, 9)}, [])
+
+    def current(self):
+        pass
+
+    def follow(self, timeout_s):
+        yield "a steady epoch"
+
+    def steer(self, targets=None, stop=False):
+        self.sent.append("stop" if stop else targets)
+        if stop:
+            self.stopped.set()
+        return Reply("accepted", str(len(self.sent)))
+
+    def wait_for_move(self, reply):
+        if reply.id == "1":
+            self.moving.set()
+            assert self.stopped.wait(60)
+            raise Refused("The move failed.")
+
+
+@pytest.fixture
+def verdicts():
+    return Verdicts(SlowClient())
+
+
+def drain(verdicts):
+    verdicts.begin(lambda: None).exception(60)
+    return verdicts.client.sent
+
+
+@pytest.mark.parametrize(("then", "later"), [("abort", []), ("resume", [{"a": 1}, {"b": 2}])])
+def test_a_pause_sends_no_move_that_was_waiting_unless_the_plan_is_resumed(verdicts, then, later):
+    engine, (a, b) = RunEngine(context_managers=[]), verdicts.knobs.values()
+
+    def pause():
+        verdicts.client.moving.wait(60)
+        engine.request_pause()
+
+    engine.msg_hook = lambda message: (
+        message.command == "wait"
+        and not verdicts.client.stopped.is_set()
+        and (threading.Thread(target=pause).start())
+    )
+    with pytest.raises(RunEngineInterrupted):
+        engine(mv(a, 1, b, 2))
+    assert drain(verdicts) == [{"a": 1}, "stop"]
+    getattr(engine, then)()
+    assert drain(verdicts) == [{"a": 1}, "stop", *later]
+
+
+@pytest.mark.parametrize("order", ["ab", "ba"])
+def test_the_order_in_which_the_knobs_are_stopped_does_not_matter(verdicts, order):
+    statuses = [knob.set(1) for knob in verdicts.knobs.values()]
+    assert verdicts.client.moving.wait(60)
+    verdicts.knobs[order[0]].stop(success=False)
+    if order == "ab":
+        drain(verdicts)
+    verdicts.knobs[order[1]].stop(success=False)
+    assert drain(verdicts) == [{"a": 1}, "stop"]
+    assert [status.success for status in statuses] == [False, False]
+
+
+def test_a_move_that_is_stopped_just_before_it_is_sent_is_never_sent(verdicts):
+    looking, stopped = threading.Event(), threading.Event()
+    verdicts.client.current = lambda: (looking.set(), stopped.wait(60))
+    verdicts.knobs["a"].set(1)
+    assert looking.wait(60)
+    verdicts.knobs["a"].stop()
+    stopped.set()
+    assert drain(verdicts) == []
+
+
+def test_a_move_that_fails_takes_the_waiting_one_with_it(verdicts):
+    engine, (a, b) = RunEngine(context_managers=[]), verdicts.knobs.values()
+    engine.msg_hook = lambda message: message.command == "wait" and verdicts.client.stopped.set()
+    with pytest.raises(FailedStatus):
+        engine(mv(a, 1, b, 2))
+    assert drain(verdicts) == [{"a": 1}]
