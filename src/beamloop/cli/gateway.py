@@ -29,7 +29,7 @@ def gateway(
     from beamloop.config.file import read_cluster
     from beamloop.deploy.logs import starts_of
     from beamloop.deploy.machine import is_here
-    from beamloop.deploy.process import keep_freed_memory, run_process
+    from beamloop.deploy.process import keep_freed_memory, postpone_forced_exit, run_process
     from beamloop.errors import InputError, require
     from beamloop.model.addresses import split_address
     from beamloop.net.access import host_in
@@ -64,6 +64,7 @@ def gateway(
                 buffer_bytes=int(buffer_gib * 2**30),
                 channel=channel,
                 hang_up=hang_up,
+                on_stop=postpone_forced_exit,
             )
 
     keep_freed_memory()

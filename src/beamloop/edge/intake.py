@@ -2,13 +2,15 @@
 cache.
 """
 
+import traceback
+from pathlib import Path
 from typing import Any, Protocol
 
 import numpy.typing as npt
 
 from beamloop.edge.packing import unpack
-from beamloop.edge.protocol import FrameBlock
-from beamloop.errors import Corrupt, InputError
+from beamloop.edge.protocol import REDUCER_FAILED, FrameBlock
+from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.model.records import Records, Table
 from beamloop.net.wire import Message, Packet
 from beamloop.storage.batch import MAX_BATCH_BYTES
@@ -36,6 +38,20 @@ def reduce_packet(reducer: Reduces, packet: Packet) -> Packet:
         records = reducer.reduce(block.run, *unpack(block, packet.payload))
         if len(records.bulk) > MAX_BATCH_BYTES:
             raise InputError("These frames are too large to store together. Send fewer at a time.")
-    except InputError as error:
-        return Packet(ReducedBlock(block.ticket, len(packet.payload), None, str(error)))
+    except Exception as error:
+        # Ending the connection or the process would only bring the same block here again, and to every other node.
+        return Packet(ReducedBlock(block.ticket, len(packet.payload), None, _reason_for(error, block)))
+    if block.lane and not records.rows["lane"].any():
+        # After the checksum, so that one frame that two lanes have sent is still seen to be the same.
+        records.rows["lane"] = block.lane
     return Packet(ReducedBlock(block.ticket, len(packet.payload), records, overloaded=block.overloaded))
+
+
+def _reason_for(error: Exception, block: FrameBlock) -> str:
+    if isinstance(error, BeamloopError):
+        return str(error)
+    *_, place = traceback.extract_tb(error.__traceback__)
+    return (
+        f"{REDUCER_FAILED} on a block of lane {block.lane} in run {block.run}, with {type(error).__name__}: "
+        f"{str(error)[:200]} ({Path(place.filename).name}, line {place.lineno}). Please report this as a bug."
+    )

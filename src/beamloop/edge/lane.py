@@ -62,6 +62,7 @@ class Lane:
         home = edge_nodes[number % len(edge_nodes)]
         self._nodes = [home, *in_order_of_preference(home, edge_nodes)]
         self._host = host
+        self._number = number % (1 << 16)
         self._on_saved, self._on_lost = on_saved, on_lost
         self._outbox = Outbox(window_s, max_bytes)
         self._dialling = Dialling([node.threads for node in self._nodes])
@@ -176,8 +177,9 @@ class Lane:
                 self._reject(channel, block.ticket, str(error))
                 continue
             self._outbox.sent(channel, sum(part.nbytes for part in payload))
-            if self._outbox.overloaded(self._host.now()):
-                message = replace(message, overloaded=True)
+            message = replace(
+                message, overloaded=self._outbox.overloaded(self._host.now()), lane=self._number
+            )
             connection.send(message, *payload)
 
     def _hand_out(self) -> None:

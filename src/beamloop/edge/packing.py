@@ -1,6 +1,7 @@
 """A block of frames as a message and a payload, and back. Whatever does not add up raises `InputError`."""
 
 import math
+import operator
 from collections.abc import Sequence
 from functools import cache
 from itertools import accumulate, pairwise
@@ -9,7 +10,7 @@ from typing import Any, TypeAlias, cast, get_args
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.edge.protocol import MAX_BLOCK_BYTES, CompressedFrame, Encoding, FrameBlock, PixelType
+from beamloop.edge.protocol import MAX_BLOCK_BYTES, MAX_RUN, CompressedFrame, Encoding, FrameBlock, PixelType
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.wire import Buffer, as_bytes
@@ -39,7 +40,7 @@ def pack(ticket: int, run: int, info: Table, pixels: Pixels) -> tuple[FrameBlock
         parts = [frame.astype(wanted, order="C", copy=False) for frame in frames]
     block = FrameBlock(
         ticket,
-        run,
+        operator.index(run),
         len(info),
         (rows, columns),
         _type_name(dtype),
@@ -47,13 +48,13 @@ def pack(ticket: int, run: int, info: Table, pixels: Pixels) -> tuple[FrameBlock
         tuple(chunk_bytes),
         saturation=float(saturation) if saturation < math.inf else None,
     )
-    _check_size(block)
+    _check(block)
     return block, [*parts, np.ascontiguousarray(info)]
 
 
 def unpack(block: FrameBlock, payload: memoryview) -> tuple[npt.NDArray[Any], Table]:
     """The frames may point into `payload`; their `FRAME_INFO` does not."""
-    _check_size(block)
+    _check(block)
     pixel_bytes = sum(block.chunk_bytes) if block.encoding else _expanded_bytes(block)
     if len(payload) != (expected := pixel_bytes + block.count * FRAME_INFO.itemsize):
         raise InputError(
@@ -86,7 +87,11 @@ def _expanded_bytes(block: FrameBlock) -> int:
     return block.count * math.prod(block.shape) * np.dtype(block.dtype).itemsize
 
 
-def _check_size(block: FrameBlock) -> None:
+def _check(block: FrameBlock) -> None:
+    if not 0 <= block.run <= MAX_RUN:
+        raise InputError(
+            f"Run number {block.run} is not between 0 and {MAX_RUN}. Send the run that the agent assigned."
+        )
     if 0 in block.shape:
         raise InputError(f"A frame of {block.shape[0]} x {block.shape[1]} has no pixels. Check the sender.")
     if max(_expanded_bytes(block), sum(block.chunk_bytes)) > MAX_BLOCK_BYTES:

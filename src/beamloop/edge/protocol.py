@@ -10,6 +10,8 @@ from beamloop.net.wire import Buffer, Message
 
 HEARTBEAT_S = 0.25
 MAX_FRAMES_A_BLOCK = 4096
+MAX_RUN = (1 << 31) - 1
+REDUCER_FAILED = "The reducer failed"  # Begins the reason for a block that may have only one bad frame.
 MAX_BLOCK_BYTES = 128 << 20  # Of pixels, once expanded.
 # A good block of large frames. An edge node has buffers of this size ready.
 LARGE_BLOCK_FRAMES, LARGE_BLOCK_BYTES = 4, 32 << 20
@@ -33,7 +35,7 @@ class FrameBlock(Message, frozen=True, omit_defaults=True):
     """The payload is the pixels of each frame, little-endian and row by row, then each frame's `FRAME_INFO`."""
 
     ticket: int  # The sender's name for this block, which comes back in the answer.
-    run: Count
+    run: int  # From 0 to `MAX_RUN`.
     count: Annotated[int, msgspec.Meta(ge=1, le=MAX_FRAMES_A_BLOCK)]
     shape: tuple[Count, Count]
     dtype: PixelType
@@ -41,6 +43,7 @@ class FrameBlock(Message, frozen=True, omit_defaults=True):
     chunk_bytes: tuple[Count, ...] = ()
     overloaded: bool = False  # The lane is losing frames, because the edge is too slow for all of them.
     saturation: float | None = None  # Of compressed frames.
+    lane: Annotated[int, msgspec.Meta(ge=0, lt=1 << 16)] = 0  # For rows that leave their own `lane` at 0.
 
 
 class BlockAnswers(Message, frozen=True, omit_defaults=True):

@@ -8,6 +8,7 @@ from contextlib import asynccontextmanager, closing, suppress
 from typing import Any, NoReturn, TypeVar
 
 from beamloop.errors import BeamloopError, Corrupt, Refused, Unreachable
+from beamloop.net.corruption import note_corruption
 from beamloop.net.host import Connection, Host
 from beamloop.net.wire import Buffer, Message, Packet
 
@@ -84,6 +85,7 @@ class Router:
                 )
             reply = await answer(packet.message, packet.payload)
         except BeamloopError as error:
+            note_corruption(error)
             reply = Refusal(str(error))
         message, payload = reply if isinstance(reply, tuple) else (reply, [])
         connection.send(message, *payload, call=packet.call)
@@ -185,5 +187,6 @@ async def keep_trying(attempt: Callable[[], Awaitable[None]], pause_s: float = 0
         try:
             running.result()
         except* (Unreachable, Refused, Corrupt, TimeoutError) as errors:
+            note_corruption(errors)
             log.debug("trying again: %s", errors.exceptions[0])
         await asyncio.sleep(pause_s)

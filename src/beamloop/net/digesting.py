@@ -15,6 +15,7 @@ import numpy.typing as npt
 
 from beamloop.errors import BeamloopError
 from beamloop.net import pumps, wire
+from beamloop.net.corruption import note_corruption
 from beamloop.net.host import Digest
 from beamloop.net.inbox import Inbox
 
@@ -62,6 +63,7 @@ class DigestingConnection:
                 self._read_packets()
             except BeamloopError as error:
                 log.warning("%s: %s", self._peer, error)
+                self._loop.call_soon_threadsafe(note_corruption, error)
             finally:
                 self._loop.call_soon_threadsafe(self.close)
                 self._loop.call_soon_threadsafe(self._socket.close)

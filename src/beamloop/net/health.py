@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from beamloop.net.calls import Router
+from beamloop.net.corruption import corruption_alarms
 from beamloop.net.restarts import Restart, recent_restarts
 from beamloop.net.wire import Message
 
@@ -35,6 +36,8 @@ class Health(Message, frozen=True):
 
 def answer_health(router: Router, report: Callable[[], Health]) -> None:
     async def answer(_: HealthRequest, __: memoryview) -> Health:
-        return msgspec.structs.replace(report(), restarts=recent_restarts())
+        health = report()
+        alarms = (*health.alarms, *corruption_alarms())
+        return msgspec.structs.replace(health, alarms=alarms, restarts=recent_restarts())
 
     router.call(HealthRequest, answer)

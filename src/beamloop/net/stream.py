@@ -8,6 +8,7 @@ import numpy as np
 
 from beamloop.errors import Corrupt
 from beamloop.net import wire
+from beamloop.net.corruption import note_corruption
 from beamloop.net.inbox import Inbox
 
 log = logging.getLogger(__name__)
@@ -81,6 +82,7 @@ class StreamConnection(asyncio.BufferedProtocol):
             else:
                 self._advance(self._rest, nbytes)
         except Corrupt as error:
+            note_corruption(Corrupt(f"{self._peer}: {error}"))
             self._fail(f"{self._peer}: {error}")
         if self._reading and self._full() and not self._transport.is_closing():
             self._reading = False

@@ -83,6 +83,7 @@ class Storage:
 
     def alarms(self) -> list[str]:
         alarms = [f"disk: {self.writer.trouble}"] if self.writer.trouble else []
+        alarms += self._upkeep.alarms()
         if self.log.unreadable:
             alarms.append(
                 f"disk: {len(self.log.unreadable)} files cannot be read. Check or replace the disk."

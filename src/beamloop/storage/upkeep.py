@@ -24,6 +24,7 @@ logger = logging.getLogger(__name__)
 PERIOD_S = 0.5
 OPEN_PARITY_S = 5.0  # How often a segment that is slow to fill has its parity so far written down.
 LONGEST_RETRY_S = 60.0
+FAILURES_BEFORE_ALARM = 4  # Of one chore, in a row.
 PROBE_NAME = "probe"
 
 
@@ -33,17 +34,39 @@ class Upkeep:
         self._host = log.host
         self.archived = BatchSet()  # The newest word from the archive. Forgetting it only delays trimming.
         self.trimmed_bytes = 0
+        self._failures: dict[str, tuple[int, str]] = {}  # By chore: how many in a row, and the newest reason.
         self._retry_at, self._retry_s = 0.0, PERIOD_S  # For segments that withhold batches.
         self._open_parity = ("", 0, 0.0)  # The segment, its size when last written down, and when.
 
+    def alarms(self) -> list[str]:
+        return [
+            f"disk: {name} keeps failing ({reason}). Check or replace the disk."
+            for name, (count, reason) in self._failures.items()
+            if count >= FAILURES_BEFORE_ALARM
+        ]
+
     async def run(self) -> NoReturn:
-        chores = (self._check_disk, self._seal, self._guard_open, self._trim, self._renew, self._merge)
+        chores = {
+            "Checking the disk": self._check_disk,
+            "Sealing full segments": self._seal,
+            "Writing parity": self._guard_open,
+            "Trimming archived pixels": self._trim,
+            "Rewriting damaged segments": self._renew,
+            "Merging small segments": self._merge,
+        }
         while True:
-            for chore in chores:
+            for name, chore in chores.items():
                 try:
                     await chore()
                 except (OSError, Corrupt) as error:
-                    logger.debug("%s: upkeep will try again: %s", self._host.name, error)
+                    count = self._failures.get(name, (0, ""))[0] + 1
+                    self._failures[name] = count, str(error)
+                    level = logging.WARNING if count == FAILURES_BEFORE_ALARM else logging.DEBUG
+                    logger.log(
+                        level, "%s: %s failed, and will be tried again: %s", self._host.name, name, error
+                    )
+                else:
+                    self._failures.pop(name, None)
             await asyncio.sleep(PERIOD_S)
 
     async def _check_disk(self) -> None:
@@ -77,8 +100,9 @@ class Upkeep:
         if segment.name != name:
             self._open_parity = segment.name, 0, now
         elif segment.size_bytes > size_bytes and now >= since + OPEN_PARITY_S:
-            self._open_parity = name, segment.size_bytes, now
+            size_bytes = segment.size_bytes
             await self._host.offload(files.write_parity, self._host.disk, name, segment.parity)
+            self._open_parity = name, size_bytes, now
 
     async def _trim(self) -> None:
         while group := to_trim(self._readable(), self.archived, self._log.space.excess_bytes):

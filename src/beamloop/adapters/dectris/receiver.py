@@ -14,11 +14,12 @@ from typing import Any, NoReturn
 
 import numpy as np
 
+from beamloop.adapters.dectris.backlog import Backlog
 from beamloop.adapters.dectris.messages import End, Image, Pixels, Start, parse_message
 from beamloop.adapters.dectris.protocol import ReportSightings, SeriesKnown, Sighting
 from beamloop.config.cluster import Node
 from beamloop.edge.lane import Lane
-from beamloop.edge.protocol import CompressedFrame
+from beamloop.edge.protocol import REDUCER_FAILED, CompressedFrame
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.host import Host
@@ -31,6 +32,7 @@ _BLOCK_FRAMES = 256
 _PAUSE_S = 0.02
 _TROUBLE_SHOWN_S = 30.0
 _TAKEOVER_S = 1.0
+_STOPPING_BUFFER_BYTES = 64 << 20
 
 Fetch = Callable[[], Awaitable[Sequence[Buffer]]]
 """The next few messages of the stream, or none after a short wait."""
@@ -61,6 +63,7 @@ class Receiver:
         channel: str | None = None,
     ) -> None:
         self.received = self.saved = self.lost = self.unsaved_bytes = 0
+        self.backlog = Backlog(host.now())
         self._host = host
         self._number = number
         self._fetch, self._report = fetch, report
@@ -78,7 +81,8 @@ class Receiver:
         )
         self._held: list[_Held] = []
         self._counted: dict[str, int] = {}
-        self._offered_bytes: dict[int, int] = {}  # By the identity of the block's info.
+        # By the identity of the block's info: its images, photon energy and saturation.
+        self._offered: dict[int, tuple[list[Image], float, float]] = {}
         self._trouble, self._troubled_at = "", -math.inf
 
     @property
@@ -91,6 +95,10 @@ class Receiver:
         return (
             recent + ["Frames are not being saved fast enough, so they pile up in the detector."] * self.full
         )
+
+    def read_sparingly(self) -> None:
+        """From now on, take little more than is being saved. The rest is safer in the detector."""
+        self._buffer_bytes = min(self._buffer_bytes, _STOPPING_BUFFER_BYTES)
 
     def stop_reading(self) -> None:
         """After one more fetch, for what the socket held when it hung up."""
@@ -105,14 +113,19 @@ class Receiver:
                     await self._take(await self._fetch(), drained=False)
                 elif self.full:
                     await asyncio.sleep(_PAUSE_S)
+                    self.backlog.on_unread(self._host.now())
                     await self._take([], drained=False)
                 else:
                     batch = await self._fetch()
                     await self._take(batch, drained=not batch)
 
     async def _take(self, batch: Sequence[Buffer], drained: bool) -> None:
+        if drained:
+            self.backlog.on_empty(self._host.now())
         for _, messages in groupby(self._parsed(batch), _kind):
             group = list(messages)
+            if isinstance(newest := group[-1], Image):
+                self.backlog.on_image(newest.key, newest.time_s, self._host.now())
             self._held.append(_Held(self._sighting(group), self._readable(group)))
         unnamed = [it for it in self._held if not it.series_id]
         sightings = [it.sighting for it in unnamed]
@@ -190,7 +203,7 @@ class Receiver:
             [(it.number, it.time_s, np.nan, photon_ev, 0, self._number) for it in images], FRAME_INFO
         )
         frames: list[Any] = [_limited(image.pixels, saturation) for image in images]
-        self._offered_bytes[id(info)] = sum(map(_size, images))
+        self._offered[id(info)] = images, photon_ev, saturation
         try:
             self._lane.offer(run, info, frames)
         except InputError as error:
@@ -198,12 +211,16 @@ class Receiver:
 
     def _on_saved(self, _: int, info: Table) -> None:
         self.saved += len(info)
-        self.unsaved_bytes -= self._offered_bytes.pop(id(info))
+        self.unsaved_bytes -= sum(map(_size, self._offered.pop(id(info))[0]))
 
-    def _on_lost(self, _: int, info: Table, reason: str) -> None:
-        self.lost += len(info)
-        self.unsaved_bytes -= self._offered_bytes.pop(id(info))
-        self._complain(f"Frames were lost. {reason}")
+    def _on_lost(self, run: int, info: Table, reason: str) -> None:
+        images, photon_ev, saturation = self._offered.pop(id(info))
+        if len(images) > 1 and reason.startswith(REDUCER_FAILED):
+            # One bad image must not take its neighbours with it.
+            for image in images:
+                self._offer([image], run, photon_ev, saturation)
+        else:
+            self._give_up(images, reason)
 
     def _give_up(self, images: list[Image], reason: str) -> None:
         self.lost += len(images)
