@@ -1,7 +1,8 @@
 """A simulated beamline for people to steer. Its truth is a function of the knobs, and it runs until it is stopped.
 
 The beam is at `jet_um` = 12. Less dilution gives more hits, until crystals clump and can no longer be indexed. A
-shorter distance sees finer detail, down to the crystals' own limit.
+shorter distance sees finer detail, down to the crystals' own limit. The jet drifts by 16% over half a minute, as
+real ones do.
 """
 
 import math
@@ -46,6 +47,8 @@ def sample_at(knobs: Knobs) -> Sample:
     return Sample(
         hit_prob=hit_prob,
         wander_sigma=0.05,
+        slow_sigma=0.16,
+        slow_tau_s=29.0,
         multi_lattice_frac=1 - crystals_a_shot * (1 - hit_prob) / hit_prob,
         index_ok=(0.8 * unclumped, 0.6 * unclumped),
         cell_spread=0.002,

@@ -12,10 +12,11 @@ from typing import Annotated, Any, Literal, TypeAlias
 
 import msgspec
 from msgspec import Meta
-from msgspec.structs import force_setattr
+from msgspec.structs import force_setattr, replace
 
 from beamloop.errors import InputError
 from beamloop.science.cell import Cell
+from beamloop.sim.trace import read_trace
 
 Share: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
 Amount: TypeAlias = Annotated[float, Meta(ge=0, le=1e15)]
@@ -157,6 +158,11 @@ class Sample(Part, frozen=True):
     hit_prob: Share = 0.1
     wander_sigma: Amount = 0.0
     wander_tau_s: Positive = 0.5
+    slow_sigma: Amount = 0.0
+    slow_tau_s: Positive = 30.0
+    step_gap_s: Amount = 0.0
+    step_sigma: Amount = 0.0
+    trace: str = ""  # A file's path. `parse_scenario` makes it absolute.
     dropout_gap_s: Amount = 0.0
     dropout_s: Quantity = 0.5
     repeat_frames: Annotated[float, Meta(ge=1, le=10_000)] = 1.0
@@ -418,11 +424,27 @@ class Scenario(Part, frozen=True):
                 _require(highest < counts[group], f"{fault.target} is beyond the {counts[group]} there are")
 
 
-def parse_scenario(text: str, source: str = "The drill") -> Scenario:
+def parse_scenario(text: str, source: str = "The drill", folder: Path = Path()) -> Scenario:
+    """The paths of traces start from `folder`."""
     try:
-        return msgspec.convert(tomllib.loads(text), Scenario)
+        return _with_traces_found(msgspec.convert(tomllib.loads(text), Scenario), folder)
     except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
         raise InputError(f"{source}: {error}. docs/drills.md lists the fields.") from None
+
+
+def _with_traces_found(scenario: Scenario, folder: Path) -> Scenario:
+    def found(trace: str) -> str:
+        if trace:
+            read_trace(trace := str((folder / trace).resolve()))
+        return trace
+
+    settings = tuple(
+        replace(it, truth=it.truth | {"trace": found(it.truth["trace"])}) if "trace" in it.truth else it
+        for it in scenario.setting
+    )
+    return replace(
+        scenario, sample=replace(scenario.sample, trace=found(scenario.sample.trace)), setting=settings
+    )
 
 
 def read_scenario(path: Path) -> Scenario:
@@ -431,4 +453,4 @@ def read_scenario(path: Path) -> Scenario:
     except (OSError, UnicodeDecodeError) as error:
         raise InputError(f"Cannot read the drill {path}: {error}. Give a TOML file in UTF-8.") from None
     _require(text.strip(), f"{path} is empty. Start from one of the drills in scenarios/.")
-    return parse_scenario(text, str(path))
+    return parse_scenario(text, str(path), path.parent)

@@ -6,8 +6,6 @@ order and in any pieces.
 """
 
 import bisect
-import math
-from array import array
 from typing import Self
 
 import msgspec
@@ -16,11 +14,12 @@ import numpy.typing as npt
 
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.sim.physics.chance import Chance, Floats
+from beamloop.sim.physics.jet import Jet
 from beamloop.sim.physics.timing import Integers, Timing
 from beamloop.sim.scenario import Sample, Scenario, Setting
+from beamloop.sim.trace import read_trace
 
 MAX_HIT_PROB = 0.98
-JET_STEP_S = 0.005
 MOVING = -1
 
 FRAME_TRUTH = np.dtype(
@@ -58,9 +57,7 @@ class Truth:
         self.timing = Timing(scenario)
         self.phases = [Phase(0.0, scenario.samples()[0], scenario.instrument.distance_mm)]
         self.labels = [(0.0, 0)]
-        self._wander = array("f", self.chance.normal("wander", -1))
-        self._jet_runs = array("b", [True])
-        self._dropout_until_s = 0.0
+        self._jet = Jet(self.chance, lambda t: self.phases[self.phase_at(t)].sample)
 
     @classmethod
     def scripted(cls, scenario: Scenario) -> Self:
@@ -116,11 +113,14 @@ class Truth:
 
     def _fill(self, rows: Table, sample: Sample) -> None:
         t, chance = rows["t"], self.chance
-        wander, jet_runs = self._jet(t)
+        jet_factor, jet_runs = self._jet.at(t, sample)
         rows["beam"] = ~self.during(t, "beam_off")
         rows["jet"] = jet_runs & ~self.during(t, "jet_off")
         slot_factors = np.array(self.scenario.detector.slot_hit_factor)
-        hit_prob = sample.hit_prob * np.exp(sample.wander_sigma * wander - sample.wander_sigma**2 / 2)
+        hit_prob = sample.hit_prob * jet_factor
+        if sample.trace:
+            trace = read_trace(sample.trace)
+            hit_prob *= trace[rows["frame"] % len(trace)]
         hit_prob *= slot_factors[rows["frame"] % len(slot_factors)]
         for event in self.scenario.events("settling"):
             progress = (t - event.at_s) / min(event.for_s, self.scenario.duration_s)
@@ -145,27 +145,6 @@ class Truth:
         earlier = np.arange(max(ticks[0] - int(40 * repeat_frames), 0), ticks[-1] + 1)
         begins = self.chance.happens("new crystal", earlier, 1 / repeat_frames)
         return np.maximum.accumulate(np.where(begins, earlier, 0))[-len(ticks) :]
-
-    def _jet(self, t: Floats) -> tuple[Floats, npt.NDArray[np.bool_]]:
-        """The unit noise that scales the hit probability, and whether the jet runs."""
-        steps = (t / JET_STEP_S).astype(np.int64)
-        if len(new := np.arange(len(self._wander), steps[-1] + 1)):
-            kicks, stops = self.chance.normal("wander", new), self.chance.uniform("dropout", new)
-            for step, kick, stop in zip(new.tolist(), kicks.tolist(), stops.tolist(), strict=True):
-                self._step_jet(step, kick, stop)
-        span = slice(steps[0], steps[-1] + 1)
-        return np.array(self._wander[span], np.float64)[steps - steps[0]], np.array(
-            self._jet_runs[span], bool
-        )[steps - steps[0]]
-
-    def _step_jet(self, step: int, kick: float, stop: float) -> None:
-        t = step * JET_STEP_S
-        sample = self.phases[self.phase_at(t)].sample
-        memory = math.exp(-JET_STEP_S / sample.wander_tau_s)
-        self._wander.append(memory * self._wander[-1] + math.sqrt(1 - memory**2) * kick)
-        if t >= self._dropout_until_s and sample.dropout_gap_s and stop < JET_STEP_S / sample.dropout_gap_s:
-            self._dropout_until_s = t + self.chance.quantity("dropout length", step, sample.dropout_s)[0]
-        self._jet_runs.append(bool(t >= self._dropout_until_s))
 
 
 def frame_info(frames: Table) -> Table:
