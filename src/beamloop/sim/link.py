@@ -9,6 +9,7 @@ import random
 from collections import deque
 from collections.abc import Callable
 from contextlib import AsyncExitStack, closing
+from typing import Literal
 
 import msgspec
 
@@ -21,6 +22,8 @@ PACKET_BYTES = 9000
 BUFFER_S = 0.1  # At the rate that the link starts with. A slower link takes longer to empty it.
 RECEIVE_WINDOW_BYTES = 32 << 20
 
+Way = Literal["edge_to_remote", "remote_to_edge"]
+
 
 class LinkState(msgspec.Struct, frozen=True):
     mbit_s: float
@@ -28,14 +31,15 @@ class LinkState(msgspec.Struct, frozen=True):
     jitter_ms: float = 0.0
     loss_prob: float = 0.0
     down: bool = False
+    lost_ways: tuple[Way, ...] = ()  # Nothing crosses in these directions, while the other may still work.
 
 
 class Bottleneck:
     """One direction."""
 
-    def __init__(self, state: Callable[[], LinkState]) -> None:
+    def __init__(self, state: Callable[[], LinkState], way: Way = "edge_to_remote") -> None:
         self.carried_bytes = 0
-        self._state = state
+        self._state, self._way = state, way
         self._capacity_bytes = max(2 * CHUNK_BYTES, state().mbit_s * 125_000 * BUFFER_S)
         self._queue: deque[tuple[float, int, Callable[[float], None]]] = deque()
         self._queued_bytes = 0
@@ -61,7 +65,7 @@ class Bottleneck:
         while True:
             await self._arrived.wait()
             state = self._state()
-            if state.down:
+            if state.down or self._way in state.lost_ways:
                 await asyncio.sleep(0.01)
                 free_at = clock()
                 continue
@@ -111,7 +115,7 @@ async def _carry(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, bot
 
 class Link:
     def __init__(self, state: Callable[[], LinkState]) -> None:
-        self.outward, self.inward = Bottleneck(state), Bottleneck(state)  # Outward is from the hutch.
+        self.outward, self.inward = Bottleneck(state, "edge_to_remote"), Bottleneck(state, "remote_to_edge")
 
     async def run(self, to_hutch: dict[str, str], to_centre: dict[str, str]) -> None:
         """Each route is a real address, and the address of its door on this side of the link."""

@@ -308,7 +308,9 @@ class Fault(Part, frozen=True):
     round_trip_ms: Amount | None = None
     jitter_ms: Amount | None = None
     loss_prob: Share | None = None
-    one_way: Literal["in", "inbound", "incoming", "out", "outbound", "outgoing"] | None = None
+    one_way: Literal[
+        "in", "inbound", "incoming", "out", "outbound", "outgoing", "remote_to_edge", "edge_to_remote",
+    ] | None = None  # fmt: skip
     offset_s: float = 0.0
     drift_ppm: float = 0.0
     trigger: str | None = None
@@ -323,6 +325,10 @@ class Fault(Part, frozen=True):
             _TARGET.fullmatch(self.target),
             f"{self.target!r} is not a target. Use link, edge:N, remote:N-M, archive:N, rack:N, client:NAME, "
             f"partner:edge:N, or role: and one of {', '.join(ROLES)}",
+        )
+        _require(
+            self.one_way is None or ("_to_" in self.one_way) == (self.target == "link"),
+            "one_way is remote_to_edge or edge_to_remote for the link, and inbound or outbound for any other target",
         )
 
 

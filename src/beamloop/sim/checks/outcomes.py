@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 
 from beamloop.sim.checks.check import Check, breaches, not_run
 from beamloop.sim.record import Moved, Tried
-from beamloop.sim.scenario import ExtraCommand, Scenario
+from beamloop.sim.scenario import ExtraCommand, Scenario, Setting
 
 _USUAL_OUTCOME = {
     "race": "one_wins",
@@ -17,9 +17,9 @@ _USUAL_OUTCOME = {
 def check_outcomes(scenario: Scenario, tries: Sequence[Tried], moves: Sequence[Moved]) -> Iterator[Check]:
     due = [(place, s) for place, s in enumerate(scenario.setting) if place and s.at_s < scenario.duration_s]
     if due:
-        moved = {move.setting for move in moves}
-        left_out = (f"{setting.id} never took effect" for place, setting in due if place not in moved)
-        yield breaches("Every setting was carried out", left_out, f"{len(due)} settings")
+        yield breaches(
+            "Every setting was carried out", _left_out(scenario, due, moves), f"{len(due)} settings"
+        )
     decided = [line for line in tries if _status(line) in ("accepted", "rejected", "refused")]
     for place, command in enumerate(scenario.command):
         outcome = command.outcome or _USUAL_OUTCOME.get(command.kind, "rejected")
@@ -29,6 +29,19 @@ def check_outcomes(scenario: Scenario, tries: Sequence[Tried], moves: Sequence[M
             yield not_run(name, "it was never sent")
         else:
             yield breaches(name, _breaches(command, outcome, own, decided), ", ".join(map(_status, own)))
+
+
+def _left_out(
+    scenario: Scenario, due: Sequence[tuple[int, Setting]], moves: Sequence[Moved]
+) -> Iterator[str]:
+    """A move that is held up until the last frame has been taken shows nothing of its setting."""
+    end_s = scenario.duration_s
+    for place, setting in due:
+        settled_t = min((move.settled_t for move in moves if move.setting == place), default=None)
+        if settled_t is None:
+            yield f"{setting.id} never took effect"
+        elif setting.at_s + setting.move_s + setting.lag_s < end_s <= settled_t:
+            yield f"{setting.id} took effect at {settled_t:.2f} s, after the last frame"
 
 
 def _status(line: Tried) -> str:

@@ -167,12 +167,12 @@ class Clients:
         self, request: Request, api: Api, tag: dict[str, int], lose_reply: bool = False
     ) -> dict[str, Any] | None:
         cue, client = self._cue, request["by"]
-        await cue.until(lambda: not cue.silenced[client])
+        await cue.until(lambda: not cue.cuts[client, "out"])
         sent_s, reply = cue.now_s(), None
         try:
             with closing(Session(api)) as session, suppress(Unreachable, msgspec.DecodeError):
                 status, body = await session.request("commands", PATIENCE_S, msgspec.json.encode(request))
-                if not lose_reply and not cue.silenced[client]:
+                if not lose_reply and not cue.cuts[client, "in"]:
                     reply = msgspec.json.decode(body, type=dict[str, Any])
                     reply = reply if "status" in reply or status < 500 else None
         finally:

@@ -1,7 +1,7 @@
 """What every part of a drill may know: the time, which settings have been actuated, and their epochs."""
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 
 from beamloop.model.results import Result
@@ -21,7 +21,7 @@ class Cue:
         self.actuated[0].set()
         self.epoch_of: dict[int, int] = {}  # The newest steady epoch of each setting that a viewer has seen.
         self.newest_epoch = -1
-        self.silenced: defaultdict[str, int] = defaultdict(int)  # Faults in force on each client.
+        self.cuts: Counter[tuple[str, str]] = Counter()  # Faults in force on each client's "in" and "out".
         instrument.on_order = lambda command, to: journal.write(
             "actuations", Actuation(self.now_s(), command, to)
         )

@@ -13,12 +13,14 @@ from beamloop.net.access import host_in
 from beamloop.sim.drill.cue import Cue
 from beamloop.sim.drill.watch import Watch
 from beamloop.sim.launch import Rig
-from beamloop.sim.launch.harm import Harm
+from beamloop.sim.launch.harm import Harm, ways_cut
 from beamloop.sim.record import Faulted
 from beamloop.sim.scenario import Fault
 from beamloop.storage.client import LogClient
 
 _ENDS_PROCESS = ("kill", "restart", "power_loss", "wipe", "rollback")
+_SLOWS_OR_DAMAGES = ("corrupt", "disk_full", "disk_error", "disk_slow", "cpu_slow")
+_NEED_A_NODE = {"client": _SLOWS_OR_DAMAGES, "link": (*_SLOWS_OR_DAMAGES, "clock")}
 _ROLE_OF: dict[str, Role] = {
     "publisher": "api", "api": "api", "dispatcher": "ledger", "scheduler": "ledger", "ledger": "ledger",
     "edge": "edge", "store": "store", "agent": "agent", "broker": "broker", "worker": "worker",
@@ -48,7 +50,9 @@ class Faults:
 
     async def _carry_out(self, place: int, fault: Fault) -> None:
         cue, copies = self._cue, {}
-        if fault.kind == "rollback":
+        if fault.kind in _NEED_A_NODE.get(fault.target.partition(":")[0], ()):
+            return  # It is reported as not run.
+        if fault.kind == "rollback" and fault.target.partition(":")[0] not in _NEED_A_NODE:
             await cue.at(fault.at_s - fault.age_s)
             names = await self._nodes(fault)
             copies = {name: await self._harm.copy_disk(name, f"{name}.{place}") for name in names}
@@ -72,9 +76,11 @@ class Faults:
 
     async def _strike(self, fault: Fault, name: str, old_disk: Path | None) -> None:
         if fault.target.startswith("client:"):
-            self._cue.silenced[name] += 1
+            # A command carries no time, so a client with a wrong clock steers as before.
+            cuts = [] if fault.kind == "clock" else [(name, way) for way in ways_cut(fault)]
+            self._cue.cuts.update(cuts)
             await asyncio.sleep(fault.for_s)
-            self._cue.silenced[name] -= 1
+            self._cue.cuts.subtract(cuts)
         else:
             await self._harm.inflict(fault, name, old_disk)
             if fault.kind in _ENDS_PROCESS and name != "link":

@@ -143,11 +143,13 @@ class Harm:
             changes = {"mbit_s": first["mbit_s"] * fault.factor}
         elif fault.kind == "link_quality":
             changes = {field: value for field in _LINK_FIELDS if (value := getattr(fault, field)) is not None}
+        elif fault.kind == "partition" and fault.one_way:
+            changes = {"lost_ways": (fault.one_way,)}
 
         def apply() -> None:
-            self._rig.set_link(
-                **first | {key: value for it in self._link_changes for key, value in it.items()}
-            )
+            merged = {key: value for it in self._link_changes for key, value in it.items()}
+            lost_ways = tuple(way for it in self._link_changes for way in it.get("lost_ways", ()))
+            self._rig.set_link(**first | merged | {"lost_ways": lost_ways})
 
         self._link_changes.append(changes)
         apply()
@@ -156,9 +158,14 @@ class Harm:
         apply()
 
 
+def ways_cut(fault: Fault) -> list[str]:
+    """Of a node or a client: "in", "out" or both."""
+    return [way for way in ("in", "out") if (fault.one_way or way).startswith(way)]
+
+
 def _conditions_of(fault: Fault) -> dict[str, Any]:
     if fault.kind == "partition":
-        return {f"cut_{way}": True for way in ("in", "out") if (fault.one_way or way).startswith(way)}
+        return {f"cut_{way}": True for way in ways_cut(fault)}
     if fault.kind == "clock":
         return {"clock_offset_s": fault.offset_s, "clock_drift_ppm": fault.drift_ppm}
     return {"sync_ms": fault.sync_ms} if fault.kind == "disk_slow" else {fault.kind: True}
