@@ -18,11 +18,25 @@ and a noise peak in a background that the simulator reused then raised a hot-pix
 
 That still lost data. A crystal that stayed for 250 frames, as in a slow extruder, had its spots declared hot, and its later
 frames were vetoed and their pixels dropped. A diffraction spot has tails, and a stuck cluster has none. So a hit in which three
-spots, and one in eight, have photons outside their 3 x 3 pixels now teaches nothing. A stationary crystal whose spots are all
-very sharp or very faint is still learnt.
+spots, and one in eight, have photons outside their 3 x 3 pixels now teaches nothing. That still learnt a stationary
+crystal whose spots were all faint or sharp, and dropped its pixels. Two things changed:
+
+- **The guess no longer decides what is stored.** A frame that is a hit only with its hot peaks is stored as a hit, with all of
+  them, and flagged, so that screening keeps it out of the count as it does with salt. Keeping it as a blank with pixels would
+  have been a smaller change, but no export reaches blanks. The price is that twelve unmasked clusters make every frame a stored one.
+- **Tails are looked for in the mean of a place's sightings** (`science/profiles.py`). Light must show on three sides of the bright
+  core, which a cluster of 2 x 2 cannot give. Stationary crystals of 16 to 30 spots, of 35 to 45 photons and 0.55 to 0.9 pixels wide,
+  are still hits after 1,200 frames. Spots with no tails at all cannot be told from stuck pixels, and are still learnt.
 
 A fixed threshold for "no jet" would have thrown away every frame of a sample that has no solvent ring. The threshold is
 relative to the ring's recent height, and ten hits without a ring end the state.
+
+At first each frame was judged by its own ring, and that biased the hit rate. On 128 x 128 with 0.05 photons a pixel, a hundred strong
+spots are a ring. The blanks lacked it and were left out, and 40% hits read as 100%. Taking the spots out of the radial profile would have mended
+that case only: a crystal in a drop really has a ring that its blanks lack. Now earlier blanks decide, and the decision holds for the
+next frame whatever it is. That costs two frames at each edge node when the jet stops, and one when it returns. The rule would
+leave out just the wet frames of a source that delivers a drop every third frame, so the ring must first have been there in eight blanks
+in a row, and ten hits among the frames left out withdraw that.
 
 ## Four tries at rings
 
@@ -77,3 +91,20 @@ The first version lost crystals in two ways:
   256 x 256, it dropped 95 in 20,000, where that test drops 5. It now leaves a sixth of `min_peaks`, and adds no loss.
 - A cubic F cell of 180 angstrom that diffracts only to 28 has few radii. On 256 x 256 the single-frame test drops 4% of its patterns,
   and learning from those made it 36%. Known rings now count only beyond 10 angstrom. The 4% remain; on 2048 x 2048 there are none.
+
+## Salt that no frame convicts
+
+With 12 spots on ten rings hardly a frame convicts itself, so there was nothing to learn from. Each edge node now keeps the last
+512 peaks of its weak hits, and multiplies, over a new hit's peaks, how much denser those lie at the same radius than around it.
+Peaks in the very same place are not counted, or a crystal that stays in the beam would be its own powder. A hit with a product over e^16
+is flagged like one on known rings, and teaches them.
+
+| Salt frames counted as hits: of the first 100, and of the first 2,000 (two runs each, blocks of eight) | Before | Now |
+|---|---|---|
+| 2048 x 2048, 10 rings, 12 spots | 100%, 78% | 0, 0 |
+| 2048 x 2048, 10 rings, 20 spots | 93%, 9.5% | 0, 0.08% |
+| 2048 x 2048, 6 rings, 12 spots | 28%, 1.4% | 0, 0.03% |
+| 256 x 256, 10 rings, 12 spots | 100%, 98% | 2%, 0.15% |
+
+These rings are not those of the earlier table, and every frame here is salt. We expected oriented crystals to suffer, since their Laue circles recur too. None was lost
+of 8,000 such patterns of 12 to 24 peaks at three distances, 4,000 randomly oriented ones, or 80,000 random patterns of 12 peaks.

@@ -132,9 +132,14 @@ def test_twenty_stuck_clusters_half_lit_on_odd_frames_give_no_hits_and_are_repor
     reducer = Reducer(GEOMETRY)
     batches = [reducer.reduce(1, frames[i : i + 16], numbered(16, i)) for i in (0, 16, 32)]
     rows = np.concatenate([batch.rows for batch in batches])
-    assert np.flatnonzero(rows["n_peaks"]).tolist() == [40]
+    assert [
+        number
+        for number, found in enumerate(found for batch in batches for found in findings(batch))
+        if rows["n_peaks"][number] and not found & Finding.NOT_A_CRYSTAL
+    ] == [40]
+    assert rows["n_peaks"][40] == 15
     assert rows["n_hot"][:4].tolist() == [10, 20, 10, 20]
-    assert set(findings(batches[0])) == {Finding.HOT_PIXELS}
+    assert findings(batches[0]) == [Finding.HOT_PIXELS, Finding.HOT_PIXELS | Finding.NOT_A_CRYSTAL] * 8
     assert reducer.alarms()[0].startswith("hot pixels: 20 ")
 
 
@@ -150,7 +155,8 @@ def test_faint_stuck_clusters_that_make_every_frame_a_hit_are_learnt_in_the_end(
     for column, row in scattered(rng, GEOMETRY.shape, 20).astype(int):
         frames[:, row : row + 2, column : column + 2] += rng.integers(12, 30, (2, 2))
     hits = [
-        reducer.reduce(1, frames, numbered(100, first)).rows["n_peaks"].any() for first in range(0, 500, 100)
+        (reducer.reduce(1, frames, numbered(100, first)).rows["n_found"] >= 12).any()
+        for first in range(0, 500, 100)
     ]
     assert hits[0] and not hits[-1]
 
@@ -277,13 +283,14 @@ def test_a_missing_module_is_reported(rng, word):
 
 def test_the_jet_is_off_when_its_ring_goes_but_not_for_a_weak_pulse_or_a_sample_without_one(rng):
     dry = water(GEOMETRY, ring=0)
-    frames = rng.poisson([WATER] * 10 + [dry, 0.2 * WATER, WATER])
+    frames = rng.poisson([WATER] * 10 + [0.2 * WATER] * 3 + [dry] * 4 + [WATER] * 2)
     reducer = Reducer(GEOMETRY)
-    records = reducer.reduce(1, frames, numbered(13))
-    assert findings(records) == [0] * 10 + [Finding.NO_JET, 0, 0]
+    records = reducer.reduce(1, frames, numbered(19))
+    assert findings(records) == [0] * 15 + [Finding.NO_JET] * 3 + [0]
     assert not Screener(GEOMETRY).screen(records.rows, np.empty((0, 3)), 300.0, 12).any()
     assert not any(findings(Reducer(GEOMETRY).reduce(1, rng.poisson([dry] * 20), numbered(20))))
-    assert findings(reducer.reduce(1, [hit(rng, mean=dry) for _ in range(12)], numbered(12)))[-1] == 0
+    without = findings(reducer.reduce(1, [hit(rng, 30 * (i > 1), dry) for i in range(14)], numbered(14)))
+    assert without == [0] * 2 + [Finding.NO_JET] * 10 + [0] * 2
 
 
 def test_warnings_need_more_than_a_stray_frame():

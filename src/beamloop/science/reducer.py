@@ -18,13 +18,15 @@ from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag
 from beamloop.science.calibration import Calibration, read_calibration
 from beamloop.science.geometry import Geometry, geometry_for
 from beamloop.science.geometry.panel import MaskSource
-from beamloop.science.history import Artefacts, HotPixels, SolventRing
+from beamloop.science.history import Artefacts
+from beamloop.science.hot_pixels import HotPixels
 from beamloop.science.jit import kernel
 from beamloop.science.masks import geometry_mask, read_mask
 from beamloop.science.peaks.finder import PeakFinder
 from beamloop.science.peaks.measure import Shape
-from beamloop.science.photons import Array, Converter, as_raw
+from beamloop.science.photons import Array, Conversion, Converter, Raw, as_raw
 from beamloop.science.pixels import Compressor
+from beamloop.science.solvent import SolventRing
 
 KEEP_ONE_BLANK_IN = 1000
 
@@ -59,16 +61,16 @@ class Reducer:
         self._finder = PeakFinder(geometry, self._converter, self.thresholds.false_peaks)
         self._thread = threading.local()
         self._artefacts = Artefacts(geometry)
-        self._hot_pixels, self._solvent_ring = HotPixels(geometry.shape), SolventRing()
+        self._hot_pixels, self._solvent_ring = HotPixels(geometry.shape), SolventRing(bad.size)
 
     def warm_up(self) -> None:
         """Compile the kernels, or load them, so that the first frame does not wait."""
         frames, rows = np.zeros((1, *self.geometry.shape), np.uint16), np.zeros(1, ROW)
-        found = self._finder.find(as_raw(frames), frames.dtype, rows)
-        self._compressor().compress(
-            as_raw(frames), self._finder.conversion(frames.dtype), rows, np.zeros(1, np.int64)
-        )
-        self._judge(0, found[:0], rows[:0])
+        raw, conversion = as_raw(frames), self._finder.conversion(frames.dtype)
+        found = self._finder.find(raw, frames.dtype, rows)
+        self._compressor().compress(raw, conversion, rows, np.zeros(1, np.int64))
+        self._judge(0, found[:0], raw, conversion, rows[:0])
+        self._hot_pixels.warm_up(found, raw, conversion)
         self._artefacts.flag_recurring(rows[:0], np.zeros(0, PEAK), 1)
         _seal(rows, np.zeros(0, PEAK))
 
@@ -102,21 +104,23 @@ class Reducer:
             return Records(Kind.FRAMES, run, rows, np.empty(0, PEAK))
         rows.view(_ROW_HEAD)["info"] = info
         rows["reduction"] = reduction_version(self.digest)
-        raw = self._converter.raw(frames)
-        details, kept = self._judge(run, self._finder.find(raw, frames.dtype, rows), rows)
-        pixels = self._compressor().compress(raw, self._finder.conversion(frames.dtype), rows, kept)
+        raw, conversion = self._converter.raw(frames), self._finder.conversion(frames.dtype)
+        details, kept = self._judge(run, self._finder.find(raw, frames.dtype, rows), raw, conversion, rows)
+        pixels = self._compressor().compress(raw, conversion, rows, kept)
         _seal(rows, details)
         return Records(Kind.FRAMES, run, rows, details, pixels)
 
-    def _judge(self, run: int, found: Table, rows: Table) -> tuple[Table, Array]:
+    def _judge(
+        self, run: int, found: Table, raw: Raw, conversion: Conversion, rows: Table
+    ) -> tuple[Table, Array]:
         """Finish the rows. Returns the peaks of the hits, and the places of the frames whose pixels are kept."""
         thresholds = self.thresholds
-        hot = self._hot_pixels.recognise(found, len(rows), thresholds.min_peaks)
+        hot = self._hot_pixels.recognise(found, raw, conversion, thresholds.min_peaks)
         details, kept = np.empty(len(found), PEAK), np.empty(len(rows), np.int64)
         n_details, n_kept = _veto(
             run, found, hot, thresholds.min_peaks, thresholds.lone_pixels, rows, details, kept
         )
-        self._solvent_ring.flag_absent(rows)
+        self._solvent_ring.flag_absent(rows, thresholds.min_peaks)
         if n_details:
             self._artefacts.flag_recurring(rows, details[:n_details], thresholds.min_peaks)
         return details[:n_details], kept[:n_kept]
@@ -152,21 +156,31 @@ def _veto(
     details: Table,
     kept: Array,
 ) -> tuple[int, int]:
+    """A frame that is a hit only with its hot peaks is stored as one and flagged, since they may be a crystal's."""
     at, n_details, n_kept = 0, 0, 0
     for number, row in enumerate(rows):
+        first, n_with_hot = at, 0
         while at < len(found) and found[at]["frame"] == number:
-            peak = found[at]
             row["n_hot"] += hot[at]
-            if not hot[at] and (lone_pixels or peak["shape"] != Shape.LONE.value):
-                stored = details[n_details + row["n_found"]]
-                stored["fs"], stored["ss"], stored["intensity"] = peak["fs"], peak["ss"], peak["intensity"]
-                row["n_found"] += 1
-                row["signal"] += peak["intensity"]
+            if lone_pixels or found[at]["shape"] != Shape.LONE.value:
+                n_with_hot += 1
+                if not hot[at]:
+                    row["n_found"] += 1
+                    row["signal"] += found[at]["intensity"]
             at += 1
-        if row["n_found"] >= min_peaks:
-            row["flags"] |= RowFlag.HIT.value
-            row["n_peaks"] = row["n_found"]
-            n_details += row["n_found"]
+        if n_with_hot >= min_peaks:
+            doubted = row["n_found"] < min_peaks
+            row["flags"] |= RowFlag.HIT.value | RowFlag.HOT_PIXELS.value * doubted
+            for i in range(first, at):
+                peak = found[i]
+                if (doubted or not hot[i]) and (lone_pixels or peak["shape"] != Shape.LONE.value):
+                    stored, n_details = details[n_details], n_details + 1
+                    stored["fs"], stored["ss"], stored["intensity"] = (
+                        peak["fs"],
+                        peak["ss"],
+                        peak["intensity"],
+                    )
+                    row["n_peaks"] += 1
         # Steps of the golden ratio spread the kept blanks evenly over lanes and pulse slots.
         audited = np.uint64(row["frame"] + 7919 * run) * _GOLDEN < _AUDITED_BELOW
         kept[n_kept] = number

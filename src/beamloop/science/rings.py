@@ -1,7 +1,8 @@
 """Where the rings of a recurring powder lie, and which hits have their peaks there.
 
-A frame with two or three spots on each of many rings cannot show by itself that they are rings. Rings are learnt only
-from frames that can, so a hit that is flagged here never vouches for another.
+A frame with one or two spots on each of many rings cannot show by itself that they are rings. `RecentRadii` compares it
+with the latest hits, whatever they were. `KnownRings` keeps the rings of the frames that were found to be powder,
+either way. A hit that only `KnownRings` flags never vouches for another.
 """
 
 import math
@@ -9,18 +10,40 @@ import math
 import numpy as np
 
 from beamloop.model.records import ROW, RowFlag, Table
-from beamloop.science.jit import kernel
+from beamloop.science.jit import kernel, step
 from beamloop.science.photons import Array
 from beamloop.science.screening import NEIGHBOURHOOD_Q, ring_width
+from beamloop.science.simd import WIDTH, filled, load, magnitude, total, where
 
 _BINS_A_PIXEL = 5
 _HIGHEST_Q = 0.5  # In 1/angstrom. Where `Artefacts` puts the detector, its corners lie at 0.47.
 # A frame adds 1 where it has spots, and fades those before it. So a ring takes two frames, and lasts for about ten.
 _FADING, _A_RING = 0.85, 1.2
 _ENOUGH_EVIDENCE = 16.0  # Minus the log of a bound on the chance that a crystal's peaks lie so.
+_RECENT_PEAKS = 512
+_MOST_PEAKS = (
+    48  # A richer frame shows its rings by itself, or else is a crystal that would crowd out the powder.
+)
+_SAME_PLACE_PIXELS = 1.5
+_LEAST_CROWDING = 2.0
+
+
+class RecentRadii:
+    """The peaks of the latest weak hits. A powder puts its next spots at the same radii, but in other places."""
+
+    def __init__(self, pixel_q: float) -> None:
+        self._pixel_q = pixel_q
+        self._peaks = np.full((3, _RECENT_PEAKS), np.inf, np.float32)  # x, y and radius.
+        self._next = np.zeros(1, np.int64)
+
+    def flag(self, rows: Table, q: Array, min_peaks: int) -> None:
+        """Judge each hit by those before it, and then remember it."""
+        _follow_radii(rows, q, self._pixel_q, min_peaks, self._peaks, self._next)
 
 
 class KnownRings:
+    """A score for each narrow range of radii, which rises when a frame of powder has a spot there."""
+
     def __init__(self, pixel_q: float) -> None:
         self._pixel_q = pixel_q
         self._scores = np.zeros(int(_BINS_A_PIXEL * _HIGHEST_Q / pixel_q) + 1, np.float32)
@@ -85,3 +108,47 @@ def _flag(rows: Table, q: Array, pixel_q: float, min_peaks: int, rings_below: Ar
         if others <= most_others and evidence > _ENOUGH_EVIDENCE:
             row["flags"] |= RowFlag.KNOWN_RINGS.value
         start += n_peaks
+
+
+@kernel(nogil=False)
+def _follow_radii(
+    rows: Table, q: Array, pixel_q: float, min_peaks: int, recent: Array, cursor: Array
+) -> None:
+    end, most_others = 0, min_peaks // 6
+    for row in rows:
+        n_peaks = int(row["n_peaks"])
+        start, end = end, end + n_peaks
+        if n_peaks > _MOST_PEAKS or row["flags"] & RowFlag.HOT_PIXELS.value:
+            continue
+        others, repeats, evidence = 0, 0, 0.0
+        for i in range(start, end):
+            crowding, repeated = _crowding(q[i, 0], q[i, 1], _radius(q, i), pixel_q, recent)
+            repeats += repeated
+            if crowding > _LEAST_CROWDING:
+                evidence += math.log(crowding)
+            else:
+                others += 1
+                evidence -= math.log((n_peaks - others + 1) / others)
+            if others > most_others and 10 * (i + 1 - start - repeats) >= 3 * n_peaks:
+                break
+        if 10 * repeats > 7 * n_peaks:
+            continue  # A crystal that stays in the beam does not vouch for itself.
+        if others <= most_others and evidence > _ENOUGH_EVIDENCE:
+            row["flags"] |= RowFlag.ARTEFACTS.value | RowFlag.KNOWN_RINGS.value
+        for i in range(start, end):
+            at, cursor[0] = cursor[0], (cursor[0] + 1) % _RECENT_PEAKS
+            recent[0, at], recent[1, at], recent[2, at] = q[i, 0], q[i, 1], _radius(q, i)
+
+
+@step()
+def _crowding(x: float, y: float, radius: float, pixel_q: float, recent: Array) -> tuple[float, bool]:
+    """How many times denser the recent peaks lie at this radius than around it, and whether one lay in this place."""
+    width, same_place = ring_width(radius, pixel_q), (_SAME_PLACE_PIXELS * pixel_q) ** 2
+    near = wide = repeats = filled(0)
+    for first in range(0, _RECENT_PEAKS, WIDTH):
+        across, down = load(recent, first) - x, load(recent, _RECENT_PEAKS + first) - y
+        repeated = across * across + down * down < same_place
+        apart = where(repeated, np.inf, magnitude(load(recent, 2 * _RECENT_PEAKS + first) - radius))
+        near, wide = near + where(apart <= width, 1, 0), wide + where(apart <= NEIGHBOURHOOD_Q, 1, 0)
+        repeats += where(repeated, 1, 0)
+    return total(near) * NEIGHBOURHOOD_Q / (max(total(wide), 1) * width), total(repeats) > 0

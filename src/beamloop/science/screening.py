@@ -22,7 +22,9 @@ from beamloop.science.photons import Array
 
 
 class Finding(IntFlag):
-    NOT_A_CRYSTAL = 1  # A stored hit with too few peaks left, once those of rings and streaks are set aside.
+    NOT_A_CRYSTAL = (
+        1  # A stored hit with too few peaks left, once rings, streaks and hot pixels are set aside.
+    )
     NO_JET = 2
     ICE = 4
     SALT = 8
@@ -103,7 +105,9 @@ def _screen(
             + Finding.DARK_MODULE.value * (row["n_dark_modules"] > 0)
         )
         last = first + row["n_peaks"]
-        if last > first:
+        if row["flags"] & RowFlag.HOT_PIXELS.value:
+            found |= Finding.NOT_A_CRYSTAL.value
+        elif last > first:
             on_line = _on_a_line(q[first:last], pixel_q, aside[first:last], found & Finding.STREAK.value != 0)
             left = _radii(q[first:last], aside[first:last], radii)
             on_rings, on_ice, fullest = _on_rings(radii[: -(-left // _LANES) * _LANES], left, pixel_q)
@@ -221,7 +225,7 @@ _WARNINGS = {
     ),
     Finding.HOT_PIXELS: (
         "detector: hot pixels light up in {share} of the frames. They are not counted as peaks. `beamloop "
-        "status` lists them; add them to the mask."
+        "status` lists them; add them to the mask. Until then, a frame that they would make a hit is stored whole."
     ),
     Finding.PEDESTAL_DRIFT: (
         "detector: the pedestal has drifted in {share} of the frames. Take new dark frames."
