@@ -42,7 +42,7 @@ async def audit_records(
     progress: Callable[[str], None] = lambda _: None,
 ) -> Audit:
     """The map and the results are of one instant, before any record is read, so the cluster may be running."""
-    epochs = []
+    reader.geometries, epochs = epoch_map.geometries, []
     for epoch in epoch_map.epochs:
         end_frame = epoch_map.final_end(epoch)
         later = epoch_map.epochs[epoch.number + 1 : epoch.number + 2]

@@ -1,11 +1,12 @@
 """The latest hit of an epoch: the ledger knows which it is, and an edge node has its pixels."""
 
 from contextlib import closing
-from functools import cached_property
+from functools import lru_cache, partial
 from typing import TYPE_CHECKING
 
 from beamloop.api.documents import HitPicture
 from beamloop.api.services import Services
+from beamloop.config.cluster import Cluster
 from beamloop.errors import Refused, Unreachable
 from beamloop.ledger.queries import LatestHitAnswer, LatestHitQuery
 from beamloop.model.records import BatchId
@@ -18,6 +19,7 @@ if TYPE_CHECKING:
 class Hits:
     def __init__(self, services: Services) -> None:
         self._services = services
+        self._assembler = lru_cache(maxsize=2)(partial(_assembler, services.cluster))
 
     async def latest(self, epoch: int) -> HitPicture:
         host, cluster = self._services.host, self._services.cluster
@@ -29,12 +31,12 @@ class Hits:
                 records = await log.fetch(BatchId(*hit.batch), [hit.row], pixels=True)
             except Unreachable:
                 raise Unreachable(f"No node gave the pixels of frame {hit.frame}.") from None
-        return await host.offload(lambda: self._assembler.picture(hit, records))
+        return await host.offload(lambda: self._assembler(hit.geometry).picture(hit, records))
 
-    @cached_property
-    def _assembler(self) -> "Assembler":
-        """Loaded on first use and off the event loop: it brings in numba, which would slow every restart."""
-        from beamloop.api.picture import Assembler
-        from beamloop.science.geometry import geometry_for
 
-        return Assembler(geometry_for(self._services.cluster))
+def _assembler(cluster: Cluster, geometry: str) -> "Assembler":
+    """Loaded on first use and off the event loop: it brings in numba, which would slow every restart."""
+    from beamloop.api.picture import Assembler
+    from beamloop.science.geometry import geometry_for, stored_geometry
+
+    return Assembler(stored_geometry(geometry) if geometry else geometry_for(cluster))

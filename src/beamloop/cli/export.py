@@ -16,12 +16,20 @@ def export(
     """Write CXI, geometry and stream files for CrystFEL, a table of the epochs, and a shift report."""
     from rich.console import Console
 
+    from beamloop.adapters.export.render import TRANSITIONS
     from beamloop.adapters.export.run import export as export_all
     from beamloop.deploy.process import run_to_end
 
     with Console(stderr=True).status("") as status:
-        hits = run_to_end(
+        hits, transitions, left_out = run_to_end(
             "export", lambda: export_all(cluster_file, out, epoch or (), run, pixels, status.update)
         )
     epochs = f"epoch {min(hits)}" if len(hits) == 1 else f"{len(hits)} epochs"
     print(f"Wrote {sum(hits.values()):,} hits of {epochs}, epochs.csv and report.html into {out}")
+    if transitions:
+        print(f"Wrote {sum(transitions.values()):,} hits from transitions into {out / TRANSITIONS}")
+    if left_out:
+        print(
+            f"Left out {len(left_out)} transitions, such as epoch {left_out[0]}, in which the detector or its "
+            "geometry changed. Export with pixels to get their hits."
+        )

@@ -11,7 +11,7 @@ from beamloop.config.section import Section
 from beamloop.model.addresses import split_address
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
-REDUCTION_KNOBS = ("mask", "calibration", "min_peaks", "false_peaks", "lone_pixels")
+REDUCTION_KNOBS = ("geometry", "mask", "calibration", "min_peaks", "false_peaks", "lone_pixels")
 _RECORD = re.compile(r"[^\s.]+")
 
 

@@ -3,9 +3,13 @@
 The epochs and the watermark are always those of one instant, and never step back, even if the store does.
 Only frames below the watermark may be counted, as included or as captured: a boundary can still fall
 anywhere from `watermark.frame` on.
+
+The map also holds the geometries that its epochs name, and where their masks and calibrations are stored. Each is
+committed before the first epoch that names it, or with that epoch.
 """
 
 import asyncio
+import zlib
 from bisect import bisect_right
 from collections.abc import Callable
 from contextlib import aclosing
@@ -13,11 +17,18 @@ from contextlib import aclosing
 import msgspec
 
 from beamloop.control.store import Store, Writes
+from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.records import BatchId
 from beamloop.net.host import Host
 
 PREFIX = "map/"
 WATERMARK_KEY = PREFIX + "watermark"
+_GEOMETRY_PREFIX = PREFIX + "geometry/"
+_FILE_PREFIX = PREFIX + "file/"
+# In place of a name: the geometry of the epochs that have no setup, because a release before 0.3 opened them.
+INHERITED = "inherited"
+MAX_GEOMETRY_BYTES = 96 << 10  # Compressed. So a commit of several changes stays within the store's limit.
 
 _EPOCH = msgspec.json.Decoder(Epoch)
 _WATERMARK = msgspec.json.Decoder(Watermark)
@@ -32,10 +43,30 @@ def map_writes(epochs: list[Epoch], watermark: Watermark | None) -> dict[str, by
     return writes | ({WATERMARK_KEY: msgspec.json.encode(watermark)} if watermark else {})
 
 
+def geometry_name(epoch: Epoch) -> str:
+    return epoch.setup.geometry if epoch.setup else INHERITED
+
+
+def geometry_writes(name: str, text: str) -> dict[str, bytes]:
+    """Raises `InputError` if the store cannot take it."""
+    if len(packed := zlib.compress(text.encode())) > MAX_GEOMETRY_BYTES:
+        raise InputError(
+            f"The geometry is too large to be stored: {len(packed):,} bytes compressed, and the limit is "
+            f"{MAX_GEOMETRY_BYTES:,}. Join some panels, or move its bad regions into a mask."
+        )
+    return {_GEOMETRY_PREFIX + name: packed}
+
+
+def file_writes(batches: dict[str, list[BatchId]]) -> dict[str, bytes]:
+    return {_FILE_PREFIX + name: msgspec.json.encode(its) for name, its in batches.items()}
+
+
 class EpochMap:
     def __init__(self) -> None:
         self.epochs: list[Epoch] = []  # `epochs[n].number == n`.
         self.watermark: Watermark | None = None  # None until the detector has been armed.
+        self.geometries: dict[str, str] = {}  # Their texts, by name.
+        self.files: dict[str, list[BatchId]] = {}  # The batches of each stored file, by its name.
         # When the newest beat arrived, on this host's clock. None if it may have lain in the store for long.
         self.heard_at: float | None = None
         self.changed = asyncio.Event()  # Set at every update. Whoever waits on it clears it.
@@ -69,6 +100,10 @@ class EpochMap:
                     mark.beat > known.beat and (mark.run, mark.frame) >= (known.run, known.frame)
                 ):
                     self.watermark, self.heard_at = mark, now
+            elif key.startswith(_GEOMETRY_PREFIX):
+                self.geometries[key.removeprefix(_GEOMETRY_PREFIX)] = zlib.decompress(value).decode()
+            elif key.startswith(_FILE_PREFIX):
+                self.files[key.removeprefix(_FILE_PREFIX)] = msgspec.json.decode(value, type=list[BatchId])
             elif (epoch := _EPOCH.decode(value)).number == len(self.epochs):
                 self.epochs.append(epoch)
                 changed.append(epoch)

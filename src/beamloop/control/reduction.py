@@ -1,8 +1,9 @@
-"""Live changes of the mask, the calibration and the thresholds. They are steered like knobs.
+"""Live changes of the geometry, the mask, the calibration and the thresholds. They are steered like knobs.
 
-A change has two steps. First every live edge node loads it, and all must have read the same files. Only then is it
-committed, and used. The agent keeps telling the nodes what is in force, and each answers with the digest of what it
-really uses. So a node that missed a change catches up, and the agent learns of files that were edited by hand.
+First every live edge node loads a change, and all must have read the same files. Then one of them stores what it has
+loaded. Only then is the change committed, and used. The agent keeps telling the nodes what is in force, and each
+answers with the digest of what it really uses. So a node that missed a change catches up, and the agent learns of files
+that were edited by hand. Those are stored too, before an epoch opens under them.
 
 A row has room for 16 bits of a digest. So the agent keeps the version of each digest that it has met. One that would
 collide gets the next that is free. A node with a digest that the agent has not met chooses in the same way.
@@ -19,13 +20,14 @@ from beamloop.config.cluster import Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.control.instrument import Setting
 from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
-from beamloop.model.records import reduction_version
+from beamloop.model.records import BatchId, reduction_version
+from beamloop.model.setups import Setup
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.net.wire import Message
 
 KEY = "reduction"
-FILES = ("mask", "calibration")
+FILES = ("geometry", "mask", "calibration")
 LIVE_WITHIN_S = 1.0
 POLL_S = 0.01
 MAX_VERSIONS = 1024  # Beyond it, the oldest that are not in use are forgotten.
@@ -36,6 +38,7 @@ class Reduction(msgspec.Struct, frozen=True):
     order: int = 0  # Of the command behind them.
     digest: int = 0  # Of the reducer that results. 0: not known.
     versions: dict[int, int] = {}  # By digest, oldest first. No two are equal.
+    setup: Setup | None = None  # What `digest` stands for. None until that has been stored.
 
     def knowing(self, digests: Iterable[int]) -> "Reduction":
         """With a version for each of these, and for its own."""
@@ -69,6 +72,25 @@ class ReductionLoading(Message, frozen=True):
     digest: int | None  # None: not yet.
 
 
+class StoredSetup(msgspec.Struct, frozen=True):
+    """A setup whose files are on two edge nodes, and what the epoch map must keep of it."""
+
+    setup: Setup
+    geometry: str  # Its text.
+    batches: dict[str, list[BatchId]]  # Of the files that had not been stored before, by name.
+
+
+class StoreSetup(Message, frozen=True):
+    """Answered at once. It is sent again until the files are stored."""
+
+    digest: int
+    stored_files: list[str]  # These need not be stored again.
+
+
+class SetupAnswer(Message, frozen=True):
+    stored: StoredSetup | None  # None: not yet.
+
+
 def changed_detector(detector: DetectorConfig, changes: Setting) -> DetectorConfig:
     """Raises `InputError` for a value that the cluster file would not take either."""
     fields: dict[str, object] = {}
@@ -82,8 +104,11 @@ def changed_detector(detector: DetectorConfig, changes: Setting) -> DetectorConf
                 or not value.isprintable()
             ):
                 raise InputError(
-                    f"{name} takes the name of a file in or below the cluster file's folder, or none."
+                    f"{name} takes the name of a file in or below the cluster file's folder"
+                    f"{'' if name == 'geometry' else ', or none'}."
                 )
+            if name == "geometry" and value in ("", "none"):
+                raise InputError("There must be a geometry. Name a .geom file.")
             fields[name] = None if value in ("", "none") else value
         elif isinstance(value, str):
             raise InputError(f"{name} takes a number, not {value!r}.")
@@ -111,12 +136,14 @@ class Reducers:
 
     def __init__(self, host: Host, edges: Sequence[Node]) -> None:
         self._callers = {node.name: Caller(host, node.address) for node in edges}
+        self._digests: dict[str, int] = {}  # What each node that answered said last.
 
     async def load(self, reduction: Reduction, *, use: bool) -> int:
         """Returns the digest on which the live nodes agree, or raises `Refused` with what they said."""
         request, busy = LoadReduction(reduction, use), set(self._callers)
         answers = await asyncio.gather(*(self._ask(name, request, busy) for name in self._callers))
         digests = {name: it for name, it in zip(self._callers, answers, strict=True) if isinstance(it, int)}
+        self._digests = digests
         if refusal := next((it for it in answers if isinstance(it, Refused)), None):
             raise refusal
         if not digests:
@@ -143,8 +170,25 @@ class Reducers:
 
         request = LoadReduction(reduction, use=True)
         answers = await asyncio.gather(*map(ask, self._callers.values()))
-        digests = Counter(it for it in answers if isinstance(it, int))
+        self._digests = {
+            name: it for name, it in zip(self._callers, answers, strict=True) if isinstance(it, int)
+        }
+        digests = Counter(self._digests.values())
         return digests if digests or None not in answers else None
+
+    async def store(self, digest: int, in_force: Setup | None) -> StoredSetup:
+        """Have the setup stored by a node that gave this digest at the last `load` or `survey`."""
+        request = StoreSetup(digest, sorted(in_force.files.values()) if in_force else [])
+        trouble = "No edge node has loaded them."
+        for name in [name for name, its in self._digests.items() if its == digest]:
+            try:
+                while True:
+                    answer = await self._callers[name].call(request, SetupAnswer, timeout_s=LIVE_WITHIN_S)
+                    if answer.stored:
+                        return answer.stored
+            except BeamloopError as error:
+                trouble = f"{name}: {error}"
+        raise Unreachable(f"The geometry, mask and calibration could not be stored. {trouble}")
 
     def close(self) -> None:
         for caller in self._callers.values():

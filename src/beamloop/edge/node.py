@@ -13,10 +13,11 @@ from typing import NoReturn
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.keeping import Keeper
-from beamloop.control.reduction import LoadReduction
+from beamloop.control.reduction import LoadReduction, StoreSetup
 from beamloop.edge.intake import ReducedBlock, Reduces, reduce_packet
 from beamloop.edge.protocol import HEARTBEAT_S, LARGE_BLOCK_BYTES, LARGE_BLOCK_FRAMES, BlockAnswers
-from beamloop.edge.reduction import LiveReducer
+from beamloop.edge.reduction import LiveReducer, Load
+from beamloop.edge.setups import SetupSaver, require_storable
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.net.calls import expect
 from beamloop.net.health import Health, answer_health
@@ -170,15 +171,20 @@ def _gather(waiting: list[_Waiting]) -> list[list[_Waiting]]:
     return batches
 
 
-async def run(host: Host, cluster: Cluster, node: Node, *, reducer: Reduces | None = None) -> None:
+async def run(
+    host: Host, cluster: Cluster, node: Node, *, reducer: Reduces | None = None, load: Load | None = None
+) -> None:
+    """`reducer`, or `load` for one that follows the settings, stands in for the real one."""
     nodes = cluster.nodes("edge")
     if len(nodes) < 2:
         raise InputError("Every frame is saved on two edge nodes, but the cluster file has one. Add another.")
     storage = Storage(host, node, nodes)
-    live = LiveReducer(host, cluster, partial(_load_reducer, node) if reducer is None else lambda _: reducer)
+    load = load or partial(_load_reducer, node)
+    live = LiveReducer(host, cluster, load if reducer is None else lambda _: reducer)
     edge = Edge(host, storage)
     answer_health(storage.router, lambda: edge.health(live.alarms()))
     storage.router.call(LoadReduction, live.answer)
+    storage.router.call(StoreSetup, SetupSaver(host, live, storage.writer).answer)
     Keeper(host, storage.router)
     async with asyncio.TaskGroup() as tasks:
         # It serves its log, and takes second copies, while the reducer is still being prepared.
@@ -197,6 +203,7 @@ def _load_reducer(node: Node, cluster: Cluster) -> Reduces:
     from beamloop.science.reducer import reducer_for
 
     reducer = reducer_for(cluster)
+    require_storable(reducer.geometry)
     rows, columns = reducer.geometry.shape
     # For its own lane and for a neighbour's, in blocks of a few 16-bit frames.
     reserve_buffers(2 * node.threads, min(LARGE_BLOCK_FRAMES * 2 * rows * columns, LARGE_BLOCK_BYTES))

@@ -88,6 +88,12 @@ class LiveReducer:
                 return ReductionLoading(loaded.digest)
         return ReductionLoading(None)
 
+    def with_digest(self, digest: int) -> Reduces | None:
+        """The reducer in use, or the one that was loaded last, if it has this digest."""
+        latest = self._loading[1].result() if self._loading and self._loading[1].done() else None
+        known = (it for it in (self._using, latest) if isinstance(it, _Loaded))
+        return next((it.reducer for it in known if it.digest == digest), None)
+
     async def _stored(self) -> Reduction:
         if self._cluster.nodes("store"):
             with suppress(Unreachable, TimeoutError), closing(open_store(self._host, self._cluster)) as store:
@@ -138,6 +144,8 @@ class LiveReducer:
     def _read(self, cluster: Cluster, order: int) -> _Loaded | InputError:
         try:
             reducer = self._load(cluster)
+            if self._using:
+                _require_same_frames(self._using.reducer, reducer)
         except InputError as error:
             return error
         return _Loaded(order, getattr(reducer, "digest", 0), reducer)
@@ -147,8 +155,20 @@ def _is(loaded: _Loaded, wanted: Reduction) -> bool:
     return loaded.order == wanted.order and wanted.digest in (0, loaded.digest)
 
 
+def _require_same_frames(old: Any, new: Any) -> None:
+    """A reducer for frames of another shape would reject all that the detector sends."""
+    if hasattr(old, "geometry") and (shape := new.geometry.shape) != old.geometry.shape:
+        raise InputError(
+            f"The geometry describes frames of {shape[0]} x {shape[1]} pixels, and the detector's have "
+            f"{old.geometry.shape[0]} x {old.geometry.shape[1]}. For another detector, name its geometry in the "
+            "cluster file and restart the edge nodes."
+        )
+
+
 def _file_stamps(cluster: Cluster) -> list[int]:
     stamps = []
+    with suppress(OSError):  # The load itself says what is wrong with a geometry.
+        stamps.append(cluster.path(cluster.detector.geometry).stat().st_ctime_ns)
     for name in filter(None, (cluster.detector.mask, cluster.detector.calibration)):
         try:
             stamps.append((path := cluster.path(name)).stat().st_ctime_ns)

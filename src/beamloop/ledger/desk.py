@@ -131,6 +131,7 @@ class Desk:
             self._tally.reader.cell_of(epoch),
             crystals["basis"].tolist(),
             crystals["resolution_a"].tolist(),
+            self._tally.reader.geometry_text(epoch),
         )
         return LatestHitAnswer(hit)
 

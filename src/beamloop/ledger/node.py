@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 
 from beamloop.config.cluster import Cluster, Node
+from beamloop.config.detector import DetectorConfig
 from beamloop.control.epoch_map import WATERMARK_KEY
 from beamloop.control.lease import lead
 from beamloop.control.store import Store, open_store
@@ -44,7 +45,7 @@ from beamloop.net.host import Host
 from beamloop.refine import review
 from beamloop.refine.dispatch import Dispatcher
 from beamloop.refine.protocol import OfferSlots
-from beamloop.science.geometry import Geometry
+from beamloop.science.geometry import Geometry, tiled_geometry
 from beamloop.storage.client import LogClient
 
 log = logging.getLogger(__name__)
@@ -61,7 +62,7 @@ async def run(
     host: Host, cluster: Cluster, node: Node, *, geometry: Geometry | None = None, cell: str | None = None
 ) -> None:
     reader = reader_for(cluster, geometry, cell)
-    await host.offload(_warm_up, reader)
+    await host.offload(_warm_up, reader, cluster.detector)
     shelf, floor = Shelf(host.disk, reader.meaning), Floor()
     lending = Lending(host, _others(cluster, node), cluster.detector.rate_hz)
     with (
@@ -83,10 +84,11 @@ def _others(cluster: Cluster, node: Node) -> list[str]:
     return [other.address for other in cluster.nodes("ledger") if other != node]
 
 
-def _warm_up(reader: Reader) -> None:
-    """Compile the kernels now, so that the first frames do not wait for them."""
-    tally = Tally(Grid.at(1), reader)
-    tally.chart([Epoch(0, "steady", 0, 0, 1, {})], None)
+def _warm_up(reader: Reader, detector: DetectorConfig) -> None:
+    """Compile the kernels now, so that the first frames do not wait for them. Any geometry will do for that."""
+    epoch, geometry = Epoch(0, "steady", 0, 0, 1, {}), tiled_geometry((8, 8), 1.0, 100.0, 9500.0)
+    tally = Tally(Grid.at(1), Reader(geometry, reader.cell_of(epoch), detector))
+    tally.chart([epoch], None)
     for kind in (Kind.FRAMES, Kind.OUTCOMES):
         rows, details = np.zeros(1, ROW_TYPE[kind]), np.zeros(1, DETAIL_TYPE[kind])
         if kind == Kind.FRAMES:

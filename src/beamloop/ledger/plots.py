@@ -35,12 +35,12 @@ class Axes(NamedTuple):
 
 
 def axes_of(reader: Reader, epoch: Epoch) -> Axes:
-    return _axes(reader, distance_of(epoch), reader.cell_of(epoch))
+    return _axes(reader, reader.geometry_text(epoch), distance_of(epoch), reader.cell_of(epoch))
 
 
 @lru_cache(maxsize=16)
-def _axes(reader: Reader, distance_mm: float | None, cell: str) -> Axes:
-    fs, ss = _corners(geometry := reader.geometry)
+def _axes(reader: Reader, geometry_text: str, distance_mm: float | None, cell: str) -> Axes:
+    fs, ss = _corners(geometry := reader.geometry_from(geometry_text))
     across_mm = float(np.abs(geometry.xy_mm(fs, ss)).max())
     inverse_d = float(np.linalg.norm(geometry.q(fs, ss, distance_mm), axis=1).max())
     given = parse_cell(cell).parameters
@@ -61,7 +61,7 @@ def _corners(geometry: Geometry) -> Floats:
 
 def draw_peaks(page: Table, records: Records, reader: Reader, epoch: Epoch) -> None:
     axes, peaks = axes_of(reader, epoch), records.details
-    q, xy_mm = reader.vectors(records, epoch), reader.geometry.xy_mm(peaks["fs"], peaks["ss"])
+    q, xy_mm = reader.vectors(records, epoch), reader.geometry_of(epoch).xy_mm(peaks["fs"], peaks["ss"])
     page["frames"] += len(records.rows)
     _draw_peaks(page, q, xy_mm, peaks, axes.across_mm, axes.inverse_d)
 

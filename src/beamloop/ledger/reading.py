@@ -1,16 +1,23 @@
 """What a frame's record means under its epoch. A pure function of the two, so that a recount agrees."""
 
+from collections.abc import Callable, Mapping
+from functools import cache, lru_cache
+
+import msgspec
 import numpy as np
 import numpy.typing as npt
 import xxhash
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig
+from beamloop.control.epoch_map import geometry_name
+from beamloop.errors import Corrupt
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Records, RowFlag
-from beamloop.science.cell import read_cell
-from beamloop.science.geometry import Geometry, geometry_for
+from beamloop.model.results import UnitCell
+from beamloop.science.cell import parse_cell, read_cell
+from beamloop.science.geometry import Geometry, geometry_for, stored_geometry
 from beamloop.science.screening import Finding, Screener
 
 VERSION = 2  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
@@ -25,27 +32,61 @@ def distance_of(epoch: Epoch) -> float | None:
 
 
 class Reader:
-    def __init__(self, geometry: Geometry, cell: str, detector: DetectorConfig) -> None:
-        self.geometry = geometry
-        self._cell = cell
-        self._screener = Screener(geometry)
+    """Takes geometry, cell and thresholds from each epoch.
+
+    The arguments serve only an epoch that lacks its own. `geometry` and `cell` may be functions that read a file, and
+    these are not called before such an epoch is met.
+    """
+
+    def __init__(
+        self,
+        geometry: Geometry | Callable[[], Geometry],
+        cell: str | Callable[[], str],
+        detector: DetectorConfig,
+    ) -> None:
+        self.geometries: Mapping[str, str] = {}  # To be set to those of the epoch map.
+        self.meaning = xxhash.xxh3_64_hexdigest(f"{VERSION} {detector.rate_hz}".encode())
+        self._file_geometry: Callable[[], Geometry] = (
+            cache(geometry) if callable(geometry) else lambda: geometry
+        )
+        self._file_cell: Callable[[], str] = cache(cell) if callable(cell) else lambda: cell
         self._min_peaks = detector.min_peaks
-        settings = f"{VERSION} {detector.rate_hz} {detector.min_peaks} {cell} {geometry.text()}"
-        self.meaning = xxhash.xxh3_64_hexdigest(settings.encode())
+        self._screener_for = lru_cache(maxsize=8)(lambda text: Screener(self.geometry_from(text)))
+
+    def geometry_text(self, epoch: Epoch) -> str:
+        """Empty if the epoch follows the file."""
+        text = self.geometries.get(name := geometry_name(epoch), "")
+        if epoch.setup and not text:
+            raise Corrupt(f"The epoch map lacks the geometry {name} of epoch {epoch.number}.")
+        return text
+
+    def geometry_from(self, text: str) -> Geometry:
+        return stored_geometry(text) if text else self._file_geometry()
+
+    def geometry_of(self, epoch: Epoch) -> Geometry:
+        """With its own camera length, which `distance_of` the epoch may replace."""
+        return self.geometry_from(self.geometry_text(epoch))
 
     def cell_of(self, epoch: Epoch) -> str:
-        return epoch.cell or self._cell
+        return epoch.cell or self._file_cell()
+
+    def unit_cell_of(self, epoch: Epoch) -> UnitCell:
+        return _unit_cell(self.cell_of(epoch))
+
+    def min_peaks_of(self, epoch: Epoch) -> int:
+        return epoch.setup.min_peaks if epoch.setup else int(epoch.setting.get("min_peaks", self._min_peaks))
 
     def vectors(self, records: Records, epoch: Epoch) -> npt.NDArray[np.float32]:
         """(n, 3) scattering vectors of the peaks, in 1/angstrom."""
         rows, peaks = records.rows, records.details
         photon_ev = rows["photon_ev"].repeat(rows["n_peaks"])
-        return self.geometry.q(peaks["fs"], peaks["ss"], distance_of(epoch), photon_ev).astype(np.float32)
+        q = self.geometry_of(epoch).q(peaks["fs"], peaks["ss"], distance_of(epoch), photon_ev)
+        return q.astype(np.float32)
 
     def marks(self, records: Records, epoch: Epoch, q: Floats) -> Marks:
         """`q` holds the `vectors` of these records."""
-        rows, min_peaks = records.rows, int(epoch.setting.get("min_peaks", self._min_peaks))
-        findings = self._screener.screen(rows, q, distance_of(epoch), min_peaks)
+        rows, screener = records.rows, self._screener_for(self.geometry_text(epoch))
+        findings = screener.screen(rows, q, distance_of(epoch), self.min_peaks_of(epoch))
         no_beam = rows["monitor"] <= 0
         # A dark frame has no solvent ring either, and says nothing about the jet or the detector.
         findings[no_beam] &= Finding.NOT_A_CRYSTAL.value
@@ -65,7 +106,15 @@ class Reader:
         return marks
 
 
+@lru_cache(maxsize=64)
+def _unit_cell(text: str) -> UnitCell:
+    return msgspec.convert(parse_cell(text), UnitCell, from_attributes=True)
+
+
 def reader_for(cluster: Cluster, geometry: Geometry | None = None, cell: str | None = None) -> Reader:
     """`geometry` and `cell`, which is a text, stand in for the files that the cluster names."""
-    cell = read_cell(cluster.path(cluster.indexing.cell)).text() if cell is None else cell
-    return Reader(geometry or geometry_for(cluster), cell, cluster.detector)
+    return Reader(
+        geometry or (lambda: geometry_for(cluster)),
+        cell or (lambda: read_cell(cluster.path(cluster.indexing.cell)).text()),
+        cluster.detector,
+    )

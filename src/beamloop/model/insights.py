@@ -58,3 +58,4 @@ class LatestHit(Snapshot, frozen=True):
     cell: str  # The text of the cell file.
     bases: list[list[list[float]]]  # For each crystal: its conventional vectors as rows, in angstrom.
     resolutions_a: list[float]
+    geometry: str = ""  # The text of the epoch's geometry. Empty: the one that the cluster file names.

@@ -78,6 +78,19 @@ class JetStep(Snapshot, frozen=True):
     unix_s: float | None = None  # The clock time of `frame`.
 
 
+class UnitCell(Snapshot, frozen=True):
+    """Edges in angstrom, angles in degrees."""
+
+    a: float
+    b: float
+    c: float
+    alpha: float
+    beta: float
+    gamma: float
+    lattice_type: str
+    centering: str
+
+
 class Result(Snapshot, frozen=True):
     version: int  # One counter for all epochs.
     epoch: int
@@ -97,6 +110,8 @@ class Result(Snapshot, frozen=True):
     frame_times: FrameTimes = ()  # For `clock_time.unix_time_of`.
     cause: str = ""  # The id of the command behind it, or "start", "hand", "restart", "late".
     readback: dict[str, float | str] = {}  # In an open transition: where the knobs are, if they answer.
+    cell: UnitCell | None = None  # The one that its hits are indexed with.
+    geometry: str = ""  # The name of the geometry's content. Empty if a release before 0.3 opened the epoch.
 
 
 class Window(Snapshot, frozen=True):

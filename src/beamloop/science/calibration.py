@@ -2,6 +2,7 @@
 
 import zipfile
 from pathlib import Path
+from typing import BinaryIO
 
 import numpy as np
 import numpy.typing as npt
@@ -42,13 +43,16 @@ class Calibration:
 
     def save(self, path: str | Path) -> None:
         with Path(path).open("wb") as file:
-            np.savez(
-                file,
-                version=VERSION,
-                pedestal=self.pedestal,
-                gain=self.gain,
-                photon_energy_ev=self.photon_energy_ev,
-            )
+            self.write(file)
+
+    def write(self, file: BinaryIO) -> None:
+        np.savez(
+            file,
+            version=VERSION,
+            pedestal=self.pedestal,
+            gain=self.gain,
+            photon_energy_ev=self.photon_energy_ev,
+        )
 
 
 class Jungfrau(Calibration):

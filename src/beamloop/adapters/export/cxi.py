@@ -68,13 +68,20 @@ def frames_in(path: Path) -> Array:
 
 
 class CxiWriter:
-    def __init__(self, path: Path, epoch: Epoch, geometry: Geometry, most_peaks: int) -> None:
+    def __init__(
+        self, path: Path, epoch: Epoch, geometry: Geometry, most_peaks: int, *, geometry_known: bool = True
+    ) -> None:
         self._file = file = require("h5py", "files").File(path, "w")
         self._most_peaks = most_peaks
         file["cxi_version"] = 160
         file[f"{_OURS}/epoch"], file[f"{_OURS}/run"] = epoch.number, epoch.run
         file[_OURS].attrs.update(epoch.setting)
-        file["/entry_1/instrument_1/detector_1/distance"] = (geometry.distance_mm or 0) / 1000
+        file[f"{_OURS}/transition"], file[f"{_OURS}/geometry_known"] = (
+            epoch.kind == "transition",
+            geometry_known,
+        )
+        if geometry_known:
+            file["/entry_1/instrument_1/detector_1/distance"] = (geometry.distance_mm or 0) / 1000
         self._stacks = {}
         for name, dtype, shape, rows_a_chunk in (
             (DATA, "<i4", geometry.shape, 1),

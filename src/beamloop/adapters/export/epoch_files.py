@@ -13,6 +13,8 @@ from beamloop.adapters.export.cxi import CxiWriter, frames_in
 from beamloop.adapters.export.helpers import Helpers
 from beamloop.adapters.export.render import Rendered, Renderer, Subject, render
 from beamloop.adapters.export.source import Source
+from beamloop.adapters.export.transitions import geometry_known
+from beamloop.control.epoch_map import geometry_name
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
 
@@ -27,17 +29,24 @@ def whole_file(path: Path) -> Iterator[Path]:
         unfinished.unlink(missing_ok=True)
 
 
+def subject_of(source: Source, epoch: Epoch, pixels: bool) -> Subject:
+    geometry = source.map.geometries.get(geometry_name(epoch), "")
+    known = geometry_known(epoch, source.map, source.cluster.instrument)
+    energy_varies = bool(np.isfinite(source.winners(epoch)["row"]["photon_ev"]).any())
+    return Subject(source.cluster, epoch, geometry, known, energy_varies, pixels)
+
+
 async def write_epoch(
     source: Source,
-    epoch: Epoch,
+    subject: Subject,
     folder: Path,
-    pixels: bool,
     helpers: Helpers,
     progress: Callable[[int], None],
 ) -> int:
     """Returns how many hits the files hold."""
+    epoch, pixels, folder = subject.epoch, subject.pixels, folder / subject.subfolder
     rows = source.winners(epoch)["row"]
-    subject = Subject(source.cluster, epoch, bool(np.isfinite(rows["photon_ev"]).any()), pixels)
+    folder.mkdir(exist_ok=True)
     renderer, encoded, count = Renderer(subject), msgspec.msgpack.encode(subject), 0
     frames: list[int] = []
     with ExitStack() as stack:
@@ -45,15 +54,22 @@ async def write_epoch(
         def begin(ending: str) -> Path:
             return stack.enter_context(whole_file(folder / f"{subject.stem}.{ending}"))
 
-        begin("geom").write_text(renderer.geometry_text)
-        stream = stack.enter_context(begin("stream").open("wb"))
-        stream.write(renderer.format.head.encode())
+        if known := subject.geometry_known:
+            begin("geom").write_text(renderer.geometry_text)
+            stream = stack.enter_context(begin("stream").open("wb"))
+            stream.write(renderer.format.head.encode())
+        else:
+            for ending in ("geom", "stream"):  # From an export that was made before the transition had ended.
+                (folder / f"{subject.stem}.{ending}").unlink(missing_ok=True)
         if pixels:
-            cxi = CxiWriter(begin("cxi"), epoch, renderer.geometry, int(rows["n_peaks"].max()))
+            cxi = CxiWriter(
+                begin("cxi"), epoch, renderer.geometry, int(rows["n_peaks"].max()), geometry_known=known
+            )
             stack.enter_context(closing(cxi))
 
         def write(rendered: Rendered) -> None:
-            stream.write(rendered.stream)
+            if known:
+                stream.write(rendered.stream)
             if rendered.events:
                 cxi.write(rendered.events)
 

@@ -9,23 +9,37 @@ import numpy as np
 from beamloop.adapters.export.cxi import Events, deflated_frames, geometry_text
 from beamloop.adapters.export.source import Hits
 from beamloop.config.cluster import Cluster
+from beamloop.ledger.reading import distance_of, reader_for
 from beamloop.model.epochs import Epoch
-from beamloop.science.cell import parse_cell, read_cell
-from beamloop.science.geometry import geometry_for
+from beamloop.science.cell import Cell, parse_cell
 from beamloop.science.photons import Array
 from beamloop.science.screening import Finding, Screener
 from beamloop.science.stream import Chunk, ChunkFormat, StreamCrystal
+
+TRANSITIONS = "transitions"
 
 
 class Subject(msgspec.Struct, frozen=True):
     cluster: Cluster
     epoch: Epoch
+    geometry: (
+        str  # Its stored text. Empty if an earlier release opened the epoch, and none has been stored since.
+    )
+    geometry_known: bool  # False for a transition in which the detector or its geometry changed.
     energy_varies: bool
     pixels: bool
 
     @property
     def stem(self) -> str:
-        return f"epoch_{self.epoch.number:04d}"
+        return f"{'epoch' if self.epoch.kind == 'steady' else 'transition'}_{self.epoch.number:04d}"
+
+    @property
+    def subfolder(self) -> str:
+        """Transitions lie apart, so that nobody merges them with steady epochs unawares."""
+        return "." if self.epoch.kind == "steady" else TRANSITIONS
+
+    def cell(self) -> Cell:
+        return parse_cell(reader_for(self.cluster).cell_of(self.epoch))
 
 
 class Rendered(NamedTuple):
@@ -35,15 +49,13 @@ class Rendered(NamedTuple):
 
 class Renderer:
     def __init__(self, subject: Subject) -> None:
-        cluster, epoch = subject.cluster, subject.epoch
-        distance_mm = epoch.setting.get("distance_mm")
-        self.geometry = geometry_for(cluster).supplied(None if distance_mm is None else float(distance_mm))
+        reader, epoch = reader_for(subject.cluster), subject.epoch
+        self.geometry = reader.geometry_from(subject.geometry).supplied(distance_of(epoch))
         self.geometry.require_complete()
         self.geometry_text = geometry_text(self.geometry, subject.energy_varies)
-        cell = parse_cell(epoch.cell) if epoch.cell else read_cell(cluster.path(cluster.indexing.cell))
-        self.format = ChunkFormat(self.geometry_text, cell)
+        self.format = ChunkFormat(self.geometry_text, subject.cell())
         self._subject, self._screener = subject, Screener(self.geometry)
-        self._min_peaks = int(epoch.setting.get("min_peaks", cluster.detector.min_peaks))
+        self._min_peaks = reader.min_peaks_of(epoch)
 
     def render(self, hits: Hits, first_event: int) -> Rendered:
         rows, peaks, epoch = hits.rows, hits.peaks, self._subject.epoch
@@ -68,9 +80,13 @@ class Renderer:
                 "header/int/epoch": str(epoch.number),
                 "header/int/frame": str(rows["frame"][place]),
             }
+            if epoch.kind == "transition":
+                fields["header/int/transition"] = "1"
             name, event = f"{self._subject.stem}.cxi", f"//{first_event + place}"
             chunks.append(Chunk(name, event, peaks[own_peaks], fields, crystals[own_crystals]))
-        stream = self.format.text(chunks, first_event + 1, q).encode()
+        stream = (
+            self.format.text(chunks, first_event + 1, q).encode() if self._subject.geometry_known else b""
+        )
         if not self._subject.pixels:
             return Rendered(stream, None)
         blobs = (hits.pixels.data[span] for span in _spans(rows["pixel_bytes"]))

@@ -16,6 +16,7 @@ from beamloop.model.records import BatchId, Kind, Records, RowFlag, Table
 from beamloop.science.photons import Array
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
+from beamloop.storage.files import fetch_file
 
 _FETCHES_AHEAD = 16
 _BYTES_A_GROUP = 4 << 20  # Also the most of one fetch, unless a single hit is larger.
@@ -118,6 +119,10 @@ class Source:
         with suppress(BeamloopError):
             return winners, await self._log.fetch(batch, places, pixels=pixels, holders=holders)
         return winners, None
+
+    async def file(self, name: str) -> bytes:
+        """A stored mask, calibration or saturation map."""
+        return await fetch_file(self._log, name, self.map.files[name])
 
     def close(self) -> None:
         self._log.close()

@@ -1,6 +1,7 @@
 """Carries out accepted commands, each only after it has been committed, and keeps the edge nodes to them."""
 
 import asyncio
+from collections import Counter
 from contextlib import closing, suppress
 from typing import NoReturn
 
@@ -14,7 +15,7 @@ from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import Order
 from beamloop.control.lease import Lease
-from beamloop.errors import BeamloopError, Refused
+from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from beamloop.net.host import Host
@@ -82,11 +83,13 @@ class Mover:
                 in_use = await reducers.survey(reduction.NO_NEWS if retuning else known)
                 if in_use is not None and head.reduction is known:
                     if not retuning:
-                        self._sequencer.on_reducers(in_use, self._host.now())
-                        self.surveyed.set()
+                        with suppress(Unreachable):
+                            await self._follow_nodes(reducers, in_use)
                     elif head.loading and reduction.prevailing(in_use, known.digest) != known.digest:
                         self._sequencer.end_outdated_epoch(self._host.now())  # By edited settings.
-                await asyncio.sleep(SURVEY_EVERY_S if self.surveyed.is_set() else RETRY_S)
+                # A second node that starts may bring an edit into force, and the first frames follow soon.
+                starting = not self.surveyed.is_set() or (in_use is not None and in_use.total() == 1)
+                await asyncio.sleep(RETRY_S if starting else SURVEY_EVERY_S)
 
     async def await_predecessor(self) -> None:
         """An agent that says it is standing by has no move left to send. Silence proves nothing."""
@@ -97,6 +100,16 @@ class Mover:
                     while self._sequencer.head.blocked_by and not await _stands_by(caller):
                         await asyncio.sleep(ASK_PREDECESSOR_EVERY_S)
         self._sequencer.on_unblocked(self._host.now())
+
+    async def _follow_nodes(self, reducers: reduction.Reducers, in_use: Counter[int]) -> None:
+        """What the nodes have started with is stored before any epoch names it."""
+        head, stored = self._sequencer.head, None
+        known, digest = head.reduction, reduction.prevailing(in_use, head.reduction.digest)
+        if digest and in_use[digest] and (digest != known.digest or known.setup is None):
+            stored = await reducers.store(digest, known.setup)
+        if head.reduction is known and not head.retuning:
+            self._sequencer.on_reducers(in_use, stored, self._host.now())
+            self.surveyed.set()
 
     async def _end_epoch(self, *, patient: bool) -> None:
         """After slow readings or an outage, the transition would take every frame that is not vouched for yet."""
@@ -122,12 +135,13 @@ class Mover:
             try:
                 async with asyncio.timeout(limit_s) as self._loading:
                     digest = await reducers.load(wanted, use=False)
+                    stored = await reducers.store(digest, head.reduction.setup) if digest else None
             except TimeoutError:
                 raise Refused(f"The edge nodes did not load it within {limit_s:g} s.") from None
             finally:
                 self._loading = None
             new = replace(wanted, digest=digest, versions=head.reduction.knowing([digest]).versions)
-            if self._sequencer.on_loaded(order, new, self._host.now()):
+            if self._sequencer.on_loaded(order, new, stored, self._host.now()):
                 await self._committer.flush()
                 await self._end_epoch(patient=True)
                 # It is decided now. A node that cannot follow says so in its own alarms.

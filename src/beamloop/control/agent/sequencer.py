@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.control import reduction
+from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import CommandLog
 from beamloop.control.agent.evidence import Span, differing, unmoved
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
@@ -29,6 +30,7 @@ from beamloop.control.agent.state import HEAD_KEY, Change, Changes, Head, Order
 from beamloop.control.agent.timeline import Timeline
 from beamloop.control.epoch_map import map_writes
 from beamloop.control.instrument import MAX_SERIES, KnobReading, Series, Setting
+from beamloop.control.reduction import StoredSetup
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch, Watermark
 
@@ -38,12 +40,18 @@ BLIND_S = 2.0  # After so long without a readback, frames are counted in a trans
 STILL_WITHIN_S = 0.2  # Only so recent a readback proves that a stop is not needed.
 CAUGHT_UP_S = 0.06  # Two beats. What the watermark trails by beyond the lags goes to the next transition.
 EDITED = "reduction: The edge nodes have started with another geometry, mask, calibration or threshold."
+EDITED_GEOMETRY = (
+    "reduction: The geometry file had been edited, and came into force together with this change."
+)
 
 
 class Sequencer:
-    def __init__(self, cluster: Cluster, head: Head, timeline: Timeline, agent: str, now: float) -> None:
+    def __init__(
+        self, cluster: Cluster, head: Head, timeline: Timeline, catalogue: Catalogue, agent: str, now: float
+    ) -> None:
         self.head = head
         self.timeline = timeline
+        self.catalogue = catalogue
         self.changes = Changes()
         self._config = config = cluster.instrument
         self._log = CommandLog(cluster, head, agent, now)
@@ -124,6 +132,7 @@ class Sequencer:
             self._rests.wait_for(differing(self._config, reading.values, self.head.readback))
             self._interrupt("hand")
             self._write(span.received)
+        self._check_distance(reading.values, span.received)
         move = self.head.move
         outdated = span.sent < self._trusted_from and (move or as_before)
         trusted = not outdated and not (move and move.state == "accepted")
@@ -136,6 +145,7 @@ class Sequencer:
             self._interrupt("hand", "readback: The knobs do not answer.")
             self._write(now)
         if not self.steady:
+            self._check_distance({}, now)
             self._cross(Span(now, now))
 
     def decide(
@@ -185,25 +195,29 @@ class Sequencer:
             self._rests.current, self._trusted_from = None, max(self._trusted_from, now + lag_s)
             self._write(now)
 
-    def on_loaded(self, order: Order, loaded: reduction.Reduction, now: float) -> bool:
+    def on_loaded(
+        self, order: Order, loaded: reduction.Reduction, stored: StoredSetup | None, now: float
+    ) -> bool:
         """Whether the live edge nodes are to use what they have loaded."""
         if not self._log.is_current(order):
             return False
-        self.head.reduction = loaded
-        self._write(now, {reduction.KEY: msgspec.json.encode(loaded)})
+        self._write(now, self._adopt(loaded, stored))
         return True
 
-    def on_reducers(self, in_use: Counter[int], now: float) -> None:
-        """The edge nodes use these settings. If no command chose them, they were edited and the nodes restarted."""
+    def on_reducers(self, in_use: Counter[int], stored: StoredSetup | None, now: float) -> None:
+        """The edge nodes use these settings. If no command chose them, they were edited and the nodes restarted.
+
+        `stored` comes with settings that prevail, unless they are in force and stored already.
+        """
         head = self.head
         old = head.reduction
         new = replace(old.knowing(sorted(in_use)), digest=reduction.prevailing(in_use, old.digest))
-        if new == old or (self.steady and head.move):
+        if (new == old and not stored) or (self.steady and head.move):
             return
-        head.reduction = new
-        if self.steady and new.digest != old.digest:
-            self._begin("steady", "hand", head.setting, EDITED)
-        self._write(now, {reduction.KEY: msgspec.json.encode(head.reduction)})
+        writes = self._adopt(new, stored)
+        if self.steady and (stored or new.digest != old.digest):
+            self._begin("steady", "hand", head.setting, *[EDITED] * (new.digest != old.digest))
+        self._write(now, writes)
 
     def on_cell_file(self, cell: str, now: float) -> None:
         """At the start of a tenure. A cell that came with a sample takes precedence."""
@@ -221,6 +235,19 @@ class Sequencer:
         if self.head.blocked_by:
             self.head.blocked_by = ""
             self._write(now)
+
+    def _adopt(self, new: reduction.Reduction, stored: StoredSetup | None) -> dict[str, bytes]:
+        """Returns what must be written with it."""
+        self.head.reduction = replace(new, setup=stored.setup) if stored else new
+        writes = self.catalogue.add(stored, self.timeline.epoch) if stored else {}
+        return writes | {reduction.KEY: msgspec.json.encode(self.head.reduction)}
+
+    def _check_distance(self, readback: Setting, now: float) -> None:
+        """A transition's hits are exported with a geometry only if the detector is known to have stood still."""
+        if "distance_mm" in self._config.knobs and (epoch := self.timeline.epoch):
+            moved = "distance_mm" in differing(self._config, epoch.setting, readback)
+            if (moved or epoch.cause == "late") and self.timeline.doubt_distance():
+                self._write(now)
 
     def _count(self, series: Series, span: Span) -> None:
         counts = self.timeline.counts
@@ -284,13 +311,16 @@ class Sequencer:
             self._write(span.received)
 
     def _settle(self, reading: KnobReading) -> None:
-        head, settlement = self.head, settle(self._config, self.head, reading)
+        head, settlement = self.head, settle(self._config, self.head, reading, self.catalogue.cells)
         by_hand = {knob: settlement.setting[knob] for knob in settlement.by_hand}
         if by_hand and self.timeline.epoch:
             words = f"Somebody moved {moves_words(head.setting, by_hand)} by hand"
             head.recent_changes = with_change(head.recent_changes, self.timeline.epoch.number, words)
         head.setting, head.cell = settlement.setting, settlement.cell
         head.readback, head.stamp, head.commanded = reading.values, reading.stamp, {}
+        targets = head.move.targets if head.move else {}
+        if targets and "geometry" not in targets and self.catalogue.is_new_geometry(head.reduction.setup):
+            settlement.warnings.append(EDITED_GEOMETRY)
         self._log.conclude(settlement.failure)
         cause = self.timeline.epoch.cause if self.timeline.epoch else "start"
         self._begin("steady", cause, head.setting, *settlement.warnings)
@@ -317,7 +347,13 @@ class Sequencer:
         self, kind: Literal["steady", "transition"], cause: str, setting: Setting, *warnings: str
     ) -> None:
         head, version = self.head, self.head.reduction.version_of(self.head.reduction.digest)
-        self.timeline.begin(Epoch(0, kind, 0, 0, None, setting, version, head.cell, cause, warnings))
+        epoch = Epoch(
+            0, kind, 0, 0, None, setting, version, head.cell, cause, warnings, setup=head.reduction.setup
+        )
+        self.timeline.begin(epoch)
+        self.catalogue.note(epoch)
+        if head.move and "distance_mm" in head.move.targets:
+            self.timeline.doubt_distance()
 
     def _write(self, now: float, more: dict[str, bytes] | None = None) -> None:
         mark = self.watermark(now)

@@ -1,5 +1,6 @@
 """What the knobs have settled at, and how that differs from what was asked for."""
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig
@@ -17,7 +18,10 @@ class Settlement(NamedTuple):
     by_hand: list[str]  # The knobs that have changed without a command.
 
 
-def settle(config: InstrumentConfig, head: Head, reading: KnobReading) -> Settlement:
+def settle(
+    config: InstrumentConfig, head: Head, reading: KnobReading, cells: Mapping[float | str, str]
+) -> Settlement:
+    """`cells` has the cell that each sample had when it was last in the beam."""
     move, values = head.move, reading.values
     targets = move.targets if move else {}
     missed = differing(config, targets, values)
@@ -39,9 +43,10 @@ def settle(config: InstrumentConfig, head: Head, reading: KnobReading) -> Settle
     wanted = head.setting | targets
     moved = differing(config, wanted, values)
     setting = {name: value if name in moved else wanted.get(name, value) for name, value in values.items()}
-    announced = head.cell_asked if move and "sample" not in missed else None
-    mounted = reading.cell if head.readback.get("sample") != values.get("sample") else ""
-    return Settlement(setting, announced or mounted or head.cell, failure, warnings, by_hand)
+    cell = head.cell_asked if move and "sample" not in missed else None
+    if cell is None and "sample" in values and head.readback.get("sample") != values["sample"]:
+        cell = reading.cell or cells.get(setting["sample"])
+    return Settlement(setting, head.cell if cell is None else cell, failure, warnings, by_hand)
 
 
 def _misses(config: InstrumentConfig, targets: Setting, values: Setting) -> list[str]:

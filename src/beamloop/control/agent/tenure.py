@@ -13,6 +13,7 @@ import msgspec
 
 from beamloop.config.cluster import Cluster
 from beamloop.control import epoch_map
+from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import blocked_notice
 from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.dating import Dating
@@ -53,7 +54,7 @@ async def resume(host: Host, cluster: Cluster, store: Store, term: int) -> tuple
         head.runs = {}  # A run is minted only together with its first epoch.
     dating = Dating(host.unix_time, cluster.detector.rate_hz)
     timeline = Timeline(cluster.instrument, term, known.current, known.watermark, dating)
-    return Sequencer(cluster, head, timeline, host.name, host.now()), sequence
+    return Sequencer(cluster, head, timeline, Catalogue(known), host.name, host.now()), sequence
 
 
 class Tenure:

@@ -81,6 +81,14 @@ class Timeline:
         self.epoch = self._unwritten[epoch.number] = msgspec.structs.replace(epoch, frame_times=times)
         return True
 
+    def doubt_distance(self) -> bool:
+        """Note that the open transition's frames may be from another distance than its own. True if that is news."""
+        epoch = self.epoch
+        if epoch is None or not self.open or epoch.kind == "steady" or epoch.distance_unknown:
+            return False
+        self.epoch = self._unwritten[epoch.number] = msgspec.structs.replace(epoch, distance_unknown=True)
+        return True
+
     def take_unwritten(self) -> list[Epoch]:
         epochs, self._unwritten = list(self._unwritten.values()), {}
         return epochs

@@ -2,7 +2,7 @@
 
 from beamloop.science.geometry.layout import EV_ANGSTROM, Geometry, tiled_geometry
 from beamloop.science.geometry.panel import Panel
-from beamloop.science.geometry.parser import geometry_for, parse_geometry, read_geometry
+from beamloop.science.geometry.parser import geometry_for, parse_geometry, read_geometry, stored_geometry
 
 __all__ = [
     "EV_ANGSTROM",
@@ -11,5 +11,6 @@ __all__ = [
     "geometry_for",
     "parse_geometry",
     "read_geometry",
+    "stored_geometry",
     "tiled_geometry",
 ]

@@ -5,6 +5,7 @@ import itertools
 import math
 import re
 from dataclasses import replace
+from functools import lru_cache
 from pathlib import Path
 from typing import TypeVar
 
@@ -59,6 +60,12 @@ def read_geometry(
 def geometry_for(cluster: Cluster) -> Geometry:
     detector = cluster.detector
     return read_geometry(cluster.path(detector.geometry), detector.distance_mm, detector.photon_ev)
+
+
+@lru_cache(maxsize=8)
+def stored_geometry(text: str) -> Geometry:
+    """For a text from the epoch map, which is asked for again and again."""
+    return parse_geometry(text)
 
 
 def parse_geometry(text: str) -> Geometry:

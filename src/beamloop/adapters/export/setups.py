@@ -1,0 +1,57 @@
+"""Writes what gives an epoch's frames their meaning beside them: its cell, thresholds, mask and calibration."""
+
+from pathlib import Path
+
+import msgspec
+
+from beamloop.adapters.export.epoch_files import whole_file
+from beamloop.adapters.export.render import Subject
+from beamloop.adapters.export.source import Source
+from beamloop.errors import BeamloopError
+
+FOLDER = "reduction"  # Many epochs share each of the files in it.
+
+
+class SetupWriter:
+    """Fetches each stored file once, however many epochs use it."""
+
+    def __init__(self, source: Source, folder: Path) -> None:
+        self.lacking: list[str] = []  # The files that no node could give.
+        self._source = source
+        self._folder = folder
+        self._tried: set[str] = set()
+
+    async def write(self, subject: Subject) -> None:
+        epoch, setup = subject.epoch, subject.epoch.setup
+        description: dict[str, object] = {
+            "epoch": epoch.number,
+            "kind": epoch.kind,
+            "run": epoch.run,
+            "setting": epoch.setting,
+            "geometry_known": subject.geometry_known,
+        }
+        if setup:
+            files = {
+                Path(purpose).stem: await self._file(purpose, name) for purpose, name in setup.files.items()
+            }
+            description |= msgspec.structs.asdict(setup) | {"files": files}
+        stem = self._folder / subject.subfolder / subject.stem
+        with whole_file(stem.with_suffix(".json")) as path:
+            path.write_bytes(msgspec.json.format(msgspec.json.encode(description)) + b"\n")
+        with whole_file(stem.with_suffix(".cell")) as path:
+            path.write_text(subject.cell().text())
+
+    async def _file(self, purpose: str, name: str) -> str:
+        """Returns its path from the export's folder."""
+        relative = Path(FOLDER, purpose).with_stem(f"{Path(purpose).stem}_{name}")
+        if name not in self._tried:
+            self._tried.add(name)
+            try:
+                content = await self._source.file(name)
+            except BeamloopError:
+                self.lacking.append(f"{relative} is missing")
+            else:
+                (self._folder / FOLDER).mkdir(exist_ok=True)
+                with whole_file(self._folder / relative) as path:
+                    path.write_bytes(content)
+        return str(relative)
