@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+STORE_ALARMS_EVERY_S = 3.0
+
 
 def up(
     cluster_file: Annotated[Path, typer.Argument(metavar="CLUSTER.toml")] = Path("cluster.toml"),
@@ -37,10 +39,23 @@ def up(
             if gateway:
                 arguments = [*gateway.split(), str(supervisor.cluster_file)]
                 supervisor.start("gateway", [sys.executable, "-m", "beamloop", "gateway", *arguments])
+            saying = asyncio.create_task(keep_saying_store_alarms())
             # Other machines may come up much later, and these nodes wait for them.
             await supervisor.wait_ready(timeout_s=float("inf"), progress=say_waiting, with_results=False)
             print("Ready. Ctrl-C stops every node.", flush=True)
-            await asyncio.Future()
+            await saying
+
+    async def keep_saying_store_alarms() -> None:
+        """Nothing works without the store, and `status` may not either. An alarm that passes at once is left out."""
+        seen: set[str] = set()
+        printed: set[str] = set()
+        while True:
+            await asyncio.sleep(STORE_ALARMS_EVERY_S)
+            answers = {node.name: await supervisor.health(node) for node in nodes if node.role == "store"}
+            raised = {f"{name}: {alarm}" for name, it in answers.items() if it for alarm in it.alarms}
+            for alarm in sorted((raised & seen) - printed):
+                print(f"! {alarm}", flush=True)
+            seen, printed = raised, raised & seen
 
     said: list[str] = []
 

@@ -69,11 +69,6 @@ class _Streamed(msgspec.Struct):
     result: Events | None = None
 
 
-def keys_below(prefix: str) -> dict[str, bytes]:
-    """The range of the keys that begin with the prefix and a slash."""
-    return {"key": prefix.encode() + b"/", "range_end": prefix.encode() + b"0"}
-
-
 class Gateway:
     """Calls go to one of `urls`, and to the next after a failure. `socket` is a Unix socket to use instead."""
 

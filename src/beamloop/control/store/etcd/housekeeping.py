@@ -1,7 +1,8 @@
 """Keeps etcd from filling with its own history, and says so when that is not beamloop's to do, or has come too late.
 
 etcd compacts the history of all its keys at once. So an existing cluster is compacted only while it holds nothing but
-this store. One that is shared gets an alarm from the start, until its owners are seen to compact it.
+the experiments under the cluster file's prefix. One that is shared gets an alarm from the start, until its owners are
+seen to compact it.
 """
 
 import asyncio
@@ -9,7 +10,7 @@ import logging
 from contextlib import suppress
 from typing import NoReturn
 
-from beamloop.control.store.etcd.gateway import Gateway, Range, Status, keys_below
+from beamloop.control.store.etcd.gateway import Gateway, Range, Status
 from beamloop.errors import BeamloopError, Unreachable
 
 log = logging.getLogger(__name__)
@@ -30,7 +31,7 @@ class Housekeeper:
 
     def __init__(self, gateway: Gateway, prefix: str) -> None:
         self._gateway = gateway
-        self._ours = keys_below(prefix)
+        self._prefix = prefix.encode()
         self._status: Status | None = None
         self._history_alarm = ""
 
@@ -78,7 +79,7 @@ class Housekeeper:
             self._history_alarm = ""
             if 0 < earlier_revision < status.header.revision:
                 await self._unless_compacted("kv/compaction", {"revision": earlier_revision})
-        elif await self._unless_compacted("kv/range", {"key": self._ours["key"], "revision": 1}):
+        elif await self._unless_compacted("kv/range", {"key": self._prefix, "revision": 1}):
             self._history_alarm = (
                 "etcd has never compacted its history, and beamloop does not, because other keys than its own are "
                 f"there. With the default quota it will be full in under six hours. {_TURN_ON_COMPACTION}"
@@ -90,8 +91,10 @@ class Housekeeper:
         return status.header.revision
 
     async def _is_shared(self) -> bool:
+        """Our keys begin with `PREFIX/` or `PREFIX@`. This looks before, between and after those."""
         # As the end of a range, a zero byte means all further keys.
-        for first, end in (b"\0", self._ours["key"]), (self._ours["range_end"], b"\0"):
+        bounds = [b"\0", *(self._prefix + it for it in (b"/", b"0", b"@", b"A")), b"\0"]
+        for first, end in zip(bounds[::2], bounds[1::2], strict=True):
             request = {"key": first, "range_end": end, "limit": 1, "keys_only": True}
             if (await self._gateway.call("kv/range", request, Range)).kvs:
                 return True
