@@ -33,9 +33,7 @@ def run(beamline, capsys):
 
 
 def test_a_verdict_that_a_short_stay_holds_open_says_so(beamline, run, monkeypatch):
-    long = make_result(epoch=2, verdict=make_verdict(0))
-    coverage = replace(long.edge.coverage, included=10**7, captured=10**7)
-    long = replace(long, edge=replace(long.edge, coverage=coverage))
+    long = make_result(epoch=2, verdict=replace(make_verdict(0), detail="Epoch 0 had only 90 frames."))
     monkeypatch.setattr("beamloop.api.client.Client.wait_for_verdict", lambda *_, **__: long)
     assert "Epoch 0 had only" in run("steer", "jet_um=5", "--wait", "1")[1]
 

@@ -1,7 +1,7 @@
 """The Python client: `beamloop.connect(url)`.
 
-Whichever API process answers, a client never returns an older current result than it did before, and ages
-results on its own timer. A command keeps its id through every retry, so it applies at most once.
+Whichever API process answers, a client never returns an older current result of one experiment than it did before,
+and ages results on its own timer. A command keeps its id through every retry, so it applies at most once.
 """
 
 import math
@@ -61,6 +61,7 @@ class Client:
         self._steering = threading.Lock()
         self._seen_epoch: int | None = None  # The newest that the caller was shown since its last move.
         self._moved_from = -1  # The epoch that the last accepted command ended.
+        self._experiment = ""  # That of the last result shown. Epochs are numbered anew in each.
         self.last_command: Command | None = None
 
     def __enter__(self) -> Self:
@@ -141,12 +142,14 @@ class Client:
         with self._steering:
             stops_any_epoch = stop and epoch is None and id is None
             previous = self.last_command
-            after = previous.id if previous and not stop else None
-            if previous and previous.id == id:
-                after, epoch = previous.after, previous.epoch if epoch is None else epoch
+            repeated = previous if previous and previous.id == id else None
+            if repeated and epoch is None:
+                epoch = repeated.epoch
             if epoch is None:
                 looks_again = self._seen_epoch is None or stop or confirm
                 epoch = self.current().epoch if looks_again else self._seen_epoch
+            follows = previous and not stop and previous.experiment in ("", self._experiment)
+            after = previous.id if previous and follows else None
             fields = {
                 "id": id or secrets.token_hex(8),
                 "epoch": epoch,
@@ -155,12 +158,13 @@ class Client:
                 "stop": stop,
                 "confirm": confirm,
                 "cell": cell,
-                "after": after,
+                "after": repeated.after if repeated else after,
+                "experiment": repeated.experiment if repeated else self._experiment,
                 "by": self._name,
             }
             command, deadline_s = _command(fields), time.monotonic() + timeout_s
             reply = self._send(command, deadline_s)
-            while stops_any_epoch and reply.status == "rejected" and (reply.epoch or 0) > command.epoch:
+            while stops_any_epoch and reply.status == "rejected" and reply.epoch not in (None, command.epoch):
                 command = _command(fields | {"id": secrets.token_hex(8), "epoch": reply.epoch})
                 reply = self._send(command, deadline_s)
             return reply
@@ -244,13 +248,18 @@ class Client:
             result = self._held.shown(time.monotonic())
         if result is None:
             raise AssertionError("a result is fetched before any is shown")
+        if result.experiment != self._experiment:
+            if self._experiment:
+                self._seen_epoch, self._moved_from = None, -1
+            self._experiment = result.experiment
         if result.epoch > self._moved_from and result.kind == "steady":
             self._seen_epoch = result.epoch
         return result
 
     def _follow(self, done: threading.Event, failures: list[BeamloopError]) -> None:
+        clock = StreamClock(time.monotonic())
         while not done.is_set():
-            clock = StreamClock(time.monotonic())
+            clock.reopen(time.monotonic())
             try:
                 for event in self._transport.events("/api/v1/stream"):
                     if done.is_set():
@@ -258,6 +267,8 @@ class Client:
                     if event:
                         sent_s = clock.sent_s(float(event[b"clock"]), time.monotonic())
                         self._accept(msgspec.json.decode(event[b"data"], type=Result), sent_s)
+                    if time.monotonic() > clock.reopen_at_s:
+                        break
             except Unreachable:
                 done.wait(RETRY_PAUSE_S)
             except BeamloopError as error:

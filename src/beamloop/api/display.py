@@ -1,25 +1,38 @@
 """The routes behind the dashboard's tables and pictures."""
 
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Annotated
 
 import msgspec
 from fastapi import Query, Response
 
-from beamloop.api.documents import Card, HitPicture, Instrument, Stretch
+from beamloop.api.documents import Card, HitPicture, Instrument, News, Point, Stretch
+from beamloop.api.history import history
 from beamloop.api.hits import Hits
 from beamloop.api.recent import Recent
 from beamloop.api.routes import Count, Number, compared, known_epoch
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
 from beamloop.api.timeline import timeline
-from beamloop.api.wording import headline
+from beamloop.api.wording import headline, step_words
+from beamloop.errors import InputError
 from beamloop.ledger.queries import PlotsAnswer, PlotsQuery, SummaryAnswer, SummaryQuery
+from beamloop.model.clock_time import unix_time_of
 from beamloop.model.insights import Plots, Summary
+from beamloop.model.results import Result
+
+UnixTime = Annotated[float, Query(ge=0, le=1e11)]
 
 
 def add_display_routes(routes: Routes, services: Services) -> None:
     feed, cluster = services.feed, services.cluster
+
+    def card(result: Result) -> Card:
+        end_frame = result.first_frame + result.edge.coverage.captured
+        ended_unix_s = unix_time_of(result.frame_times, end_frame, cluster.detector.rate_hz)
+        news = [News(step.unix_s, step_words(step)) for step in result.jet_steps]
+        return Card(result, headline(result), ended_unix_s, news)
 
     @routes.get("/instrument", Instrument)
     async def instrument() -> Response:
@@ -32,20 +45,26 @@ def add_display_routes(routes: Routes, services: Services) -> None:
     async def cards(since: Count = 0) -> Response:
         """The steady epochs whose version is above `since`, each with its verdict in words."""
         results = sorted((await feed.epochs()).items())
-        return as_json(
-            [Card(it, headline(it)) for _, it in results if it.kind == "steady" and it.version > since]
-        )
+        return as_json([card(it) for _, it in results if it.kind == "steady" and it.version > since])
 
     @routes.get("/cards/{n}/against/{other}", Card)
     async def card_against(n: Number, other: Number) -> Response:
         """One epoch judged against another, with that verdict in words."""
-        result = await compared(services, n, other)
-        return as_json(Card(result, headline(result)))
+        return as_json(card(await compared(services, n, other)))
 
     @routes.get("/timeline", list[Stretch])
     async def recent_seconds(seconds: Annotated[int, Query(ge=1, le=3600)] = 300) -> Response:
         """Coverage, hit rate and yield for each of the last seconds of beam."""
-        return as_json(timeline(await feed.epochs(), feed.windows, cluster.detector.rate_hz, seconds))
+        windows_of = partial(feed.windows, last=2 * seconds)  # At a low rate, one is less than a second.
+        return as_json(timeline(await feed.epochs(), windows_of, cluster.detector.rate_hz, seconds))
+
+    @routes.get("/history", list[Point])
+    async def rates_by_the_clock(from_unix_s: UnixTime, to_unix_s: UnixTime) -> Response:
+        """Hit rate and yield between two clock times: each second of up to 15 minutes, and samples of more."""
+        if to_unix_s < from_unix_s:
+            raise InputError("to_unix_s lies before from_unix_s. Give the earlier time first.")
+        results, rate_hz = await feed.epochs(), cluster.detector.rate_hz
+        return as_json(history(results, feed.window_page, rate_hz, from_unix_s, to_unix_s))
 
 
 def add_insight_routes(routes: Routes, services: Services) -> None:

@@ -39,11 +39,28 @@ class Instrument(msgspec.Struct, frozen=True):
     manual: list[str]  # The knobs that a person sets, and confirms.
 
 
+class News(msgspec.Struct, frozen=True):
+    """A step of the jet in words, such as "yield halved"."""
+
+    unix_s: float | None
+    words: str
+
+
 class Card(msgspec.Struct, frozen=True):
-    """A result with its verdict in words."""
+    """A result with its verdict and its steps of the jet in words."""
 
     result: Result
     headline: Headline
+    ended_unix_s: float | None  # The clock time of its newest frame.
+    news: list[News]
+
+
+class Point(msgspec.Struct, frozen=True):
+    """Plain ratios of the counts of one second, or of a few, around a clock time."""
+
+    unix_s: float
+    hit_rate: float | None
+    yield_: float | None = msgspec.field(name="yield")
 
 
 class Second(msgspec.Struct, frozen=True):

@@ -17,7 +17,7 @@ from beamloop.api.held import Held
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
 from beamloop.ledger.age_bound import AgeBound
-from beamloop.ledger.published import HEAD_KEY, PREFIX, Published
+from beamloop.ledger.published import HEAD_KEY, PREFIX, WINDOWS_A_KEY, Published
 from beamloop.model.results import Result, Window
 from beamloop.net.host import Host
 
@@ -93,9 +93,23 @@ class Feed:
         current = await self.current()
         return current if number == current.epoch else self._results.get(number)
 
-    def windows(self, number: int) -> list[Window]:
-        """Await that epoch's result first."""
-        return self._copy.windows(number)
+    def windows(self, number: int, last: int | None = None) -> list[Window]:
+        """Await that epoch's result first. With `last`, only the pages that hold so many are read."""
+        if last is None:
+            return self._copy.windows(number)
+        pages = sorted(self._copy.window_pages.get(number, ()))[-2 - last // WINDOWS_A_KEY :]
+        return [window for page in pages for window in self.window_page(number, page)]
+
+    def window_page(self, number: int, page: int) -> list[Window]:
+        return self._copy.window_page(number, page)
+
+    @property
+    def experiment(self) -> str:
+        if self._copy.head is None:
+            raise Unreachable(
+                "This API process has no result yet, so it cannot tell which experiment it serves."
+            )
+        return self._copy.head.current.experiment
 
     @property
     def ledger_address(self) -> str:

@@ -1,6 +1,7 @@
 """What one viewer holds: the newest result that it has met, growing older on the viewer's own clock.
 
-The held version never falls, and an age is never understated. No two clocks are compared, only their rates.
+Within one experiment the held version never falls, and an age is never understated. No two clocks are
+compared, only their rates.
 """
 
 import math
@@ -13,6 +14,8 @@ from beamloop.model.results import REMOTE_STALE_AFTER_S, STALE_AFTER_S, EdgeResu
 Tier = TypeVar("Tier", EdgeResult, RemoteResult)
 
 MAX_CLOCK_DRIFT = 0.001  # Seconds a second between two machines: twice what NTP may slew.
+SLOW_OPENING_S = 0.25
+FIRST_REOPENING_S, LONGEST_REOPENING_S = 0.25, 30.0  # The wait doubles while openings stay slow.
 
 
 def aged(result: Result, by_s: float) -> Result:
@@ -32,7 +35,8 @@ class Held:
 
     def accept(self, result: Result, as_of_s: float) -> bool:
         """Take a result whose age was true at `as_of_s` or later. Returns whether it was news."""
-        if self.result is not None and result.version <= self.result.version:
+        held = self.result
+        if held is not None and result.experiment == held.experiment and result.version <= held.version:
             return False
         self.result, self._as_of_s = result, as_of_s
         return True
@@ -48,16 +52,29 @@ class Held:
 
 
 class StreamClock:
-    """Turns the server's clock on one stream into the viewer's, so that time in buffers counts as age."""
+    """Turns the server's clock on a stream into the viewer's, so that time in buffers counts as age.
+
+    A stream's first event may have been sent at any time since the request, so the wait for it counts in every later
+    age. A stream that was slow to open must therefore be opened again, at `reopen_at_s`.
+    """
 
     def __init__(self, requested_s: float) -> None:
+        self._patience_s = FIRST_REOPENING_S
+        self.reopen(requested_s)
+
+    def reopen(self, requested_s: float) -> None:
+        """Another stream has been requested, of any server."""
+        self.reopen_at_s = math.inf
         self._requested_s = requested_s
         self._last: tuple[float, float] | None = None  # The last event's sending time: server's, viewer's.
 
     def sent_s(self, server_s: float, received_s: float) -> float:
-        if self._last is None:
-            sent_s = self._requested_s
-        else:
+        if self._last is not None:
             sent_s = min(received_s, self._last[1] + (server_s - self._last[0]) * (1 + MAX_CLOCK_DRIFT))
+        elif received_s - (sent_s := self._requested_s) > SLOW_OPENING_S:
+            self.reopen_at_s = received_s + self._patience_s
+            self._patience_s = min(2 * self._patience_s, LONGEST_REOPENING_S)
+        else:
+            self._patience_s = FIRST_REOPENING_S
         self._last = server_s, sent_s
         return sent_s

@@ -22,6 +22,10 @@ Number = Annotated[int, Path(ge=0, lt=1 << 63)]
 Count = Annotated[int, Query(ge=0, lt=1 << 63)]
 
 STATUS_OF_REPLY = {"accepted": 200, "rejected": 409, "unknown": 503}
+ANOTHER_EXPERIMENT = (
+    "Another experiment has begun at this address since that epoch was shown. "
+    "Look at its setting, then send a new command."
+)
 
 
 async def known_epoch(services: Services, number: int) -> Result:
@@ -105,7 +109,12 @@ def add_command_routes(routes: Routes, services: Services) -> None:
             example = '{"id": "c1", "epoch": 6, "set": {"distance_mm": 120}}'
             raise HTTPException(400, f"This is not a command: {error}. One looks like {example}.") from None
         sender = request.client.host if request.client else ""
-        reply = await services.steering.submit(command, f"{sender} via {services.host.name}")
+        if command.experiment and not command.stop and command.experiment != services.feed.experiment:
+            reply = Reply("rejected", command.id, reason=ANOTHER_EXPERIMENT)
+        else:
+            # The log is all of one experiment, and a retry that does not name it is still the same command.
+            command = msgspec.structs.replace(command, experiment="")
+            reply = await services.steering.submit(command, f"{sender} via {services.host.name}")
         log.info("%s sent %.1000r: %r", sender, command, reply)
         return as_json(reply, STATUS_OF_REPLY[reply.status])
 

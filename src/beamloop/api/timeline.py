@@ -1,6 +1,6 @@
 """The last minutes of beam, second by second, from the committed results and windows."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 
 from beamloop.api.documents import Second, Stretch
 from beamloop.model.results import Result, Window
@@ -43,10 +43,14 @@ def _middle(window: Window) -> float:
 
 
 def _second(window: Window, at_s: float, rate_hz: float) -> Second:
-    usable = window.edge.included - window.lost_frames
-    hit_rate = window.hits / usable if usable >= LEAST_BEAM_S * rate_hz else None
-    index_rate = window.indexed / window.hits_refined if window.hits_refined else None
-    yield_ = (
-        hit_rate * index_rate if hit_rate and index_rate is not None else None if window.hits else hit_rate
-    )
-    return Second(at_s, window.edge.fraction or 0.0, window.remote.fraction or 0.0, hit_rate, yield_)
+    return Second(at_s, window.edge.fraction or 0.0, window.remote.fraction or 0.0, *rates([window], rate_hz))
+
+
+def rates(windows: Sequence[Window], rate_hz: float) -> tuple[float | None, float | None]:
+    """The hit rate and the yield of these windows together, where their counts give one."""
+    usable = sum(window.edge.included - window.lost_frames for window in windows)
+    hits, refined, indexed = (sum(it[name] for it in windows) for name in ("hits", "hits_refined", "indexed"))
+    if usable < LEAST_BEAM_S * rate_hz:
+        return None, None
+    hit_rate = hits / usable
+    return hit_rate, hit_rate * indexed / refined if refined else None if hits else 0.0

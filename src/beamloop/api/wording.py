@@ -1,11 +1,12 @@
 """Results in words, for the terminal and the dashboard alike."""
 
+import time
 from collections.abc import Mapping
 from typing import Literal, NamedTuple
 
 import msgspec
 
-from beamloop.model.results import Interval, Result
+from beamloop.model.results import Interval, JetStep, Result
 
 Tone = Literal["better", "worse", "same", "mixed", "undecided", "moving"]
 
@@ -56,6 +57,47 @@ def knob_value(value: float | str | None) -> str:
 
 def setting_text(setting: Mapping[str, float | str]) -> str:
     return "  ".join(f"{knob}={knob_value(value)}" for knob, value in setting.items())
+
+
+def position_text(result: Result) -> str:
+    """The setting. While knobs move it is where they are, each with its target, or "?" without a readback."""
+    if result.kind == "steady" or result.state != "open":
+        return setting_text(result.setting)
+    commanded = result.cause not in ("start", "hand", "restart", "late")
+    positions = {}
+    for knob, target in result.setting.items():
+        here = knob_value(result.readback[knob]) if knob in result.readback else "?"
+        positions[knob] = (
+            f"{here} → {knob_value(target)}" if commanded and here != knob_value(target) else here
+        )
+    return setting_text(positions)
+
+
+def clock_time(unix_s: float | None, form: str = "%H:%M:%S") -> str:
+    """In this machine's time zone."""
+    return "-" if unix_s is None else time.strftime(form, time.localtime(unix_s))
+
+
+def step_words(step: JetStep) -> str:
+    factor = step.factor.value
+    if 0.45 <= factor <= 0.55:
+        change = "halved"
+    elif 1.8 <= factor <= 2.2:
+        change = "doubled"
+    else:
+        change = f"{'rose' if factor > 1 else 'fell'} by {abs(factor - 1):.0%}"
+    return f"{METRIC_NAMES[step.metric]} {change}"
+
+
+def step_news(result: Result) -> list[str]:
+    return [
+        f"{step_words(step)}{f' at {clock_time(step.unix_s)}' * (step.unix_s is not None)}, and nothing was moved"
+        for step in result.jet_steps
+    ]
+
+
+def basis_text(result: Result) -> str:
+    return f"from {result.verdict.frames:,} frames, at {100 * result.verdict.confidence:.3g}% confidence"
 
 
 def change_text(before: Mapping[str, float | str], after: Mapping[str, float | str]) -> str:

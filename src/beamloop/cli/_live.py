@@ -15,7 +15,7 @@ from beamloop.errors import Unreachable
 from beamloop.model.results import Result
 
 REDRAW_S = 0.2
-PANEL_LINES = 21
+PANEL_LINES = 24
 MAX_EARLIER_EPOCHS = 8
 LINE_EVERY_S = 5.0
 
@@ -40,7 +40,8 @@ class LiveView:
                 epochs = earlier.before(result)
                 parts: list[RenderableType] = [result_view(result, epochs.get(result.verdict.against))]
                 parts += [plain(self.note, "italic")] * bool(self.note)
-                room = min(MAX_EARLIER_EPOCHS, self._console.height - PANEL_LINES - len(result.warnings))
+                notes = len(result.warnings) + len(result.jet_steps)
+                room = min(MAX_EARLIER_EPOCHS, self._console.height - PANEL_LINES - notes)
                 if rows := list(epochs.values())[::-1][: max(room, 0)]:
                     parts.append(EpochTable(rows))
                 live.update(Group(*parts), refresh=True)
@@ -54,7 +55,13 @@ class LiveView:
         for result in results:
             if self.note != noted:
                 self._console.print(plain(noted := self.note), soft_wrap=True)
-            news = (result.epoch, headline(result), is_stale(result), yield_is_stale(result))
+            news = (
+                result.epoch,
+                headline(result),
+                is_stale(result),
+                yield_is_stale(result),
+                len(result.jet_steps),
+            )
             if news != said or time.monotonic() >= due_s:
                 self._console.print(result_line(result), soft_wrap=True)
                 said, due_s = news, time.monotonic() + LINE_EVERY_S

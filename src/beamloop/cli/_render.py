@@ -12,7 +12,18 @@ from rich.segment import Segment
 from rich.table import Column, Table
 from rich.text import Text
 
-from beamloop.api.wording import SYMBOLS, change_text, headline, knob_value, metrics, percent, setting_text
+from beamloop.api.wording import (
+    SYMBOLS,
+    basis_text,
+    change_text,
+    clock_time,
+    headline,
+    knob_value,
+    metrics,
+    percent,
+    position_text,
+    step_news,
+)
 from beamloop.model.results import Coverage, Result
 
 COLOURS = {
@@ -54,14 +65,19 @@ def result_view(result: Result, against: Result | None) -> RenderableType:
         why = f"no hit of the last {result.remote.age_s:.0f} s has been indexed"
         parts.append(Text(f" YIELD IS STALE: {why} ", "bold black on yellow"))
     parts.append(Text.assemble((f"{SYMBOLS[tone]} {title.upper()}", f"bold {COLOURS[tone]}"), "   ", detail))
+    if result.verdict.detail:
+        parts.append(plain(result.verdict.detail))
     if against is not None:
         parts.append(plain(f"against epoch {against.epoch}: {change_text(against.setting, result.setting)}"))
+        parts.append(Text(basis_text(result), "dim"))
     parts += [_MetricTable(result, against), _coverage_table(result)]
+    parts += [Text(f"* {news}", "bold yellow") for news in step_news(result)]
+    since = "" if result.began_unix_s is None else f" since {clock_time(result.began_unix_s)}"
     parts += [plain(f"! {warning}", "bold yellow") for warning in result.warnings]
     age = "stale" if stale else f"{result.edge.age_s:.2f} s old" if result.state == "open" else result.state
     return Panel(
         Group(*parts),
-        title=plain(f"epoch {result.epoch}  {setting_text(result.setting)}"),
+        title=plain(f"epoch {result.epoch}{since}  {position_text(result)}"),
         title_align="left",
         subtitle=age,
         subtitle_align="right",
@@ -78,10 +94,12 @@ class EpochTable:
 
     def __rich_console__(self, console: Console, options: ConsoleOptions) -> RenderResult:
         knobs = list(dict.fromkeys(knob for result in self._results for knob in result.setting))
-        rows = [["epoch", *map(printable, knobs), *FIGURES, "verdict", "state"]]
+        rows = [["epoch", "began", *map(printable, knobs), *FIGURES, "verdict", "state"]]
         rows += [_epoch_cells(result, knobs) for result in self._results]
         widths = {place: max(map(cell_len, column)) for place, column in enumerate(zip(*rows, strict=True))}
         verdict = len(widths) - 2
+        if all(result.began_unix_s is None for result in self._results):
+            del widths[1]
         for place in range(verdict - 1, verdict - 4, -1):  # A narrow terminal loses the lesser figures first.
             if sum(widths.values()) + 2 * (len(widths) - 1) > options.max_width:
                 del widths[place]
@@ -100,7 +118,11 @@ def _epoch_cells(result: Result, knobs: list[str]) -> list[str]:
     tone, title, _ = astuple(headline(result))
     return [
         str(result.epoch),
-        *(printable(knob_value(result.setting.get(knob))) for knob in knobs),
+        clock_time(result.began_unix_s),
+        *(
+            printable(knob_value(result.setting.get(knob))) if result.kind == "steady" else ""
+            for knob in knobs
+        ),
         *(metric.value if result.kind == "steady" else "" for metric in metrics(result)),
         f"{result.edge.coverage.included:,}",
         f"{SYMBOLS[tone]} {title}",
@@ -117,9 +139,11 @@ def result_line(result: Result) -> Text:
     stale = "STALE " * is_stale(result) + "YIELD IS STALE " * yield_is_stale(result)
     parts = [
         f"{stale}epoch {result.epoch} {SYMBOLS[tone]} {title}{detail and f' ({detail})'}",
-        setting_text(result.setting),
+        position_text(result),
         values or "no rates yet",
         f"{coverage.included:,} of {coverage.captured:,} frames",
+        *filter(None, [result.verdict.detail]),
+        *(f"* {news}" for news in step_news(result)),
         *(f"! {warning}" for warning in result.warnings),
     ]
     return plain(" | ".join(parts))

@@ -1,6 +1,5 @@
 """`beamloop steer`: ask for a change of setting."""
 
-import math
 import re
 import sys
 from contextlib import suppress
@@ -18,7 +17,9 @@ if TYPE_CHECKING:
     from beamloop.api.client import Client
 
 EXIT_CODES = {"accepted": 0, "rejected": 1, "unknown": 3}
-_SHORT_STAY = 5  # An epoch with this many times fewer frames than the next is what limits their verdict.
+_MINUS_SIGNS = re.compile(
+    "[\u2010-\u2013\u2212\ufe63\uff0d]"
+)  # As a word processor or a web page writes one.
 
 
 def steer(
@@ -97,19 +98,13 @@ def _show_verdict(client: "Client", wait_s: float, as_json: bool) -> None:
         return
     before = None if against is None else client.epoch(against)
     show(result_view(result, before))
-    frames = before.edge.coverage.included if before else math.inf
-    if result.verdict.yield_ == "undecided" and _SHORT_STAY * frames < result.edge.coverage.included:
-        print(
-            f"Epoch {against} had only {frames:,} frames, so waiting here may not settle the yield. "
-            "Stay a few seconds at each setting, or judge against an earlier one with `beamloop compare`."
-        )
 
 
 def parse_moves(moves: list[str]) -> tuple[dict[str, float | str], dict[str, float]]:
     targets: dict[str, float | str] = {}
     steps: dict[str, float] = {}
     for move in moves:
-        if not (match := re.fullmatch(r"\s*(.+?)\s*([+-]?)=\s*(.+?)\s*", move)):
+        if not (match := re.fullmatch(r"\s*(.+?)\s*([+\u2212-]?)=\s*(.+?)\s*", move)):
             raise InputError(f"{move!r} is not a move. Write KNOB=VALUE, such as distance_mm=120.")
         knob, sign, text = match.groups()
         if knob in targets or knob in steps:
@@ -117,11 +112,12 @@ def parse_moves(moves: list[str]) -> tuple[dict[str, float | str], dict[str, flo
         value: float | str = text
         # Only the cluster knows which knobs take a name. It rejects the others with a reason.
         with suppress(ValueError):
-            value = text if knob == "sample" and not sign else float(text)
+            if (sign or knob != "sample") and "_" not in text:  # Python alone reads 1_5 as 15.
+                value = float(_MINUS_SIGNS.sub("-", text))
         if not sign:
             targets[knob] = value
         elif isinstance(value, str):
             raise InputError(f"A step of {knob} needs a plain number, such as 12.5, and not {text!r}.")
         else:
-            steps[knob] = -value if sign == "-" else value
+            steps[knob] = value if sign == "+" else -value
     return targets, steps

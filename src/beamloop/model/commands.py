@@ -17,6 +17,7 @@ class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     cell: str | None = None  # With a new `sample`: the text of its cell file.
     by: str = ""  # Who says they sent it.
     confirm: bool = False  # A person has done what the current epoch waits for.
+    experiment: str = ""  # That of the result which showed `epoch`. In any other, only a stop is carried out.
 
 
 class Reply(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -34,6 +34,7 @@ def _cells(result: Result, rate_hz: float, knobs: list[str]) -> list[tuple[str, 
     edge, remote = result.edge, result.remote
     cells: list[tuple[str, object]] = [
         *((name, result[name]) for name in ("epoch", "run", "kind", "state", "first_frame", "end_frame")),
+        ("began", result.began_unix_s and wording.clock_time(result.began_unix_s, "%Y-%m-%dT%H:%M:%S%z")),
         ("seconds", round(edge.coverage.captured / rate_hz, 3)),
         *((knob, result.setting.get(knob)) for knob in knobs),
         ("captured", edge.coverage.captured),
@@ -69,6 +70,9 @@ def write_report(results: Sequence[Result], rate_hz: float, path: Path) -> None:
         f"{hits:,} hits; {refined:,} have been through the indexer, "
         f"and {sum(r.remote.indexed for r in results):,} of those were indexed.",
     ]
+    if times := [result.began_unix_s for result in results if result.began_unix_s is not None]:
+        first, last = (wording.clock_time(unix_s, "%Y-%m-%d %H:%M %Z") for unix_s in (times[0], times[-1]))
+        facts.append(f"The first epoch began at {first}, and the last at {last}.")
     yields = [(result.remote.yield_, result) for result in steady if result.remote.yield_]
     if yields:
         interval, best = max(yields, key=lambda pair: pair[0].low)
@@ -77,13 +81,24 @@ def write_report(results: Sequence[Result], rate_hz: float, path: Path) -> None:
             f"{wording.percent(interval.value)}, and at least {wording.percent(interval.low)}."
         )
     top = max((interval.high for interval, _ in yields), default=0) or 1
-    titles = ("Epoch", "Setting", "Frames", "", "Yield", "Resolution", "Hit rate", "Indexing rate", "Verdict")
+    titles = (
+        "Epoch",
+        "Began",
+        "Setting",
+        "Frames",
+        "",
+        "Yield",
+        "Resolution",
+        "Hit rate",
+        "Indexing rate",
+        "Verdict",
+    )
     page = [
         '<!doctype html><html lang="en"><meta charset="utf-8"><title>Shift report</title>',
         f"<style>{_STYLE}</style><h1>Shift report</h1>",
         *(f"<p>{escape(fact)}</p>" for fact in facts),
         "<table><tr>"
-        + "".join(f"<th{' class=number' * (2 <= i < 8)}>{t}</th>" for i, t in enumerate(titles))
+        + "".join(f"<th{' class=number' * (3 <= i < 9)}>{t}</th>" for i, t in enumerate(titles))
         + "</tr>",
         *(_report_row(result, top) for result in steady),
         "</table><p><small>Yield is indexed frames for each frame with beam. The small figures are intervals, "
@@ -102,9 +117,11 @@ def _report_row(result: Result, top: float) -> str:
         )
     against = result.verdict.against
     notes = f"<small>against {against}: {escape(headline.detail)}</small>" if against is not None else ""
+    notes += "".join(f"<small class=warning>{news}</small>" for news in wording.step_news(result))
     notes += "".join(f"<small class=warning>! {escape(warning)}</small>" for warning in result.warnings)
     return (
         f"<tr><td>{result.epoch}<small>{result.state}</small></td>"
+        f"<td>{wording.clock_time(result.began_unix_s)}</td>"
         f"<td>{escape(wording.setting_text(result.setting))}</td>"
         f"<td class=number>{coverage.included:,}<small>of {coverage.captured:,}</small></td><td>{bar}</td>"
         + "".join(f"<td class=number>{m.value}<small>{m.range}</small></td>" for m in wording.metrics(result))

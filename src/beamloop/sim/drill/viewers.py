@@ -32,6 +32,7 @@ class Recorder:
         self.held: Result | None = None
         self.on_result: Callable[[Result], None] = lambda result: None
         self._apis, self._now_s, self._journal = apis, now_s, journal
+        self._clock = StreamClock(0.0)
         self._timer: asyncio.TimerHandle | None = None
 
     async def run(self, random: Random, mean_life_s: float = 0.0) -> None:
@@ -51,13 +52,16 @@ class Recorder:
                 self._timer.cancel()
 
     async def _follow(self, api: Api) -> None:
-        self.address, clock = api.address, StreamClock(self._now_s())
+        self.address, clock = api.address, self._clock
+        clock.reopen(self._now_s())
         with closing(Session(api)) as session:
             async with aclosing(session.events("stream", SILENCE_S)) as events:
                 async for event in events:
                     now_s = self._now_s()
                     sent_s = clock.sent_s(float(event[b"clock"]), now_s)
                     self._hold(aged(_RESULT.decode(event[b"data"]), now_s - sent_s), now_s)
+                    if now_s > clock.reopen_at_s:
+                        return
 
     def _hold(self, result: Result, now_s: float) -> None:
         self.held = result

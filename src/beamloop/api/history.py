@@ -1,0 +1,51 @@
+"""Hit rate and yield by the clock, over any part of a shift. The work is bounded, however long that part is."""
+
+from bisect import bisect_right
+from collections.abc import Callable, Iterator, Mapping, Sequence
+
+from beamloop.api.documents import Point
+from beamloop.api.timeline import rates
+from beamloop.ledger.published import WINDOWS_A_KEY
+from beamloop.model.clock_time import unix_time_of
+from beamloop.model.entries import Grid
+from beamloop.model.results import Result, Window
+
+EVERY_SECOND_WITHIN_S = 900  # In a longer span, a point pools the seconds of one page of windows.
+LOOKS = 400  # The moments, evenly spread, whose pages are read for a longer span.
+
+PageOf = Callable[[int, int], list[Window]]
+
+
+def history(
+    results: Mapping[int, Result], page_of: PageOf, rate_hz: float, from_unix_s: float, to_unix_s: float
+) -> list[Point]:
+    span_s = to_unix_s - from_unix_s
+    each_second = span_s <= EVERY_SECOND_WITHIN_S
+    looks = int(2 * span_s) + 1 if each_second else LOOKS
+    moments = [from_unix_s + span_s * look / looks for look in range(looks + 1)]
+    points = []
+    for number, page in dict.fromkeys(_pages_at(results, moments, Grid.at(rate_hz))):
+        windows = page_of(number, page)
+        for group in [[window] for window in windows] if each_second else [windows] * bool(windows):
+            middle = (group[0].first_frame + group[-1].end_frame) // 2
+            unix_s = unix_time_of(results[number].frame_times, middle, rate_hz)
+            if unix_s is not None and from_unix_s <= unix_s <= to_unix_s:
+                points.append(Point(unix_s, *rates(group, rate_hz)))
+    return points
+
+
+def _pages_at(
+    results: Mapping[int, Result], moments: Sequence[float], grid: Grid
+) -> Iterator[tuple[int, int]]:
+    """The steady epoch, and its page of windows, that was last begun at each moment."""
+    starts = sorted(
+        (unix_s, number, frame)
+        for number, result in results.items()
+        if result.kind == "steady"
+        for frame, unix_s in result.frame_times
+    )
+    for moment in moments:
+        if place := bisect_right(starts, moment, key=lambda start: start[0]):
+            unix_s, number, frame = starts[place - 1]
+            frames = frame - results[number].first_frame + int((moment - unix_s) * grid.rate_hz)
+            yield number, frames // (grid.window_frames * WINDOWS_A_KEY)
