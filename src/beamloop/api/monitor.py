@@ -10,6 +10,7 @@ from beamloop.api.workers import worker_reports
 from beamloop.config.cluster import Cluster
 from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller
+from beamloop.net.experiment import OtherExperiment
 from beamloop.net.health import Health, HealthRequest
 from beamloop.net.host import Host
 
@@ -43,7 +44,9 @@ class Monitor:
     async def _ask_all(self) -> list[NodeReport]:
         if self._host.now() > self._asked_s + REUSE_FOR_S:
             answers = await asyncio.gather(*map(self._ask, self._callers.values()))
-            workers = [worker for health in answers if health for worker in health.workers]
+            workers = [
+                worker for health in answers if isinstance(health, Health) for worker in health.workers
+            ]
             self._reports = [
                 *map(_report, self._callers, answers),
                 *worker_reports(self._listed_workers, workers),
@@ -51,16 +54,19 @@ class Monitor:
             self._asked_s = self._host.now()
         return self._reports
 
-    async def _ask(self, caller: Caller) -> Health | None:
+    async def _ask(self, caller: Caller) -> Health | tuple[str, ...]:
+        """Without an answer, the alarms that say why."""
         try:
             return await caller.call(HealthRequest(), Health, timeout_s=ANSWER_WITHIN_S)
+        except OtherExperiment as error:
+            return (f"experiment: {error}",)
         except BeamloopError:
-            return None
+            return ()
 
 
-def _report(named: tuple[str, str], health: Health | None) -> NodeReport:
-    if health is None:
-        return NodeReport(*named, "silent")
+def _report(named: tuple[str, str], health: Health | tuple[str, ...]) -> NodeReport:
+    if isinstance(health, tuple):
+        return NodeReport(*named, "silent", alarms=health)
     name, role = named
     state: NodeState = "starting" if not health.ready else "ready" if health.active else "standby"
     return NodeReport(name, role, state, health.gauges, health.alarms, health.restarts)

@@ -20,7 +20,14 @@ def init(
     centre: Annotated[list[str] | None, typer.Option(help="A machine for brokers and the archive.")] = None,
     worker: Annotated[list[str] | None, typer.Option(help="A machine that indexes.")] = None,
     slots: Annotated[int, typer.Option(min=1, help="Hits that each worker indexes at once.")] = 4,
-    port: Annotated[int, typer.Option(min=1, max=65000, help="The first port on each machine.")] = 7400,
+    port: Annotated[
+        int,
+        typer.Option(
+            min=3,
+            max=65000,
+            help="The nodes' first port. Any other than 7400 moves the API from 8750 to 2 below it.",
+        ),
+    ] = 7400,
 ) -> None:
     """Write a cluster file and its credentials. Without machine names, everything runs on loopback."""
     import shutil
@@ -57,6 +64,7 @@ def init(
     except OSError as error:
         raise InputError(f"Cannot use {error.filename}: {error.strerror}.") from None
     print(f"Wrote {cluster_file} and {folder / 'credentials'}. Keep the credentials private.")
+    print(f"The dashboard and the API will be at {read_cluster(cluster_file).nodes('api')[0].address}.")
     for name in names:
         if not (folder / name).exists():
             print(f"Still needed: {folder / name}")

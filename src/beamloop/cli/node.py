@@ -23,6 +23,7 @@ def node(
 
     from beamloop.config.cluster import REMOTE_ROLES, Node
     from beamloop.config.file import read_cluster
+    from beamloop.deploy.joining import as_member, found_if_alone
     from beamloop.deploy.logs import starts_of
     from beamloop.deploy.process import run_process
     from beamloop.deploy.roles import program_of, serve_log
@@ -40,9 +41,9 @@ def node(
     if len(matching) != 1:
         raise InputError(f"Say which {role} to run: --name {' or '.join(listed.name for listed in of_role)}.")
     chosen = matching[0]
+    found_if_alone(cluster, chosen)
     host = host_in(cluster, chosen.name, chosen.role in REMOTE_ROLES)
     run = serve_log if log_only else program_of(chosen.role)
     starts = starts_of(cluster, chosen.name) if chosen in cluster.node else None
-    run_process(
-        chosen.name, lambda: run(host, cluster, chosen), None if role == "worker" else host.folder, starts
-    )
+    folder = None if role == "worker" else host.folder
+    run_process(chosen.name, lambda: as_member(run, host, cluster, chosen), folder, starts)

@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import Annotated, Literal
 
 from msgspec import Meta
@@ -17,6 +17,9 @@ from beamloop.model.addresses import split_address
 
 Role = Literal["edge", "store", "agent", "ledger", "api", "broker", "worker", "archive"]
 REMOTE_ROLES: frozenset[Role] = frozenset({"broker", "worker", "archive"})
+DEFAULT_EXPERIMENT = "default"
+EXPERIMENTS_FOLDER = "experiments"
+_FOLDER_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 
 
 class Node(Section, frozen=True):
@@ -60,13 +63,18 @@ class Cluster(Section, frozen=True):
     verdicts: VerdictConfig = VerdictConfig()
     credentials: str | None = None  # A folder from `beamloop init`. Needed for any address but loopback.
     data: str = "data"  # Each node keeps its files in a folder of its name below this one.
+    experiment: str = DEFAULT_EXPERIMENT  # Any other has those folders below DATA/experiments/NAME.
     folder: str = "."  # What relative paths start from: where the cluster file lies.
 
     def __post_init__(self) -> None:
+        if not _FOLDER_NAME.fullmatch(self.experiment):
+            raise InputError(
+                f"{self.experiment!r} cannot name an experiment's folder. Use up to 64 of A-Z, a-z, 0-9 and _.-"
+            )
         listening = [node for node in self.node if node.address]
         ports = [node.address for node in listening] + [node.second_address for node in listening]
         for name, count in Counter(node.name for node in self.node).items():
-            if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}", name):
+            if not _FOLDER_NAME.fullmatch(name) or name == EXPERIMENTS_FOLDER:
                 raise InputError(
                     f"{name!r} cannot name a node's folder. Use up to 64 of A-Z, a-z, 0-9 and _.-"
                 )
@@ -86,6 +94,16 @@ class Cluster(Section, frozen=True):
         raise InputError(
             f"No node is called {name!r}. The cluster has: {', '.join(n.name for n in self.node)}."
         )
+
+    @property
+    def experiment_path(self) -> str:
+        """The experiment's folder as the file spells it, which is the same on every machine."""
+        below = () if self.experiment == DEFAULT_EXPERIMENT else (EXPERIMENTS_FOLDER, self.experiment)
+        return PurePosixPath(self.data, *below).as_posix()
+
+    @property
+    def experiment_folder(self) -> Path:
+        return self.path(self.experiment_path)
 
     def path(self, relative: str) -> Path:
         return Path(self.folder, relative)

@@ -47,7 +47,7 @@ def log_as_json(node: str, level: str = "INFO") -> None:
 
 
 def logs_of(cluster: Cluster) -> Path:
-    return cluster.path(cluster.data) / ".logs"
+    return cluster.experiment_folder / ".logs"
 
 
 def starts_of(cluster: Cluster, name: str) -> Path:

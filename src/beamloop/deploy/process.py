@@ -21,6 +21,7 @@ import uvloop
 from beamloop.deploy.logs import log_as_json
 from beamloop.errors import InputError
 from beamloop.net.restarts import noting_restarts
+from beamloop.net.stamps import STAMP_SUFFIX
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -112,7 +113,7 @@ def _claim(folder: Path) -> None:
         descriptor = os.open(folder, os.O_RDONLY)
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)  # Held until the process ends.
         # A node vouches for what it finds, and a folder that was just copied into place may be only in memory.
-        if any(folder.iterdir()) and _LIBC.syncfs(descriptor):
+        if any(path.suffix != STAMP_SUFFIX for path in folder.iterdir()) and _LIBC.syncfs(descriptor):
             raise OSError(code := ctypes.get_errno(), os.strerror(code))
     except BlockingIOError:
         raise InputError(f"Another process is using {folder}. This node is running already.") from None

@@ -13,6 +13,7 @@ from beamloop.config.cluster import Node, Role
 from beamloop.deploy.layout import WORKERS_PER_BROKER
 
 LOOPBACK = "127.0.0.1"
+FIRST_PORT = 7400
 EDGE_THREADS = 8  # For a node with a machine of its own.
 
 _HEAD = """\
@@ -72,8 +73,9 @@ def starter_file(
         "archive": (centres, max(2, len(centres))),
     }
     ports: defaultdict[str, itertools.count[int]] = defaultdict(lambda: itertools.count(first_port + 2, 2))
+    api_port = DEFAULT_PORT if first_port == FIRST_PORT else first_port - 2
     nodes = [
-        Node(f"{role}{number}", role, f"{host}:{DEFAULT_PORT if role == 'api' else next(ports[host])}")
+        Node(f"{role}{number}", role, f"{host}:{api_port if role == 'api' else next(ports[host])}")
         for role, (hosts, count) in places.items()
         for number, host in zip(range(count), itertools.cycle(hosts))
     ]

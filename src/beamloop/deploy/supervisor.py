@@ -26,6 +26,7 @@ log = logging.getLogger(__name__)
 RESTART_PAUSE_S = (0.2, 5.0)  # It doubles from the first to the second while a process keeps ending early.
 STOP_PATIENCE_S = 5.0
 _POLL_S = 0.05
+_EXPLAIN_EVERY_S = 10.0
 # Each process has one job. A pool of BLAS threads in every one would only fight for cores.
 _ONE_THREAD = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
 
@@ -34,7 +35,7 @@ class Supervisor:
     def __init__(self, cluster_file: Path) -> None:
         self.cluster_file = cluster_file.resolve()
         self.cluster = read_cluster(cluster_file)
-        self.logs = self.cluster.path(self.cluster.data) / ".logs"
+        self.logs = self.cluster.experiment_folder / ".logs"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.crashes: list[
             tuple[str, str]
@@ -117,6 +118,7 @@ class Supervisor:
         """
         waiting = [node for node in self.cluster.node if node.name in self.processes and node.address]
         deadline, self._gave_up = time.monotonic() + timeout_s, ""
+        explain_at = time.monotonic() + _EXPLAIN_EVERY_S
         while waiting:
             progress([node.name for node in waiting])
             await asyncio.sleep(0.1)
@@ -128,6 +130,11 @@ class Supervisor:
                 for node, health in answers.items()
                 if not (health and (health.ready or (node.role == "api" and not with_results)))
             ]
+            if time.monotonic() > explain_at:
+                explain_at += _EXPLAIN_EVERY_S
+                for node, health in answers.items():
+                    if health and not health.ready and health.alarms:
+                        log.warning("%s is not ready: %s", node.name, " ".join(health.alarms))
             if waiting and time.monotonic() > deadline:
                 names = ", ".join(node.name for node in waiting)
                 raise BeamloopError(f"Not ready after {timeout_s:g} s: {names}. The logs are in {self.logs}.")

@@ -37,7 +37,8 @@ VERSIONS_A_TERM = 10**6
 
 
 class Publisher:
-    def __init__(self, accounts: Accounts, floor: Floor, address: str) -> None:
+    def __init__(self, accounts: Accounts, floor: Floor, address: str, experiment: str) -> None:
+        self._experiment = experiment
         self._accounts = accounts
         self._tally = accounts.tally
         self._judge = accounts.judge
@@ -170,6 +171,7 @@ class Publisher:
             remote=remote,
             verdict=verdict,
             warnings=self._warnings(book),
+            experiment=self._experiment,
         )
 
     def _warnings(self, book: Book) -> tuple[str, ...]:

@@ -47,7 +47,7 @@ class Tenure:
         self._accounts = accounts
         self._floor = floor
         self._dispatcher = dispatcher
-        self._publisher = Publisher(accounts, floor, address)
+        self._publisher = Publisher(accounts, floor, address, host.membership.experiment)
 
     async def serve(self, lease: Lease) -> None:
         """Returns only after handing the lease to a fitter ledger."""

@@ -2,6 +2,8 @@
 
 Nothing else is read from a peer before its proof. The proofs cover the dialler's request for TLS, so it cannot be
 stripped on the way. A cluster without credentials has no secret, and admits only its own user.
+
+Then the dialler, and after it the listener, shows its badge, which says what experiment it belongs to.
 """
 
 import asyncio
@@ -9,8 +11,11 @@ import hmac
 import secrets
 import socket
 
+import msgspec
+
 from beamloop.errors import Unreachable
 from beamloop.net.credentials import Credentials
+from beamloop.net.experiment import Badge
 from beamloop.net.local_user import is_own_user
 from beamloop.net.ranks import Rank
 
@@ -21,13 +26,17 @@ _GREETINGS = {
 }
 _GREETING_BYTES = 4
 _NONCE_BYTES, _PROOF_BYTES = 16, 32
+_BADGE = b"BX"
 
 
 class Stranger(Unreachable):
     """The peer is not a member of this cluster."""
 
 
-async def introduce(sock: socket.socket, credentials: Credentials | None, address: str, tls: bool) -> None:
+async def introduce(
+    sock: socket.socket, credentials: Credentials | None, address: str, tls: bool, badge: Badge
+) -> Badge:
+    """Returns the listener's badge."""
     loop = asyncio.get_running_loop()
     rank = credentials.rank_towards(address) if credentials else Rank.HUTCH
     secret = credentials.secrets[rank] if credentials else b""
@@ -36,11 +45,14 @@ async def introduce(sock: socket.socket, credentials: Credentials | None, addres
     await loop.sock_sendall(sock, hello)
     said = hello + await _read(sock, _NONCE_BYTES)
     _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"listener", said))
-    await loop.sock_sendall(sock, _proof(secret, b"dialler", said))
+    await loop.sock_sendall(sock, _proof(secret, b"dialler", said) + _shown(badge, secret, b"dialler", said))
+    return await _read_badge(sock, secret, b"listener", said)
 
 
-async def admit(sock: socket.socket, credentials: Credentials | None, least: Rank) -> tuple[bool, Rank]:
-    """Returns whether TLS follows, and the peer's rank."""
+async def admit(
+    sock: socket.socket, credentials: Credentials | None, least: Rank, badge: Badge
+) -> tuple[bool, Rank, Badge]:
+    """Returns whether TLS follows, and the peer's rank and badge."""
     hello = await _read(sock, _GREETING_BYTES + _NONCE_BYTES)
     if (asked := _GREETINGS.get(hello[:_GREETING_BYTES])) is None:
         raise Stranger("it does not speak beamloop's protocol")
@@ -53,7 +65,26 @@ async def admit(sock: socket.socket, credentials: Credentials | None, least: Ran
     nonce = secrets.token_bytes(_NONCE_BYTES)
     await asyncio.get_running_loop().sock_sendall(sock, nonce + _proof(secret, b"listener", hello + nonce))
     _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"dialler", hello + nonce))
-    return asked
+    theirs = await _read_badge(sock, secret, b"dialler", hello + nonce)
+    await asyncio.get_running_loop().sock_sendall(sock, _shown(badge, secret, b"listener", hello + nonce))
+    return *asked, theirs
+
+
+def _shown(badge: Badge, secret: bytes, side: bytes, said: bytes) -> bytes:
+    body = msgspec.msgpack.encode(badge)
+    return _BADGE + len(body).to_bytes(2, "little") + body + _proof(secret, b"badge of " + side, said + body)
+
+
+async def _read_badge(sock: socket.socket, secret: bytes, side: bytes, said: bytes) -> Badge:
+    head = await _read(sock, len(_BADGE) + 2)
+    if not head.startswith(_BADGE):
+        raise Stranger("it names no experiment, so it runs a release before 0.3. Upgrade it")
+    body = await _read(sock, int.from_bytes(head[len(_BADGE) :], "little"))
+    _check(await _read(sock, _PROOF_BYTES), _proof(secret, b"badge of " + side, said + body))
+    try:
+        return msgspec.msgpack.decode(body, type=Badge)
+    except msgspec.DecodeError:
+        raise Stranger("its badge cannot be read") from None
 
 
 def _proof(secret: bytes, side: bytes, said: bytes) -> bytes:

@@ -11,6 +11,7 @@ from contextlib import AbstractAsyncContextManager
 from random import Random
 from typing import Any, Protocol, TypeVar
 
+from beamloop.net.experiment import Membership
 from beamloop.net.wire import Buffer, Message, Packet
 
 T = TypeVar("T")
@@ -67,6 +68,7 @@ Digest = Callable[[Packet], Packet]
 class Host(Protocol):
     name: str
     random: Random
+    membership: Membership  # No connection is made or taken with a process of another experiment.
 
     @property
     def disk(self) -> Disk: ...

@@ -18,6 +18,7 @@ from beamloop.model.addresses import split_address
 from beamloop.net import handshake
 from beamloop.net.credentials import Credentials
 from beamloop.net.disk import FolderDisk
+from beamloop.net.experiment import Membership, OtherExperiment
 from beamloop.net.host import Connection, Digest, Disk, Handler
 from beamloop.net.ranks import Rank, Restricted
 from beamloop.net.sockets import is_loopback, listening_socket, tune, tune_for_frames
@@ -41,11 +42,13 @@ class RealHost:
         folder: Path | None = None,
         credentials: Credentials | None = None,
         far: Collection[str] = (),
+        membership: Membership | None = None,
     ) -> None:
         self.name = name
         self.folder = folder
         self.credentials = credentials
         self.random = Random()
+        self.membership = membership or Membership()
         self._far = far
         if credentials:
             _ = credentials.secrets  # A missing one is named now, and not at the first connection.
@@ -84,7 +87,10 @@ class RealHost:
                     tune_for_frames(sock)
                 async with asyncio.timeout(CONNECT_TIMEOUT_S):
                     await loop.sock_connect(sock, target)
-                    await handshake.introduce(sock, self.credentials, address, tls is not None)
+                    badge = await handshake.introduce(
+                        sock, self.credentials, address, tls is not None, self.membership.badge
+                    )
+                    self.membership.meet(address, badge, self.now())
                     _, connection = await loop.create_connection(
                         lambda: (
                             sending.SendingConnection(address, sock) if sending else StreamConnection(address)
@@ -96,6 +102,8 @@ class RealHost:
                     return connection
         except OSError as error:
             self._complain(address, error)
+            if isinstance(error, OtherExperiment):
+                raise
             if isinstance(error, ConnectionRefusedError):
                 raise NotListening(f"Cannot reach {address}: Connection refused.") from None
             raise Unreachable(f"Cannot reach {address}: {str(error) or 'no answer'}.") from None
@@ -149,7 +157,8 @@ class RealHost:
     async def _admit(self, sock: socket.socket, peer: str, digest: Digest | None) -> Connection:
         tune(sock)
         least = Rank.WORKER if digest is None else Rank.HUTCH
-        wants_tls, rank = await handshake.admit(sock, self.credentials, least)
+        wants_tls, rank, badge = await handshake.admit(sock, self.credentials, least, self.membership.badge)
+        self.membership.meet(peer, badge, self.now())
         if digest is not None:
             from beamloop.net.digesting import DigestingConnection
 
@@ -160,7 +169,8 @@ class RealHost:
         return connection if rank == Rank.HUTCH else Restricted(connection, rank)
 
     def _complain(self, peer: str, error: OSError) -> None:
-        if isinstance(error, handshake.Stranger) and self.now() > self._complained_at + _COMPLAIN_EVERY_S:
+        refused = isinstance(error, handshake.Stranger | OtherExperiment)
+        if refused and self.now() > self._complained_at + _COMPLAIN_EVERY_S:
             self._complained_at = self.now()
             log.warning("turned away %s: %s", peer, error)
 

@@ -2,21 +2,45 @@
 
 import errno
 import ipaddress
+import logging
 import socket
 
+from beamloop.config.api import names_loopback
 from beamloop.errors import InputError
 from beamloop.model.addresses import split_address
 
+log = logging.getLogger(__name__)
+
 FRAME_BUFFER_BYTES = 2 << 20
+_EVERY_INTERFACE = "0.0.0.0"
 
 
 def is_loopback(sock: socket.socket) -> bool:
     return ipaddress.ip_address(sock.getsockname()[0]).is_loopback
 
 
+def interface_for(host: str) -> str:
+    """The numeric address to listen on, so that whoever dials `host` arrives.
+
+    Debian maps a machine's own name to 127.0.1.1, while other machines know it by an address that is not known here.
+    """
+    numeric = socket.gethostbyname(host)
+    meant_loopback = names_loopback(host) or "localhost" in host.lower().split(".")
+    if meant_loopback or not ipaddress.ip_address(numeric).is_loopback:
+        return numeric
+    log.warning(
+        "%s is %s on this machine, which no other can reach. So it listens on every interface. "
+        "To choose one, give its address in the cluster file or in /etc/hosts.",
+        host,
+        numeric,
+    )
+    return _EVERY_INTERFACE
+
+
 def listening_socket(address: str) -> socket.socket:
+    host, port = split_address(address)
     try:
-        sock = socket.create_server(split_address(address), backlog=2048)
+        sock = socket.create_server((interface_for(host), port), backlog=2048)
     except OSError as error:
         if error.errno == errno.EADDRINUSE:
             raise InputError(

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from beamloop.config.file import read_cluster
+from beamloop.deploy.joining import as_member, found_if_alone
 from beamloop.deploy.logs import starts_of
 from beamloop.deploy.process import run_process
 from beamloop.deploy.roles import program_of
@@ -34,11 +35,14 @@ def _main(cluster_file: str, folder: str, name: str, substitutes: str = "") -> N
         return
     cluster = read_cluster(Path(cluster_file))
     node = cluster.named(name)
+    found_if_alone(cluster, node)
     host, run = RigHost(cluster, node, Path(folder)), program_of(node.role)
     wall_clock = time.time
     time.time = lambda: wall_clock() + host.conditions().clock_offset_s
     keywords = pkgutil.resolve_name(substitutes)(host, cluster, node) if substitutes else {}
-    run_process(name, lambda: run(host, cluster, node, **keywords), host.folder, starts_of(cluster, name))
+    run_process(
+        name, lambda: as_member(run, host, cluster, node, **keywords), host.folder, starts_of(cluster, name)
+    )
 
 
 if __name__ == "__main__":

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node
 from beamloop.errors import Unreachable
-from beamloop.net.access import addresses_across, credentials_of, folder_of
+from beamloop.net.access import addresses_across, credentials_of, folder_of, membership_of
 from beamloop.net.host import Connection, Digest, Disk, Handler
 from beamloop.net.real import CONNECT_TIMEOUT_S, RealHost
 from beamloop.net.wire import Buffer, Message, Packet
@@ -22,7 +22,8 @@ class RigHost(RealHost):
     def __init__(self, cluster: Cluster, node: Node, rig_folder: Path) -> None:
         remote = node.role in REMOTE_ROLES
         self._data = folder_of(cluster, node.name)
-        super().__init__(node.name, self._data, credentials_of(cluster), addresses_across(cluster, remote))
+        far, membership = addresses_across(cluster, remote), membership_of(cluster, node.name)
+        super().__init__(node.name, self._data, credentials_of(cluster), far, membership)
         self.conditions = Told(rig_folder / f"{node.name}.json", Conditions)
         routes = Told(rig_folder / "routes.json", Routes)()
         self._doors = routes.to_hutch if remote else routes.to_centre

@@ -36,7 +36,7 @@ class Rig(Supervisor):
         substitutes: str = "",
     ) -> None:
         super().__init__(cluster_file)
-        self.folder = self.cluster.path(self.cluster.data) / ".rig"
+        self.folder = self.cluster.experiment_folder / ".rig"
         self.link = link
         self.conditions = {node.name: Conditions() for node in self.cluster.node}
         self.routes = Routes()

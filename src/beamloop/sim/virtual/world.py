@@ -9,6 +9,7 @@ from random import Random
 from typing import Any, NamedTuple, TypeVar
 
 from beamloop.errors import BeamloopError, InputError, NotListening, Unreachable
+from beamloop.net.experiment import Membership, OtherExperiment
 from beamloop.net.host import Connection, Digest, Handler
 from beamloop.net.real import CONNECT_TIMEOUT_S
 from beamloop.sim.virtual.disk import Snapshot, VirtualDisk
@@ -33,6 +34,7 @@ class VirtualHost:
         self.name = name
         self.disk = world.disks[name]
         self.random = Random(world.random.getrandbits(64))
+        self.membership = Membership()
         self.process = Process()
         self.connections: dict[VirtualConnection, None] = {}
         self._world = world
@@ -68,6 +70,10 @@ class VirtualHost:
         self._check_alive()
         if (listener := world.listeners.get(address)) is None:
             raise NotListening(f"Cannot reach {address}: Connection refused.")
+        ours, theirs = self.membership.badge, listener.host.membership.badge
+        with suppress(OtherExperiment):
+            listener.host.membership.meet(self.name, ours, listener.host.now())
+        self.membership.meet(address, theirs, self.now())
         near, far = self._endpoint(), listener.host._endpoint()
         near.peer, far.peer, far.digest = far, near, listener.digest
         task = listener.host.spawn(_serve(listener.handler, far))

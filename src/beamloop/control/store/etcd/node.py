@@ -5,6 +5,7 @@ import ssl
 from contextlib import AsyncExitStack, closing
 
 from beamloop.config.cluster import Cluster, Node
+from beamloop.config.instrument import StoreConfig
 from beamloop.control.store.etcd.database import DOUBT_S, EtcdDatabase
 from beamloop.control.store.etcd.gateway import Gateway
 from beamloop.control.store.etcd.member import AdmitMember, OwnMember
@@ -18,6 +19,7 @@ from beamloop.net.calls import Router
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
 from beamloop.net.sockets import listening_socket
+from beamloop.net.stamps import is_upgraded
 
 
 async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) -> None:
@@ -33,7 +35,7 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) ->
             process = stack.enter_context(closing(EtcdProcess(cluster, node, folder_of(cluster, node.name))))
             gateway = Gateway(["http://localhost"], socket=process.socket)
         stack.push_async_callback(gateway.close)
-        database = EtcdDatabase(host, gateway, config.prefix, peers.vouch)
+        database = EtcdDatabase(host, gateway, prefix_of(config, host.membership.experiment), peers.vouch)
         member = (
             OwnMember(host, cluster, node, process, gateway, database, peers, witnessed=witnessed)
             if process
@@ -54,6 +56,12 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) ->
                 tasks.create_task(member.keep_promoting())
                 tasks.create_task(member.keep_giving_way())
             await database.run()
+
+
+def prefix_of(config: StoreConfig, experiment: str) -> str:
+    """An existing etcd outlives the data folder, so each experiment has keys of its own there."""
+    shared = config.endpoints and experiment and not is_upgraded(experiment)
+    return f"{config.prefix}@{experiment}" if shared else config.prefix
 
 
 def _health(database: EtcdDatabase) -> Health:

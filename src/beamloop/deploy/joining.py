@@ -1,0 +1,145 @@
+"""A node learns its experiment, and stamps its folder, before it takes up its role.
+
+A node with an empty disk asks the others. The first edge node draws a new identity only once every edge node and most
+store nodes have said that they know none. A hutch node never asks the compute centre, so an archive that was left
+running cannot draw the next team into its experiment.
+"""
+
+import asyncio
+import fcntl
+import logging
+import os
+import secrets
+from contextlib import closing, suppress
+from typing import NoReturn
+
+from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node, machine_of
+from beamloop.deploy.roles import Run
+from beamloop.errors import Unreachable
+from beamloop.net.access import experiments_here, folder_of
+from beamloop.net.disk import FolderDisk
+from beamloop.net.health import Health, HealthRequest
+from beamloop.net.host import Connection, Host
+from beamloop.net.stamps import STAMP_SUFFIX, new_identity, prevailing, stamp_among
+
+log = logging.getLogger(__name__)
+
+ASK_EVERY_S = 0.1
+WAIT_FOR_ALL_S = 0.2
+_ROLES_WITH_DATA = ("edge", "archive", "store", "ledger")
+
+
+async def as_member(role: Run, host: Host, cluster: Cluster, node: Node, **keywords: object) -> None:
+    """Join the experiment, then run `role`. A worker keeps nothing, and takes the experiment from its broker."""
+    if node.role != "worker":
+        await _Joining(host, cluster, node).run()
+    await role(host, cluster, node, **keywords)
+
+
+def found_if_alone(cluster: Cluster, node: Node) -> None:
+    """Where every edge and store node is on this machine, their folders answer for them, whether they run or not."""
+    machines = {machine_of(it) for it in (node, *cluster.nodes("edge"), *cluster.nodes("store"))}
+    if node.role in REMOTE_ROLES or len(machines) > 1:
+        return
+    with suppress(OSError):  # The node names a folder that it cannot use when it claims it.
+        disk = FolderDisk(folder_of(cluster, node.name))
+        lock = os.open(cluster.experiment_folder, os.O_RDONLY)
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            if not experiments_here(cluster):
+                disk.replace(new_identity(cluster.experiment_path, secrets.token_bytes(6)) + STAMP_SUFFIX)
+        finally:
+            os.close(lock)
+
+
+class _Joining:
+    """Until it has joined, a node answers only for its health, and says there what it waits for."""
+
+    def __init__(self, host: Host, cluster: Cluster, node: Node) -> None:
+        self._host, self._cluster, self._node = host, cluster, node
+        self._peers = {
+            peer.health_address: peer
+            for peer in cluster.node
+            if peer.address and peer != node and (node.role in REMOTE_ROLES or peer.role not in REMOTE_ROLES)
+        }
+        self._heard: dict[str, str] = {}  # The experiment of each peer that answers. Empty if it knows none.
+        self._tried: set[str] = set()
+        self._disk_trouble = ""
+
+    async def run(self) -> None:
+        host, membership = self._host, self._host.membership
+        if membership.experiment and await self._stamp(membership.experiment):
+            return
+        membership.on_introduced = self._note
+        async with host.listen(self._node.health_address, self._answer), asyncio.TaskGroup() as tasks:
+            asking = [tasks.create_task(self._keep_asking(address)) for address in self._peers]
+            experiment = membership.experiment or await self._decide()
+            for task in asking:
+                task.cancel()
+            while not await self._stamp(experiment):
+                await asyncio.sleep(ASK_EVERY_S)
+            membership.enter(experiment)
+        log.info("joined the experiment %s", experiment)
+
+    async def _decide(self) -> str:
+        began = self._host.now()
+        while True:
+            if len(self._tried) == len(self._peers) or self._host.now() > began + WAIT_FOR_ALL_S:
+                if experiment := prevailing(self._heard):
+                    return experiment
+                if self._may_found():
+                    return new_identity(self._host.membership.badge.data, self._host.random.randbytes(6))
+            await asyncio.sleep(ASK_EVERY_S / 10)
+
+    def _may_found(self) -> bool:
+        edges, stores = self._cluster.nodes("edge"), self._cluster.nodes("store")
+        answering = [self._node, *(self._peers[address] for address in self._heard)]
+        return (
+            self._node == edges[0]
+            and not any(self._heard.values())
+            and all(edge in answering for edge in edges)
+            and 2 * sum(store in answering for store in stores) > len(stores)
+        )
+
+    def _note(self, address: str, experiment: str) -> None:
+        if address in self._peers:  # Those that dial this node come from other ports.
+            self._heard[address] = experiment
+
+    async def _keep_asking(self, address: str) -> NoReturn:
+        """The handshake is the whole question."""
+        while True:
+            try:
+                (await self._host.connect(address)).close()
+            except Unreachable:
+                self._heard.pop(address, None)
+            self._tried.add(address)
+            await asyncio.sleep(ASK_EVERY_S * max(1, len(self._peers) / 20))
+
+    async def _stamp(self, experiment: str) -> bool:
+        """Whether the node may go on. One that stores nothing need not wait for a failing disk."""
+        host = self._host
+        try:
+            if not stamp_among(await host.offload(host.disk.sizes), self._node.name):
+                await host.offload(host.disk.replace, experiment + STAMP_SUFFIX)
+        except OSError as error:
+            self._disk_trouble = f"disk: The folder cannot be stamped with its experiment: {error}"
+            return self._node.role not in _ROLES_WITH_DATA
+        return True
+
+    async def _answer(self, connection: Connection) -> None:
+        with closing(connection):
+            while isinstance((packet := await connection.receive()).message, HealthRequest):
+                connection.send(Health(ready=False, alarms=self._alarms()), call=packet.call)
+
+    def _alarms(self) -> tuple[str, ...]:
+        silent = [
+            peer.name
+            for address, peer in self._peers.items()
+            if peer.role in ("edge", "store") and address not in self._heard
+        ]
+        waiting = (
+            f"experiment: This node's folder is empty, and it waits to learn its experiment from {', '.join(silent)}."
+            if silent
+            else "experiment: This node's folder is empty, and the other nodes have not agreed on an experiment."
+        )
+        return self._disk_trouble or waiting, *self._host.membership.alarms(self._host.now())

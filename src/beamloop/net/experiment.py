@@ -1,0 +1,76 @@
+"""Which experiment a process belongs to, and whom it may therefore talk to.
+
+An experiment is one beam time. Its identity is drawn once, in the hutch, and never changes. Two processes that both
+know theirs talk only if it is the same. One that knows none yet, such as a lane or a node with an empty disk, talks
+only to those whose cluster file names the same data folder.
+"""
+
+import hmac
+from collections.abc import Callable
+
+import msgspec
+
+from beamloop.errors import Unreachable
+
+ALARM_FOR_S = 30.0
+_MAX_REMEMBERED = 8
+
+
+class Badge(msgspec.Struct, frozen=True):
+    """What each end of a connection says of itself."""
+
+    experiment: str  # Empty until it is known.
+    data: str  # The experiment's folder, as the cluster file spells it. Empty without a cluster file.
+
+    def agrees_with(self, other: "Badge") -> bool:
+        if self.experiment and other.experiment:
+            return self.experiment == other.experiment
+        return self.data == other.data or not (self.data and other.data)
+
+    def __str__(self) -> str:
+        name = f"experiment {self.experiment}" if self.experiment else "the experiment"
+        return f"{name} with the data folder {self.data!r}"
+
+
+class OtherExperiment(Unreachable):
+    """The peer has this cluster's credentials, but belongs to another beam time."""
+
+
+class Membership:
+    """One process's place in an experiment. Every host passes each peer's badge to `meet` before any packet."""
+
+    def __init__(self, data: str = "", experiment: str = "", secret: bytes = b"") -> None:
+        self.badge = Badge(experiment, data)
+        # Called with the address and experiment of each peer that agrees, while this process knows none of its own.
+        self.on_introduced: Callable[[str, str], None] = lambda _, experiment: self.enter(experiment)
+        self._secret = secret
+        self._refused: dict[Badge, tuple[float, str]] = {}
+
+    @property
+    def experiment(self) -> str:
+        return self.badge.experiment
+
+    def enter(self, experiment: str) -> None:
+        self.badge = Badge(self.experiment or experiment, self.badge.data)
+
+    def meet(self, address: str, peer: Badge, now: float) -> None:
+        if self.badge.agrees_with(peer):
+            if not self.experiment:
+                self.on_introduced(address, peer.experiment)
+            return
+        reason = (
+            f"{address} belongs to {peer}, but this process belongs to {self.badge}. "
+            "Give every machine the same cluster file, and restart what still runs on an earlier one."
+        )
+        self._refused[peer] = now, reason
+        if len(self._refused) > _MAX_REMEMBERED:
+            del self._refused[next(iter(self._refused))]
+        raise OtherExperiment(reason)
+
+    def alarms(self, now: float) -> list[str]:
+        """One for each other experiment that was turned away lately."""
+        return [f"experiment: {reason}" for at, reason in self._refused.values() if now < at + ALARM_FOR_S]
+
+    def signature(self, content: bytes) -> bytes:
+        """It holds for this experiment only, and takes the hutch's secret to make."""
+        return hmac.digest(self._secret, b"signed for %b\0%b" % (self.experiment.encode(), content), "sha256")
