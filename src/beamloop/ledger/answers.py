@@ -20,8 +20,7 @@ _PLAIN = Mark.INCLUDED | Mark.STORED_HIT | Mark.HIT | Mark.USABLE | Mark.LOST | 
 def story(book: Book, frame: int, entry: Any, *, pending: bool, nodes: tuple[str, ...]) -> FrameStory:
     epoch, marks = book.epoch, Mark(int(entry["marks"]) % (1 << FINDINGS_SHIFT))
     if not marks:
-        expired = (frame - epoch.first_frame) // book.grid.slice_frames < book.expired_slices
-        return FrameStory(epoch.run, frame, "missing" if expired else "awaited", epoch.number)
+        return FrameStory(epoch.run, frame, "missing" if book.has_expired(frame) else "awaited", epoch.number)
     findings = Finding(int(entry["marks"]) >> FINDINGS_SHIFT)
     hit, status = Mark.HIT in marks, Status(int(entry["status"]))
     outcomes: dict[Status, Literal["pending", "shed", "indexed", "failed"]] = {
@@ -53,7 +52,9 @@ def _name_of(reason: int) -> str:
 
 def pages_with(book: Book, which: Which, from_frame: int) -> list[int]:
     """The pages that may hold such frames, from this frame on."""
-    if which == "lost":
+    if which == "missing" and book.sparse:
+        pages = np.arange(len(book.windows) if book.missing else 0)
+    elif which == "lost":
         pages = np.flatnonzero(book.marked(Mark.LOST))
     elif which == "failed":
         pages = np.flatnonzero(book.notes["reasons"][:, MISHAPS].sum(axis=1))
@@ -61,7 +62,25 @@ def pages_with(book: Book, which: Which, from_frame: int) -> list[int]:
         slices = book.slices[: book.expired_slices if which == "missing" else None]
         done, due = ("included", "captured") if which == "missing" else ("refined", "hits")
         pages = np.unique(np.flatnonzero(slices[done] < slices[due]) // book.grid.window_slices)
-    return list(map(int, pages[pages >= (from_frame - book.epoch.first_frame) // book.grid.window_frames]))
+    first, windows = (from_frame - book.epoch.first_frame) // book.grid.window_frames, book.windows
+    return sorted(windows[place] for place in pages.tolist() if windows[place] >= first)
+
+
+def with_gaps(
+    book: Book, ranges: list[tuple[int, int]], from_frame: int, next_frame: int | None
+) -> list[tuple[int, int]]:
+    """One page of the list of missing frames, with the windows of a sparse epoch that no record has reached."""
+    if not (book.sparse and book.missing):
+        return ranges
+    first = max(from_frame, book.epoch.first_frame)
+    end = book.epoch.first_frame + book.captured if next_frame is None else next_frame
+    held = sorted(map(book.first_frame_of_window, book.windows))
+    ends = [start + book.grid.window_frames for start in held]
+    gaps = [(max(low, first), min(high, end)) for low, high in zip([first, *ends], [*held, end], strict=True)]
+    joined: list[tuple[int, int]] = []
+    for low, high in sorted([*ranges, *(gap for gap in gaps if gap[0] < gap[1])]):
+        joined.append((joined.pop()[0] if joined and joined[-1][1] == low else low, high))
+    return joined
 
 
 def frames_in(book: Book, number: int, page: Table, which: Which) -> npt.NDArray[np.int64]:
@@ -69,9 +88,8 @@ def frames_in(book: Book, number: int, page: Table, which: Which) -> npt.NDArray
     first = number * book.grid.window_frames
     hit = (page["marks"] & Mark.HIT.value) != 0
     if which == "missing":
-        chosen = (
-            page["marks"][: min(book.captured, book.expired_slices * book.grid.slice_frames) - first] == 0
-        )
+        expired = book.captured if book.sparse else book.expired_slices * book.grid.slice_frames
+        chosen = page["marks"][: min(book.captured, expired) - first] == 0
     elif which == "shed":
         chosen = hit & (page["status"] == Status.NONE)
     elif which == "lost":

@@ -1,13 +1,15 @@
 """One epoch's entries, and the summaries of its slices.
 
 Entries lie in pages of one window each, which may be on disk. Summaries stay in memory, compressed once the epoch
-is done with, and `settle` makes them agree with the entries again.
+is done with, and `settle` makes them agree with the entries again. A page is named by its window's number. A slice's
+index is its place among the summaries, which differs from its number only in a sparse epoch: see `window_order`.
 
 Remote coverage is a function of the records that only rises with them, so it survives the loss of every ledger.
 A slice with every frame settled is finished by that alone. One that lacks frames takes a pledge, which is a record too.
 """
 
 import asyncio
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
@@ -15,12 +17,15 @@ import zstandard
 
 from beamloop.ledger import kernels
 from beamloop.ledger.pages import Pages, by_byte, from_by_byte
+from beamloop.ledger.window_order import WindowOrder
 from beamloop.model.entries import SLICE, Grid
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
 
 _FIELDS = SLICE.names or ()
 _PAGE_POLL_S = 0.001
+# An epoch that grows by more at once holds a leap, though the agent of a release before 0.3 did not mark it.
+MAX_STEP_S = 48 * 3600
 
 
 class Findings(msgspec.Struct):
@@ -38,6 +43,7 @@ class SavedBook(msgspec.Struct, frozen=True):
     slices: bytes
     notes: bytes
     findings: Findings
+    windows: list[int] | None = None  # Of a sparse epoch.
 
 
 class Book:
@@ -51,6 +57,7 @@ class Book:
         self.findings = Findings()
         self.newest_full_slice = -1  # The newest slice with most of its frames included.
         self._pages = pages
+        self._order = WindowOrder() if epoch.leap else None
         self._open: Table | None = np.zeros(0, SLICE)
         self._squeezed = b""  # The slices, while `_open` is None.
         self._notes = np.zeros(0, kernels.NOTES)
@@ -64,7 +71,9 @@ class Book:
         book.captured, book.findings = saved.captured, saved.findings
         book._open = np.frombuffer(bytearray(saved.slices), SLICE)
         book._notes = np.frombuffer(bytearray(saved.notes), kernels.NOTES)
+        book._order = None if saved.windows is None else WindowOrder(saved.windows)
         book._totals = _sums(book._slices)
+        book._totals[0] = book.captured
         book._find_full(0, book._slices)
         book._find_answered(np.arange(len(book.slices)))
         return book
@@ -72,7 +81,8 @@ class Book:
     def saved(self) -> SavedBook:
         slices = self._slices[: len(self.notes) * self.grid.window_slices]
         findings = msgspec.structs.replace(self.findings)
-        return SavedBook(self.epoch, self.captured, slices.tobytes(), self.notes.tobytes(), findings)
+        windows = list(self.windows) if self.sparse else None
+        return SavedBook(self.epoch, self.captured, slices.tobytes(), self.notes.tobytes(), findings, windows)
 
     def squeeze(self) -> bool:
         """Compress the slices until they are next used. Returns whether there was anything to do."""
@@ -89,7 +99,18 @@ class Book:
         return self._open
 
     @property
+    def sparse(self) -> bool:
+        return self._order is not None
+
+    @property
+    def windows(self) -> Sequence[int]:
+        """The numbers of the windows that have summaries, in the order of `notes`."""
+        return self._order.numbers if self._order else range(-(-self.captured // self.grid.window_frames))
+
+    @property
     def slice_count(self) -> int:
+        if self._order:
+            return len(self._order.numbers) * self.grid.window_slices
         return -(-self.captured // self.grid.slice_frames)
 
     @property
@@ -100,7 +121,7 @@ class Book:
     @property
     def notes(self) -> Table:
         """One NOTES for each window that has begun."""
-        return self._notes[: -(-self.captured // self.grid.window_frames)]
+        return self._notes[: len(self.windows)]
 
     @property
     def totals(self) -> dict[str, int]:
@@ -114,6 +135,8 @@ class Book:
     @property
     def missing(self) -> int:
         """Frames not included, in slices that have expired as a whole."""
+        if self.sparse:
+            return self.captured - self.included if self._ends_within(self.expired) else 0
         young = self.slices[self.expired_slices :]
         totals = self.totals
         return totals["captured"] - totals["included"] - int((young["captured"] - young["included"]).sum())
@@ -138,20 +161,47 @@ class Book:
         return self.slices_within(self.expired)
 
     def slices_within(self, frames: int) -> int:
-        """How many slices lie wholly within this many of its first frames."""
-        ended = self.epoch.end_frame is not None and frames >= self.captured
-        return self.slice_count if ended else frames // self.grid.slice_frames
+        """How many slices lie wholly within this many of its first frames. For a sparse epoch, all or none."""
+        if self._ends_within(frames):
+            return self.slice_count
+        return 0 if self.sparse else frames // self.grid.slice_frames
+
+    def has_expired(self, frame: int) -> bool:
+        return self._ends_within(self.expired) if self.sparse else self.slice_of(frame) < self.expired_slices
+
+    def _ends_within(self, frames: int) -> bool:
+        return self.epoch.end_frame is not None and frames >= self.captured
 
     def marked(self, mark: int) -> Table:
         """For each window, the frames that have this bit in their marks, which is `Mark.LOST` or higher."""
         return self.notes["marked"][:, mark.bit_length() - 1]
 
     def first_frame_of(self, index: int) -> int:
-        return self.epoch.first_frame + index * self.grid.slice_frames
+        return self.epoch.first_frame + self.slice_number(index) * self.grid.slice_frames
+
+    def first_frame_of_window(self, number: int) -> int:
+        return self.epoch.first_frame + number * self.grid.window_frames
+
+    def slice_number(self, index: int) -> int:
+        if self._order is None:
+            return index
+        if index >= self.slice_count:
+            return -(-self.captured // self.grid.slice_frames)
+        place, within = divmod(index, self.grid.window_slices)
+        return self._order.numbers[place] * self.grid.window_slices + within
+
+    def slice_of(self, frame: int) -> int:
+        """The index of its slice, or -1 if that has no summary."""
+        number = (frame - self.epoch.first_frame) // self.grid.slice_frames
+        if self._order is None:
+            return number
+        window, within = divmod(number, self.grid.window_slices)
+        place = self._order.places.get(window)
+        return -1 if place is None else place * self.grid.window_slices + within
 
     def entries(self, index: int) -> Table | None:
         """A slice's entries, not to be changed. None while they are on disk: ask again, and they will come."""
-        number, place = divmod(index, self.grid.window_slices)
+        number, place = divmod(self.slice_number(index), self.grid.window_slices)
         if (page := self.page(number)) is None:
             return None
         first = place * self.grid.slice_frames
@@ -171,16 +221,52 @@ class Book:
         """The epoch now has this many frames."""
         if captured <= self.captured:
             return
+        if self._order is None and captured - self.captured > MAX_STEP_S * self.grid.rate_hz:
+            self._order = WindowOrder(self.windows)
+        if self._order:
+            unfinished = self.captured // self.grid.window_frames
+            self._totals[0] = self.captured = captured
+            if unfinished in self._order.places:
+                self._fill(self._order.places[unfinished])
+            return
         size = self.grid.slice_frames
         first, end = self.captured // size, -(-captured // size)
-        if end > len(self._slices):
-            windows = -(-(end + end // 8) // self.grid.window_slices)
-            self._open = _grown(self._slices, windows * self.grid.window_slices)
-            self._notes = _grown(self._notes, windows)
+        self._make_room(end)
         self._slices["captured"][first:end] = size
         self._slices["captured"][end - 1] = captured - (end - 1) * size
         self._totals[0] = self.captured = captured
         self._changed.update(range(first, end))
+
+    def _make_room(self, slices: int) -> None:
+        if slices > len(self._slices):
+            windows = -(-(slices + slices // 8) // self.grid.window_slices)
+            self._open = _grown(self._slices, windows * self.grid.window_slices)
+            self._notes = _grown(self._notes, windows)
+
+    def _place_of(self, window: int) -> int:
+        """In a sparse epoch, this gives the window its summaries if it has none."""
+        if self._order is None:
+            return window
+        if (place := self._order.places.get(window)) is None:
+            place = self._order.add(window)
+            self._make_room(self.slice_count)
+            self._fill(place)
+        return place
+
+    def _fill(self, place: int) -> None:
+        width, size = self.grid.window_slices, self.grid.slice_frames
+        left = self.captured - self.windows[place] * self.grid.window_frames - size * np.arange(width)
+        self._slices["captured"][place * width : (place + 1) * width] = np.clip(left, 0, size)
+        self._changed.update(range(place * width, (place + 1) * width))
+
+    def finish_numbered(self, first: int, end: int) -> bool:
+        """Finish the slices with these numbers, as far as they have begun. Returns whether all have."""
+        begun, width = -(-self.captured // self.grid.slice_frames), self.grid.window_slices
+        indices = np.arange(first, max(first, min(end, begun)))
+        if self.sparse:
+            indices[:] = [self._place_of(it // width) * width + it % width for it in indices.tolist()]
+        self.finish(indices)
+        return end <= begun
 
     def finish(self, indices: kernels.Places) -> None:
         """From now on, every settled frame of these slices is covered."""
@@ -194,7 +280,7 @@ class Book:
 
     def wrote(self, number: int, places: kernels.Places) -> None:
         """Note that these places of a page, which rise, were written."""
-        indices = places[[0, -1]] // self.grid.slice_frames + number * self.grid.window_slices
+        indices = places[[0, -1]] // self.grid.slice_frames + self._place_of(number) * self.grid.window_slices
         self._written.update(range(indices[0], indices[1] + 1))
         self._pages.wrote((self.epoch.number, number))
 
@@ -204,16 +290,16 @@ class Book:
         by_page: dict[int, list[int]] = {}
         for index in sorted(self._written):
             by_page.setdefault(index // width, []).append(index % width)
-        for number, which in by_page.items():
-            page = self._pages.resident[self.epoch.number, number]
-            slices = self._slices[number * width : (number + 1) * width]
+        for place, which in by_page.items():
+            page = self._pages.resident[self.epoch.number, self.windows[place]]
+            slices = self._slices[place * width : (place + 1) * width]
             self._totals -= _sums(slices)
-            size, first_frame = self.grid.slice_frames, self.first_frame_of(number * width)
+            size, first_frame = self.grid.slice_frames, self.first_frame_of(place * width)
             kernels.summarise(page, size, np.array(which), slices)
             kernels.measure_samples(page, self.epoch.run, first_frame, size, np.array(which), slices)
-            kernels.take_notes(page, self._notes[number : number + 1])
+            kernels.take_notes(page, self._notes[place : place + 1])
             self._totals += _sums(slices)
-            self._find_full(number * width, slices)
+            self._find_full(place * width, slices)
         self._finish_whole()
         changed = sorted(self._changed | self._written)
         self._changed, self._written = set(), set()
@@ -231,8 +317,11 @@ class Book:
         size, settled_runs = self.grid.slice_frames, self._slices["settled_run"]
         whole = [index for index in self._written if settled_runs[index] == size]
         if self.epoch.end_frame is not None:
-            last, rest = divmod(self.epoch.end_frame - self.epoch.first_frame, size)
-            if rest and last not in whole and settled_runs[last] >= rest:
+            last, rest = (
+                self.slice_of(self.epoch.end_frame),
+                (self.epoch.end_frame - self.epoch.first_frame) % size,
+            )
+            if rest and last >= 0 and last not in whole and settled_runs[last] >= rest:
                 whole.append(last)
         if whole:
             self.finish(np.array(whole))

@@ -92,6 +92,8 @@ class Desk:
                     [not self._review.is_pending(query.epoch, frame) for frame in frames.tolist()]
                 ]
             answers.extend_ranges(ranges, frames[frames >= query.from_frame])
+        if query.which == "missing":
+            ranges = answers.with_gaps(book, ranges, query.from_frame, next_frame)
         return FrameListAnswer(FrameList(query.epoch, book.epoch.run, ranges, next_frame))
 
     async def _plots(self, query: PlotsQuery, _: memoryview) -> PlotsAnswer:

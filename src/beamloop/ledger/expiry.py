@@ -42,7 +42,7 @@ def leaves_frames_missing(tally: Tally, place: Place) -> bool:
     """Whether expiring up to this place would make more frames missing, at once or when their slice ends."""
     for book, frames in tally.young_books(place):
         slices = book.slices[book.expired_slices : -(-frames // book.grid.slice_frames)]
-        if frames > book.expired and (slices["included"] < slices["captured"]).any():
+        if frames > book.expired and (book.sparse or (slices["included"] < slices["captured"]).any()):
             return True
     return False
 
@@ -53,6 +53,6 @@ def pledge_due(tally: Tally, place: Place) -> Pledge | None:
     finished = []
     for book in (book for book in tally.books if book.answered):
         end, ranges = young.get(book, book.expired_slices), list[tuple[int, int]]()
-        extend_ranges(ranges, np.array(sorted(index for index in book.answered if index < end)))
+        extend_ranges(ranges, np.array(sorted(book.slice_number(it) for it in book.answered if it < end)))
         finished += [(book.epoch.number, *each) for each in ranges]
     return Pledge(place, finished) if finished or leaves_frames_missing(tally, place) else None

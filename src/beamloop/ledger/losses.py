@@ -67,7 +67,7 @@ async def watch_for_losses(accounts: Accounts, edge_log: LogClient, survey: Surv
 
 async def _mark_all(accounts: Accounts, batches: BatchSet) -> None:
     for book in accounts.tally.books[::-1]:
-        for number in reversed(range(len(book.notes))):
+        for number in book.windows[::-1]:
             places = mark_lost(await book.loaded_page(number), batches)
             if len(places):
                 accounts.tally.wrote(book, number, places)

@@ -2,10 +2,13 @@
 
 It shares with the ledger only the meaning of a record (`reading`) and the ranks in `model.records`: no kernels, pages,
 slices, watermarks or checkpoints. Each frame keeps its best rank in a temporary file, so memory does not grow.
+The file has room only for the chunks of frame numbers in which there is a record, so a gap costs nothing.
 """
 
 import tempfile
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -14,10 +17,12 @@ from beamloop.ledger.parcel import Parcel
 from beamloop.ledger.reading import Reader
 from beamloop.model.entries import Mark
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import BatchId, Kind, Records, Status, outcome_rank, row_rank
+from beamloop.model.records import BatchId, Kind, Records, Status, Table, outcome_rank, row_rank
 from beamloop.model.results import Result
 
 ROWS_AT_ONCE = 200_000
+CHUNK_FRAMES = 4096
+CHUNKS_A_FILE = 16_384
 
 
 class Counts(NamedTuple):
@@ -32,11 +37,9 @@ class Recount:
         """`epochs` are in order, and each has an `end_frame`."""
         self._reader = reader
         self._epochs = epochs
-        sizes = [(epoch.end_frame or 0) - epoch.first_frame for epoch in epochs]
-        self._starts = np.cumsum([0, *sizes])
-        # Complements of ranks, for rows and for outcomes: the highest wins, and zero means none.
-        with tempfile.TemporaryFile() as file:
-            self._best = np.memmap(file, np.uint64, "w+", shape=(2, self._starts[-1] + 1)).view(np.ndarray)
+        # For each epoch, by chunk: complements of ranks, for rows and for outcomes. The highest wins, and zero is none.
+        self._best: list[defaultdict[int, Table]] = [defaultdict(self._new_chunk) for _ in epochs]
+        self._unused: list[Table] = []
         self._batches: dict[tuple[Kind, int], list[tuple[BatchId, Records]]] = {}
         self._rows = 0
 
@@ -50,18 +53,27 @@ class Recount:
     def counts(self) -> list[Counts]:
         self._rank()
         found = []
-        for start, end in zip(self._starts, self._starts[1:], strict=False):
-            rows, outcomes = self._best[:, start:end]
-            hit = (rows != 0) & (~rows & np.uint64(Mark.HIT.value) != 0)
-            answers = outcomes[hit][outcomes[hit] != 0]
-            indexed = ~answers >> np.uint64(32) == Status.INDEXED.value
-            found.append(Counts(*(int(np.count_nonzero(each)) for each in (rows, hit, answers, indexed))))
+        for chunks in self._best:
+            sums = np.zeros(len(Counts._fields), np.int64)
+            for rows, outcomes in chunks.values():
+                hit = (rows != 0) & (~rows & np.uint64(Mark.HIT.value) != 0)
+                answers = outcomes[hit][outcomes[hit] != 0]
+                indexed = ~answers >> np.uint64(32) == Status.INDEXED.value
+                sums += [np.count_nonzero(each) for each in (rows, hit, answers, indexed)]
+            found.append(Counts(*sums.tolist()))
         return found
+
+    def _new_chunk(self) -> Table:
+        if not self._unused:
+            with tempfile.TemporaryFile() as file:
+                shape = CHUNKS_A_FILE, 2, CHUNK_FRAMES
+                self._unused = list(np.memmap(file, np.uint64, "w+", shape=shape).view(np.ndarray))
+        return self._unused.pop()
 
     def _rank(self) -> None:
         for parcel in map(Parcel.of, self._batches.values()):
             frames = parcel.rows["frame"][parcel.waiting]
-            for epoch, start in zip(self._epochs, self._starts, strict=False):
+            for epoch, chunks in zip(self._epochs, self._best, strict=True):
                 first, end = np.searchsorted(frames, (epoch.first_frame, epoch.end_frame or 0))
                 if epoch.run != parcel.run or first == end:
                     continue
@@ -71,8 +83,10 @@ class Recount:
                     ranks = row_rank(records.rows) << np.uint64(16) | marks
                 else:
                     ranks = outcome_rank(records.rows)
-                best = self._best[int(parcel.kind == Kind.OUTCOMES)]
-                np.maximum.at(best, frames[first:end] - epoch.first_frame + start, ~ranks)
+                numbers, places = np.divmod(frames[first:end] - epoch.first_frame, CHUNK_FRAMES)
+                for low, high in pairwise([0, *(np.flatnonzero(np.diff(numbers)) + 1), len(numbers)]):
+                    best = chunks[int(numbers[low])][int(parcel.kind == Kind.OUTCOMES)]
+                    np.maximum.at(best, places[low:high], ~ranks[low:high])
         self._batches, self._rows = {}, 0
 
 

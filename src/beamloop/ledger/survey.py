@@ -13,7 +13,6 @@ import numpy as np
 
 from beamloop.config.cluster import Node
 from beamloop.ledger.accounts import Accounts
-from beamloop.ledger.book import Book
 from beamloop.model.entries import Mark
 from beamloop.model.records import BatchId, Kind, Records, Status, Table
 from beamloop.net.host import Host
@@ -37,9 +36,9 @@ class Survey:
         accounts, duplicates = self._accounts, BatchSet()
         lost: defaultdict[int, set[int]] = defaultdict(set)  # By run.
         for book in accounts.tally.books[:]:
-            for number in np.flatnonzero(book.marked(Mark.LOST)).tolist():
+            for number in [book.windows[place] for place in np.flatnonzero(book.marked(Mark.LOST)).tolist()]:
                 places = np.flatnonzero((await book.loaded_page(number))["marks"] & Mark.LOST.value)
-                lost[book.epoch.run].update((places + _first_frame(book, number)).tolist())
+                lost[book.epoch.run].update((places + book.first_frame_of_window(number)).tolist())
         if lost:
             async for batch, records in self._read(Kind.FRAMES, skipped):
                 if not lost[records.run].isdisjoint(records.rows["frame"].tolist()):
@@ -53,21 +52,25 @@ class Survey:
     async def forget_lost_outcomes(self, held: BatchSet) -> None:
         """Their hits are then indexed again. A hit whose own batch is not `held` cannot be, and keeps its outcome."""
         accounts, tally, read = self._accounts, self._accounts.tally, BatchSet()
-        # For each frame, a bit for each status of which an outcome is stored.
-        stored = [np.zeros(book.captured, np.uint8) for book in tally.books]
+        size = tally.grid.window_frames
+        # By epoch and window: for each frame, a bit for each status of which an outcome is stored.
+        stored = {
+            (book.epoch.number, number): np.zeros(min(size, book.captured - number * size), np.uint8)
+            for book in tally.books
+            for number in book.windows
+        }
         async for batch, records in self._read(Kind.OUTCOMES, BatchSet()):
             read.add(batch)
             for frame, status in records.rows[["frame", "status"]].tolist():
-                if (book := tally.locate(records.run, frame)) and book.epoch.number < len(stored):
-                    place = frame - book.epoch.first_frame
-                    stored[book.epoch.number][place : place + 1] |= 1 << status
-        for book, bits in zip(tally.books, stored, strict=False):
-            size = book.grid.window_frames
-            for number, first in enumerate(range(0, len(bits), size)):
-                page = await book.loaded_page(number)
-                if len(places := _forget(page, bits[first : first + size], held)):
-                    tally.wrote(book, number, places)
-                    accounts.fold()
+                if book := tally.locate(records.run, frame):
+                    number, place = divmod(frame - book.epoch.first_frame, size)
+                    if (bits := stored.get((book.epoch.number, number))) is not None:
+                        bits[place : place + 1] |= 1 << status
+        for (epoch, number), bits in stored.items():
+            book = tally.books[epoch]
+            if len(places := _forget(await book.loaded_page(number), bits, held)):
+                tally.wrote(book, number, places)
+                accounts.fold()
         # Outcomes that have arrived since the logs were read were forgotten too.
         accounts.following.await_again(of_kind(accounts.reports.accepted, Kind.OUTCOMES) - read)
 
@@ -95,10 +98,6 @@ def stored_in(page: Table, batches: BatchSet) -> np.ndarray:
         in_range = np.searchsorted(batches.bounds[stream], page["sequence"], side="right") % 2 == 1
         inside |= (page["stream"] == stream) & in_range & (page["marks"] != 0)
     return inside
-
-
-def _first_frame(book: Book, page_number: int) -> int:
-    return book.first_frame_of(page_number * book.grid.window_slices)
 
 
 def _forget(page: Table, stored_bits: Table, held: BatchSet) -> np.ndarray:

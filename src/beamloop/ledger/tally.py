@@ -157,11 +157,11 @@ class Tally:
         """Finish its slices as far as they have begun. Returns whether all have."""
         begun = True
         for number, first, end in pledge.finished:
-            known = self.books[number].slice_count if number < len(self.books) else 0
-            if first < known:
-                self.books[number].finish(np.arange(first, min(end, known)))
+            if number < len(self.books):
+                begun &= self.books[number].finish_numbered(first, end)
                 self._touched.add(number)
-            begun &= end <= known
+            else:
+                begun = False
         return begun
 
     def _index_at(self, run: int, frame: int) -> int:

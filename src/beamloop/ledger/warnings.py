@@ -82,6 +82,12 @@ def _on_counts(book: Book) -> Iterator[str]:
 def _on_coverage(book: Book) -> Iterator[str]:
     if lost := int(book.marked(Mark.LOST).sum()):
         yield lost_warning(lost)
+    if book.sparse:
+        yield (
+            f"leap: the detector's counter leapt, so that this epoch spans {book.captured:,} frame numbers. Those "
+            "that never arrive are listed as missing. Check the detector's counter."
+        )
+        return
     if not (missing := book.missing):
         return
     width = book.grid.window_slices

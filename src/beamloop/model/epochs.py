@@ -34,6 +34,8 @@ class Epoch(msgspec.Struct, frozen=True):
     setup: Setup | None = None  # None if a release before 0.3 opened it.
     # A transition in which the detector may have stood elsewhere than at the `distance_mm` of its setting.
     distance_unknown: bool = False
+    # A transition in which the counter leapt. It may span any number of frames, most of which never existed.
+    leap: bool = False
 
 
 class Watermark(msgspec.Struct, frozen=True):

@@ -112,6 +112,12 @@ class Result(Snapshot, frozen=True):
     readback: dict[str, float | str] = {}  # In an open transition: where the knobs are, if they answer.
     cell: UnitCell | None = None  # The one that its hits are indexed with.
     geometry: str = ""  # The name of the geometry's content. Empty if a release before 0.3 opened the epoch.
+    leap: bool = False  # The detector's counter leapt, so most of its captured frames never existed.
+
+    @property
+    def exposed_frames(self) -> int:
+        """For working out how long it lasted."""
+        return self.edge.coverage.included if self.leap else self.edge.coverage.captured
 
 
 class Window(Snapshot, frozen=True):

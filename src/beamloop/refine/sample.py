@@ -49,6 +49,9 @@ class Book(Protocol):
 
     def first_frame_of(self, index: int, /) -> int: ...
 
+    def slice_of(self, frame: int, /) -> int:
+        """The index of its slice, or -1. After a leap of the counter, slices need not be in the order of frames."""
+
 
 class Sample:
     def __init__(self, book: Book) -> None:
@@ -88,16 +91,14 @@ class Sample:
         return not self._stale
 
     def is_pending(self, frame: int) -> bool:
-        first_frame = self.book.first_frame_of(0)
-        index, row = divmod(frame - first_frame, self.book.first_frame_of(1) - first_frame)
-        tickets = self._tickets.get(index, _NO_TICKETS)
+        if (tickets := self._tickets.get(index := self.book.slice_of(frame))) is None:
+            return False
+        row = frame - self.book.first_frame_of(index)
         place = tickets[row] - self._front if row < len(tickets) else -1
         return bool(place >= 0 and not self._sent[place]["status"])
 
     def pending_among(self, frames: list[int]) -> list[int]:
-        first_frame, numbers = self.book.first_frame_of(0), np.array(frames, np.int64)
-        indices = (numbers - first_frame) // (self.book.first_frame_of(1) - first_frame)
-        return [frame for frame in numbers[self._pending[indices] > 0].tolist() if self.is_pending(frame)]
+        return list(filter(self.is_pending, frames))
 
     def adopt(self, tallies: Table) -> None:
         """Start from a predecessor's work, so that slices that have not changed since need not be read."""

@@ -44,6 +44,9 @@ def _gaps(record: Record) -> Iterator[str]:
 
 
 def _mixed(scenario: Scenario, record: Record) -> Iterator[str]:
+    for result in record.final:
+        if result["kind"] == "steady" and record.skipped(result):
+            yield f"epoch {result['epoch']} holds a leap of the counter"
     for epoch, place in record.setting_of.items():
         result = next(result for result in record.final if result["epoch"] == epoch)
         settings = record.truth["setting"][record.span(result)]
@@ -76,10 +79,11 @@ def _miscounts(scenario: Scenario, record: Record, result: Json) -> Iterator[str
     crystals = int((truth["crystals"][stored["copies"] >= 1] > 0).sum())
     margin = 2 + _CRYSTAL_MARGIN * crystals
     indexed = between("outcome", Status.INDEXED)
+    numbers = len(truth) + record.skipped(result)
     wanted = {
-        "captured": (edge["coverage"]["captured"], (len(truth), len(truth))),
+        "captured": (edge["coverage"]["captured"], (numbers, numbers)),
         "included": (edge["coverage"]["included"], (len(twice), len(truth) if beyond else len(once))),
-        "included + missing": (edge["coverage"]["included"] + edge["missing"], (len(truth), len(truth))),
+        "included + missing": (edge["coverage"]["included"] + edge["missing"], (numbers, numbers)),
         "hits": (edge["hits"], (crystals - margin, crystals + margin) if screened else between("hit", 1)),
         "indexed": (
             remote["indexed"],
@@ -106,7 +110,7 @@ def _premature(record: Record) -> Iterator[str]:
         if changed := [name for name in fixed if result[name] != final[epoch][name]]:
             yield f"{said} had another {changed[0]} than at the end"
         # A counter may lead the end of an exposure, or the readout of a pulse train, by a little.
-        existing = np.searchsorted(times[epoch], line["t"] + 0.1, "right")
+        existing = np.searchsorted(times[epoch], line["t"] + 0.1, "right") + record.skipped(final[epoch])
         if (captured := result["edge"]["coverage"]["captured"]) > existing:
             yield f"{said} claimed {captured} captured frames of {existing}"
 

@@ -75,7 +75,8 @@ def _false_freshness(record: Record, viewer: str) -> Iterator[str]:
         if result["edge"]["stale"] or line["t"] > record.end_t:
             continue
         # The newest frame that it can have included, in its own epoch or at the end of the one before.
-        newest = np.searchsorted(sent, record.span(result).start + result["edge"]["coverage"]["captured"]) - 1
+        end_frame = result["first_frame"] + result["edge"]["coverage"]["captured"]
+        newest = np.searchsorted(sent, record.span(result | {"end_frame": end_frame}).stop) - 1
         age_s = min(until_t, record.end_t) - (record.truth["t"][sent[newest]] if newest >= 0 else 0.0)
         if age_s > STALE_AFTER_S + TIMER_SLACK_S:
             yield f"from {line['t']:.2f} s, {viewer} held as fresh a result that grew {age_s:.2f} s old"

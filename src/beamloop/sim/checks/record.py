@@ -1,6 +1,7 @@
 """The record of a drill, and the views of it that several checks need."""
 
 import json
+import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -34,6 +35,7 @@ class Record:
         default_factory=list
     )  # Results of any epoch, beyond those that viewers followed.
     ends_seen: bool = False  # The counter said `ended` of every run before it listed the next.
+    leaps: list[tuple[int, int, int]] = field(default_factory=list)  # Run, first and end of numbers left out.
 
     def __post_init__(self) -> None:
         self.truth = self.truth[np.argsort(identity(self.truth["run"], self.truth["frame"]), kind="stable")]
@@ -94,6 +96,16 @@ class Record:
         return slice(
             *np.searchsorted(self.keys, identity(result["run"], [result["first_frame"], end])).tolist()
         )
+
+    def skipped(self, result: Json) -> int:
+        """How many of this epoch's frame numbers the counter leapt over."""
+        end = math.inf if result["end_frame"] is None else result["end_frame"]
+        spans = (
+            (max(low, result["first_frame"]), min(high, end))
+            for run, low, high in self.leaps
+            if run == result["run"]
+        )
+        return int(sum(max(0, high - low) for low, high in spans))
 
     def current(self, viewer: str) -> list[Json]:
         """The viewer's lines about the newest epoch that it knew of."""

@@ -110,6 +110,13 @@ class _Arming:
     began_t: float = math.inf
     ended_t: float = math.inf
     offered: int = 0
+    leap: tuple[int, int] = 0, 0  # After how many frames the counter leaps, and by how much.
+
+    def number_of(self, place: int) -> int:
+        return place + self.leap[1] * (place >= self.leap[0])
+
+    def count_after(self, frames: int) -> int:
+        return self.number_of(frames - 1) + 1 if frames else 0
 
 
 class Detector:
@@ -148,6 +155,20 @@ class Detector:
             self.stop()
             self._armings.append(_Arming())
 
+    @property
+    def run_now(self) -> int:
+        return max(arming.run or 0 for arming in self._armings)
+
+    def leap(self, size: int) -> None:
+        """The next frame's number is higher by this much than it should be."""
+        arming = self._armings[-1]
+        arming.leap = self._captured(arming, self._world.now()), size
+
+    def leaps(self) -> list[tuple[int, int, int]]:
+        """Run, first and end of the numbers that were left out."""
+        leapt = (arming for arming in self._armings if arming.leap[1] and arming.offered > arming.leap[0])
+        return [(arming.run or 0, arming.leap[0], sum(arming.leap)) for arming in leapt]
+
     def truth(self) -> Table:
         rows = [
             (run, frame, t, self.knobs.setting_at(t), crystals, sent, acked_t)
@@ -164,9 +185,8 @@ class Detector:
         series = []
         for place, arming in enumerate(self._armings):
             ended = arming.ended_t <= t or arming is not self._armings[-1]
-            series.append(
-                Series(str(place), 0, self._captured(arming, math.inf if ended else t), arming.run, ended)
-            )
+            captured = arming.count_after(self._captured(arming, math.inf if ended else t))
+            series.append(Series(str(place), 0, captured, arming.run, ended))
         return series
 
     def _assign(self, series: str, run: int) -> None:
@@ -182,6 +202,7 @@ class Detector:
         info = np.zeros(arming.offered - first, FRAME_INFO)
         info["frame"], info["monitor"], info["photon_ev"] = np.arange(first, arming.offered), 1, np.nan
         info["time_s"] = arming.began_t + info["frame"] / self._cluster.detector.rate_hz
+        info["frame"] = [arming.number_of(place) for place in range(first, arming.offered)]
         hits = [random.random() < 0.3 for _ in info]
         sent = random.random() >= traffic.drop_prob
         for frame, t, hit in zip(info["frame"].tolist(), info["time_s"].tolist(), hits, strict=True):
