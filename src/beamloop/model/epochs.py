@@ -30,6 +30,7 @@ class Epoch(msgspec.Struct, frozen=True):
     # centre and pixel size, and the epoch is wrong. 0 if they agree, or if there is no header.
     resolution_doubt: float = 0.0
     header: DetectorHeader | None = None  # Of this run's series, if the detector gave one.
+    header_knob_mm: float | None = None  # Where the knob `distance_mm` stood when that header was written.
     frame_times: FrameTimes = ()
     setup: Setup | None = None  # None if a release before 0.3 opened it.
     # A transition in which the detector may have stood elsewhere than at the `distance_mm` of its setting.

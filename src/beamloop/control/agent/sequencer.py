@@ -261,7 +261,8 @@ class Sequencer:
         else:
             counts.add(span, series.captured)
         redated = self.timeline.date(captured_before)
-        if (series.warnings and self.timeline.warn(series.warnings)) or redated:
+        checked = self.timeline.note_header(series.header)
+        if (series.warnings and self.timeline.warn(series.warnings)) or redated or checked:
             self._write(span.received)
 
     def _on_series(self, series: Series, run: int, span: Span, count_final: bool, may_grow: bool) -> None:

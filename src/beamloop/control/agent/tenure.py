@@ -19,6 +19,7 @@ from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.dating import Dating
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.evidence import Span
+from beamloop.control.agent.headers import HeaderCheck
 from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import HEAD_KEY, Head
@@ -53,8 +54,10 @@ async def resume(host: Host, cluster: Cluster, store: Store, term: int) -> tuple
     if known.current is None:
         head.runs = {}  # A run is minted only together with its first epoch.
     dating = Dating(host.unix_time, cluster.detector.rate_hz)
-    timeline = Timeline(cluster.instrument, term, known.current, known.watermark, dating)
-    return Sequencer(cluster, head, timeline, Catalogue(known), host.name, host.now()), sequence
+    catalogue = Catalogue(known)
+    headers = HeaderCheck(catalogue.geometry_of, head.setting)
+    timeline = Timeline(cluster.instrument, term, known.current, known.watermark, dating, headers)
+    return Sequencer(cluster, head, timeline, catalogue, host.name, host.now()), sequence
 
 
 class Tenure:

@@ -11,8 +11,10 @@ import msgspec
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.dating import Dating
 from beamloop.control.agent.evidence import Counts
+from beamloop.control.agent.headers import HeaderCheck
 from beamloop.control.instrument import Setting
 from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.header import DetectorHeader
 
 MAX_WARNINGS = 8
 MAX_WARNING_CHARS = 400
@@ -23,7 +25,13 @@ _BEATS_PER_TERM = 1 << 28
 
 class Timeline:
     def __init__(
-        self, config: InstrumentConfig, term: int, epoch: Epoch | None, mark: Watermark | None, dating: Dating
+        self,
+        config: InstrumentConfig,
+        term: int,
+        epoch: Epoch | None,
+        mark: Watermark | None,
+        dating: Dating,
+        headers: HeaderCheck,
     ) -> None:
         self.epoch = epoch
         self.run = mark.run if mark else 0
@@ -31,6 +39,7 @@ class Timeline:
         self.counts = Counts(config, mark.captured if mark else 0)
         self._config = config
         self._dating = dating
+        self._headers = headers
         self._beat = max(mark.beat if mark else 0, term * _BEATS_PER_TERM)
         self._unwritten: dict[int, Epoch] = {}
 
@@ -47,9 +56,10 @@ class Timeline:
         self.end()
         number = self.epoch.number + 1 if self.epoch else 0
         times = self._dating.starting_at(self.frame, self.counts.captured)
-        self.epoch = self._unwritten[number] = msgspec.structs.replace(
+        placed = msgspec.structs.replace(
             like, number=number, run=self.run, first_frame=self.frame, end_frame=None, frame_times=times
         )
+        self.epoch = self._unwritten[number] = self._headers.opened(placed, self.epoch)
 
     def enter_run(self, run: int, first_frame: int, *, end_seen: bool) -> None:
         """The open epoch takes the rest of its run. `begin` must follow before the next write."""
@@ -69,6 +79,17 @@ class Timeline:
         if len(merged := tuple(kept.values())[:MAX_WARNINGS]) <= len(epoch.warnings):
             return False
         self.epoch = self._unwritten[epoch.number] = msgspec.structs.replace(epoch, warnings=merged)
+        return True
+
+    def note_header(self, header: DetectorHeader | None) -> bool:
+        """That of the current run's series. True if the open epoch had none yet."""
+        if header is None or (header := header.plausible()) is None:
+            return False
+        self._headers.seen = self.run, header
+        if (epoch := self.epoch) is None or not self.open or epoch.header:
+            return False
+        epoch = msgspec.structs.replace(epoch, header=header)
+        self.epoch = self._unwritten[epoch.number] = self._headers.checked(epoch)
         return True
 
     def date(self, captured_before: int) -> bool:
