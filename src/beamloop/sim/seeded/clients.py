@@ -9,6 +9,7 @@ import msgspec
 
 from beamloop.api.feed import Feed
 from beamloop.config.cluster import Cluster, Node
+from beamloop.control.instrument import Setting
 from beamloop.control.steering import Steering
 from beamloop.control.store import open_store
 from beamloop.errors import Unreachable
@@ -71,6 +72,16 @@ class Clients:
                     command, previous = msgspec.structs.replace(command, **change), command.id
                     for wait_s in (0.0, random.uniform(0, 2))[: random.choice((1, 1, 2))]:
                         sending.create_task(self._send(client, steering, command, wait_s))
+
+    async def insist(self, client: str, targets: Setting) -> None:
+        """Send it against each newer epoch until it is accepted, or a person would have given up."""
+        with closing(Steering(self._world.host(client), self._cluster)) as steering:
+            for number in range(10):
+                command = Command(f"{client}-{number}", self.epoch, targets, by=client)
+                await self._send(client, steering, command, 0.0)
+                if self.commands[-1]["reply"]["status"] == "accepted":
+                    return
+                await asyncio.sleep(0.3)
 
     async def _send(self, client: str, steering: Steering, command: Command, wait_s: float) -> None:
         await asyncio.sleep(wait_s)

@@ -56,6 +56,12 @@ class Faults:
                 faults.create_task(self._one(self._random.uniform(0, for_s)))
             faults.create_task(self._disasters(disasters, for_s))
 
+    async def restart(self, node: Node) -> None:
+        """As a person would, once no other fault keeps the node down."""
+        while node.name in self._stopped:
+            await asyncio.sleep(0.05)
+        await self._strike("kill", node, {}, (0.05, 0.3))
+
     async def _disasters(self, count: int, for_s: float) -> None:
         """Whole roles go at one instant, with their disks, and often again before all have recovered."""
         world, random = self._world, self._random

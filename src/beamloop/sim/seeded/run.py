@@ -29,8 +29,9 @@ from beamloop.sim.checks.record import Json
 from beamloop.sim.seeded.beamline import Detector
 from beamloop.sim.seeded.clients import Clients
 from beamloop.sim.seeded.faults import Faults, Focus
+from beamloop.sim.seeded.geometries import FIRST_FILE, FOLDER, Geometries
 from beamloop.sim.seeded.history import Historian
-from beamloop.sim.seeded.standins import CELL, GEOMETRY, ChancyIndexer, OnePixelReducer
+from beamloop.sim.seeded.standins import CELL, ChancyIndexer
 from beamloop.sim.store import VirtualFile
 from beamloop.sim.virtual import World
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
@@ -69,8 +70,8 @@ def _draw_cluster(random: Random) -> Cluster:
         readback_lag_s=random.choice((0, 0, 0.1)),
         counter_lag_s=random.choice((0, 0, 0.1)),
     )
-    detector = DetectorConfig("", RATE_HZ, resend_window_s=random.choice((1.0, 3.0)))
-    return Cluster(detector, instrument, IndexingConfig(""), nodes)
+    detector = DetectorConfig(FIRST_FILE, RATE_HZ, resend_window_s=random.choice((1.0, 3.0)))
+    return Cluster(detector, instrument, IndexingConfig(""), nodes, folder=FOLDER)
 
 
 class _WatchedFile(VirtualFile):
@@ -111,6 +112,7 @@ class _Run:
         self._clients = Clients(world, cluster)
         self._historian = Historian(world, self._clients.feeds)
         self._faults = Faults(world, cluster, focus)
+        self._geometries = Geometries(world, cluster)
         self._stuck: list[str] = []
         self._committed_t: dict[int, float] = {}
 
@@ -146,6 +148,7 @@ class _Run:
         more = [
             breaches("A result is committed before anyone sees it", early),
             breaches("Promise 3: no past epoch or window steps backwards", self._historian.breaches),
+            breaches("An epoch keeps its geometry", self._geometries.breaches()),
             breaches("The cluster recovers by itself", self._stuck),
         ]
         return judge(script, record, more), record
@@ -158,11 +161,11 @@ class _Run:
             case "api":
                 run = self._clients.run_api
             case "edge":
-                substitutes = {"reducer": OnePixelReducer(host.random)}
+                substitutes = {"load": partial(self._geometries.load, host.random)}
             case "ledger":
-                substitutes = {"geometry": GEOMETRY, "cell": CELL.text()}
+                substitutes = {"geometry": self._geometries.files[FIRST_FILE], "cell": CELL.text()}
             case "worker":
-                substitutes = {"engine": ChancyIndexer(host.random, self._index_s)}
+                substitutes = {"engine": self._geometries.noting(ChancyIndexer(host.random, self._index_s))}
         await run(host, self._cluster, node, **substitutes)
 
     async def _story(self) -> list[Json]:
@@ -179,6 +182,7 @@ class _Run:
             async with asyncio.timeout(TROUBLE_S + DRAIN_S), asyncio.TaskGroup() as trouble:
                 trouble.create_task(self._faults.run(TROUBLE_S, self._disasters))
                 trouble.create_task(self._meddle())
+                trouble.create_task(self._geometries.change(clients, self._faults, TROUBLE_S))
                 for client in ("operator", "script"):
                     trouble.create_task(clients.steer(client, world.now() + TROUBLE_S))
         except TimeoutError:
@@ -187,6 +191,7 @@ class _Run:
         detector.stop()
         await asyncio.sleep(self._traffic.late_max_s + self._cluster.detector.resend_window_s)
         await self._within(DRAIN_S, "it never came to rest", self._at_rest)
+        await self._within(DRAIN_S, "a stored mask never had two copies", self._geometries.stored_twice)
         with suppress(Unreachable):
             return await clients.final()
         return []

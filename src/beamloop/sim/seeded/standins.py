@@ -16,7 +16,7 @@ from beamloop.science.geometry import tiled_geometry
 
 CELL = Cell.from_space_group((79.1, 79.1, 38.0, 90.0, 90.0, 90.0), "P43212")
 GEOMETRY = tiled_geometry((256, 256), 0.4, 100.0, 9500.0, (1, 1))
-_PEAKS = np.array([(128 + 5.0 * n + 20, 128 + 2.0 * n, 100.0) for n in range(14)], PEAK)
+PEAKS = np.array([(128 + 5.0 * n + 20, 128 + 2.0 * n, 100.0) for n in range(14)], PEAK)
 _PIXEL_BYTES = 64
 
 
@@ -32,9 +32,9 @@ class OnePixelReducer:
         hit, rows = frames.reshape(-1) > 0, np.zeros(len(info), ROW)
         rows[list(info.dtype.names or ())] = info
         rows["flags"], rows["pixel_bytes"] = hit * RowFlag.HIT.value, hit * _PIXEL_BYTES
-        rows["n_peaks"] = rows["n_found"] = hit * len(_PEAKS)
+        rows["n_peaks"] = rows["n_found"] = hit * len(PEAKS)
         rows["background"], rows["solvent"], rows["checksum"] = 0.5, 2.0, self._random.randrange(2) * hit
-        return Records(Kind.FRAMES, run, rows, np.tile(_PEAKS, hit.sum()), bytes(_PIXEL_BYTES * hit.sum()))
+        return Records(Kind.FRAMES, run, rows, np.tile(PEAKS, hit.sum()), bytes(_PIXEL_BYTES * hit.sum()))
 
 
 class ChancyIndexer:
