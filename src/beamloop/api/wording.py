@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from beamloop.model.results import Interval, JetStep, Result
+from beamloop.model.results import Interval, JetStep, Result, UnitCell
 
 Tone = Literal["better", "worse", "same", "mixed", "undecided", "moving"]
 
@@ -57,6 +57,14 @@ def knob_value(value: float | str | None) -> str:
 
 def setting_text(setting: Mapping[str, float | str]) -> str:
     return "  ".join(f"{knob}={knob_value(value)}" for knob, value in setting.items())
+
+
+def cell_text(cell: UnitCell) -> str:
+    edges, angles = (
+        " ".join(f"{value:.5g}" for value in values)
+        for values in ((cell.a, cell.b, cell.c), (cell.alpha, cell.beta, cell.gamma))
+    )
+    return f"{edges} Å, {angles}°, {cell.lattice_type} {cell.centering}"
 
 
 def position_text(result: Result) -> str:

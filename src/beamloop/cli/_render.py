@@ -15,6 +15,7 @@ from rich.text import Text
 from beamloop.api.wording import (
     SYMBOLS,
     basis_text,
+    cell_text,
     change_text,
     clock_time,
     headline,
@@ -71,6 +72,8 @@ def result_view(result: Result, against: Result | None) -> RenderableType:
         parts.append(plain(f"against epoch {against.epoch}: {change_text(against.setting, result.setting)}"))
         parts.append(Text(basis_text(result), "dim"))
     parts += [_MetricTable(result, against), _coverage_table(result)]
+    if result.cell:
+        parts.append(Text(f" cell     {cell_text(result.cell)}"))
     parts += [Text(f"* {news}", "bold yellow") for news in step_news(result)]
     since = "" if result.began_unix_s is None else f" since {clock_time(result.began_unix_s)}"
     parts += [plain(f"! {warning}", "bold yellow") for warning in result.warnings]
