@@ -1,7 +1,7 @@
 """`beamloop calibrate`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
@@ -20,6 +20,13 @@ def calibrate(
     adu_per_photon: Annotated[
         float | None, typer.Option(help="For a detector with one gain.", min=1e-6)
     ] = None,
+    gain_mode: Annotated[
+        Literal["normal", "high"] | None,
+        typer.Option(help="JUNGFRAU's mode. Default: what the darks record."),
+    ] = None,
+    geom: Annotated[
+        Path | None, typer.Option(help="A geometry that says where the darks' frames lie.")
+    ] = None,
     out: Annotated[Path, typer.Option("--out", "-o")] = Path("calibration.npz"),
 ) -> None:
     """Make a calibration file from dark frames or pedestal files, and the detector's gain."""
@@ -28,19 +35,27 @@ def calibrate(
     from rich.progress import track
 
     from beamloop.adapters.files import open_frames
-    from beamloop.adapters.files.jungfrau import read_stages
+    from beamloop.adapters.files.jungfrau import frames_in_mode, mode_of_darks, read_stages, require_mode
+    from beamloop.cli.replay import show_notes
     from beamloop.errors import InputError
     from beamloop.science.calibration import Calibration, Jungfrau
     from beamloop.science.darks import pedestals_from_darks
+    from beamloop.science.geometry import read_geometry
 
     if bool(darks) == bool(pedestal) or bool(gain) == bool(adu_per_photon) or (pedestal and not gain):
         raise InputError("Give dark frames or --pedestal, with --gain; or dark frames with --adu-per-photon.")
-    gains = read_stages(gain) if gain else None
+    geometry = read_geometry(geom) if geom else None
+    # A geometry's maps are for frames that have been corrected.
+    files = [open_frames(path, geometry and geometry.without_maps()) for path in darks or ()]
+    show_notes(files)
+    high_gain = mode_of_darks(files, None if gain_mode is None else gain_mode == "high")
+    gains = read_stages(gain, high_gain) if gain else None
+    if gain and gains is not None and high_gain is not None:
+        require_mode(gains, gain[0], high_gain)
     if pedestal:
-        pedestals = read_stages(pedestal)
+        pedestals = read_stages(pedestal, high_gain)
     else:
-        files = [open_frames(path, None) for path in darks or ()]
-        frames = (frame for file in files for frame in file.frames())
+        frames = frames_in_mode(files, high_gain)
         shown = track(
             frames, "Dark frames", sum(map(len, files)), console=Console(stderr=True), transient=True
         )

@@ -1,6 +1,7 @@
 """`beamloop replay`."""
 
 import logging
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -9,10 +10,12 @@ import typer
 from beamloop.cli._options import Json, Out, cluster_folder, print_json
 
 if TYPE_CHECKING:
+    from beamloop.adapters.files import FrameFile
     from beamloop.adapters.replay.report import FrameReport
     from beamloop.model.results import Result
 
 _MOST_FRAMES_LISTED = 40
+_MOST_NOTES = 10
 
 
 def replay(
@@ -25,6 +28,9 @@ def replay(
     mask: Annotated[Path | None, typer.Option(help="An .npy that is true for bad pixels.")] = None,
     min_peaks: Annotated[int, typer.Option(help="A frame with this many peaks is a hit.")] = 12,
     lone_pixels: Annotated[bool, typer.Option("--lone-pixels", help="One pixel can be a peak.")] = False,
+    skip_absent: Annotated[
+        bool, typer.Option("--skip-absent", help="Go on without a master's files that are absent.")
+    ] = False,
     out: Out = None,
     as_json: Json = False,
 ) -> None:
@@ -38,7 +44,9 @@ def replay(
     from beamloop.deploy.process import run_to_end
 
     thresholds = Thresholds(min_peaks, min(0.05, min_peaks / 4), lone_pixels)
-    request = setup.Request(files, cell, geom, distance_mm, photon_ev, calibration, mask, thresholds)
+    request = setup.Request(
+        files, cell, geom, distance_mm, photon_ev, calibration, mask, thresholds, skip_absent
+    )
 
     async def play() -> "Result":
         logging.getLogger("beamloop.deploy").setLevel(
@@ -49,6 +57,7 @@ def replay(
     with cluster_folder(out, "replay") as folder:
         with Console(stderr=True).status("Reading the files' headers") as status:
             cluster_file, opened = setup.prepare(request, folder)
+            show_notes(opened)
             result = run_to_end("replay", play)
         reports = list(frame_reports(read_cluster(cluster_file), opened))
     if as_json:
@@ -56,6 +65,14 @@ def replay(
             print_json(value)
     else:
         _show(reports, result)
+
+
+def show_notes(files: "list[FrameFile]") -> None:
+    notes = [note for file in files for note in file.notes]
+    for note in notes[:_MOST_NOTES]:
+        print(f"! {note}", file=sys.stderr)
+    if len(notes) > _MOST_NOTES:
+        print(f"! There are {len(notes) - _MOST_NOTES:,} more such notes.", file=sys.stderr)
 
 
 def _show(reports: "list[FrameReport]", result: "Result") -> None:

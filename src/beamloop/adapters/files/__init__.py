@@ -11,13 +11,16 @@ from beamloop.science.geometry import Geometry
 __all__ = ["FrameFile", "open_frames"]
 
 
-def open_frames(path: Path, geometry: Geometry | None) -> FrameFile:
-    """Read a file's headers. `geometry` may say where in the file the frames and their headers are."""
+def open_frames(path: Path, geometry: Geometry | None, skip_absent: bool = False) -> FrameFile:
+    """Read a file's headers. `geometry` may say where in the file the frames and their headers are.
+
+    With `skip_absent`, a master whose other files are not all there gives the frames that are.
+    """
     if not path.is_file():
         raise InputError(f"There is no file {path}. Check the path.")
     suffixes = {suffix.lower() for suffix in path.suffixes}
     if ".cbf" in suffixes:
-        return open_cbf(path)
-    if suffixes & {".h5", ".hdf5", ".hdf", ".cxi", ".nxs"}:
-        return open_hdf5(path, geometry)
+        return open_cbf(path, geometry)
+    if suffixes & {".h5", ".hdf5", ".hdf", ".cxi", ".nxs", ".nx", ".nx5", ".nxmx"}:
+        return open_hdf5(path, geometry, skip_absent)
     raise InputError(f"{path} is not a kind of file that holds frames. Give .cbf, .cxi, .h5 or .nxs files.")

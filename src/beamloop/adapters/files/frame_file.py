@@ -6,26 +6,47 @@ from pathlib import Path
 
 import numpy as np
 
+from beamloop.adapters.files.headers import Header
 from beamloop.science.geometry import Geometry
 from beamloop.science.photons import Array
 
 
 @dataclass(frozen=True)
 class FrameFile:
+    """The frames that a file really holds, and what its headers say about them."""
+
     path: Path
-    distance_mm: Array  # One for each frame. NaN where the file does not say.
-    photon_ev: Array
+    events: Array  # Each frame's place in the file. Frames that were planned but never written have none.
+    distance: Header
+    photon_energy: Header
     # Reads the frames, each two-dimensional, with the pixels that the file masks already flagged.
     frames: Callable[[], Iterator[Array]]
     own_geometry: Callable[[], Geometry]  # From the file's headers, or an `InputError`.
+    notes: tuple[str, ...] = ()  # For the user: what was left out, and why.
+    high_gain: Array | None = None  # JUNGFRAU only: 1 or 0 for each frame, or NaN in a forced gain stage.
 
     def __len__(self) -> int:
-        return len(self.photon_ev)
+        return len(self.events)
+
+    @property
+    def distance_mm(self) -> Array:
+        """One for each frame. NaN where the file gives no possible value."""
+        return np.broadcast_to(self.distance.values, len(self))
+
+    @property
+    def photon_ev(self) -> Array:
+        return np.broadcast_to(self.photon_energy.values, len(self))
 
 
-def flagged(frame: Array, bad: Array | None) -> Array:
-    """The frame in a type that lanes carry, with a value that is never a count in its bad pixels."""
-    frame = frame.astype(np.float32 if frame.dtype.kind == "f" else frame.dtype.newbyteorder("="), copy=False)
+def flagged(frame: Array, bad: Array | None = None) -> Array:
+    """The frame in a type of at most 32 bits, with a value that is never a count in its bad pixels."""
+    if frame.dtype.kind == "f":
+        frame = frame.astype(np.float32, copy=False)
+    elif frame.itemsize > 4:
+        narrow = frame.astype(np.int32)
+        frame = np.where(narrow == frame, narrow, np.iinfo(np.int32).max)
+    else:
+        frame = frame.astype(frame.dtype.newbyteorder("="), copy=False)
     if bad is not None:
         frame[bad] = np.nan if frame.dtype.kind == "f" else np.iinfo(frame.dtype).max
     return frame

@@ -1,62 +1,90 @@
 """Frames in HDF5 files: CXI, NXmx masters, and any layout that a geometry's `data` line points to."""
 
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import reduce
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
-from beamloop.adapters.files import nxmx
+from beamloop.adapters.files import nxmx, nxmx_geometry
 from beamloop.adapters.files.frame_file import FrameFile, flagged
+from beamloop.adapters.files.geometry_paths import DataFileMaps, header_values, matching
+from beamloop.adapters.files.headers import Module, believed_distance, believed_energy, geometry_of
+from beamloop.adapters.files.jungfrau import high_gain_of
+from beamloop.adapters.files.series import Axes, Series
 from beamloop.errors import InputError, require
 from beamloop.science.geometry import Geometry
-from beamloop.science.geometry.layout import HeaderValue
-from beamloop.science.geometry.panel import MaskSource
-from beamloop.science.masks import failing
 from beamloop.science.photons import Array
 
-_USUAL_PLACES = ("/entry/data/data", "/entry_1/data_1/data", "/data/data")
+_USUAL_PLACES = ("/entry_1/data_1/data", "/data/data")
 
 
-def open_hdf5(path: Path, geometry: Geometry | None) -> FrameFile:
-    n_slabs = geometry.n_slabs if geometry else 1
+@dataclass(frozen=True)
+class _Part:
+    """One detector's share of each frame. The parts of a file with several are stacked along the rows."""
+
+    series: Series
+    detector: str | None
+    channel: str | None
+    scaled_by: str | None  # The NXdata group whose offset and scale apply.
+
+    def validity(self, file: Any) -> nxmx.Validity:
+        detector, data = (file[name] if name else None for name in (self.detector, self.scaled_by))
+        return nxmx.Validity(detector, self.channel, self.series.shape, data)
+
+    def read(self, file: Any, events: Array) -> Iterator[Array]:
+        validity = self.validity(file)
+        for event, (frame, unwritten) in zip(events.tolist(), self.series.read(file, events), strict=True):
+            yield validity.apply(frame, event, unwritten)
+
+
+def open_hdf5(path: Path, geometry: Geometry | None, skip_absent: bool) -> FrameFile:
     if geometry:
         geometry.require_usual_axes()
     with _opened(path) as file:
-        names = _datasets(file, geometry)
-        counts = [_count(file[name], n_slabs) for name in names]
-        shape: tuple[int, int] = file[names[0]].shape[-2:]
-        distance = geometry.distance_header if geometry else None
-        photon = geometry.photon_header if geometry else None
+        entry = nxmx.Entry(file, geometry.dataset if geometry else None)
+        parts = [_part(file, entry, *found, geometry) for found in _find_frames(file, entry, geometry)]
+        notes = tuple(note for part in parts for note in _account_for(file, part, skip_absent))
+        events, series = reduce(np.intersect1d, (part.series.events for part in parts)), parts[0].series
+
         # What the geometry states or points to comes first; the NXmx headers only fill in.
-        known_mm, known_ev = (geometry.distance_mm, geometry.photon_ev) if geometry else (None, None)
-        distance_mm = known_mm or (_header(file, distance) if distance else nxmx.distance_mm(file))
-        photon_ev = known_ev or (_header(file, photon) if photon else nxmx.photon_ev(file))
-        per_frame = [np.broadcast_to(values, sum(counts)) for values in (distance_mm, photon_ev)]
+        def distance_mm() -> Array | float:
+            if geometry and geometry.distance_mm is not None:
+                return geometry.distance_mm
+            if geometry and geometry.distance_header:
+                return header_values(file, geometry, geometry.distance_header, series, events)
+            if parts[0].detector is None:
+                return np.nan
+            detector = file[parts[0].detector]
+            modules = _modules(file, parts, events) if nxmx.modules_of(detector) else None
+            return nxmx_geometry.distance_mm(detector, modules, events)
+
+        def photon_ev() -> Array | float:
+            if geometry and geometry.photon_ev is not None:
+                return geometry.photon_ev
+            if geometry and geometry.photon_header:
+                return header_values(file, geometry, geometry.photon_header, series, events)
+            return entry.photon_ev(events)
+
+        distance, energy = believed_distance(distance_mm, geometry), believed_energy(photon_ev)
+        high_gain = high_gain_of(series.beside_frames(file, "daq_rec", events))
 
     def frames() -> Iterator[Array]:
         with _opened(path) as file:
-            always_bad, saturation = nxmx.bad_pixels(file), nxmx.saturation(file)
-            maps = None
-            for name, count in zip(names, counts, strict=True):
-                dataset = file[name]
-                for number in range(count):
-                    frame = _frame(dataset, number, n_slabs)
-                    bad = frame > saturation
-                    if always_bad is not None:
-                        bad |= always_bad.reshape(frame.shape)
-                    if geometry and geometry.shape == frame.shape:
-                        maps = maps or [_Map(file, geometry, it) for it in geometry.maps_in_data_files()]
-                        for one in maps:
-                            bad |= one.fails(number, frame)
-                    yield flagged(frame, bad)
+            maps = DataFileMaps(file, geometry, series) if geometry else None
+            pieces = zip(*(part.read(file, events) for part in parts), strict=True)
+            for place, frame in zip(series.places(events), map(_joined, pieces), strict=True):
+                yield flagged(frame, maps.failing(*place, frame) if maps else None)
 
     def own_geometry() -> Geometry:
         with _opened(path) as file:
-            return nxmx.geometry(file, shape)
+            return geometry_of(_modules(file, parts, events))
 
-    return FrameFile(path, per_frame[0], per_frame[1], frames, own_geometry)
+    return FrameFile(path, events, distance, energy, frames, own_geometry, notes, high_gain)
 
 
 @contextmanager
@@ -68,89 +96,102 @@ def _opened(path: Path) -> Iterator[Any]:
             yield file
     except InputError:
         raise
-    except (OSError, KeyError, ValueError, TypeError, IndexError, AttributeError) as error:
+    except (OSError, RuntimeError, KeyError, ValueError, TypeError, IndexError, AttributeError) as error:
         raise InputError(
             f"Cannot read {path}: {error}. Check that it is whole, that the data files it points to lie "
             "beside it, and that the geometry is the right one."
         ) from None
 
 
-def _datasets(file: Any, geometry: Geometry | None) -> list[str]:
+def _find_frames(file: Any, entry: nxmx.Entry, geometry: Geometry | None) -> list[tuple[list[str], Any]]:
+    """For each detector, the datasets of its frames and its group, if it has one."""
     wanted = geometry.dataset if geometry else None
-    names = _matching(file, wanted) if wanted else []
-    linked = [
-        f"/entry/data/{name}" for name in sorted(file.get("/entry/data", ())) if name.startswith("data_")
-    ]
-    if not (names := names or [name for name in _USUAL_PLACES if name in file][:1] or linked):
-        raise InputError(
-            f"{file.filename} has no frames in {wanted or ', '.join(_USUAL_PLACES)}. "
-            "Say where they are with a `data = /path` line in the geometry."
-        )
-    for name in names:
-        _check_sources(file, name)
-    return names
-
-
-def _matching(file: Any, pattern: str) -> list[str]:
-    """`%` stands for every member of a group."""
-    group, wildcard, rest = pattern.partition("/%")
-    if not wildcard:
-        return [pattern] if pattern in file else []
-    members = sorted(file.get(group or "/", ()))
-    return [name for member in members for name in _matching(file, f"{group}/{member}{rest}")]
-
-
-def _check_sources(file: Any, name: str) -> None:
-    """HDF5 reads a virtual dataset's absent files as zeros, which would pass for blank frames."""
-    dataset = file.get(name)
-    if dataset is None:
-        needed = {file.get(name, getlink=True).filename}
-    else:
-        needed = (
-            {source.file_name for source in dataset.virtual_sources()} - {"."}
-            if dataset.is_virtual
-            else set()
-        )
-    for source in sorted(needed):
-        if not (Path(file.filename).parent / source).exists():
-            raise InputError(f"{file.filename} keeps frames in {source}, which is absent. Put it beside it.")
-
-
-def _count(dataset: Any, n_slabs: int) -> int:
-    return int(dataset.shape[0]) if dataset.ndim > (3 if n_slabs > 1 else 2) else 1
-
-
-def _frame(dataset: Any, number: int, n_slabs: int) -> Array:
-    """Modules are stacked along the rows. Of several channels, the first counts."""
-    frame_axes = 3 if n_slabs > 1 else 2
-    frame: Array = dataset[(number, 0)[: dataset.ndim - frame_axes]]
-    return frame.reshape(-1, frame.shape[-1])
-
-
-def _header(file: Any, header: HeaderValue) -> Array:
-    return header.convert(np.ravel(file[header.path][()])) if header.path in file else np.array([np.nan])
-
-
-class _Map:
-    """One of the geometry's masks or saturation maps in the data file: for all frames, or with an image for each."""
-
-    def __init__(self, file: Any, geometry: Geometry, source: Any) -> None:
-        if source.dataset not in file:
-            kind = "mask" if isinstance(source, MaskSource) else "saturation_map"
+    names = matching(file, wanted) if wanted else []
+    if numbered := [name for name in names if re.fullmatch(r".*/data_\d+", name)]:
+        # An NXdata group may offer its frames twice: file by file, and as one virtual dataset.
+        names = [name for name in names if name != f"{numbered[0].rpartition('/')[0]}/data"]
+    if len(entry.detectors) > 1:
+        each = [(nxmx.frames_in(detector), detector) for detector in entry.detectors]
+        if names:
+            each = [
+                (names, detector) for own, detector in each if own and file.get(own[0]) == file.get(names[0])
+            ]
+        if not each or not all(own for own, _ in each):
             raise InputError(
-                f"The geometry names the {kind} {source.dataset}, which {file.filename} lacks. "
-                f"Correct or remove the geometry's {kind} lines."
+                f"{file.filename} describes several detectors, {', '.join(it.name for it in entry.detectors)}, "
+                "but not which frames are whose. Link each detector's frames as `data` in its group."
             )
-        self._source, self._dataset, self._n_slabs = source, file[source.dataset], geometry.n_slabs
-        self._varies = self._dataset.ndim > (3 if geometry.n_slabs > 1 else 2)
-        self._values: Array | None = None
-        self._applies = np.zeros(geometry.shape, np.bool_)
-        for panel in geometry.panels:
-            self._applies[panel.area] = source in (*panel.masks, panel.saturation)
+        return each
+    for group in entry.data, *entry.detectors:
+        names = names or (nxmx.frames_in(group) if group is not None else [])
+    if not (names := names or [name for name in _USUAL_PLACES if name in file][:1]):
+        raise InputError(
+            f"{file.filename} has no frames in {wanted or ', '.join(('/entry/data', *_USUAL_PLACES))}. "
+            "Say where they are with a `data = /path` line in the geometry, and give that as --geom."
+        )
+    return [(names, next(iter(entry.detectors), None))]
 
-    def fails(self, number: int, frame: Array) -> Array:
-        is_mask = isinstance(self._source, MaskSource)
-        if self._varies or self._values is None:
-            values = _frame(self._dataset, number, self._n_slabs)
-            self._values = failing(values, self._source) if is_mask else values
-        return np.asarray(self._applies & (self._values if is_mask else frame > self._values))
+
+def _part(file: Any, entry: nxmx.Entry, names: list[str], detector: Any, geometry: Geometry | None) -> _Part:
+    shape = next((dataset.shape for dataset in map(file.get, names) if dataset is not None), ())
+    channels, channel = entry.channels(detector)
+    axes = nxmx.axes_of(len(shape), detector, channels, channel, geometry.n_slabs if geometry else 1)
+    if geometry and geometry.n_slabs == 1 and axes.modules and geometry.shape[0] in shape[-2:-1]:
+        axes = Axes(channel=0)  # The geometry describes only the first of the frame's layers.
+    series = Series(file, names, axes, nxmx.planned_frames(detector) if detector else 0)
+    if detector or series.cut_short:
+        series.drop_empty_end(file)
+    scaled = entry.data is not None and (geometry is None or geometry.counts_photons)
+    return _Part(
+        series,
+        detector.name if detector else None,
+        channels[channel] if channels else None,
+        entry.data.name if scaled and entry.data else None,
+    )
+
+
+def _account_for(file: Any, part: _Part, skip_absent: bool) -> Iterator[str]:
+    """Notes on all that the file promises but does not hold. Refuses it, unless a stopped run explains that."""
+    series = part.series
+    absent = sorted(series.absent, key=series.absent.__getitem__)
+    named = "".join(absent[:1]) + (f" (the first of {len(absent):,} such files)" if len(absent) > 1 else "")
+    refusal = f"{file.filename} keeps frames in {named}, which is absent. Put it beside it"
+    if not len(series.events):
+        raise InputError(
+            f"{refusal}." if absent else f"{file.filename} holds no frame that was ever written."
+        )
+    if absent and not (skip_absent or series.stopped_before_absent_files()):
+        raise InputError(f"{refusal}. If the run was stopped early, add --skip-absent.")
+    if absent or len(series.events) < series.count:
+        yield (
+            f"{file.filename} holds only {len(series.events):,} of the frames that it lists. The others were never "
+            f"written, or not whole, and are left out.{f' {named} is absent.' if absent else ''}"
+        )
+    for name in part.validity(file).absent:
+        lack = f"{file.filename} keeps its pixel mask or count limits in {name}, which is absent."
+        if not skip_absent:
+            raise InputError(f"{lack} Put it beside it, or add --skip-absent to do without.")
+        yield lack
+
+
+def _modules(file: Any, parts: list[_Part], events: Array) -> list[Module]:
+    modules, first_row = [], 0
+    for part in parts:
+        if part.detector is None:
+            raise InputError("It describes no detector.")
+        modules += nxmx_geometry.place_modules(
+            file[part.detector], part.series.stored_shape, first_row, events
+        )
+        first_row += part.series.shape[0]
+    return modules
+
+
+def _joined(pieces: tuple[Array, ...]) -> Array:
+    if len(pieces) == 1:
+        return pieces[0]
+    if len({piece.dtype for piece in pieces}) > 1:
+        raise InputError(
+            "The detectors of one file have different pixel types. Replay each with its own geometry."
+        )
+    width = max(piece.shape[1] for piece in pieces)
+    return np.concatenate([np.pad(piece, ((0, 0), (0, width - piece.shape[1]))) for piece in pieces])

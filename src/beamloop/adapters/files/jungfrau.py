@@ -1,24 +1,82 @@
 """JUNGFRAU's gain and pedestal files. Several files are modules, stacked along the rows in the order given."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
 
+from beamloop.adapters.files.frame_file import FrameFile
 from beamloop.errors import InputError, require
 from beamloop.science.photons import Array
 
 MODULE_SHAPE = (512, 1024)
+MODE_NAMES = {False: "normal", True: "high"}
+# Files hold G0, G1 and G2, and may go on with HG0, or with HG0, HG1 and HG2.
+_HIGH_GAIN_MAPS = {4: [3, 1, 2], 6: [3, 4, 5]}
+_LEAST_HIGH_GAIN = 70.0  # ADU/keV, half-way between the usual G0 and HG0.
+_HIGH_GAIN_BIT, _FORCED_STAGE_BITS = 1, 0b11 << 12
 
 
-def read_stages(paths: Sequence[Path]) -> Array:
-    """(3, rows, columns), for G0, G1 and G2. Pixels that a file marks as bad are NaN."""
+def read_stages(paths: Sequence[Path], high_gain: bool | None) -> Array:
+    """(3, rows, columns), for the three stages of that mode. Pixels that a file marks as bad are NaN."""
     parts = [_read(path) for path in paths]
     for path, part in zip(paths, parts, strict=True):
-        if part.ndim != 3 or len(part) < 3 or part.shape[2] != parts[0].shape[2]:
-            raise InputError(f"{path} holds an array of shape {part.shape}. It needs (3, rows, columns).")
-    # Further maps are for the high-gain mode.
-    return np.concatenate([part[:3] for part in parts], axis=1).astype(np.float32)
+        if part.ndim != 3 or len(part) not in (3, *_HIGH_GAIN_MAPS) or part.shape[2] != parts[0].shape[2]:
+            raise InputError(
+                f"{path} holds an array of shape {part.shape}. It needs 3, 4 or 6 maps of one width."
+            )
+        if len(part) > 3 and high_gain is None:
+            raise InputError(
+                f"{path} holds {len(part)} maps, for both the normal and the high-gain mode, and nothing says "
+                "which the detector is in. Give --gain-mode normal or --gain-mode high."
+            )
+    chosen = [part[_HIGH_GAIN_MAPS[len(part)]] if high_gain and len(part) > 3 else part[:3] for part in parts]
+    return np.concatenate(chosen, axis=1).astype(np.float32)
+
+
+def require_mode(gains: Array, source: Path, high_gain: bool) -> None:
+    """Three maps do not name their mode, but the first stage's gain differs more than twofold between the two."""
+    usual = float(np.nanmedian(abs(gains[0])))
+    if (usual > _LEAST_HIGH_GAIN) != high_gain:
+        raise InputError(
+            f"The frames are in {MODE_NAMES[high_gain]} gain mode, but {source} gives {usual:.0f} ADU/keV for the "
+            "first stage. That is about 40 in normal and 100 in high gain mode. Calibrate with the maps of this mode."
+        )
+
+
+def high_gain_of(daq_rec: Array | None) -> Array | None:
+    """From SwissFEL's record of each module's settings: 1 or 0 for each frame, or NaN in a forced gain stage."""
+    if daq_rec is None or not daq_rec.size:
+        return None
+    settings = daq_rec[:, 0].astype(np.int64)
+    return np.where(settings & _FORCED_STAGE_BITS, np.nan, settings & _HIGH_GAIN_BIT)
+
+
+def modes_in(files: Sequence[FrameFile]) -> set[bool]:
+    """The gain modes that these files record, with true for high gain."""
+    recorded = [file.high_gain for file in files if file.high_gain is not None]
+    return {mode for mode in (False, True) if any((values == mode).any() for values in recorded)}
+
+
+def mode_of_darks(files: Sequence[FrameFile], asked: bool | None) -> bool | None:
+    modes = modes_in(files)
+    if asked is None and len(modes) > 1:
+        raise InputError(
+            "These darks were taken in both gain modes. Give --gain-mode normal or --gain-mode high."
+        )
+    if asked is not None and modes and asked not in modes:
+        raise InputError(
+            f"These darks record that they were taken in {MODE_NAMES[not asked]} gain mode. "
+            "Leave --gain-mode out, or take darks in the mode that you will use."
+        )
+    return next(iter(modes), None) if asked is None else asked
+
+
+def frames_in_mode(files: Sequence[FrameFile], high_gain: bool | None) -> Iterator[Array]:
+    for file in files:
+        for number, frame in enumerate(file.frames()):
+            if high_gain is None or file.high_gain is None or file.high_gain[number] != (not high_gain):
+                yield frame
 
 
 def _read(path: Path) -> Array:
@@ -29,7 +87,7 @@ def _read(path: Path) -> Array:
             return _read_hdf5(path)
         maps, rest = divmod(path.stat().st_size, 8 * MODULE_SHAPE[0] * MODULE_SHAPE[1])
         if rest or not 3 <= maps <= 6:
-            raise ValueError("it is not one module's three maps of 512 x 1024 float64")
+            raise ValueError("it is not one module's three to six maps of 512 x 1024 float64")
         return np.fromfile(path, "<f8").reshape(maps, *MODULE_SHAPE)
     except (OSError, ValueError, KeyError, EOFError) as error:
         raise InputError(

@@ -1,133 +1,223 @@
-"""The headers of NXmx master files. Every number obeys its `units`; the `depends_on` chains give the geometry."""
+"""NXmx master files: where their frames are, which pixels count, and the photon energy.
 
-import posixpath
+Groups are found by their class, because NXmx leaves most names free. Every number obeys its `units`.
+"""
+
+import re
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
-from scipy.spatial.transform import Rotation
 
+from beamloop.adapters.files import nexus
+from beamloop.adapters.files.frame_file import flagged
+from beamloop.adapters.files.headers import ELECTRONVOLTS, MILLIMETRES, energy_ev
+from beamloop.adapters.files.series import Axes
+from beamloop.adapters.files.written import linked_file
 from beamloop.errors import InputError
-from beamloop.science.geometry import EV_ANGSTROM, Geometry, Panel
+from beamloop.science.geometry.layout import PHOTON_EV
 from beamloop.science.photons import Array
 
-DETECTOR = "/entry/instrument/detector"
-_WAVELENGTHS = ("/entry/instrument/beam/incident_wavelength", "/entry/sample/beam/incident_wavelength")
-_MILLIMETRES = {
-    "m": 1e3,
-    "cm": 10.0,
-    "mm": 1.0,
-    "um": 1e-3,
-    "micron": 1e-3,
-    "nm": 1e-6,
-    "a": 1e-7,
-    "angstrom": 1e-7,
-}
-_RADIANS = {"deg": np.pi / 180, "degree": np.pi / 180, "rad": 1.0, "radian": 1.0}
-_LONGEST_CHAIN = 64
+_SIGNS_OF_PIXELS = ("pixel_mask", "x_pixel_size", "saturation_value", "detectorSpecific")
+_HIGHEST_COUNTS = ("saturation_value", "countrate_correction_count_cutoff")
+_REJECTING_BITS = 0xFFFF
 
 
-def photon_ev(file: Any) -> Array:
-    """One value, or one for each frame. NaN if the file has none."""
-    for name in _WAVELENGTHS:
-        if name in file:
-            return np.asarray(EV_ANGSTROM / (1e7 * _values(file[name], _MILLIMETRES)))
-    return np.array([np.nan])
+class Entry:
+    """The measurement that a file describes. In a file that is not NeXus, it has no groups."""
 
+    def __init__(self, file: Any, frames_at: str | None) -> None:
+        entries = nexus.groups([file], "NXentry", "entry")
+        entries += nexus.groups(entries, "NXsubentry")
+        entries = [it for it in entries if _detectors(it)] or entries[:1]
+        if len(entries) > 1:
+            named = [it for it in entries if (frames_at or "").startswith(f"{it.name}/")][-1:]
+            if not named:
+                raise InputError(
+                    f"{file.filename} holds several measurements: {', '.join(it.name for it in entries)}. "
+                    "Choose one with a `data = /path` line in the geometry."
+                )
+            entries = named
+        self._entries = entries
+        self.detectors = [detector for entry in entries for detector in _detectors(entry)]
+        # The data of a subentry's measurement may lie in the entry above it.
+        data = nexus.groups([*entries, *(it.parent for it in entries)], "NXdata", "data")
+        chosen = [nexus.attribute(entry, "default") for entry in entries] + ["data"]
+        data.sort(key=lambda group: group.name.rpartition("/")[2] not in chosen)
+        self.data = next((group for group in data if frames_in(group)), None)
 
-def distance_mm(file: Any) -> float:
-    if _modules(file):
-        return float(_place(_modules(file)[0])[0][2])
-    for name in (f"{DETECTOR}/distance", f"{DETECTOR}/detector_distance"):
-        if name in file:
-            return float(_values(file[name], _MILLIMETRES)[0])
-    return np.nan
+    def photon_ev(self, events: Array) -> Array:
+        holders = nexus.groups(self._entries, "NXinstrument", "instrument")
+        holders += nexus.groups(self._entries, "NXsample", "sample")
+        beams = nexus.groups(holders, "NXbeam", "beam")
+        beams += nexus.groups(holders, "NXmonochromator", "monochromator")
+        first = np.array([np.nan])
+        for values in _energies(beams, events):
+            if ((PHOTON_EV[0] <= values) & (values <= PHOTON_EV[1])).any():
+                return values
+            first = values if np.isnan(first).all() else first
+        return first
 
-
-def bad_pixels(file: Any) -> Array | None:
-    """The low 16 bits reject a pixel. Of several channels, the first counts."""
-    channels = sorted(name for name in file.get(DETECTOR, ()) if name.endswith("_channel"))
-    for group in (".", *channels[:1], "detectorSpecific"):
-        if (mask := file.get(f"{DETECTOR}/{group}/pixel_mask")) is not None:
-            return np.asarray(mask[()].astype(np.uint32) & 0xFFFF != 0)
-    return None
-
-
-def saturation(file: Any) -> float:
-    return float(np.max(file.get(f"{DETECTOR}/saturation_value", np.inf))) or np.inf
-
-
-def geometry(file: Any, shape: tuple[int, int]) -> Geometry:
-    if not (modules := _modules(file)):
-        raise InputError(f"{file.filename} describes no detector module. Give --geom.")
-    panels, first_mm = [], distance_mm(file)
-    for number, module in enumerate(modules):
-        corner, fs, ss = _place(module)
-        pixel_mm = float(np.linalg.norm(fs))
-        origin, size = (module[name][-2:].tolist() for name in ("data_origin", "data_size"))
-        if len(modules) == 1:
-            size = shape  # Some writers swap the two.
-        panels.append(
-            Panel(
-                f"p{number}",
-                rows=range(origin[0], origin[0] + size[0]),
-                columns=range(origin[1], origin[1] + size[1]),
-                corner=tuple((corner[:2] / pixel_mm).tolist()),
-                fs=tuple((fs / pixel_mm).tolist()),
-                ss=tuple((ss / pixel_mm).tolist()),
-                pixels_per_m=1000 / pixel_mm,
-                offset_m=float(corner[2] - first_mm) / 1000,
-            )
-        )
-    return Geometry(tuple(panels))
-
-
-def _modules(file: Any) -> list[Any]:
-    members = file[DETECTOR].values() if DETECTOR in file else ()
-    return [member for member in members if hasattr(member, "keys") and "fast_pixel_direction" in member]
-
-
-def _place(module: Any) -> tuple[Array, Array, Array]:
-    """The lab position of the module's corner, and the steps for a column and a row, in millimetres."""
-    fast, slow = module["fast_pixel_direction"], module["slow_pixel_direction"]
-    corner = _offset(fast)
-    steps = [axis.attrs["vector"] * _values(axis, _MILLIMETRES)[0] for axis in (fast, slow)]
-    link = fast
-    for _ in range(_LONGEST_CHAIN):
-        if (name := _text(link.attrs.get("depends_on", "."))) == ".":
-            return corner, steps[0], steps[1]
-        link = link.file[posixpath.normpath(posixpath.join(link.parent.name, name))]
-        vector = np.asarray(link.attrs["vector"], np.float64)
-        if _text(link.attrs["transformation_type"]) == "rotation":
-            turn = Rotation.from_rotvec(vector / np.linalg.norm(vector) * _values(link, _RADIANS)[0])
-            corner, *steps = turn.apply([corner, *steps])
+    def channels(self, detector: Any) -> tuple[list[str], int]:
+        """The names of the detector's thresholds in the data's order, and the place of the one to read."""
+        if self.data is not None and (listed := self.data.get("channel")) is not None:
+            names = nexus.texts(listed)
         else:
-            corner = corner + vector * _values(link, _MILLIMETRES)[0]
-        corner = corner + _offset(link)
-    raise InputError(
-        f"The depends_on chain of {module.name} in {module.file.filename} never ends. Give --geom."
+            names = [name.removesuffix("_channel") for name in detector or () if name.endswith("_channel")]
+            names.sort(key=lambda name: (name == "difference", name))
+        chosen = nexus.texts(self.data.attrs.get("default_slice", []))[1:2] if self.data is not None else []
+        for place, name in enumerate(names):
+            if chosen in ([name], [str(place)]):
+                return names, place
+        return names, 0
+
+
+def frames_in(group: Any) -> list[str]:
+    """The datasets of frames in an NXdata or NXdetector group, also where the link to one is broken."""
+    for name in nexus.attribute(group, "signal") or "data", "data":
+        found = name in group and (group.get(name) is None or getattr(group[name], "ndim", 0) >= 2)
+        if found and not re.fullmatch(r"data_\d+", name):
+            return [f"{group.name}/{name}"]
+    numbered = sorted((int(name[5:]), name) for name in group if re.fullmatch(r"data_\d+", name))
+    return [f"{group.name}/{name}" for _, name in numbered]
+
+
+def modules_of(detector: Any) -> list[Any]:
+    return list(
+        dict.fromkeys(it for it in detector.values() if nexus.is_group(it) and "fast_pixel_direction" in it)
     )
 
 
-def _offset(link: Any) -> Array:
-    offset = np.asarray(link.attrs.get("offset", np.zeros(3)), np.float64)
-    if not offset.any():
-        return offset
-    return offset * _factor(link, "offset_units" if "offset_units" in link.attrs else "units", _MILLIMETRES)
+def planned_frames(detector: Any) -> int:
+    """As DECTRIS states it, or 0."""
+    counts = (nexus.numbers(detector.get(f"detectorSpecific/{name}"))[0] for name in ("nimages", "ntrigger"))
+    return int(np.nan_to_num(np.prod(list(counts))))
 
 
-def _values(dataset: Any, units: dict[str, float]) -> Array:
-    return np.ravel(dataset[()]).astype(np.float64) * _factor(dataset, "units", units)
+class Validity:
+    """Flags the pixels that a detector's masks and limits reject, and applies the data's scale."""
 
-
-def _factor(dataset: Any, attribute: str, units: dict[str, float]) -> float:
-    unit = _text(dataset.attrs.get(attribute, ""))
-    if (factor := units.get(unit.lower().removesuffix("s"))) is None:
-        raise InputError(
-            f"{dataset.name} in {dataset.file.filename} has {attribute} {unit!r}. "
-            f"Set that attribute to one of: {', '.join(units)}."
+    def __init__(self, detector: Any, channel: str | None, shape: tuple[int, int], scaled_by: Any) -> None:
+        holders = [] if detector is None else [detector, detector.get("detectorSpecific")]
+        holders += [detector.get(f"{channel}_channel")] if channel and holders else []
+        self._holders = [holder for holder in holders if holder is not None]
+        self.absent: list[str] = []  # Files that hold a mask or a limit.
+        self._always_bad, self._masks_by_frame = np.zeros(shape, bool), list[Any]()
+        for mask in self._fields(r"pixel_mask(_\d+)?"):
+            self._add_mask(mask, shape)
+        highest = self._limits("|".join(_HIGHEST_COUNTS))
+        self._highest = min((value for value in highest if value > 0), default=np.inf)
+        self._lowest = max(
+            (value for value in self._limits("underload_value") if value < self._highest), default=-np.inf
         )
-    return factor
+        # The readout's depth is the image's only where frames are not summed, so it counts only if it is 16.
+        depths = self._limits("bit_depth_image") or [
+            it for it in self._limits("bit_depth_readout") if it == 16
+        ]
+        self._depth = next((int(depth) for depth in depths if depth in (8, 16, 32)), 64)
+        self._offset, self._scale = (
+            None if scaled_by is None else scaled_by.get(name)
+            for name in ("data_offset", "data_scale_factor")
+        )
+
+    def apply(self, frame: Array, event: int, unwritten: Array) -> Array:
+        bad = unwritten | self._always_bad
+        for mask in self._masks_by_frame:
+            bad |= _rejected(mask[event]).reshape(bad.shape)
+        if self._highest < np.inf:
+            bad |= frame > self._highest
+        whole = frame.dtype.kind != "f"
+        if -np.inf < self._lowest < (np.iinfo(frame.dtype).max - 1 if whole else np.inf):
+            bad |= frame < self._lowest
+        if whole and self._depth < 8 * frame.itemsize:  # The narrower type's two flags.
+            bad |= (frame == 2**self._depth - 1) | (frame == 2**self._depth - 2)
+        offset, scale = _for_frame(self._offset, event, frame, 0), _for_frame(self._scale, event, frame, 1)
+        if np.any(offset != 0) or np.any(scale != 1):
+            if whole:
+                limits = np.iinfo(frame.dtype)
+                bad |= (frame >= limits.max - 1) | ((frame <= limits.min + 1) & (limits.min < 0))
+            frame = (frame + offset) * scale
+        return flagged(frame, bad)
+
+    def _fields(self, pattern: str) -> Iterator[Any]:
+        for holder in self._holders:
+            for name in filter(re.compile(pattern).fullmatch, holder):
+                if (dataset := holder.get(name)) is not None:
+                    yield dataset
+                elif (file := linked_file(holder, name)) and file not in self.absent:
+                    self.absent.append(file)
+
+    def _limits(self, pattern: str) -> list[float]:
+        return [float(nexus.numbers(dataset).max()) for dataset in self._fields(pattern)]
+
+    def _add_mask(self, mask: Any, shape: tuple[int, int]) -> None:
+        if (mask.size or 0) <= 1:
+            return
+        where = f"{mask.name} in {mask.file.filename}"
+        if mask.shape[-1] == shape[1] and mask.size == self._always_bad.size:
+            self._always_bad |= _rejected(mask[()]).reshape(shape)
+            if self._always_bad.all():
+                raise InputError(f"{where} rejects every pixel. A pixel_mask is 0 for the good ones.")
+        elif mask.shape[-1] == shape[1] and mask.size == len(mask) * self._always_bad.size:
+            self._masks_by_frame.append(mask)
+        else:
+            raise InputError(
+                f"{where} has shape {mask.shape}, but the frames have {shape}. Correct or remove it."
+            )
 
 
-def _text(value: object) -> str:
-    return value.decode() if isinstance(value, bytes) else str(value)
+def axes_of(rank: int, detector: Any, channels: list[str], channel: int, n_slabs: int) -> Axes:
+    """Data of four dimensions holds either modules or channels, and the modules' origins say which."""
+    origins = [nexus.numbers(it.get("data_origin")) for it in modules_of(detector)] if detector else []
+    several = any(len(origin) == 3 and origin[0] > 0 for origin in origins)
+    if n_slabs > 1 or several:
+        return Axes(modules=True)
+    if rank < 4:
+        return Axes()
+    return Axes(channel=channel) if channels or origins else Axes(modules=True)
+
+
+def _detectors(entry: Any) -> list[Any]:
+    """Those that take images. An instrument may also list a diode or a fluorescence detector."""
+    instruments = nexus.groups([entry], "NXinstrument", "instrument")
+    members = [it for instrument in instruments for it in instrument.values() if nexus.is_group(it)]
+    declared = nexus.groups(instruments, "NXdetector", "detector")
+    return (
+        list(dict.fromkeys(filter(modules_of, members)))
+        or [
+            it for it in declared if any(name in _SIGNS_OF_PIXELS or name.endswith("_channel") for name in it)
+        ]
+        or declared[:1]
+    )
+
+
+def _energies(beams: list[Any], events: Array) -> Iterator[Array]:
+    """Every statement of the photon energy, the best first. That of a spectrum is its weighted mean."""
+    for name in "incident_wavelength", "incident_energy", "wavelength", "energy":
+        for beam in beams:
+            if (dataset := beam.get(name)) is None:
+                continue
+            is_wavelength = name.endswith("wavelength")
+            values = nexus.quantity(dataset, MILLIMETRES if is_wavelength else ELECTRONVOLTS)
+            weights = nexus.numbers(beam.get(f"{name}_weights", beam.get(f"{name}_weight")))
+            if values.size > 1 and values.shape[-1] == weights.shape[-1]:
+                values = np.atleast_1d((values * weights).sum(axis=-1) / weights.sum(axis=-1))
+            elif values.size > len(values) > 1:
+                raise InputError(f"{dataset.name} holds spectra without their weights.")
+            values = nexus.for_events(values, events, dataset.name)
+            yield energy_ev(values) if is_wavelength else values
+
+
+def _rejected(mask: Array) -> Array:
+    return np.asarray(mask.astype(np.uint16) & _REJECTING_BITS != 0)
+
+
+def _for_frame(dataset: Any, event: int, frame: Array, neutral: float) -> Array:
+    """Of a correction that holds for all frames or for each, and for all pixels or for each."""
+    if dataset is None or not dataset.size:
+        return np.asarray(neutral)
+    whole = dataset.size == 1 or (dataset.size == frame.size and dataset.ndim > 1)
+    values = np.asarray(dataset[()] if whole else dataset[event], np.float32)
+    if values.size > 1:
+        return values.reshape(frame.shape)
+    return values.reshape(()) if np.isfinite(values) and values != 0 else np.asarray(neutral)

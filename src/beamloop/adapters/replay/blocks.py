@@ -32,8 +32,7 @@ async def blocks_of(
                 info = np.zeros(len(pixels), FRAME_INFO)
                 info["frame"] = first + np.arange(len(pixels))
                 info["time_s"], info["monitor"] = time.monotonic() - began_s, np.nan
-                photon_ev = reader.file.photon_ev[done : done + len(pixels)]
-                info["photon_ev"] = np.where(np.isfinite(photon_ev) & (photon_ev > 0), photon_ev, np.nan)
+                info["photon_ev"] = reader.file.photon_ev[done : done + len(pixels)]
                 first, done = first + len(pixels), done + len(pixels)
                 yield info, pixels
             readers.popleft()

@@ -37,7 +37,7 @@ def frame_reports(cluster: Cluster, files: list[FrameFile]) -> Iterator[FrameRep
     ):
         winners.add(stored.id, stored.records, np.ones(len(stored.records.rows), bool))
     frames, crystals = winners.tables()
-    places = ((file, event) for file in files for event in range(len(file)))
+    places = ((file, event) for file in files for event in file.events.tolist())
     for (file, event), winner in zip(places, frames, strict=True):
         row = winner["row"]
         lattices = [

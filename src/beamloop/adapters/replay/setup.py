@@ -3,13 +3,15 @@
 import os
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
 import numpy as np
 
 from beamloop.adapters.files import FrameFile, open_frames
+from beamloop.adapters.files.jungfrau import modes_in, require_mode
+from beamloop.adapters.replay.headers import cropped, own_geometry, with_distance, with_photon_energy
 from beamloop.config.cluster import Cluster, Role
 from beamloop.config.detector import DetectorConfig, Thresholds
 from beamloop.config.file import write_cluster
@@ -17,13 +19,12 @@ from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.errors import InputError
-from beamloop.science.calibration import Calibration
+from beamloop.science.calibration import Calibration, read_calibration
 from beamloop.science.cell import read_cell
-from beamloop.science.geometry import Geometry, parse_geometry, read_geometry
+from beamloop.science.geometry import Geometry, read_geometry
 
 RATE_HZ = 100.0  # Files have no pace. This only sets how many frames make a time slice.
 RESEND_WINDOW_S = 120.0
-_SAME_DISTANCE_MM = 0.1
 _FRAMES_A_WORKER = 200
 
 
@@ -37,6 +38,7 @@ class Request:
     calibration: Path | None = None
     mask: Path | None = None
     thresholds: Thresholds | None = None
+    skip_absent: bool = False
 
 
 def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
@@ -46,15 +48,19 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
         read_geometry(request.geometry, request.distance_mm, request.photon_ev) if request.geometry else None
     )
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
-        files = list(threads.map(partial(open_frames, geometry=given), request.files))
-    if not (n_frames := sum(map(len, files))):
-        raise InputError("Those files hold no frames.")
-    geometry = given or parse_geometry(files[0].own_geometry().text()).supplied(
-        request.distance_mm, request.photon_ev
-    )
-    if geometry.photon_ev is not None:
-        files = [replace(file, photon_ev=np.full(len(file), np.nan)) for file in files]
-    geometry = _completed(geometry, files)
+        files = list(
+            threads.map(partial(open_frames, geometry=given, skip_absent=request.skip_absent), request.files)
+        )
+    if (geometry := given) is None:
+        geometry = own_geometry(files).supplied(request.distance_mm, request.photon_ev)
+        files = [cropped(file, geometry.shape) for file in files]
+    geometry, files = with_photon_energy(with_distance(geometry, files), files)
+    geometry.require_complete()
+    if request.calibration and (modes := modes_in(files)):
+        constants = read_calibration(request.calibration)
+        for mode in modes if constants.stages == 3 else ():
+            require_mode(constants.gain, request.calibration, mode)
+    n_frames = sum(map(len, files))
 
     (folder / "detector.geom").write_text(geometry.without_maps(only_in_data_files=True).text())
     (folder / "sample.cell").write_text(cell.text())
@@ -81,26 +87,6 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
     )
     write_cluster(cluster, folder / "cluster.toml")
     return folder / "cluster.toml", files
-
-
-def _completed(geometry: Geometry, files: list[FrameFile]) -> Geometry:
-    """Take what the geometry lacks from the files' headers."""
-    distances_mm = np.concatenate([file.distance_mm for file in files])
-    energies_ev = np.concatenate([file.photon_ev for file in files])
-    if geometry.distance_mm is None and np.isfinite(distances_mm).all():
-        if np.ptp(distances_mm) > _SAME_DISTANCE_MM:
-            raise InputError(
-                f"These frames were taken at distances from {distances_mm.min():g} to {distances_mm.max():g} mm. "
-                "Replay each distance on its own."
-            )
-        geometry = geometry.supplied(distance_mm=float(np.median(distances_mm)))
-    if (
-        geometry.photon_ev is None
-        and (known := energies_ev[np.isfinite(energies_ev) & (energies_ev > 0)]).size
-    ):
-        geometry = geometry.supplied(photon_ev=float(np.median(known)))
-    geometry.require_complete()
-    return geometry
 
 
 def _scale_from(geometry: Geometry, files: list[FrameFile], folder: Path) -> Path | None:

@@ -18,6 +18,11 @@ from beamloop.science.geometry.panel import BadArea, BadPixels, MapSource, Panel
 EV_ANGSTROM = 12398.42
 """Photon energy in eV times wavelength in angstrom."""
 
+# What is possible at all. A value outside these ranges is unset, or in the wrong unit.
+DISTANCE_MM = 1.0, 20_000.0
+PHOTON_EV = 100.0, 1e7
+PIXEL_MM = 1e-4, 10.0
+
 Floats = npt.NDArray[np.float64]
 
 _HOW_TO_SUPPLY = {
@@ -72,10 +77,18 @@ class Geometry:
         """With slack, because a photon counter's `adu_per_eV` is seldom exact."""
         return all(abs(panel.adu_of_a_photon(self.photon_ev) - 1) <= 0.25 for panel in self.panels)
 
+    @property
+    def possible_distances_mm(self) -> tuple[float, float]:
+        """The camera lengths at which the farthest panel lies behind the sample, and inside a hutch."""
+        offset_mm = 1000 * max(panel.offset_m for panel in self.panels)
+        return DISTANCE_MM[0] - offset_mm, DISTANCE_MM[1] - offset_mm
+
     def supplied(self, distance_mm: float | None = None, photon_ev: float | None = None) -> "Geometry":
         """The same detector, with these values in place of the file's."""
-        if photon_ev is not None and not 0 < photon_ev < np.inf:
-            raise InputError(f"The photon energy must be a positive number of eV, not {photon_ev}.")
+        if photon_ev is not None and not PHOTON_EV[0] <= photon_ev <= PHOTON_EV[1]:
+            raise InputError(
+                f"The photon energy must be a positive number of eV, such as 12400, not {photon_ev}."
+            )
         if distance_mm is not None and not np.isfinite(distance_mm):
             raise InputError(f"The camera length must be a number of millimetres, not {distance_mm}.")
         return replace(
@@ -88,6 +101,12 @@ class Geometry:
         """Raises `InputError`, naming all that is missing, unless scattering vectors can be worked out."""
         if missing := [name for name in _HOW_TO_SUPPLY if getattr(self, name) is None]:
             raise InputError(" ".join(map(self._how_to_supply, missing)))
+        lowest, highest = self.possible_distances_mm
+        if not lowest <= (self.distance_mm or 0) <= highest:
+            raise InputError(
+                f"A camera length of {self.distance_mm:g} mm is impossible for this detector. "
+                "Write it with its unit, as in `clen = 120 mm`, or supply `distance_mm` in millimetres."
+            )
 
     def require_usual_axes(self) -> None:
         """For those who read frames from data files."""

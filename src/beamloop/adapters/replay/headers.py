@@ -1,0 +1,91 @@
+"""What a replay takes from its files' headers, where the user's geometry and options are silent."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from beamloop.adapters.files import FrameFile
+from beamloop.adapters.files.headers import Header
+from beamloop.errors import InputError
+from beamloop.science.geometry import Geometry, parse_geometry
+from beamloop.science.photons import Array
+
+_SAME_PLACE_MM = 0.1
+
+
+def own_geometry(files: list[FrameFile]) -> Geometry:
+    """The one geometry that all these files describe, without a distance or a photon energy."""
+    first, first_corners = None, np.zeros(0)
+    for file in files:
+        try:
+            geometry = file.own_geometry()
+            first = first or parse_geometry(geometry.text())
+        except InputError as error:
+            raise InputError(f"{file.path} cannot stand in for a geometry. {error} Give --geom.") from None
+        corners = _corners_mm(geometry)
+        if not first_corners.size:
+            first_corners = corners
+        elif corners.shape != first_corners.shape or abs(corners - first_corners).max() > _SAME_PLACE_MM:
+            raise InputError(
+                f"{files[0].path} and {file.path} give different detectors or beam centres. "
+                "Replay each on its own, or give --geom."
+            )
+    if first is None:
+        raise InputError("Give at least one file of frames.")
+    return first
+
+
+def cropped(file: FrameFile, shape: tuple[int, int]) -> FrameFile:
+    """A file's own modules need not reach to the last row and column of its frames."""
+    return replace(file, frames=lambda: (frame[: shape[0], : shape[1]] for frame in file.frames()))
+
+
+def with_distance(geometry: Geometry, files: list[FrameFile]) -> Geometry:
+    if geometry.distance_mm is not None:
+        return geometry
+    if doubted := next((file for file in files if np.isnan(file.distance_mm).any()), None):
+        raise InputError(
+            f"{doubted.path} gives no camera length. {doubted.distance.doubt} "
+            "Give --distance-mm, or --geom with a line such as `clen = 120 mm`."
+        )
+    distances_mm = np.concatenate([file.distance_mm for file in files])
+    if np.ptp(distances_mm) > _SAME_PLACE_MM:
+        raise InputError(
+            f"These frames were taken at distances from {distances_mm.min():g} to {distances_mm.max():g} mm. "
+            "Replay each distance on its own."
+        )
+    return geometry.supplied(distance_mm=float(np.median(distances_mm)))
+
+
+def with_photon_energy(geometry: Geometry, files: list[FrameFile]) -> tuple[Geometry, list[FrameFile]]:
+    """A frame whose own energy is NaN gets the geometry's, which is the user's or the median of the others."""
+    if geometry.photon_ev is not None:
+        return geometry, [replace(file, photon_energy=Header(np.array([np.nan]))) for file in files]
+    energies_ev = np.concatenate([file.photon_ev for file in files])
+    if np.isnan(energies_ev).all():
+        raise InputError(
+            f"{files[0].path} gives no photon energy. {files[0].photon_energy.doubt} "
+            "Give --photon-ev, or --geom with a line such as `photon_energy = 9500 eV`."
+        )
+    usual_ev = float(np.nanmedian(energies_ev))
+
+    def noted(file: FrameFile) -> FrameFile:
+        if not (count := int(np.isnan(file.photon_ev).sum())):
+            return file
+        note = (
+            f"{file.path} gives no photon energy for {count:,} of its {len(file):,} frames. "
+            f"{file.photon_energy.doubt} They get the others' median, {usual_ev:.0f} eV."
+        )
+        return replace(file, notes=(*file.notes, note))
+
+    return geometry.supplied(photon_ev=usual_ev), list(map(noted, files))
+
+
+def _corners_mm(geometry: Geometry) -> Array:
+    """Three corners of each panel, across the beam."""
+    places = [
+        (panel.columns[column], panel.rows[row], number)
+        for number, panel in enumerate(geometry.panels)
+        for column, row in ((0, 0), (-1, 0), (0, -1))
+    ]
+    return geometry.xy_mm(*np.transpose(places))
