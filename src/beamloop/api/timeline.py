@@ -17,7 +17,7 @@ def timeline(
         if end_s <= -span_s:
             break
         result = results[number]
-        start_s = end_s - result.edge.coverage.captured / rate_hz
+        start_s = end_s - result.exposed_frames / rate_hz
         seconds = [
             _second(window, at_s, rate_hz)
             for window in windows_of(number)

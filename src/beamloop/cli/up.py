@@ -27,7 +27,7 @@ def up(
     from beamloop.config.cluster import machine_of
     from beamloop.deploy.machine import nodes_on
     from beamloop.deploy.process import run_process
-    from beamloop.deploy.supervisor import Supervisor
+    from beamloop.deploy.supervisor import GATEWAY, Supervisor
 
     supervisor = Supervisor(cluster_file)
     nodes = nodes_on(supervisor.cluster, machine)
@@ -38,7 +38,7 @@ def up(
             supervisor.start_all(nodes)
             if gateway:
                 arguments = [*gateway.split(), str(supervisor.cluster_file)]
-                supervisor.start("gateway", [sys.executable, "-m", "beamloop", "gateway", *arguments])
+                supervisor.start(GATEWAY, [sys.executable, "-m", "beamloop", "gateway", *arguments])
             saying = asyncio.create_task(keep_saying_store_alarms())
             # Other machines may come up much later, and these nodes wait for them.
             await supervisor.wait_ready(timeout_s=float("inf"), progress=say_waiting, with_results=False)

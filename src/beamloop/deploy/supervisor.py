@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 
 RESTART_PAUSE_S = (0.2, 5.0)  # It doubles from the first to the second while a process keeps ending early.
 STOP_PATIENCE_S = 5.0
+GATEWAY, GATEWAY_PATIENCE_S = "gateway", 130.0  # It saves its backlog before it ends.
 _POLL_S = 0.05
 _EXPLAIN_EVERY_S = 10.0
 # Each process has one job. A pool of BLAS threads in every one would only fight for cores.
@@ -50,8 +51,11 @@ class Supervisor:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        postpone_forced_exit(STOP_PATIENCE_S)
-        await asyncio.gather(*(self.stop(name) for name in list(self.processes)))
+        postpone_forced_exit(STOP_PATIENCE_S + GATEWAY_PATIENCE_S * (GATEWAY in self.processes))
+        try:
+            await self.stop(GATEWAY)  # First, while the edge nodes can still save what it holds.
+        finally:
+            await asyncio.gather(*(self.stop(name) for name in list(self.processes)))
 
     def command(self, node: Node) -> list[str]:
         return [
@@ -87,7 +91,8 @@ class Supervisor:
         if (keeper := self._keepers.pop(name, None)) is None:
             return
         keeper.cancel()
-        process, deadline = self.processes[name], time.monotonic() + STOP_PATIENCE_S
+        patience_s = GATEWAY_PATIENCE_S if name == GATEWAY else STOP_PATIENCE_S
+        process, deadline = self.processes[name], time.monotonic() + patience_s
         try:
             if not kill:
                 process.terminate()

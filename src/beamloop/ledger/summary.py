@@ -29,7 +29,7 @@ def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_inde
         needed_s = Interval(*(left / (usable_hz * each) for each in (yield_.value, yield_.high, yield_.low)))
     return Summary(
         epoch=book.epoch.number,
-        beam_s=book.captured / rate_hz,
+        beam_s=(book.included if book.sparse else book.captured) / rate_hz,
         no_beam_s=totals["no_beam"] / rate_hz,
         no_jet_s=totals["no_jet"] / rate_hz,
         multi_lattice_share=totals["multiple"] / totals["indexed"] if totals["indexed"] else None,

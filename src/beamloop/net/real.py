@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 from beamloop.errors import BeamloopError, InputError, NotListening, Unreachable
 from beamloop.model.addresses import split_address
 from beamloop.net import handshake
+from beamloop.net.corruption import note_corruption
 from beamloop.net.credentials import Credentials
 from beamloop.net.disk import FolderDisk
 from beamloop.net.experiment import Membership, OtherExperiment
@@ -152,6 +153,7 @@ class RealHost:
             with closing(connection):
                 await handler(connection)
         except* (BeamloopError, TimeoutError) as errors:
+            note_corruption(errors)
             log.debug("%s: %s", peer, errors.exceptions[0])
 
     async def _admit(self, sock: socket.socket, peer: str, digest: Digest | None) -> Connection:

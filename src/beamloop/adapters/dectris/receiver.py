@@ -133,7 +133,7 @@ class Receiver:
         for it, series_id in zip(unnamed, known.ids, strict=True):
             it.series_id, it.book = series_id, known.book
             if it.sighting.images:
-                self._counted = {series_id: max(self._counted.get(series_id, 0), it.sighting.numbers[1] + 1)}
+                self._counted = {series_id: it.sighting.numbers[1] + 1}
         held, self._held = self._held, []
         for it in held:
             if it.series_id in known.ready:

@@ -26,6 +26,7 @@ _AWAIT_STRAGGLERS_S = 1.0  # After `end`.
 _IN_FLIGHT_S = 0.03  # A socket that is still empty after this holds nothing older.
 _RECEIVER_SILENCE_S = 5.0  # Then no series waits for it.
 _MID_SERIES = 256  # A series that is first seen at a later image was joined midway.
+_WILD_STEP = 1 << 17  # An id so far beyond the count needs a second one near it.
 _REVIEW_S, _REVIEW_FRAMES, _LEAST_SHARE = 1.0, 8, 0.8
 
 _SECOND_CLIENT = (
@@ -45,6 +46,7 @@ class _Entry:
     run: int | None = None
     ended: bool = False
     received: int = 0
+    wild: int = -_WILD_STEP  # The newest image id that lay far beyond the count.
     reboots: int = 0  # How often the detector's series numbers had begun again before it.
     reviewed: tuple[float, int, int] | None = None  # When, and the counts of captured and received then.
     warnings: dict[str, str] = field(default_factory=dict)
@@ -95,7 +97,8 @@ class SeriesBook:
         if report.drained:
             progress.drained_at = now
         for entry in self._entries:
-            if (captured := report.counted.get(entry.arming.id, 0)) > entry.captured:
+            captured = report.counted.get(entry.arming.id, 0)
+            if captured > entry.captured and _is_believed(entry, captured - 1, captured - 1):
                 entry.captured, entry.active_at = captured, now
                 entry.lateness.judge(captured, UNKNOWN_DELAY_S, now)
         for sighting in report.sightings:
@@ -164,6 +167,9 @@ class SeriesBook:
             entry.reviewed = entry.reviewed or (now, max(entry.captured, sighting.numbers[0]), 0)
             entry.received += sighting.images
             entry.active_at = now
+            if not _is_believed(entry, *sighting.numbers):
+                sound = sighting.numbers[0] if sighting.numbers[0] < entry.captured + _WILD_STEP else -1
+                sighting = replace(sighting, numbers=(sound, sound), times_s=(sighting.times_s[0],) * 2)
             if sighting.numbers[1] >= entry.captured:
                 times_s, skipped = sighting.times_s, sighting.numbers[1] >= entry.captured + sighting.images
                 # The images in between may have lain with a silent receiver since the last one that was seen.
@@ -202,3 +208,11 @@ class SeriesBook:
             if entry.received - received < _LEAST_SHARE * (entry.captured - captured):
                 entry.warnings["share"] = _SECOND_CLIENT
             entry.reviewed = now, entry.captured, entry.received
+
+
+def _is_believed(entry: _Entry, lowest: int, highest: int) -> bool:
+    """The count never comes back, so one damaged id must not take it beyond the rest of the series."""
+    if highest < entry.captured + _WILD_STEP:
+        return True
+    before, entry.wild = entry.wild, highest
+    return any(0 < abs(highest - other) < _WILD_STEP for other in (lowest, before))

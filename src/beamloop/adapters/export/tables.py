@@ -35,7 +35,7 @@ def _cells(result: Result, rate_hz: float, knobs: list[str]) -> list[tuple[str, 
     cells: list[tuple[str, object]] = [
         *((name, result[name]) for name in ("epoch", "run", "kind", "state", "first_frame", "end_frame")),
         ("began", result.began_unix_s and wording.clock_time(result.began_unix_s, "%Y-%m-%dT%H:%M:%S%z")),
-        ("seconds", round(edge.coverage.captured / rate_hz, 3)),
+        ("seconds", round(result.exposed_frames / rate_hz, 3)),
         *((knob, result.setting.get(knob)) for knob in knobs),
         ("captured", edge.coverage.captured),
         ("included", edge.coverage.included),
@@ -60,8 +60,8 @@ def _inert(value: object) -> object:
 
 def write_report(results: Sequence[Result], rate_hz: float, path: Path) -> None:
     steady = [result for result in results if result.kind == "steady" and result.edge.coverage.captured]
-    captured = sum(result.edge.coverage.captured for result in results)
-    moving = captured - sum(result.edge.coverage.captured for result in steady)
+    captured = sum(result.exposed_frames for result in results)
+    moving = captured - sum(result.exposed_frames for result in steady)
     hits, refined = sum(r.edge.hits for r in results), sum(r.remote.hits_refined for r in results)
     facts = [
         f"{captured:,} frames in {captured / rate_hz / 60:.1f} minutes of beam, at {len(steady)} settings.",

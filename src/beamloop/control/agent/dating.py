@@ -6,6 +6,7 @@ from beamloop.model.clock_time import FrameTimes, unix_time_of
 from beamloop.model.epochs import Epoch
 
 MAX_ERROR_S = 2.0  # Longer than the gap between two pulse trains.
+SINCE_LEAP_S = 60.0
 MAX_TIMES = 16  # In one epoch. When they are full, the newest is replaced.
 
 
@@ -18,6 +19,11 @@ class Dating:
 
     def starting_at(self, frame: int, captured: int) -> FrameTimes:
         return ((frame, round(self._unix_time() - (captured - frame) / self._rate_hz, 3)),)
+
+    def after_leap(self, epoch: Epoch, captured: int) -> FrameTimes:
+        """The numbers just below the counter are of frames that were taken a moment ago."""
+        frame = max(epoch.first_frame + 1, captured - round(SINCE_LEAP_S * self._rate_hz))
+        return epoch.frame_times[:1] + self.starting_at(frame, captured)
 
     def corrected(self, epoch: Epoch, captured_before: int, captured: int) -> FrameTimes:
         """The epoch's times, with one more if the newest frames did not come when the others foretold."""

@@ -2,6 +2,7 @@
 
 - A steady epoch grows only by frames that were captured before a readback which shows that nothing has moved.
 - Anything else ends it at the watermark: a command, a changed readback, silent knobs, a new series.
+- A leap of the counter gets a transition of its own, for which the ledger keeps nothing but the frames that arrive.
 - An outdated epoch grows until something is about to move: a reduction is loaded and committed first.
 - Between two series the knobs can still be moved. The epochs that this makes hold no frames.
 - A transition ends at the first counter reading taken after the knobs came to rest and their lags have passed. Where
@@ -22,6 +23,7 @@ from beamloop.control import reduction
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import CommandLog
 from beamloop.control.agent.evidence import Span, differing, unmoved
+from beamloop.control.agent.leaps import BEYOND_RANGE, MAX_FRAME, Leaps
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
 from beamloop.control.agent.rests import Rests
 from beamloop.control.agent.rules import Turn
@@ -63,6 +65,7 @@ class Sequencer:
         self._vouched_at = -math.inf
         self._stamp = head.stamp  # Of the latest reading.
         self._readback: Setting = {}  # Its values. Empty while the knobs are silent.
+        self._leaps = Leaps(cluster.detector.rate_hz)
         self._rests = Rests(config, head.stamp)
         growing = self.steady and (head.loading or not head.move)
         if not growing:
@@ -94,7 +97,8 @@ class Sequencer:
                     return
                 self._on_series(series, run, span, still_listed, may_grow)
             if self.head.runs.get(series.id) == timeline.run:
-                self._count(series, span)
+                if not self._count_unless_doubted(series, span):
+                    return
                 still_listed, self._series_ended, may_grow = True, series.ended, series.may_grow
         self._counted_at, self._counted = span.sent, True
         if not still_listed:
@@ -249,6 +253,26 @@ class Sequencer:
             if (moved or epoch.cause == "late") and self.timeline.doubt_distance():
                 self._write(now)
 
+    def _count_unless_doubted(self, series: Series, span: Span) -> bool:
+        timeline = self.timeline
+        if series.captured > MAX_FRAME:
+            series = replace(series, captured=timeline.counts.captured, warnings=(BEYOND_RANGE,))
+        unread_s = span.received - self._counted_at if self._counted else math.inf
+        step = self._leaps.judge(series.captured - timeline.counts.captured, unread_s, span.received)
+        if step == "doubted":
+            return False
+        if step == "leap":
+            if timeline.epoch is None:
+                self._begin("transition", "start", {})
+            elif self.steady or not timeline.open:
+                self._interrupt("leap")
+            elif not timeline.epoch.leap:
+                timeline.begin(timeline.epoch)
+            timeline.leap(span, series.captured)
+            self._write(span.received)
+        self._count(series, span)
+        return True
+
     def _count(self, series: Series, span: Span) -> None:
         counts = self.timeline.counts
         captured_before = counts.captured
@@ -296,6 +320,8 @@ class Sequencer:
         """Carry a transition forward, and end it if the knobs have settled."""
         timeline, rest, move = self.timeline, self._rests.current, self.head.move
         start = timeline.counts.captured_after(self._rests.effective_at(rest) if rest else span.received)
+        if span.received < self._leaps.calm_at:
+            start = None
         frame = timeline.counts.captured if rest is None or start is None else start
         if timeline.epoch is None and frame > timeline.frame:
             self._begin("transition", "start", rest.reading.values if rest else {})

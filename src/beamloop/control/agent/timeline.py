@@ -10,7 +10,7 @@ import msgspec
 
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.dating import Dating
-from beamloop.control.agent.evidence import Counts
+from beamloop.control.agent.evidence import Counts, Span
 from beamloop.control.agent.headers import HeaderCheck
 from beamloop.control.instrument import Setting
 from beamloop.model.epochs import Epoch, Watermark
@@ -57,7 +57,13 @@ class Timeline:
         number = self.epoch.number + 1 if self.epoch else 0
         times = self._dating.starting_at(self.frame, self.counts.captured)
         placed = msgspec.structs.replace(
-            like, number=number, run=self.run, first_frame=self.frame, end_frame=None, frame_times=times
+            like,
+            number=number,
+            run=self.run,
+            first_frame=self.frame,
+            end_frame=None,
+            frame_times=times,
+            leap=False,
         )
         self.epoch = self._unwritten[number] = self._headers.opened(placed, self.epoch)
 
@@ -68,6 +74,16 @@ class Timeline:
             self.epoch = msgspec.structs.replace(self.epoch, open_ended=True)
         self.end()
         self.run, self.frame, self.counts = run, first_frame, Counts(self._config, first_frame)
+
+    def leap(self, span: Span, captured: int) -> None:
+        """The open transition takes every number up to this reading. It must be new, or hold a leap already."""
+        if (epoch := self.epoch) is not None:
+            self.counts.add_late(span, captured, 0.0)
+            self.advance(captured)
+            times = self._dating.after_leap(epoch, captured)
+            self.epoch = self._unwritten[epoch.number] = msgspec.structs.replace(
+                epoch, leap=True, frame_times=times
+            )
 
     def warn(self, warnings: Iterable[str]) -> bool:
         """Add them to the open epoch, unless it has one that differs only in its numbers. True if any was added."""

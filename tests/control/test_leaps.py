@@ -1,0 +1,75 @@
+"""The agent gives a leap of the counter a transition of its own, and steady epochs none of it."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tests.control.bench import RATE_HZ, Bench
+
+
+class Leaping(Bench):
+    def __init__(self, **instrument):
+        super().__init__(**instrument)
+        self.offset = 0
+        self.instrument.extra = lambda series: replace(series, captured=series.captured + self.offset)
+
+    def sizes(self, *, leap):
+        return [self.map.final_end(it) - it.first_frame for it in self.map.epochs if it.leap == leap]
+
+    def check(self):
+        epochs = self.map.epochs
+        assert [it.end_frame for it in epochs[:-1]] == [it.first_frame for it in epochs[1:]]
+        assert all(it.kind == "transition" for it in epochs if it.leap)
+        assert max(self.sizes(leap=False)) < 60 * RATE_HZ
+        assert all(0 <= unix_s + 100 < 200 for it in epochs for _, unix_s in it.frame_times)
+
+
+@pytest.mark.parametrize("size", [10**9, 2**32, 2**60])
+@pytest.mark.parametrize("when", ["steady", "moving", "failover"])
+def test_a_leap_lies_in_one_transition_and_the_work_goes_on(size, when):
+    bench = Leaping(counter_lag_s=0.1)
+
+    async def story():
+        await asyncio.sleep(1)
+        if when == "moving":
+            await bench.send(set={"jet_um": 5.0})
+            await asyncio.sleep(0.05)
+        elif when == "failover":
+            bench.world.kill((await bench.active_agent()).split(":")[0])
+        bench.offset = size
+        await bench.until(lambda: bench.map.current.kind == "steady" and bench.map.current.first_frame > size)
+        (gap,) = bench.sizes(leap=True)
+        assert size <= gap < size + (3 if when == "failover" else 1) * RATE_HZ
+        assert bench.map.current.setting["jet_um"] == (5.0 if when == "moving" else 0.0)
+        assert (await bench.change(set={"jet_um": 9.0})).setting["jet_um"] == 9.0
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize(("size", "for_s"), [(2**32, 0.1), (2**64 - 10**6, 2.0)])
+def test_a_wild_reading_that_passes_is_not_followed(size, for_s):
+    bench = Leaping()
+
+    async def story():
+        steady, bench.offset = bench.map.current, size
+        await asyncio.sleep(for_s)
+        bench.offset = 0
+        await asyncio.sleep(1)
+        assert bench.map.current.number == steady.number
+        assert bench.map.final_end(steady) > (for_s + 0.8) * RATE_HZ
+
+    bench.run(story)
+
+
+def test_a_counter_that_keeps_leaping_does_not_flood_the_map():
+    bench = Leaping()
+
+    async def story():
+        for _ in range(300):
+            bench.offset += 10**9
+            await asyncio.sleep(0.1)
+        assert len(bench.map.epochs) < 8
+        await bench.until(lambda: bench.map.current.kind == "steady")
+
+    bench.run(story)
