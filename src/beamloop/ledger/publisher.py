@@ -15,6 +15,7 @@ from beamloop.control.store import Writes
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.book import Book
 from beamloop.ledger.floor import PROGRESS_KEY, Floor, Progress, coverage, result_above
+from beamloop.ledger.indexing_watch import RemoteAge
 from beamloop.ledger.published import (
     HEAD_KEY,
     RESULTS_PREFIX,
@@ -25,7 +26,7 @@ from beamloop.ledger.published import (
 )
 from beamloop.ledger.tally import Changes
 from beamloop.ledger.warnings import warnings_of
-from beamloop.model.results import STALE_AFTER_S, EdgeResult, Result, Window
+from beamloop.model.results import REMOTE_STALE_AFTER_S, STALE_AFTER_S, EdgeResult, Result, Window
 
 MAX_EPOCHS_A_COMMIT = 6
 MAX_PAGES_A_COMMIT = 24
@@ -42,6 +43,7 @@ class Publisher:
         self._accounts = accounts
         self._tally = accounts.tally
         self._judge = accounts.judge
+        self._remote_age = RemoteAge(accounts.clock)
         self._floor = floor
         self._address = address
         self._version = self._term = 0
@@ -151,6 +153,7 @@ class Publisher:
         closed = epoch.end_frame is not None
         age_s = self._accounts.age_s(epoch.number)
         hit_rate, remote, verdict = self._judge.assess(book)
+        remote_age_s = self._remote_age.age_s(book, age_s, self._accounts.folded_at)
         return Result(
             version=0,
             epoch=epoch.number,
@@ -168,7 +171,7 @@ class Publisher:
                 totals["hits"],
                 hit_rate,
             ),
-            remote=remote,
+            remote=replace(remote, age_s=remote_age_s, stale=remote_age_s > REMOTE_STALE_AFTER_S),
             verdict=verdict,
             warnings=self._warnings(book),
             experiment=self._experiment,
@@ -208,4 +211,8 @@ class Publisher:
 
 
 def _content(result: Result) -> Result:
-    return replace(result, version=0, edge=replace(result.edge, age_s=0.0, stale=False))
+    edge, remote = (
+        replace(result.edge, age_s=0.0, stale=False),
+        replace(result.remote, age_s=0.0, stale=False),
+    )
+    return replace(result, version=0, edge=edge, remote=remote)
