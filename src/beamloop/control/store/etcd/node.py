@@ -3,11 +3,13 @@
 import asyncio
 import ssl
 from contextlib import AsyncExitStack, closing
+from functools import partial
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.instrument import StoreConfig
 from beamloop.control.store.etcd.database import DOUBT_S, EtcdDatabase
 from beamloop.control.store.etcd.gateway import Gateway
+from beamloop.control.store.etcd.housekeeping import Housekeeper
 from beamloop.control.store.etcd.member import AdmitMember, OwnMember
 from beamloop.control.store.etcd.membership import MEMBERS, AskStanding, Standing
 from beamloop.control.store.etcd.peers import Peers
@@ -29,12 +31,15 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) ->
     async with AsyncExitStack() as stack:
         peers = stack.enter_context(closing(Peers(host, [other for other in nodes if other != node])))
         if config.endpoints:
-            process, gateway = None, Gateway(config.endpoints, tls=_tls(cluster))
+            process, dial = None, partial(Gateway, config.endpoints, tls=_tls(cluster))
         else:
             listening_socket(node.second_address).close()  # Names a port in use better than etcd does.
             process = stack.enter_context(closing(EtcdProcess(cluster, node, folder_of(cluster, node.name))))
-            gateway = Gateway(["http://localhost"], socket=process.socket)
+            dial = partial(Gateway, ["http://localhost"], socket=process.socket)
+        gateway, second_gateway = dial(), dial()
         stack.push_async_callback(gateway.close)
+        stack.push_async_callback(second_gateway.close)
+        housekeeper = Housekeeper(second_gateway, config.prefix)
         database = EtcdDatabase(host, gateway, prefix_of(config, host.membership.experiment), peers.vouch)
         member = (
             OwnMember(host, cluster, node, process, gateway, database, peers, witnessed=witnessed)
@@ -47,14 +52,17 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) ->
 
         StoreServer(database, router, host.random, witnessed=witnessed)
         router.call(AskStanding, standing)
-        answer_health(router, lambda: _health(database))
+        answer_health(router, lambda: _health(database, housekeeper))
         if member:
             router.call(AdmitMember, member.admit)
         async with host.listen(node.address, router), asyncio.TaskGroup() as tasks:
+            tasks.create_task(housekeeper.keep_looking())
             if member:
                 tasks.create_task(member.keep_running())
                 tasks.create_task(member.keep_promoting())
                 tasks.create_task(member.keep_giving_way())
+            else:
+                tasks.create_task(housekeeper.keep_compacting())
             await database.run()
 
 
@@ -64,10 +72,11 @@ def prefix_of(config: StoreConfig, experiment: str) -> str:
     return f"{config.prefix}@{experiment}" if shared else config.prefix
 
 
-def _health(database: EtcdDatabase) -> Health:
+def _health(database: EtcdDatabase, housekeeper: Housekeeper) -> Health:
     ready = database.usable and database.without_quorum_s < DOUBT_S
     alarms = () if ready else (f"This store node is not part of a quorum. {database.trouble}",)
-    return Health(ready, database.leads, {"keys": len(database.table.entries)}, alarms)
+    gauges = {"keys": len(database.table.entries)} | housekeeper.gauges()
+    return Health(ready, database.leads, gauges, (*housekeeper.alarms(), *alarms))
 
 
 def _tls(cluster: Cluster) -> ssl.SSLContext:
