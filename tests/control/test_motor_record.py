@@ -120,21 +120,16 @@ def test_a_stop_that_clears_the_alarm_does_not_make_the_record_healthy(ours):
     with_motor(story)
 
 
-def test_a_fault_whose_alarm_was_cleared_before_the_agent_started_refuses_the_first_move():
+@pytest.mark.parametrize(
+    ("state", "words"),
+    [({"faults": COMM_ERROR}, "communication error"), ({"driver_hangs": True}, "no status")],
+)
+def test_a_fault_that_no_field_shows_is_found_before_the_target_is_written(state, words):
     async def story(ioc, motors):
-        ioc.faults = COMM_ERROR
-        with pytest.raises(Refused, match="communication error"):
+        vars(ioc).update(state)
+        with pytest.raises(Refused, match=words):
             await move(motors, 1.0)
         assert ioc.fields["VAL"] == 0
-
-    with_motor(story)
-
-
-def test_a_driver_that_gives_no_status_gets_no_move():
-    async def story(ioc, motors):
-        ioc.driver_hangs = True
-        with pytest.raises(Refused, match="no status"):
-            await move(motors, 1.0)
 
     with_motor(story)
 
