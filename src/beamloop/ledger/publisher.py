@@ -173,6 +173,7 @@ class Publisher:
             ),
             remote=replace(remote, age_s=remote_age_s, stale=remote_age_s > REMOTE_STALE_AFTER_S),
             verdict=verdict,
+            leap=book.sparse,
             warnings=self._warnings(book),
             experiment=self._experiment,
         )
@@ -191,7 +192,7 @@ class Publisher:
         end = book.slice_count if book.fixed else finished
         first = page * WINDOWS_A_KEY * grid.window_slices
         end = min(end, first + WINDOWS_A_KEY * grid.window_slices)
-        if end <= first:
+        if end <= first or book.sparse:
             return []
         slices, starts = book.slices[first:end], np.arange(0, end - first, grid.window_slices)
         columns = [slices[name] for name in ("covered", "captured", "included", "hits", "refined", "indexed")]
