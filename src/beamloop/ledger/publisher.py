@@ -26,6 +26,7 @@ from beamloop.ledger.published import (
 )
 from beamloop.ledger.tally import Changes
 from beamloop.ledger.warnings import warnings_of
+from beamloop.model.clock_time import unix_time_of
 from beamloop.model.results import REMOTE_STALE_AFTER_S, STALE_AFTER_S, EdgeResult, Result, Window
 
 MAX_EPOCHS_A_COMMIT = 6
@@ -152,6 +153,7 @@ class Publisher:
         epoch, totals, missing = book.epoch, book.totals, book.missing
         closed = epoch.end_frame is not None
         age_s = self._accounts.age_s(epoch.number)
+        mark = self._accounts.map.watermark
         hit_rate, remote, verdict = self._judge.assess(book)
         remote_age_s = self._remote_age.age_s(book, age_s, self._accounts.folded_at)
         return Result(
@@ -176,6 +178,10 @@ class Publisher:
             leap=book.sparse,
             warnings=self._warnings(book),
             experiment=self._experiment,
+            began_unix_s=unix_time_of(epoch.frame_times, epoch.first_frame, book.grid.rate_hz),
+            frame_times=epoch.frame_times,
+            cause=epoch.cause,
+            readback=mark.readback if mark and not closed else {},
         )
 
     def _warnings(self, book: Book) -> tuple[str, ...]:
