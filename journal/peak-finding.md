@@ -99,3 +99,49 @@ cut the cost of measuring a peak from 2 to 0.7 microseconds, and the first compi
   was in copying arguments: numba passes every field of every array in a tuple, about 200 here. The usual path is now inlined.
 - A kernel that counts references called a step that does not and returns arrays, which corrupted the heap.
 - numba's cache watches only a kernel's own file. `science/jit.py` adds the files of what it calls.
+
+## Backgrounds that are not radial
+
+Under a tape that dims half of a background of 2,500 photons by 15%, none of 100 strong spots was found. Each ring held two levels,
+so its variance was fifteen times the photon noise, and the threshold followed it everywhere, outside the shadow too.
+
+| Option | Outcome |
+|---|---|
+| Scale the radial profile by a coarse map, and keep the sieve | Not built. The profile comes from 48 pixels a ring, so a shadow puts ripples into it that no map removes |
+| Compare every frame with its local surroundings | About 8 ms a frame of 2048 x 2048, against under 1 |
+| Do so only for the frames that need it | Chosen |
+
+A frame needs it if its rings vary by more than side-by-side pixels of the same sample do. Comparing with photon noise alone would
+send every detector with several counts a photon down the slow path. A radial frame pays for one pass over the bins.
+
+Spots ten times the local noise in height, 20 frames of 512 x 512 with 100 spots each:
+
+| Background | Recall before | Now | False peaks a frame, now |
+|---|---|---|---|
+| Tape on 2,500 photons | 0.02 | 0.99 | 0.05 |
+| Tape over a bright solvent ring | 0.37 | 0.99 | 0.1 |
+| Shadow that passes 2%, on 1.5 to 7.5 photons | 0.79 | 0.99 | 0.25 |
+| Threefold gradient | 0.08 | 1.00 | 0.15 |
+| Beam stop's arm | 0.45 | 0.99 | 0 |
+| Broad streak | 0.56 | 1.00 | 0.15 |
+| 64 panels with gains of 0.7 to 1.4 | 0.26 | 0.93 | 2.0 |
+| Strong ice rings, half in shadow | 0.67 | 0.89 | 2.0 |
+
+The thaumatin frames give the same 484, 1,678 and 1 peaks as before. With 500 photons a pixel added they give 60 and 415. With a tape over
+those photons, that fell to 15 and 199, and is now 58 and 425, of which all but one lie on the lattice. The blank stays empty.
+
+The first version gave five or six false peaks a frame in the last two rows, and up to one on a single edge. We expected corners. Nearly all
+lay one or two pixels inside the bright side of a straight edge, where a plane passes too low. A candidate must now also stand out from
+the line that runs across the plane's slope. A thin wire hid weak spots all over the frame, because a few rings with a very high variance set the
+scan's noise; a harmonic mean cured that.
+
+The whole reducer on radial frames, old and new sharing one core of an AMD EPYC on a busy machine, in CPU time, three times:
+
+| Microseconds a frame, the best of 15 rounds | Before | Now |
+|---|---|---|
+| 2048 x 2048, 2% hits | 873 to 950 | 897 to 972 |
+| 256 x 256, 2% hits | 59 to 63 | 63 to 66 |
+| 256 x 256, 60% hits | 165 to 172 | 178 to 186 |
+
+The peaks were as many as before. The figures include the new searches for salt and for a crystal that stays, which are most of the rise in the last row.
+On a radial background of 2,500 photons the sieve saturates and takes over 20 ms, so the local scan would be the quicker one there too. That is not used yet.

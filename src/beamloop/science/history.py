@@ -17,6 +17,7 @@ from beamloop.science.screening import Finding, Screener
 _ARTEFACT_MEMORY_HITS = 400
 # With the beam along one of its axes, a crystal has all its spots on circles: one hit in 200,000. So it takes three.
 _ENOUGH_ARTEFACTS, _MOST_ARTEFACTS = 2.2, 5.0
+_KEPT_IN_TRIAL = (RowFlag.KNOWN_RINGS | RowFlag.HOT_PIXELS).value
 
 
 class Artefacts:
@@ -36,9 +37,7 @@ class Artefacts:
         q = np.ascontiguousarray(self._geometry.q(peaks["fs"], peaks["ss"]), np.float32)
         self._recent.flag(rows, q, min_peaks)
         trial = rows.copy()
-        trial["flags"] = (
-            rows["flags"] & (RowFlag.KNOWN_RINGS | RowFlag.HOT_PIXELS).value | RowFlag.ARTEFACTS.value
-        )
+        trial["flags"] = rows["flags"] & _KEPT_IN_TRIAL | RowFlag.ARTEFACTS.value
         findings = self._screener.screen(trial, q, None, min_peaks)
         score = self._score * math.exp(-np.count_nonzero(rows["n_peaks"]) / _ARTEFACT_MEMORY_HITS)
         for suspect in np.flatnonzero(findings & Finding.NOT_A_CRYSTAL.value)[:4]:

@@ -19,6 +19,9 @@ from beamloop.science.peaks.background import (
     sample_conversion,
     solvent_height,
 )
+from beamloop.science.peaks.evenness import neighbours_in_sample, uneven_noise
+from beamloop.science.peaks.local_measure import Surroundings, measure_locally, new_surroundings
+from beamloop.science.peaks.local_scan import Boxes, find_local_candidates, new_boxes
 from beamloop.science.peaks.measure import Patch, Shape, measure, new_patch
 from beamloop.science.peaks.plan import Plan, make_plan
 from beamloop.science.peaks.scan import ROW_SHIFT, Scan, find_candidates, new_scan
@@ -40,6 +43,21 @@ class _Workspace(NamedTuple):
     sieve: Sieve
     patch: Patch
     found: Table
+    neighbours: Array
+    boxes: Boxes
+    surroundings: Surroundings
+
+
+def _new_workspace(plan: Plan) -> _Workspace:
+    return _Workspace(
+        new_background(len(plan.bin_share)),
+        *new_scan(plan),
+        new_patch(),
+        np.zeros(4 * MAX_PEAKS, FOUND),
+        neighbours_in_sample(plan),
+        new_boxes(plan),
+        new_surroundings(plan),
+    )
 
 
 class PeakFinder:
@@ -60,9 +78,7 @@ class PeakFinder:
     def find(self, frames: Raw, dtype: np.dtype[Any], rows: Table) -> Table:
         """FOUND in the order of the frames, whose rows get their signals. `dtype` is the one that was sent."""
         if (work := getattr(self._thread, "work", None)) is None:
-            background = new_background(len(self._plan.bin_share))
-            work = _Workspace(background, *new_scan(self._plan), new_patch(), np.zeros(4 * MAX_PEAKS, FOUND))
-            self._thread.work = work
+            work = self._thread.work = _new_workspace(self._plan)
         conversion, sample = self.conversion(dtype), self._conversions[dtype][1]
         parts, done = [], 0
         while done < len(rows):
@@ -86,8 +102,8 @@ def _find(
     rows: Array,
 ) -> tuple[int, int]:
     """Work from frame `first` until `found` might overflow. Returns the next frame, and how many were found."""
-    background, scan, sieve, patch, found = work
-    count = 0
+    background, scan, sieve, patch, found, neighbours, boxes, surroundings = work
+    count, scan_sigmas = 0, sigmas - _SCAN_MARGIN_SIGMAS
     for number in range(first, len(rows)):
         if count + MAX_PEAKS > len(found):
             return number, count
@@ -97,13 +113,21 @@ def _find(
         signal["background"] = mean_photons(plan, background) - signal["offset"]
         signal["solvent"] = solvent_height(background)
         signal["n_dark_modules"] = count_dark_panels(frame, conversion, plan, background)
-        n_candidates = find_candidates(
-            frame, conversion, rough, plan, background, sigmas - _SCAN_MARGIN_SIGMAS, scan, sieve
-        )
+        noise = uneven_noise(plan.bin_share, neighbours, background)
+        if noise:
+            n_candidates = find_local_candidates(
+                frame, conversion, plan.bins.shape[0], plan.bins.shape[1], noise, scan_sigmas, scan, boxes
+            )
+        else:
+            n_candidates = find_candidates(
+                frame, conversion, rough, plan, background, scan_sigmas, scan, sieve
+            )
         for candidate in scan.place[:n_candidates]:
             row, column = candidate >> ROW_SHIFT, candidate & (1 << ROW_SHIFT) - 1
-            shape, fs, ss, intensity = measure(
-                frame, conversion, plan, background, sigmas, row, column, patch
+            shape, fs, ss, intensity = (
+                measure_locally(frame, conversion, plan.bins, sigmas, row, column, surroundings, patch)
+                if noise
+                else measure(frame, conversion, plan, background, sigmas, row, column, patch)
             )
             if shape == Shape.STREAK:
                 n_streak += 1

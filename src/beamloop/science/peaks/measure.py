@@ -41,7 +41,7 @@ class Shape(IntEnum):
     HALO = 5  # A spot with clear tails, which stuck pixels lack.
 
 
-_NEAR, _FAR = 4, 7  # How far a patch reaches. `_FAR` is also the row and the column of its centre.
+NEAR, FAR = 4, 7  # How far a patch reaches. `FAR` is also the row and the column of its centre.
 _CLOSE_CALL_SIGMAS = 1.0
 # Where the centroid's window falls to zero. It is close to a Gaussian of a third of that.
 _WINDOW_PIXELS = 3.6
@@ -55,7 +55,7 @@ class Patch(NamedTuple):
 
 
 def new_patch() -> Patch:
-    return Patch(*aligned_zeros((2, 2 * _FAR + 1, WIDTH), np.float32))
+    return Patch(*aligned_zeros((2, 2 * FAR + 1, WIDTH), np.float32))
 
 
 @step(forceinline=True)
@@ -70,50 +70,70 @@ def measure(
     patch: Patch,
 ) -> tuple[Shape, float, float, float]:
     """Shape, fs, ss and intensity of what lies there."""
-    _load(frame, conversion, plan.bins, background.mean, background.variance, row, column, _NEAR, patch)
-    level, noise = _surroundings(patch, _NEAR)
-    _allow_for(level, noise, _NEAR, patch)
-    top_y, top_x = _brightest(patch)
-    if not _stands_out(patch, top_y, top_x, sigmas):
+    _load(frame, conversion, plan.bins, background.mean, background.variance, row, column, NEAR, patch)
+    level, noise = _surroundings(patch, NEAR)
+    _allow_for(level, noise, NEAR, patch)
+    top_y, top_x = brightest(patch)
+    if not stands_out(patch, top_y, top_x, sigmas):
         return Shape.NOTHING, 0.0, 0.0, 0.0
-    if not _stands_out(patch, top_y, top_x, sigmas + _CLOSE_CALL_SIGMAS):
+    if not stands_out(patch, top_y, top_x, sigmas + _CLOSE_CALL_SIGMAS):
         # Most false peaks owe their height to a rim that is low by chance. A wider one has less noise.
-        _load_far(frame, conversion, plan.bins, background.mean, background.variance, row, column, patch)
-        wide_level, wide_noise = _surroundings(patch, _FAR)
+        load_far(frame, conversion, plan.bins, background.mean, background.variance, row, column, patch)
+        wide_level, wide_noise = _surroundings(patch, FAR)
         level, noise = max(level, wide_level), max(noise, wide_noise)
-        _allow_for(level, noise, _NEAR, patch)
-        if not _stands_out(patch, top_y, top_x, sigmas):
+        _allow_for(level, noise, NEAR, patch)
+        if not stands_out(patch, top_y, top_x, sigmas):
             return Shape.NOTHING, 0.0, 0.0, 0.0
-    centre, centre_variance = _box(patch, _FAR - 1, _FAR - 1, 3)
-    intensity, variance = _disc(patch, 5)
+    shape = first_look(patch, top_y, top_x, sigmas)
+    if shape == Shape.STREAK:
+        load_far(frame, conversion, plan.bins, background.mean, background.variance, row, column, patch)
+        _allow_for(level, noise, FAR, patch)
+    return describe(patch, shape, row, column, top_y, top_x, sigmas)
+
+
+@step()
+def first_look(patch: Patch, top_y: int, top_x: int, sigmas: float) -> Shape:
+    """NOTHING, LONE or SPOT, for a patch that stands out. STREAK means that its far rim must decide."""
+    centre, centre_variance = box(patch, FAR - 1, FAR - 1, 3)
     if _on_a_slope(patch, centre, top_y, top_x):
-        return Shape.NOTHING, 0.0, 0.0, 0.0
-
-    top, top_variance = _box(patch, top_y, top_x, 1)
-    around, around_variance = _box(patch, top_y - 1, top_x - 1, 3)
-    if around - top < 0.4 * top and not _exceeds(around - top, around_variance - top_variance, 3.0):
-        return Shape.LONE, float(column + top_x - _FAR), float(row + top_y - _FAR), top
-
+        return Shape.NOTHING
+    top, top_variance = box(patch, top_y, top_x, 1)
+    around, around_variance = box(patch, top_y - 1, top_x - 1, 3)
+    if around - top < 0.4 * top and not exceeds(around - top, around_variance - top_variance, 3.0):
+        return Shape.LONE
     square, square_variance = _disc(patch, 8)
     compact = square - centre + 2 * math.sqrt(max(square_variance - centre_variance, 0.0)) < 0.35 * centre
-    if not compact and not _clears(centre, centre_variance, _ridge(patch, _NEAR - 1), sigmas):
-        # Broad spots and rows of spots get this far. A streak goes on.
-        _load_far(frame, conversion, plan.bins, background.mean, background.variance, row, column, patch)
-        _allow_for(level, noise, _FAR, patch)
-        if not _clears(centre, centre_variance, _ridge(patch, _FAR - 1), sigmas):
-            return Shape.STREAK, float(column), float(row), centre
+    if compact or _clears(centre, centre_variance, _ridge(patch, NEAR - 1), sigmas):
+        return Shape.SPOT
+    return Shape.STREAK
 
+
+@step()
+def describe(
+    patch: Patch, seen: Shape, row: int, column: int, top_y: int, top_x: int, sigmas: float
+) -> tuple[Shape, float, float, float]:
+    """Shape, fs, ss and intensity, given what `first_look` has seen."""
+    if seen == Shape.NOTHING:
+        return Shape.NOTHING, 0.0, 0.0, 0.0
+    top, _ = box(patch, top_y, top_x, 1)
+    if seen == Shape.LONE:
+        return Shape.LONE, float(column + top_x - FAR), float(row + top_y - FAR), top
+    centre, centre_variance = box(patch, FAR - 1, FAR - 1, 3)
+    # Broad spots and rows of spots look like a streak from near by. A streak goes on.
+    if seen == Shape.STREAK and not _clears(centre, centre_variance, _ridge(patch, FAR - 1), sigmas):
+        return Shape.STREAK, float(column), float(row), centre
+    (intensity, variance), (square, square_variance) = _disc(patch, 5), _disc(patch, 8)
     if intensity > 1.4 * centre:
         wider, wider_variance = _disc(patch, 18)
-        intensity = wider if _exceeds(wider - intensity, wider_variance - variance, 3.0) else intensity
+        intensity = wider if exceeds(wider - intensity, wider_variance - variance, 3.0) else intensity
     x_shift, y_shift = _centroid(patch)
-    tails = square - centre < centre and _exceeds(square - centre, square_variance - centre_variance, 3.5)
+    tails = square - centre < centre and exceeds(square - centre, square_variance - centre_variance, 3.5)
     shape = Shape.BLOCK if _has_sharp_edges(patch, top) else Shape.HALO if tails else Shape.SPOT
     return shape, column + x_shift, row + y_shift, max(intensity, top)
 
 
 @step()
-def _load_far(
+def load_far(
     frame: Raw,
     conversion: Conversion,
     radial: Array,
@@ -124,7 +144,7 @@ def _load_far(
     patch: Patch,
 ) -> None:
     """A call copies every field of every array that it is given, which the usual path cannot afford."""
-    _load(frame, conversion, radial, mean, variance, row, column, _FAR, patch)
+    _load(frame, conversion, radial, mean, variance, row, column, FAR, patch)
 
 
 @step(forceinline=True)
@@ -140,29 +160,29 @@ def _load(
     patch: Patch,
 ) -> None:
     rows, columns = radial.shape
-    across = places() - _FAR
+    across = places() - FAR
     in_row = (across >= max(-column, -reach)) & (across <= min(columns - 1 - column, reach))
-    first_bin = min(max(radial[row, column] - _FAR, 0), len(mean) - WIDTH)
+    first_bin = min(max(radial[row, column] - FAR, 0), len(mean) - WIDTH)
     means, variances = load(mean, first_bin), load(variance, first_bin)
     for down in range(-reach, reach + 1):
-        pixel = min(max(row + down, 0), rows - 1) * columns + column - _FAR
+        pixel = min(max(row + down, 0), rows - 1) * columns + column - FAR
         photons = to_photons(raw_lanes(frame, pixel), conversion, pixel)
         bins = load_clipped(radial, pixel) - first_bin
         # A neighbour in the array that lies at quite another radius is on another panel.
         known = (
             in_row & (photons == photons) & (bins >= 0) & (bins < (WIDTH if 0 <= row + down < rows else 0))
         )
-        store(patch.excess, (_FAR + down) * WIDTH, where(known, photons - look_up(means, bins), 0))
-        store(patch.variance, (_FAR + down) * WIDTH, where(known, look_up(variances, bins), 0))
+        store(patch.excess, (FAR + down) * WIDTH, where(known, photons - look_up(means, bins), 0))
+        store(patch.variance, (FAR + down) * WIDTH, where(known, look_up(variances, bins), 0))
 
 
 @step(forceinline=True)
-def _row(patch: Patch, down: int) -> tuple[Lanes, Lanes]:
-    return load(patch.excess, (_FAR + down) * WIDTH), load(patch.variance, (_FAR + down) * WIDTH)
+def patch_row(patch: Patch, down: int) -> tuple[Lanes, Lanes]:
+    return load(patch.excess, (FAR + down) * WIDTH), load(patch.variance, (FAR + down) * WIDTH)
 
 
 @step()
-def _exceeds(excess: float, variance: float, sigmas: float) -> bool:
+def exceeds(excess: float, variance: float, sigmas: float) -> bool:
     """Whether this excess, in a Poisson count of this variance, is less likely than so many standard deviations."""
     excess -= 0.5
     if excess <= 0 or variance <= 0 or excess * excess < sigmas * sigmas * variance:
@@ -171,14 +191,12 @@ def _exceeds(excess: float, variance: float, sigmas: float) -> bool:
 
 
 @step()
-def _stands_out(patch: Patch, top_y: int, top_x: int, sigmas: float) -> bool:
-    if _exceeds(*_box(patch, _FAR - 1, _FAR - 1, 3), sigmas) or _exceeds(*_disc(patch, 5), sigmas):
+def stands_out(patch: Patch, top_y: int, top_x: int, sigmas: float) -> bool:
+    if exceeds(*box(patch, FAR - 1, FAR - 1, 3), sigmas) or exceeds(*_disc(patch, 5), sigmas):
         return True
     significant = False
     for corner in range(4):
-        significant = significant or _exceeds(
-            *_box(patch, top_y - corner // 2, top_x - corner % 2, 2), sigmas
-        )
+        significant = significant or exceeds(*box(patch, top_y - corner // 2, top_x - corner % 2, 2), sigmas)
     return significant
 
 
@@ -189,9 +207,9 @@ def _surroundings(patch: Patch, reach: int) -> tuple[float, float]:
     for _ in range(5):
         counts = sums = variances = squares = filled(0)
         for down in range(-reach, reach + 1):
-            excess, variance = _row(patch, down)
-            inner = _NEAR - 1 if abs(down) < _NEAR - 1 else 0
-            kept = (variance > 0) & (excess <= limit) & (magnitude(places() - _FAR) >= inner)
+            excess, variance = patch_row(patch, down)
+            inner = NEAR - 1 if abs(down) < NEAR - 1 else 0
+            kept = (variance > 0) & (excess <= limit) & (magnitude(places() - FAR) >= inner)
             excess = where(kept, excess, 0)
             counts, variances = counts + where(kept, 1, 0), variances + where(kept, variance, 0)
             sums, squares = sums + excess, squares + excess * excess
@@ -210,13 +228,13 @@ def _surroundings(patch: Patch, reach: int) -> tuple[float, float]:
 @step()
 def _allow_for(level: float, noise: float, reach: int, patch: Patch) -> None:
     for down in range(-reach, reach + 1):
-        excess, variance = _row(patch, down)
-        store(patch.excess, (_FAR + down) * WIDTH, where(variance > 0, excess - level, 0))
-        store(patch.variance, (_FAR + down) * WIDTH, where(variance > 0, variance + noise, 0))
+        excess, variance = patch_row(patch, down)
+        store(patch.excess, (FAR + down) * WIDTH, where(variance > 0, excess - level, 0))
+        store(patch.variance, (FAR + down) * WIDTH, where(variance > 0, variance + noise, 0))
 
 
 @step(forceinline=True)
-def _box(patch: Patch, top: int, left: int, side: int) -> tuple[float, float]:
+def box(patch: Patch, top: int, left: int, side: int) -> tuple[float, float]:
     """Excess and variance of a square."""
     excess = variance = np.float32(0)
     for y in range(side):
@@ -228,19 +246,19 @@ def _box(patch: Patch, top: int, left: int, side: int) -> tuple[float, float]:
 
 @step()
 def _disc(patch: Patch, radius_squared: int) -> tuple[float, float]:
-    across, excesses, variances = places() - _FAR, filled(0), filled(0)
-    for down in range(-_NEAR, _NEAR + 1):
-        excess, variance = _row(patch, down)
+    across, excesses, variances = places() - FAR, filled(0), filled(0)
+    for down in range(-NEAR, NEAR + 1):
+        excess, variance = patch_row(patch, down)
         inside = across * across <= radius_squared - down * down
         excesses, variances = excesses + where(inside, excess, 0), variances + where(inside, variance, 0)
     return total(excesses) + 0.0, total(variances) + 0.0
 
 
 @step()
-def _brightest(patch: Patch) -> tuple[int, int]:
-    top_y, top_x = _FAR, _FAR
-    for y in range(_FAR - 1, _FAR + 2):
-        for x in range(_FAR - 1, _FAR + 2):
+def brightest(patch: Patch) -> tuple[int, int]:
+    top_y, top_x = FAR, FAR
+    for y in range(FAR - 1, FAR + 2):
+        for x in range(FAR - 1, FAR + 2):
             if patch.excess[y, x] > patch.excess[top_y, top_x]:
                 top_y, top_x = y, x
     return top_y, top_x
@@ -255,7 +273,7 @@ def _on_a_slope(patch: Patch, centre: float, top_y: int, top_x: int) -> bool:
     higher_sum = higher_pixel = False
     for place in range(9):
         y, x = place // 3 - 1, place % 3 - 1
-        higher_sum |= _box(patch, _FAR - 1 + y, _FAR - 1 + x, 3)[0] > 1.15 * centre + 2
+        higher_sum |= box(patch, FAR - 1 + y, FAR - 1 + x, 3)[0] > 1.15 * centre + 2
         higher_pixel |= patch.excess[top_y + y, top_x + x] > patch.excess[top_y, top_x]
     return higher_sum and higher_pixel
 
@@ -266,10 +284,10 @@ def _ridge(patch: Patch, reach: int) -> float:
     highest = 0.0
     for turn in range(4 * reach):
         y, x = (turn - reach, reach) if turn < 2 * reach else (reach, 3 * reach - turn)
-        one, one_variance = _box(patch, _FAR - 1 + y, _FAR - 1 + x, 3)
+        one, one_variance = box(patch, FAR - 1 + y, FAR - 1 + x, 3)
         if one * abs(one) < 3 * one_variance:
             continue
-        other, other_variance = _box(patch, _FAR - 1 - y, _FAR - 1 - x, 3)
+        other, other_variance = box(patch, FAR - 1 - y, FAR - 1 - x, 3)
         if other * abs(other) >= 3 * other_variance:
             # Where one side is off the panel, the other speaks for both.
             lower = min(one, other) if min(one_variance, other_variance) > 0 else one + other
@@ -279,7 +297,7 @@ def _ridge(patch: Patch, reach: int) -> float:
 
 @step()
 def _clears(excess: float, variance: float, ridge: float, sigmas: float) -> bool:
-    return ridge == 0 or (excess > 1.6 * ridge and _exceeds(excess - ridge, variance + ridge, sigmas - 1))
+    return ridge == 0 or (excess > 1.6 * ridge and exceeds(excess - ridge, variance + ridge, sigmas - 1))
 
 
 @step(forceinline=True)
@@ -291,11 +309,11 @@ def _window(distance: Lanes) -> Lanes:
 @step()
 def _centroid(patch: Patch) -> tuple[float, float]:
     """The centre of mass in a window that follows it, relative to the patch's centre."""
-    across, x_shift, y_shift = places() - _FAR, 0.0, 0.0
+    across, x_shift, y_shift = places() - FAR, 0.0, 0.0
     for _ in range(6):
         mass = y_moment = filled(0)
-        for down in range(-_NEAR, _NEAR + 1):
-            weighted = _row(patch, down)[0] * _window(filled(down - y_shift))
+        for down in range(-NEAR, NEAR + 1):
+            weighted = patch_row(patch, down)[0] * _window(filled(down - y_shift))
             mass, y_moment = mass + weighted, y_moment + weighted * down
         window = _window(across - x_shift)
         photons = total(mass * window)
@@ -313,9 +331,9 @@ def _centroid(patch: Patch) -> tuple[float, float]:
 @step()
 def _has_sharp_edges(patch: Patch, top: float) -> bool:
     """Whether every pixel is either bright or at the background, with none on a slope between."""
-    near = magnitude(places() - _FAR) <= 2
+    near = magnitude(places() - FAR) <= 2
     for down in range(-2, 3):
-        excess, variance = _row(patch, down)
+        excess, variance = patch_row(patch, down)
         floor = 4 * root(variance) + 3
         if bits(near & ((6 * floor > top) | ((excess > floor) & (excess < 0.4 * top)))):
             return False

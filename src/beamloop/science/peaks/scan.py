@@ -17,7 +17,7 @@ from beamloop.science.simd import WIDTH, WORDS, filled, lowest_bit, shifted, sto
 
 ROW_SHIFT = 32  # A candidate's place is its row, shifted by this, plus its column.
 
-_APART = 2  # A candidate is the highest within this many pixels.
+APART = 2  # A candidate is the highest within this many pixels.
 
 
 class Scan(NamedTuple):
@@ -41,7 +41,7 @@ def new_scan(plan: Plan) -> tuple[Scan, Sieve]:
         summit=np.empty(capacity, bool),
         thresholds=np.full(1 + plan.levels * len(plan.bin_share), np.inf, np.float32),
         exact=np.zeros(WIDTH, np.float32),
-        cursors=np.zeros(2 * _APART + 1, np.int64),
+        cursors=np.zeros(2 * APART + 1, np.int64),
     )
     return scan, new_sieve(plan)
 
@@ -70,7 +70,7 @@ def find_candidates(
                 count = _list_marked(frame, conversion, plan, sieve, n_marked, units, scan, count)
         else:
             # Flanks go first, so that a strong spot's flank does not hide a weak spot beside it.
-            return _keep_summits(scan, _keep_summits(scan, count, 1), _APART)
+            return keep_summits(scan, keep_summits(scan, count, 1), APART)
         sigmas *= 2
 
 
@@ -144,7 +144,7 @@ def _add_up(frame: Raw, conversion: Conversion, first: int, columns: int, sums: 
 
 
 @step()
-def _keep_summits(scan: Scan, count: int, rows_apart: int) -> int:
+def keep_summits(scan: Scan, count: int, rows_apart: int) -> int:
     """Keep each candidate that no near one exceeds. Of equals, the first stays."""
     place, height, cursors = scan.place, scan.height, scan.cursors
     cursors[:] = 0
@@ -152,10 +152,10 @@ def _keep_summits(scan: Scan, count: int, rows_apart: int) -> int:
         summit = True
         for down in range(2 * rows_apart + 1):
             level, other = place[i] + ((down - rows_apart) << ROW_SHIFT), cursors[down]
-            while other < count and place[other] < level - _APART:
+            while other < count and place[other] < level - APART:
                 other += 1
             cursors[down] = other
-            while other < count and place[other] <= level + _APART:
+            while other < count and place[other] <= level + APART:
                 summit &= (height[other] < height[i]) | ((height[other] == height[i]) & (other >= i))
                 other += 1
         scan.summit[i] = summit
