@@ -20,6 +20,6 @@ def test_it_waits_a_moment_for_the_first_result_of_a_new_epoch(published_after_s
     async def story():
         host = bench.world.host("client")
         host.spawn(publish())
-        assert list((await _snapshot(host, bench.cluster, woken=False)).results) == seen
+        assert list((await _snapshot(host, bench.cluster)).results) == seen
 
     bench.run(story)

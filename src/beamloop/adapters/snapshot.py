@@ -8,16 +8,19 @@ from typing import NamedTuple
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control import epoch_map
-from beamloop.control.store import open_store
-from beamloop.deploy.machine import nodes_on
-from beamloop.deploy.supervisor import Supervisor
-from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
+from beamloop.control.agent.witness import SEQUENCE_KEY
+from beamloop.control.store import Store, open_store
+from beamloop.deploy.experiments import check_one_experiment, chosen_cluster
+from beamloop.deploy.layout import free_addresses
+from beamloop.deploy.waking import keepers_of, lies_here, moved, reading_address, survey, woken
+from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.ledger.published import RESULTS_PREFIX, decode_result
 from beamloop.model.results import Result
-from beamloop.net.access import folder_of, host_in
+from beamloop.net.access import host_in
 from beamloop.net.host import Host
 
 _STORE_PATIENCE_S = 30.0
+_STORED_PATIENCE_S = 10.0
 _LEDGER_PATIENCE_S = 5.0  # An epoch that has just opened gets its first result a moment later.
 
 
@@ -35,43 +38,77 @@ class Snapshot(NamedTuple):
 
 
 @asynccontextmanager
-async def open_cluster(cluster_file: Path, name: str) -> AsyncIterator[Snapshot]:
-    supervisor = Supervisor(cluster_file)
-    cluster = supervisor.cluster
-    keepers = [node for node in cluster.node if node.role in ("store", "edge", "archive")]
-    if any(await asyncio.gather(*map(supervisor.health, keepers))):
-        yield await _snapshot(host_in(cluster, name), cluster, woken=False)
+async def open_cluster(
+    cluster_file: Path, name: str, experiment: str | None = None
+) -> AsyncIterator[Snapshot]:
+    """Of the experiment that the file names, or of an earlier one. Nodes of any other are never read."""
+    cluster = chosen_cluster(cluster_file, experiment)
+    check_one_experiment(cluster)
+    host = host_in(cluster, name)
+    running, refusals = await survey(host, keepers_of(cluster))
+    if any(node.role != "archive" for node in running):
+        yield await _snapshot(host, cluster)
         return
-    here = nodes_on(cluster, None)
-    if not all(node in here and folder_of(cluster, node.name).is_dir() for node in keepers):
+    stopped = [node for node in keepers_of(cluster) if node not in running]
+    if all(lies_here(cluster, node) for node in stopped):
+        cluster = moved(cluster, dict(zip((node.name for node in stopped), free_addresses(), strict=False)))
+        async with woken(cluster, [node.name for node in stopped]):
+            yield await _stored_snapshot(host_in(cluster, name), cluster)
+        return
+    cluster = moved(cluster, {node.name: reading_address(node) for node in stopped})
+    host = host_in(cluster, name)
+    served, _ = await survey(host, cluster.nodes("store"))
+    if not served:
+        found = f"Another experiment is running: {refusals[0].difference}" if refusals else "No node answers."
         raise InputError(
-            f"No node of {cluster_file} answers, and their data is not all on this machine. "
-            "Start the cluster with `beamloop up`, and try again."
+            f"{found} The data folder {cluster.experiment_folder} does not hold every node's records. Run "
+            f"`beamloop experiment serve {cluster.experiment}` on each machine that has some, and try again."
         )
-    async with supervisor:
-        for node in keepers:
-            supervisor.start(node.name, supervisor.command(node) + ["--log-only"] * (node.role == "edge"))
-        while not all(await asyncio.gather(*map(supervisor.health, keepers))):
-            for crashed, last_words in supervisor.crashes:
-                raise BeamloopError(f"{crashed} could not start: {last_words}")
-            await asyncio.sleep(0.1)
-        yield await _snapshot(host_in(cluster, name), cluster, woken=True)
+    yield await _stored_snapshot(host, cluster)
 
 
-async def _snapshot(host: Host, cluster: Cluster, woken: bool) -> Snapshot:
+async def _snapshot(host: Host, cluster: Cluster) -> Snapshot:
     began_s = host.now()
-    # No agent runs in a woken cluster, so none will vouch for its store.
-    with closing(open_store(host, cluster, restoring=woken)) as store:
+    with closing(open_store(host, cluster)) as store:
         while True:
-            try:
-                snapshot = _decoded(host, cluster, await store.scan(epoch_map.PREFIX, RESULTS_PREFIX))
-                published = all(epoch.number in snapshot.results for epoch in snapshot.map.epochs)
-                if published or woken or host.now() > began_s + _LEDGER_PATIENCE_S:
-                    return snapshot
-            except (Unreachable, Refused) as error:
-                if host.now() > began_s + _STORE_PATIENCE_S:
-                    raise Unreachable(f"The control store does not answer: {error} Start it.") from None
+            snapshot = _decoded(host, cluster, await _scan(host, store))
+            published = all(epoch.number in snapshot.results for epoch in snapshot.map.epochs)
+            if published or host.now() > began_s + _LEDGER_PATIENCE_S:
+                return snapshot
             await asyncio.sleep(0.2)
+
+
+async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
+    """Each store node answers from its own disk. Any majority has one that holds the last commit."""
+
+    async def scan(node: Node) -> dict[str, bytes] | Unreachable:
+        # No agent runs, so none will open a sealed store.
+        with closing(Store(host, [node.address], restoring=True)) as store:
+            try:
+                return await _scan(host, store, _STORED_PATIENCE_S)
+            except Unreachable as error:
+                return error
+
+    def progress(entries: dict[str, bytes]) -> tuple[int, int]:
+        results = _decoded(host, cluster, entries).results.values()
+        return int(entries.get(SEQUENCE_KEY, 0)), max((result.version for result in results), default=0)
+
+    answers = await asyncio.gather(*map(scan, cluster.nodes("store")))
+    scans = [answer for answer in answers if isinstance(answer, dict)]
+    if 2 * len(scans) <= len(answers):
+        raise next(answer for answer in answers if isinstance(answer, Unreachable))
+    return _decoded(host, cluster, max(scans, key=progress))
+
+
+async def _scan(host: Host, store: Store, patience_s: float = _STORE_PATIENCE_S) -> dict[str, bytes]:
+    began_s = host.now()
+    while True:
+        try:
+            return await store.read(keys=[SEQUENCE_KEY], prefixes=[epoch_map.PREFIX, RESULTS_PREFIX])
+        except (Unreachable, Refused) as error:
+            if host.now() > began_s + patience_s:
+                raise Unreachable(f"The control store does not answer: {error} Start it.") from None
+        await asyncio.sleep(0.2)
 
 
 def _decoded(host: Host, cluster: Cluster, entries: dict[str, bytes]) -> Snapshot:

@@ -20,6 +20,9 @@ Url = Annotated[
     ),
 ]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON, one value a line.")]
+Experiment = Annotated[
+    str | None, typer.Option(help="An earlier one, by its name in `beamloop experiment list`.")
+]
 Out = Annotated[Path | None, typer.Option(help="Keep the cluster's files in this new folder.")]
 
 

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from beamloop.cli._options import Json, print_json
+from beamloop.cli._options import Experiment, Json, print_json
 
 if TYPE_CHECKING:
     from beamloop.adapters.audit import Audit
@@ -13,6 +13,7 @@ if TYPE_CHECKING:
 
 def audit(
     cluster_file: Annotated[Path, typer.Argument(metavar="CLUSTER.toml")] = Path("cluster.toml"),
+    experiment: Experiment = None,
     as_json: Json = False,
 ) -> None:
     """Recount every epoch from the stored records, and compare with what was published. Exits 1 if they differ."""
@@ -25,7 +26,7 @@ def audit(
     from beamloop.ledger.reading import reader_for
 
     async def recount() -> "Audit":
-        async with open_cluster(cluster_file, "audit") as snapshot:
+        async with open_cluster(cluster_file, "audit", experiment) as snapshot:
             host, cluster, epoch_map, results = snapshot
             if not epoch_map.epochs:
                 raise InputError(

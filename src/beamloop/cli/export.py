@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+from beamloop.cli._options import Experiment
+
 
 def export(
     cluster_file: Annotated[Path, typer.Argument(metavar="CLUSTER.toml")] = Path("cluster.toml"),
@@ -12,6 +14,7 @@ def export(
     epoch: Annotated[list[int] | None, typer.Option(help="Only this epoch. May be repeated.")] = None,
     run: Annotated[int | None, typer.Option(help="Only the epochs of this run.")] = None,
     pixels: Annotated[bool, typer.Option(help="Whether to write the CXI files.")] = True,
+    experiment: Experiment = None,
 ) -> None:
     """Write CXI, geometry and stream files for CrystFEL, a table of the epochs, and a shift report."""
     from rich.console import Console
@@ -22,7 +25,8 @@ def export(
 
     with Console(stderr=True).status("") as status:
         hits, transitions, left_out = run_to_end(
-            "export", lambda: export_all(cluster_file, out, epoch or (), run, pixels, status.update)
+            "export",
+            lambda: export_all(cluster_file, out, epoch or (), run, pixels, status.update, experiment),
         )
     epochs = f"epoch {min(hits)}" if len(hits) == 1 else f"{len(hits)} epochs"
     print(f"Wrote {sum(hits.values()):,} hits of {epochs}, epochs.csv and report.html into {out}")

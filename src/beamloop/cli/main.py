@@ -1,6 +1,6 @@
 """The `beamloop` command.
 
-Each name in `GROUPS` is the function `NAME` of the module `cli/NAME.py`; modules that begin with an
+Each name in `GROUPS` is the function or group `NAME` of the module `cli/NAME.py`; modules that begin with an
 underscore are helpers. Only the module that was asked for is imported. `--help` imports them all, so each
 keeps its heavy imports inside its function.
 """
@@ -16,7 +16,7 @@ from beamloop.errors import BeamloopError
 GROUPS = {
     "To try it": ("demo", "replay", "index"),
     "During a shift": ("status", "watch", "steer", "epochs", "compare", "export", "audit"),
-    "To run a beamline": ("init", "calibrate", "up", "node", "gateway", "pv"),
+    "To run a beamline": ("init", "experiment", "calibrate", "up", "node", "gateway", "pv"),
     "To test it": ("drill", "simulate"),
 }
 
@@ -43,7 +43,11 @@ def main(arguments: list[str] | None = None) -> None:
     )
     groups = {name: title for title, names in GROUPS.items() for name in names}
     for name in [name for name in groups if name in arguments[:1]] or groups:
-        app.command(name, rich_help_panel=groups[name])(getattr(import_module(f"beamloop.cli.{name}"), name))
+        command = getattr(import_module(f"beamloop.cli.{name}"), name)
+        if isinstance(command, typer.Typer):
+            app.add_typer(command, name=name, rich_help_panel=groups[name])
+        else:
+            app.command(name, rich_help_panel=groups[name])(command)
     try:
         app(arguments, prog_name="beamloop")
     except* BeamloopError as errors:

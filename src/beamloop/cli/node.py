@@ -26,7 +26,7 @@ def node(
     from beamloop.deploy.joining import as_member, found_if_alone
     from beamloop.deploy.logs import starts_of
     from beamloop.deploy.process import run_process
-    from beamloop.deploy.roles import program_of, serve_log
+    from beamloop.deploy.roles import program_of, reader_of
     from beamloop.errors import InputError
     from beamloop.net.access import host_in
 
@@ -43,7 +43,7 @@ def node(
     chosen = matching[0]
     found_if_alone(cluster, chosen)
     host = host_in(cluster, chosen.name, chosen.role in REMOTE_ROLES)
-    run = serve_log if log_only else program_of(chosen.role)
+    run = reader_of(cluster, chosen.role) if log_only else program_of(chosen.role)
     starts = starts_of(cluster, chosen.name) if chosen in cluster.node else None
     folder = None if role == "worker" else host.folder
     run_process(chosen.name, lambda: as_member(run, host, cluster, chosen), folder, starts)

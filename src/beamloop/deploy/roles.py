@@ -23,13 +23,24 @@ _MODULE_OF: dict[Role, str] = {
 }
 
 
-async def serve_log(host: Host, cluster: Cluster, node: Node) -> None:
-    """An edge node that only answers for what it has stored, and so has no kernels to load or compile."""
+async def _serve_log(host: Host, cluster: Cluster, node: Node) -> None:
+    """An edge or archive node that only answers for what it has stored, and so has no kernels to load or compile."""
     from beamloop.storage.service import Storage
 
-    storage = Storage(host, node, cluster.nodes("edge"))
+    storage = Storage(host, node, cluster.nodes(node.role))
     answer_health(storage.router, Health)
     await storage.run()
+
+
+def reader_of(cluster: Cluster, role: Role) -> Run:
+    """What a store, edge or archive node of a stopped experiment runs while it is read."""
+    if role != "store":
+        return _serve_log
+    if cluster.store.kind == "etcd" and not cluster.store.endpoints:
+        from beamloop.control.store.etcd.stored import serve_stored
+
+        return serve_stored
+    return program_of(role)
 
 
 def program_of(role: Role) -> Run:

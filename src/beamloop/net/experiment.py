@@ -35,6 +35,12 @@ class Badge(msgspec.Struct, frozen=True):
 class OtherExperiment(Unreachable):
     """The peer has this cluster's credentials, but belongs to another beam time."""
 
+    def __init__(self, difference: str) -> None:
+        super().__init__(
+            f"{difference} Give every machine the same cluster file, and restart what still runs on an earlier one."
+        )
+        self.difference = difference
+
 
 class Membership:
     """One process's place in an experiment. Every host passes each peer's badge to `meet` before any packet."""
@@ -58,14 +64,11 @@ class Membership:
             if not self.experiment:
                 self.on_introduced(address, peer.experiment)
             return
-        reason = (
-            f"{address} belongs to {peer}, but this process belongs to {self.badge}. "
-            "Give every machine the same cluster file, and restart what still runs on an earlier one."
-        )
-        self._refused[peer] = now, reason
+        error = OtherExperiment(f"{address} belongs to {peer}, but this process belongs to {self.badge}.")
+        self._refused[peer] = now, str(error)
         if len(self._refused) > _MAX_REMEMBERED:
             del self._refused[next(iter(self._refused))]
-        raise OtherExperiment(reason)
+        raise error
 
     def alarms(self, now: float) -> list[str]:
         """One for each other experiment that was turned away lately."""

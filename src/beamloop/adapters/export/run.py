@@ -9,6 +9,7 @@ import numpy as np
 
 from beamloop.adapters.export.epoch_files import subject_of, whole_file, write_epoch
 from beamloop.adapters.export.helpers import helpers_for
+from beamloop.adapters.export.ownership import claim_folder
 from beamloop.adapters.export.setups import SetupWriter
 from beamloop.adapters.export.source import Source, work_bytes
 from beamloop.adapters.export.tables import write_csv, write_report
@@ -35,20 +36,21 @@ async def export(
     run: int | None,
     pixels: bool,
     progress: Callable[[str], None],
+    experiment: str | None = None,
 ) -> Exported:
     """Write the epochs with these `numbers`, or those of `run`, or all."""
     if pixels:
         for module in "h5py", "isal":
             require(module, "files")
     progress("Reading the epochs")
-    async with open_cluster(cluster_file, "export") as snapshot, AsyncExitStack() as stack:
+    async with open_cluster(cluster_file, "export", experiment) as snapshot, AsyncExitStack() as stack:
         source = stack.enter_context(closing(Source(snapshot)))
         listed = _chosen(source, numbers, run)
         wanted = [it for it in listed if pixels or geometry_known(it, source.map, source.cluster.instrument)]
         setups = SetupWriter(source, folder)
         results = [source.results[epoch.number] for epoch in listed if epoch.number in source.results]
         try:
-            folder.mkdir(parents=True, exist_ok=True)
+            claim_folder(folder, snapshot.host.membership.experiment)
             for name, write in (("epochs.csv", write_csv), ("report.html", write_report)):
                 with whole_file(folder / name) as path:
                     write(results, source.cluster.detector.rate_hz, path)

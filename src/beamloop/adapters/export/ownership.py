@@ -1,0 +1,19 @@
+"""An export's folder belongs to one experiment. Files have the same names in all, so another's would replace them."""
+
+from pathlib import Path
+
+from beamloop.errors import InputError
+from beamloop.net.stamps import STAMP_SUFFIX, files_in, is_upgraded, stamp_among
+
+
+def claim_folder(folder: Path, experiment: str) -> None:
+    """Stamps it as a node's folder is. An export without a stamp is from a release before 0.3."""
+    names = files_in(folder)
+    owner = stamp_among(names, folder)
+    if owner not in ("", experiment) or (not owner and "epochs.csv" in names and not is_upgraded(experiment)):
+        theirs = f"experiment {owner}" if owner else "an experiment from before 0.3"
+        raise InputError(
+            f"{folder} belongs to {theirs}, and this is experiment {experiment}. Choose another folder with --out."
+        )
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / f"{experiment}{STAMP_SUFFIX}").touch()

@@ -1,0 +1,177 @@
+"""The experiments that one cluster file has run: starting the next, listing, choosing and deleting them.
+
+Each function sees only this machine's part of an experiment.
+"""
+
+import datetime
+import fcntl
+import os
+import re
+import shutil
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from beamloop.config.cluster import DEFAULT_EXPERIMENT, EXPERIMENTS_FOLDER, Cluster
+from beamloop.config.file import read_cluster, write_cluster
+from beamloop.errors import InputError
+from beamloop.net.access import experiments_here
+from beamloop.net.stamps import experiments_of, files_in, prevailing
+
+KEPT_FILE = ".cluster.toml"  # The cluster file that the experiment last ran with.
+_KEY = re.compile(r"""^[ \t]*(["']?)experiment\1[ \t]*=[ \t]*("[^"]*"|'[^']*')""", re.MULTILINE)
+
+
+class Experiment(msgspec.Struct, frozen=True):
+    """One line of `beamloop experiment list`."""
+
+    name: str
+    identity: str  # Empty until it has first run.
+    current: bool  # The cluster file names it.
+    running: bool
+    last_written: datetime.datetime | None
+    size_bytes: int
+    folder: str
+
+
+def chosen_cluster(cluster_file: Path, name: str | None) -> Cluster:
+    """An earlier experiment has the nodes and settings that it last ran with, and today's credentials."""
+    current = read_cluster(cluster_file)
+    if name is None or name == current.experiment:
+        return current
+    return _as_it_ran(current, name)
+
+
+def keep_cluster_file(cluster: Cluster) -> None:
+    with suppress(OSError):  # Without it, today's file stands in.
+        write_cluster(cluster, draft := cluster.experiment_folder / f"{KEPT_FILE}.new")
+        draft.replace(draft.with_name(KEPT_FILE))
+
+
+def check_one_experiment(cluster: Cluster) -> None:
+    here = experiments_here(cluster)
+    examples = {experiment: folder for folder, experiment in here.items()}
+    if len(examples) > 1:
+        owners = ", but ".join(f"{folder} belongs to {it}" for it, folder in examples.items())
+        raise InputError(f"These folders are of different experiments: {owners}. Move the wrong one away.")
+
+
+def start_next(cluster_file: Path, name: str) -> Cluster:
+    """Makes the file name the new experiment, and leaves the rest of its text as it is."""
+    current = read_cluster(cluster_file)
+    following = replace(current, experiment=name)
+    if experiments_here(_as_it_ran(current, name)):
+        raise InputError(
+            f"The experiment {name} has data in {following.experiment_folder}. Choose a new name."
+        )
+    with ExitStack() as locks:
+        if not _lock_folders(current, locks):
+            raise InputError(
+                f"The experiment {current.experiment} is running here. Stop `beamloop up` first."
+            )
+        if not (current.experiment_folder / KEPT_FILE).exists():
+            keep_cluster_file(current)
+        text, line = cluster_file.read_bytes().decode("utf-8-sig"), f'experiment = "{name}"'
+        edited, count = _KEY.subn(line, text, count=1)
+        try:
+            cluster_file.write_bytes((edited if count else f"{line}\n{text}").encode())
+        except OSError as error:
+            raise InputError(f"Cannot write {cluster_file}: {error.strerror}.") from None
+    return following
+
+
+def list_experiments(current: Cluster) -> list[Experiment]:
+    """Oldest first."""
+    names = {
+        DEFAULT_EXPERIMENT,
+        current.experiment,
+        *files_in(current.path(current.data) / EXPERIMENTS_FOLDER),
+    }
+    found = []
+    for name in sorted(names):
+        with suppress(InputError):  # Not a name that an experiment can have.
+            replace(current, experiment=name)
+            cluster = current if name == current.experiment else _as_it_ran(current, name)
+            if cluster is current or _parts(cluster):
+                found.append(_described(cluster, cluster is current))
+    return sorted(found, key=lambda it: (it.current, it.last_written.timestamp() if it.last_written else 0))
+
+
+def deletable(current: Cluster, name: str) -> Experiment:
+    listed = {it.name: it for it in list_experiments(current)}
+    if name not in listed:
+        raise InputError(f"This machine has no experiment {name}. It has: {', '.join(listed)}.")
+    if listed[name].current:
+        raise InputError(
+            f"The cluster file names {name}. Start the next with `beamloop experiment new` first."
+        )
+    return listed[name]
+
+
+def delete(current: Cluster, name: str) -> None:
+    deletable(current, name)
+    cluster = _as_it_ran(current, name)
+    with ExitStack() as locks:
+        if not _lock_folders(cluster, locks):
+            raise InputError(f"The experiment {name} is running here, or is being read. Stop that first.")
+        try:
+            for part in _parts(cluster):
+                if part.is_dir():
+                    shutil.rmtree(part.resolve())
+                part.unlink(missing_ok=True)
+            with suppress(OSError):  # It stays if somebody keeps other files in it.
+                cluster.experiment_folder.rmdir()
+        except OSError as error:
+            raise InputError(f"Cannot delete {error.filename}: {error.strerror}.") from None
+
+
+def _as_it_ran(current: Cluster, name: str) -> Cluster:
+    cluster = replace(current, experiment=name)
+    if (kept := cluster.experiment_folder / KEPT_FILE).is_file():
+        cluster = read_cluster(kept)
+    return replace(
+        cluster, experiment=name, data=current.data, folder=current.folder, credentials=current.credentials
+    )
+
+
+def _parts(cluster: Cluster) -> list[Path]:
+    """What beamloop wrote for it. The default experiment shares its folder with the others, and with anything else."""
+    paths = [cluster.experiment_folder / name for name in sorted(files_in(cluster.experiment_folder))]
+    paths = [path for path in paths if path.name != EXPERIMENTS_FOLDER]
+    with_data, nodes = experiments_of(paths, "unstamped"), {node.name for node in cluster.node}
+    ours = re.compile(rf"\.logs|\.up-.*|gateway\d+|{re.escape(KEPT_FILE)}")
+    return [path for path in paths if path in with_data or path.name in nodes or ours.fullmatch(path.name)]
+
+
+def _lock_folders(cluster: Cluster, locks: ExitStack) -> bool:
+    """False if a process holds one. No node can start while they are locked."""
+    for part in filter(Path.is_dir, _parts(cluster)):
+        with suppress(PermissionError):
+            locks.callback(os.close, descriptor := os.open(part, os.O_RDONLY))
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return False
+    return True
+
+
+def _described(cluster: Cluster, current: bool) -> Experiment:
+    size_bytes, newest = 0, 0.0
+    for path in (path for part in _parts(cluster) for path in part.rglob("*")):
+        with suppress(OSError):
+            status = path.stat()
+            size_bytes += status.st_size
+            newest = max(newest, status.st_mtime * (path.suffix == ".segment"))
+    with ExitStack() as locks:
+        running = not _lock_folders(cluster, locks)
+    return Experiment(
+        cluster.experiment,
+        prevailing(experiments_here(cluster)),
+        current,
+        running,
+        datetime.datetime.fromtimestamp(round(newest)).astimezone() if newest else None,
+        size_bytes,
+        str(cluster.experiment_folder),
+    )
