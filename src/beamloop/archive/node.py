@@ -26,7 +26,7 @@ from beamloop.storage.protocol import (
     AskHoldings,
     AskSizes,
     BatchSizes,
-    CopyBatches,
+    CopyFromArchive,
     FetchBatches,
     Fetched,
     Holdings,
@@ -127,7 +127,7 @@ class Archive:
         gone = known - BatchSet.union(one.batches for one in answers)
         while batches := await self.storage.log.read(gone, pixels=False, max_bytes=RESTORE_BYTES):
             parts = [part for batch in batches for part in batch.parts()]
-            await takers[0].pixels.call(CopyBatches(), Done, *parts, timeout_s=FETCH_TIMEOUT_S)
+            await takers[0].pixels.call(CopyFromArchive(), Done, *parts, timeout_s=FETCH_TIMEOUT_S)
             gone -= BatchSet.of(batch.header.id for batch in batches)
 
     async def _poll(self, source: _Source) -> NoReturn:

@@ -18,7 +18,7 @@ from beamloop.deploy.roles import Run
 from beamloop.errors import Unreachable
 from beamloop.net.access import experiments_here, folder_of
 from beamloop.net.disk import FolderDisk
-from beamloop.net.health import Health, HealthRequest
+from beamloop.net.health import JOINING_GAUGE, Health, HealthRequest
 from beamloop.net.host import Connection, Host
 from beamloop.net.stamps import STAMP_SUFFIX, new_identity, prevailing, stamp_among
 
@@ -65,6 +65,7 @@ class _Joining:
         self._heard: dict[str, str] = {}  # The experiment of each peer that answers. Empty if it knows none.
         self._tried: set[str] = set()
         self._disk_trouble = ""
+        self._began = host.now()
 
     async def run(self) -> None:
         host, membership = self._host, self._host.membership
@@ -82,9 +83,8 @@ class _Joining:
         log.info("joined the experiment %s", experiment)
 
     async def _decide(self) -> str:
-        began = self._host.now()
         while True:
-            if len(self._tried) == len(self._peers) or self._host.now() > began + WAIT_FOR_ALL_S:
+            if len(self._tried) == len(self._peers) or self._host.now() > self._began + WAIT_FOR_ALL_S:
                 if experiment := prevailing(self._heard):
                     return experiment
                 if self._may_found():
@@ -129,7 +129,8 @@ class _Joining:
     async def _answer(self, connection: Connection) -> None:
         with closing(connection):
             while isinstance((packet := await connection.receive()).message, HealthRequest):
-                connection.send(Health(ready=False, alarms=self._alarms()), call=packet.call)
+                gauges = {JOINING_GAUGE: self._host.now() - self._began}
+                connection.send(Health(ready=False, gauges=gauges, alarms=self._alarms()), call=packet.call)
 
     def _alarms(self) -> tuple[str, ...]:
         silent = [

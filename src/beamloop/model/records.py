@@ -99,6 +99,7 @@ class Author(IntEnum):
     AGENT = 0
     LEDGER = 1
     EDGE = 2  # A piece of a stored file: see `storage.files`.
+    ENDORSER = 3  # The digests of older batches without a valid signature: see `storage.endorsing`.
 
 
 class BatchId(NamedTuple):

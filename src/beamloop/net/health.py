@@ -10,6 +10,8 @@ from beamloop.net.corruption import corruption_alarms
 from beamloop.net.restarts import Restart, recent_restarts
 from beamloop.net.wire import Message
 
+JOINING_GAUGE = "joining_s"  # Reported only by a node that has yet to learn its experiment.
+
 
 class HealthRequest(Message, frozen=True):
     pass

@@ -1,6 +1,6 @@
 """What a peer may ask, by the secret that it proved. Only the hutch's secret can send a command or commit.
 
-The centre is still trusted with the data: an edge log takes any batch that it copies there.
+The centre is still trusted with frames and outcomes: an edge log takes any that it copies there.
 """
 
 from enum import IntEnum
@@ -24,6 +24,7 @@ LEAST_RANK = {
     "beamloop.refine": Rank.WORKER,
     "beamloop.archive": Rank.CENTRE,
     "beamloop.storage": Rank.CENTRE,
+    "beamloop.storage.protocol.CopyBatches": Rank.HUTCH,
     "beamloop.storage.protocol.SaveBatch": Rank.HUTCH,
     "beamloop.control.store.protocol.StoreRead": Rank.CENTRE,
 }

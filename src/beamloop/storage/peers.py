@@ -12,7 +12,7 @@ from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.placement import in_order_of_preference, separation
-from beamloop.storage.protocol import AskHoldings, Holdings
+from beamloop.storage.protocol import AskHoldings, CopyBatches, CopyFromArchive, Holdings
 
 POLL_S = 0.25
 POLLS_PER_S = 50  # Over all peers, so that large clusters ask less often.
@@ -43,6 +43,7 @@ class Peer:
 class Peers:
     def __init__(self, host: Host, node: Node, nodes: Sequence[Node]) -> None:
         self._host, self._node = host, node
+        self.copy_request = CopyFromArchive() if node.role == "archive" else CopyBatches()
         self.by_name = {
             other.name: Peer(other, Caller(host, other.address), asked_at=host.now())
             for other in in_order_of_preference(node, nodes)

@@ -28,6 +28,10 @@ class CopyBatches(Message, frozen=True):
     """Sync these batches under the ids that they have. The answer is `Done`."""
 
 
+class CopyFromArchive(Message, frozen=True):
+    """`CopyBatches` as an archive node may send it. An edge node leaves out witness batches that are not signed."""
+
+
 class FetchBatches(Message, frozen=True):
     """The answer is `Fetched`, with those that the node can read. With `pixels`, only whole ones."""
 

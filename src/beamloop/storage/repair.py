@@ -17,7 +17,6 @@ from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.log import Log
 from beamloop.storage.peers import SHUN_S, Peer, Peers
-from beamloop.storage.protocol import CopyBatches
 from beamloop.storage.segment import ids_of
 from beamloop.storage.upkeep import Upkeep
 from beamloop.storage.writer import Writer
@@ -118,7 +117,7 @@ class Repair:
     async def _send(self, batches: list[Batch], peer: Peer, caller: Caller) -> None:
         payload = [piece for batch in batches for piece in batch.parts()]
         try:
-            await caller.call(CopyBatches(), Done, *payload, timeout_s=COPY_TIMEOUT_S)
+            await caller.call(self._peers.copy_request, Done, *payload, timeout_s=COPY_TIMEOUT_S)
         except BeamloopError:
             self._failed_at[peer] = self._host.now()
             raise

@@ -9,6 +9,7 @@ from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.host import Connection, Host
 from beamloop.storage.batch import MAX_BATCH_BYTES, Batch, parse_all, select_rows
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.endorsing import Endorser
 from beamloop.storage.feed import Feed
 from beamloop.storage.log import Log
 from beamloop.storage.peers import Peers
@@ -18,6 +19,7 @@ from beamloop.storage.protocol import (
     BatchSaved,
     BatchSizes,
     CopyBatches,
+    CopyFromArchive,
     FetchBatches,
     Fetched,
     FollowLog,
@@ -44,6 +46,7 @@ class Storage:
         self.writer = Writer(self.log, self.peers, nodes.index(node))
         self._upkeep = Upkeep(self.log)
         self.repair = Repair(self.log, self.peers, self._upkeep, self.writer)
+        self._endorser = None if node.role == "archive" else Endorser(self.log, self.writer)
         self.pulling = False
         self.opened = asyncio.Event()
         self.router = Router()
@@ -51,6 +54,7 @@ class Storage:
         self.router.call(Probe, self._probe)
         self.router.call(SaveBatch, self._save)
         self.router.call(CopyBatches, self._copy)
+        self.router.call(CopyFromArchive, self._copy_from_archive)
         self.router.call(FetchBatches, self._fetch)
         self.router.call(AskHoldings, self._holdings)
         self.router.session(FollowLog, self._follow)
@@ -64,6 +68,8 @@ class Storage:
             tasks.create_task(self.peers.run())
             tasks.create_task(self._upkeep.run())
             tasks.create_task(self.repair.run())
+            if self._endorser:
+                tasks.create_task(self._endorser.endorse())
             share = ARCHIVE_SHARE if self._node.role == "archive" else EDGE_SHARE
             tasks.create_task(Scrub(self.log, share).run())
 
@@ -96,7 +102,8 @@ class Storage:
             alarms.append(
                 f"copies: {len(self.repair.alone)} batches have one copy, until repair has made another."
             )
-        return alarms
+        alarms += self._endorser.alarms() if self._endorser else []
+        return alarms + self._host.membership.alarms(self._host.now())
 
     async def _save(self, _: SaveBatch, payload: memoryview) -> Answer:
         batch = Batch.parse(payload)
@@ -108,6 +115,11 @@ class Storage:
 
     async def _copy(self, _: CopyBatches, payload: memoryview) -> Answer:
         await self.log.append(list(parse_all(payload)))
+        return Done()
+
+    async def _copy_from_archive(self, _: CopyFromArchive, payload: memoryview) -> Answer:
+        batches = list(parse_all(payload))
+        await self.log.append(await self._endorser.admitted(batches) if self._endorser else batches)
         return Done()
 
     async def _fetch(self, request: FetchBatches, _: memoryview) -> Answer:

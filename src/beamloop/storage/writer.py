@@ -17,7 +17,7 @@ from beamloop.storage.batchset import BatchSet
 from beamloop.storage.hedge import abandon, first_success
 from beamloop.storage.log import Log
 from beamloop.storage.peers import Peer, Peers
-from beamloop.storage.protocol import CopyBatches
+from beamloop.storage.signatures import signed
 from beamloop.storage.streams import new_stream
 
 # Counted from this node's own sync, so that a stall of storage that all nodes share does not multiply the
@@ -53,6 +53,9 @@ class Writer:
         if self._log.disk_error:
             raise Refused(self._log.disk_error)
         name = BatchId(self._streams[pieces[0].kind], next(self._sequences[pieces[0].kind]))
+        if pieces[0].kind == Kind.WITNESS:
+            (whole,) = pieces
+            pieces = [signed(self._log.host.membership, name, whole)]
         if sum(len(piece.bulk) for piece in pieces) > HASH_IN_PLACE_BYTES:
             await self.store([await self._log.host.offload(Batch.of, name, pieces)])
         else:
@@ -101,7 +104,7 @@ class Writer:
     async def _copy_to(self, name: str, parts: Sequence[Buffer]) -> None:
         partner, began = self._peers.by_name[name], self._log.host.now()
         try:
-            await partner.copies.call(CopyBatches(), Done, *parts, timeout_s=COPY_TIMEOUT_S)
+            await partner.copies.call(self._peers.copy_request, Done, *parts, timeout_s=COPY_TIMEOUT_S)
         except BeamloopError:
             self._peers.shun(name)
             raise

@@ -1,0 +1,122 @@
+"""Which witness batches an edge node takes back from the archive: only those that the hutch has signed or endorsed.
+
+So all that lies in an edge log came from the hutch, and its readers check nothing. Batches from before 0.3 have no
+signature, and those from before a change of secret have a void one. An edge node that starts with such batches saves
+their digests in an endorsement, which is a signed witness batch like any other.
+"""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+
+import numpy as np
+
+from beamloop.errors import BeamloopError
+from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, BatchId, Kind, Records
+from beamloop.storage.batch import Batch
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.log import Log
+from beamloop.storage.signatures import DIGEST_BYTES, digest_of, is_signed
+from beamloop.storage.streams import of_streams, stream_kind
+from beamloop.storage.writer import Writer
+
+log = logging.getLogger(__name__)
+
+READ_BYTES = 1 << 20
+DIGESTS_A_BATCH = 4096
+RETRY_S = 0.5
+ALARM_AFTER_S = 10.0  # A batch may come back before its endorsement, and is then sent again.
+ALARM_FOR_S = 30.0
+
+
+class Endorser:
+    """An edge node's check on what the archive sends."""
+
+    def __init__(self, log: Log, writer: Writer) -> None:
+        self._log, self._writer = log, writer
+        self._host, self._membership = log.host, log.host.membership
+        self._read = BatchSet()
+        self._endorsed: set[bytes] = set()
+        self._unsigned: dict[bytes, None] = {}  # The digests of those in this log.
+        self._turn = asyncio.Lock()
+        self._refusing_since = self._refused_at = float("-inf")
+
+    async def endorse(self) -> None:
+        """Once, when the log has been opened."""
+        if await self._all_signed():
+            return
+        await self._catch_up()
+        due = [digest for digest in self._unsigned if digest not in self._endorsed]
+        while due:
+            rows = np.frombuffer(b"".join(due[:DIGESTS_A_BATCH]), ROW_TYPE[Kind.WITNESS])
+            try:
+                await self._writer.save(
+                    [Records(Kind.WITNESS, Author.ENDORSER, rows, np.empty(0, DETAIL_TYPE[Kind.WITNESS]))]
+                )
+                del due[:DIGESTS_A_BATCH]
+            except BeamloopError:
+                await asyncio.sleep(RETRY_S)
+
+    async def admitted(self, batches: Sequence[Batch]) -> list[Batch]:
+        doubtful = {id(it): it for it in batches if _of_witness(it) and not self._is_signed(it)}
+        if doubtful:
+            await self._catch_up()
+        refused = {
+            key for key, it in doubtful.items() if digest_of(it.header.id, it.records()) not in self._endorsed
+        }
+        if refused:
+            now = self._host.now()
+            if now > self._refused_at + ALARM_FOR_S:
+                self._refusing_since = now
+                log.warning("turned away %d witness batches that the hutch has not signed", len(refused))
+            self._refused_at = now
+        return [batch for batch in batches if id(batch) not in refused]
+
+    def alarms(self) -> list[str]:
+        lasting = self._refused_at > self._refusing_since + ALARM_AFTER_S
+        if lasting and self._host.now() < self._refused_at + ALARM_FOR_S:
+            return [
+                "witness: The compute centre keeps sending witness entries that the hutch has not signed. They are "
+                "turned away. docs/control-store.md says when they may be trusted."
+            ]
+        return []
+
+    def _is_signed(self, batch: Batch) -> bool:
+        return is_signed(self._membership, batch.header.id, batch.records())
+
+    def _witness(self) -> BatchSet:
+        return of_streams(self._log.batches, lambda stream: stream_kind(stream) == Kind.WITNESS)
+
+    async def _all_signed(self) -> bool:
+        """One process wrote each stream, with one secret. So one batch speaks for its stream."""
+        firsts = BatchSet.of(BatchId(stream, bounds[0]) for stream, bounds in self._witness().bounds.items())
+        while firsts:
+            batches = await self._log.read(firsts, pixels=False, max_bytes=READ_BYTES)
+            if not batches or not all(map(self._is_signed, batches)):
+                return False
+            firsts -= BatchSet.of(batch.header.id for batch in batches)
+        return True
+
+    async def _catch_up(self) -> None:
+        async with self._turn:
+            unread = self._witness() - self._read
+            while batches := await self._log.read(unread, pixels=False, max_bytes=READ_BYTES):
+                for batch in batches:
+                    self._take_in(batch)
+                    self._read.add(batch.header.id)
+                    unread.discard(batch.header.id)
+
+    def _take_in(self, batch: Batch) -> None:
+        records = batch.records()
+        if not self._is_signed(batch):
+            self._unsigned[digest_of(batch.header.id, records)] = None
+        elif records.run == Author.ENDORSER:
+            listed = records.rows.tobytes()
+            self._endorsed.update(
+                listed[at : at + DIGEST_BYTES] for at in range(0, len(listed), DIGEST_BYTES)
+            )
+
+
+def _of_witness(batch: Batch) -> bool:
+    """By its id too, or a batch of another kind could take the place of a witness batch that is still to come."""
+    return Kind.WITNESS in (batch.header.kind, stream_kind(batch.header.stream))
