@@ -25,15 +25,18 @@ def up(
     import sys
 
     from beamloop.config.cluster import machine_of
+    from beamloop.deploy.experiments import check_one_experiment, keep_cluster_file
     from beamloop.deploy.machine import nodes_on
     from beamloop.deploy.process import run_process
     from beamloop.deploy.supervisor import GATEWAY, Supervisor
 
     supervisor = Supervisor(cluster_file)
     nodes = nodes_on(supervisor.cluster, machine)
+    check_one_experiment(supervisor.cluster)
 
     async def supervise() -> None:
         async with supervisor:
+            keep_cluster_file(supervisor.cluster)
             print(f"Starting {', '.join(node.name for node in nodes)}. Logs: {supervisor.logs}", flush=True)
             supervisor.start_all(nodes)
             if gateway:

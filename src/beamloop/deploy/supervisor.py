@@ -19,7 +19,7 @@ from beamloop.deploy.process import SUPERVISOR_VARIABLE, postpone_forced_exit
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.net.access import host_in
 from beamloop.net.calls import Caller
-from beamloop.net.health import Health, HealthRequest
+from beamloop.net.health import JOINING_GAUGE, Health, HealthRequest
 
 log = logging.getLogger(__name__)
 
@@ -28,6 +28,7 @@ STOP_PATIENCE_S = 5.0
 GATEWAY, GATEWAY_PATIENCE_S = "gateway", 130.0  # It saves its backlog before it ends.
 _POLL_S = 0.05
 _EXPLAIN_EVERY_S = 10.0
+_JOINED_WITHIN_S = 3.0
 # Each process has one job. A pool of BLAS threads in every one would only fight for cores.
 _ONE_THREAD = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
 
@@ -119,7 +120,8 @@ class Supervisor:
     ) -> None:
         """Wait for the nodes started here that have a port. If any gives up meanwhile, raise with its reason.
 
-        An API node has no results until the detector is first armed. Without `with_results`, it only has to answer.
+        An API node has no results until the detector is first armed. Without `with_results`, it only has to answer,
+        and nodes that can learn their experiment only from machines that are not up yet are not waited for.
         """
         waiting = [node for node in self.cluster.node if node.name in self.processes and node.address]
         deadline, self._gave_up = time.monotonic() + timeout_s, ""
@@ -130,16 +132,24 @@ class Supervisor:
             answers = dict(zip(waiting, await asyncio.gather(*map(self.health, waiting)), strict=True))
             if self._gave_up:
                 raise BeamloopError(self._gave_up)
+            joining_s = {node: it.gauges.get(JOINING_GAUGE, 0.0) for node, it in answers.items() if it}
             waiting = [
                 node
                 for node, health in answers.items()
-                if not (health and (health.ready or (node.role == "api" and not with_results)))
+                if not health
+                or joining_s[node]
+                or not (health.ready or (node.role == "api" and not with_results))
             ]
-            if time.monotonic() > explain_at:
+            only_others = not with_results and all(
+                joining_s.get(node, 0) > _JOINED_WITHIN_S for node in waiting
+            )
+            if only_others or time.monotonic() > explain_at:
                 explain_at += _EXPLAIN_EVERY_S
                 for node, health in answers.items():
-                    if health and not health.ready and health.alarms:
+                    if node in waiting and health and health.alarms:
                         log.warning("%s is not ready: %s", node.name, " ".join(health.alarms))
+            if only_others:
+                return
             if waiting and time.monotonic() > deadline:
                 names = ", ".join(node.name for node in waiting)
                 raise BeamloopError(f"Not ready after {timeout_s:g} s: {names}. The logs are in {self.logs}.")

@@ -8,6 +8,7 @@ their digests in an endorsement, which is a signed witness batch like any other.
 import asyncio
 import logging
 from collections.abc import Sequence
+from contextlib import suppress
 
 import numpy as np
 
@@ -27,6 +28,8 @@ DIGESTS_A_BATCH = 4096
 RETRY_S = 0.5
 ALARM_AFTER_S = 10.0  # A batch may come back before its endorsement, and is then sent again.
 ALARM_FOR_S = 30.0
+VOUCHING_FILE = "trust-archive"
+VOUCHED_FOR_S = 300.0
 
 
 class Endorser:
@@ -39,14 +42,16 @@ class Endorser:
         self._endorsed: set[bytes] = set()
         self._unsigned: dict[bytes, None] = {}  # The digests of those in this log.
         self._turn = asyncio.Lock()
-        self._refusing_since = self._refused_at = float("-inf")
+        self._refusing_since = self._refused_at = self._vouched_until = float("-inf")
 
     async def endorse(self) -> None:
         """Once, when the log has been opened."""
         if await self._all_signed():
             return
         await self._catch_up()
-        due = [digest for digest in self._unsigned if digest not in self._endorsed]
+        await self._save_endorsements([digest for digest in self._unsigned if digest not in self._endorsed])
+
+    async def _save_endorsements(self, due: list[bytes]) -> None:
         while due:
             rows = np.frombuffer(b"".join(due[:DIGESTS_A_BATCH]), ROW_TYPE[Kind.WITNESS])
             try:
@@ -61,9 +66,11 @@ class Endorser:
         doubtful = {id(it): it for it in batches if _of_witness(it) and not self._is_signed(it)}
         if doubtful:
             await self._catch_up()
-        refused = {
-            key for key, it in doubtful.items() if digest_of(it.header.id, it.records()) not in self._endorsed
-        }
+        digests = {key: digest_of(it.header.id, it.records()) for key, it in doubtful.items()}
+        refused = {key: digest for key, digest in digests.items() if digest not in self._endorsed}
+        if refused and await self._operator_vouches():
+            await self._save_endorsements(list(refused.values()))
+            return list(batches)
         if refused:
             now = self._host.now()
             if now > self._refused_at + ALARM_FOR_S:
@@ -80,6 +87,14 @@ class Endorser:
                 "turned away. docs/control-store.md says when they may be trusted."
             ]
         return []
+
+    async def _operator_vouches(self) -> bool:
+        """For batches that no edge node had when it should have endorsed them. The file counts once."""
+        with suppress(OSError):
+            if VOUCHING_FILE in await self._host.offload(self._host.disk.sizes):
+                await self._host.offload(self._host.disk.remove, VOUCHING_FILE)
+                self._vouched_until = self._host.now() + VOUCHED_FOR_S
+        return self._host.now() < self._vouched_until
 
     def _is_signed(self, batch: Batch) -> bool:
         return is_signed(self._membership, batch.header.id, batch.records())
