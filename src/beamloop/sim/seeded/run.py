@@ -31,6 +31,7 @@ from beamloop.sim.seeded.clients import Clients
 from beamloop.sim.seeded.faults import Faults, Focus
 from beamloop.sim.seeded.geometries import FIRST_FILE, FOLDER, Geometries
 from beamloop.sim.seeded.history import Historian
+from beamloop.sim.seeded.sources import BadSources
 from beamloop.sim.seeded.standins import CELL, ChancyIndexer
 from beamloop.sim.store import VirtualFile
 from beamloop.sim.virtual import World
@@ -113,6 +114,7 @@ class _Run:
         self._historian = Historian(world, self._clients.feeds)
         self._faults = Faults(world, cluster, focus)
         self._geometries = Geometries(world, cluster)
+        self._sources = BadSources(world, cluster, self._detector)
         self._stuck: list[str] = []
         self._committed_t: dict[int, float] = {}
 
@@ -121,7 +123,7 @@ class _Run:
         detector, clients, instrument = self._detector, self._clients, self._cluster.instrument
         record = Record(
             detector.truth(),
-            self._saved(),
+            self._sources.real(saved := self._saved()),
             clients.results,
             clients.commands,
             detector.knobs.actuations,
@@ -129,6 +131,7 @@ class _Run:
             final,
             self._historian.lines,
             ends_seen=True,
+            leaps=detector.leaps(),
         )
         script = scenario.Scenario(
             duration_s=record.end_t or 1.0,
@@ -149,6 +152,7 @@ class _Run:
             breaches("A result is committed before anyone sees it", early),
             breaches("Promise 3: no past epoch or window steps backwards", self._historian.breaches),
             breaches("An epoch keeps its geometry", self._geometries.breaches()),
+            *self._sources.checks(saved),
             breaches("The cluster recovers by itself", self._stuck),
         ]
         return judge(script, record, more), record
@@ -182,6 +186,7 @@ class _Run:
             async with asyncio.timeout(TROUBLE_S + DRAIN_S), asyncio.TaskGroup() as trouble:
                 trouble.create_task(self._faults.run(TROUBLE_S, self._disasters))
                 trouble.create_task(self._meddle())
+                trouble.create_task(self._sources.run(TROUBLE_S, self._faults.log))
                 trouble.create_task(self._geometries.change(clients, self._faults, TROUBLE_S))
                 for client in ("operator", "script"):
                     trouble.create_task(clients.steer(client, world.now() + TROUBLE_S))
@@ -193,6 +198,7 @@ class _Run:
         await self._within(DRAIN_S, "it never came to rest", self._at_rest)
         await self._within(DRAIN_S, "a stored mask never had two copies", self._geometries.stored_twice)
         with suppress(Unreachable):
+            await self._sources.read_alarms()
             return await clients.final()
         return []
 
@@ -236,7 +242,7 @@ class _Run:
         saved = self._saved()
         return bool(
             (saved["copies"] >= 2).all()
-            and len(saved) == sum(it["edge"]["coverage"]["included"] for it in results)
+            and len(self._sources.real(saved)) == sum(it["edge"]["coverage"]["included"] for it in results)
         )
 
     def _saved(self) -> Table:
