@@ -125,6 +125,7 @@ class Beamline:
         self.replies = {}
         self.replies_to_lose = 0
         self.version = 0
+        self.first_published = 0  # The epochs before it are in the store already.
         self._tasks = {}
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
@@ -188,7 +189,7 @@ class Beamline:
         router = Router()
         router.call(queries.CompareQuery, compare)
         answer_health(router, lambda: Health(gauges={"rows_total": 7}, alarms=("disk: nearly full",)))
-        written = -1
+        written = self.first_published - 1
         with closing(open_store(host, cluster)) as store:
             async with host.listen(node.address, router):
                 while True:

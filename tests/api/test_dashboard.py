@@ -3,7 +3,7 @@
 import pytest
 from playwright.sync_api import expect
 
-from tests.api.support import make_result, make_verdict, wait_until
+from tests.api.support import make_verdict, wait_until
 
 pytestmark = pytest.mark.system
 
@@ -88,10 +88,3 @@ def test_going_back_names_the_settings_that_the_form_cannot_move(beamline, page)
     page.goto(beamline.urls[0])
     page.click("#use-best")
     expect(page.locator("#reply")).to_contain_text("It also had min_peaks default")
-
-
-def test_a_verdict_that_a_short_stay_holds_open_says_so(beamline, page):
-    edge = make_result(version=10**5).edge
-    beamline.shown = {"epoch": 2, "verdict": make_verdict(0), "edge": edge}
-    page.goto(beamline.urls[0])
-    expect(page.locator("#detail")).to_contain_text("Epoch 0 had only")

@@ -1,10 +1,10 @@
 // The first thing on the page: did the change help, how sure is that, and how complete and fresh is the answer?
 
-import { SYMBOLS, angstrom, byId, count, duration, element, knobValue, percent, setText, settingText } from "./page.js";
+import { SYMBOLS, angstrom, byId, changeText, clockTime, count, duration, element, knobValue, newsText, percent, positionText, setText } from "./page.js";
 
 const STALE_AFTER_S = 1;
-const STRIP_CELLS = 30;
-const SHORT_STAY = 5; // An epoch with this many times fewer frames than the next is what limits their verdict.
+export const STRIP_CELLS = 30;
+const NEWS_SHOWN = 2;
 
 // `span` is the factor at either end of the bar that shows the change.
 export const METRICS = [
@@ -14,28 +14,42 @@ export const METRICS = [
   { key: "index_rate", name: "Indexing rate", of: (result) => result.remote.index_rate, text: percent, span: 6 },
 ];
 
-export function showFreshness(held, ageS, connected, trouble) {
-  const stale = !held || held.result.edge.stale || ageS > STALE_AFTER_S;
+// `heldS` is how long the result has been on its way and on the page.
+export function showFreshness(held, heldS, connected, trouble) {
+  const { edge, remote, kind, state } = held?.result ?? {};
+  const ageS = edge?.age_s + heldS;
+  const stale = !held || edge.stale || ageS > STALE_AFTER_S;
+  const frozen = !stale && kind === "steady" && state === "open" && remote.stale;
   let words = held ? `● LIVE · ${ageS.toFixed(1)} s old` : `NO RESULTS: ${trouble}`;
+  if (frozen) words = `⚠ YIELD STALE: nothing indexed for ${duration(remote.age_s + heldS)}`;
   if (held && stale) {
-    const why = held.result.edge.coverage.included ? `newest data is ${duration(ageS)} old` : "no frames have arrived";
+    const why = edge.coverage.included ? `newest data is ${duration(ageS)} old` : "no frames have arrived";
     words = `⚠ ${connected ? "STALE" : "DISCONNECTED"}: ${why}`;
   }
   document.body.classList.toggle("stale", stale);
+  document.body.classList.toggle("frozen", Boolean(frozen));
   setText("freshness", words);
-  document.title = `${stale ? "STALE" : `${SYMBOLS[held.headline.tone]} ${held.headline.title}`} · beamloop`;
+  document.title = `${stale ? "STALE" : frozen ? "YIELD STALE" : `${SYMBOLS[held.headline.tone]} ${held.headline.title}`} · beamloop`;
 }
 
-export function showAnswer({ result, headline }, against) {
+export function showAnswer({ result, headline }, against, news) {
+  const { verdict, cell } = result;
+  const steady = result.kind === "steady";
+  const since = result.began_unix_s === null ? "" : ` since ${clockTime(result.began_unix_s)}`;
   byId("answer").className = `live span-9 ${headline.tone}`;
-  setText("where", `epoch ${result.epoch} · ${settingText(result.setting)}`);
+  setText("where", `epoch ${result.epoch}${since} · ${whereText(result)}`);
   setText("symbol", SYMBOLS[headline.tone]);
   setText("title", headline.title);
-  const frames = against?.edge.coverage.included ?? Infinity;
-  const heldOpen = result.kind === "steady" && result.verdict.yield === "undecided" && SHORT_STAY * frames < result.edge.coverage.included;
-  setText("detail", heldOpen ? `${headline.detail} Epoch ${against.epoch} had only ${count(frames)} frames, so waiting may not settle the yield.` : headline.detail);
-  setText("change", against ? changeText(against, result) : settingText(result.setting));
+  setText("detail", headline.detail);
+  setText("known", verdict.detail);
+  setText("change", steady && against ? changeText(against, result) : whereText(result));
+  const basis = [
+    steady && verdict.against !== null && `Against epoch ${verdict.against}, from ${count(verdict.frames)} frames, at ${+(100 * verdict.confidence).toFixed(1)}% confidence`,
+    cell && `Cell ${cell.lattice_type} ${cell.centering}, ${[cell.a, cell.b, cell.c].map(knobValue).join(" ")} Å, ${[cell.alpha, cell.beta, cell.gamma].map(knobValue).join(" ")}°`,
+  ];
+  setText("basis", basis.filter(Boolean).join(" · "));
   byId("metrics").replaceChildren(...metricTiles(result, against));
+  byId("news").replaceChildren(...news.slice(-NEWS_SHOWN).map((step) => element("li", {}, `⚡ ${newsText(step)}`)));
   byId("warnings").replaceChildren(...result.warnings.map((warning) => element("li", {}, `⚠ ${warning}`)));
   const { edge, remote } = result;
   for (const [id, { included, captured }] of [["counted", edge.coverage], ["refined", remote.coverage]]) {
@@ -45,12 +59,14 @@ export function showAnswer({ result, headline }, against) {
   setText("refined-note", `${count(remote.indexed)} of ${count(remote.hits_refined)} hits indexed · ${count(remote.hits_pending)} pending · ${count(remote.hits_shed)} shed`);
 }
 
-export function changeText(before, after) {
-  const changes = Object.entries(after.setting)
-    .map(([knob, value]) => [knob, knobValue(before.setting[knob]), knobValue(value)])
-    .filter(([, from, to]) => from !== to)
-    .map(([knob, from, to]) => `${knob} ${from} → ${to}`);
-  return changes.join(" · ") || `the same knobs as in epoch ${before.epoch}`;
+function whereText(result) {
+  // Only a command has a target. A change by hand goes wherever the person takes it.
+  const commanded = result.kind !== "steady" && !["start", "hand", "restart", "late"].includes(result.cause);
+  const knobs = Object.entries(result.setting).map(([knob, target]) => {
+    const position = positionText(result, knob);
+    return `${knob} ${position}${commanded && position !== knobValue(target) ? ` → ${knobValue(target)}` : ""}`;
+  });
+  return knobs.join(" · ");
 }
 
 export function metricTiles(result, against) {
@@ -61,7 +77,7 @@ export function metricTiles(result, against) {
     const factor = change && `×${change.value.toFixed(2)} (${change.low.toFixed(2)} to ${change.high.toFixed(2)})`;
     return element(
       "div",
-      { className: `metric ${call}` },
+      { className: `metric ${call} of-${key}` },
       element("div", { className: "top" }, name, element("b", { className: "toned" }, steady && against ? `${SYMBOLS[call]} ${call}` : "")),
       element("div", { className: "value" }, interval ? text(interval.value) : "–"),
       element("p", { className: "quiet" }, interval ? `${text(interval.low)} to ${text(interval.high)}` : ""),

@@ -1,31 +1,35 @@
 // One epoch's diffraction: its latest hit, and what all its peaks and crystals add up to.
 
-import { BLUE, axis, draw, rem } from "./charts.js";
+import { BLUE, axis, draw, rem, showEmpty } from "./charts.js";
 import { byId, count, onChoice, setText } from "./page.js";
-import { get } from "./server.js";
+import { followChoice, get } from "./server.js";
 
 const CHARTS = ["powder", "peakogram", "radial", "cell"];
 const CELL_NAMES = { a: "a (Å)", b: "b (Å)", c: "c (Å)", alpha: "α (°)", beta: "β (°)", gamma: "γ (°)" };
 const RINGS_A = [20, 10, 6, 4, 3, 2.5, 2, 1.7, 1.5, 1.2, 1];
 
 export function setUpDiffraction(newestEpoch) {
-  const chosen = () => byId("detector-epoch").value || newestEpoch();
-  async function refresh() {
-    const epoch = chosen();
-    if (epoch === undefined) return;
-    const [hit, plots] = await Promise.allSettled([get(`epochs/${epoch}/hit`), get(`epochs/${epoch}/plots`)]);
-    if (epoch !== chosen()) return;
-    // What cannot be had is cleared, so that one epoch's pictures never stand under another's name.
+  const clear = (why) => {
+    clearHit(why);
+    for (const id of CHARTS) showEmpty(byId(id), why);
+  };
+  const load = (epoch) => Promise.allSettled([get(`epochs/${epoch}/hit`), get(`epochs/${epoch}/plots`)]);
+  function show([hit, plots]) {
     if (hit.value) showHit(hit.value);
-    else {
-      setText("hit-caption", hit.reason.message);
-      byId("hit").replaceChildren();
-    }
+    else clearHit(hit.reason.message);
     if (plots.value) showPlots(plots.value);
-    else for (const id of CHARTS) Plotly.purge(byId(id));
+    else for (const id of CHARTS) showEmpty(byId(id), plots.reason.message);
   }
+  const chosen = () => byId("detector-epoch").value || `${newestEpoch()}`;
+  const follow = followChoice(chosen, (epoch) => clear(`Waiting for epoch ${epoch}…`), load, show);
+  const refresh = async () => (newestEpoch() === undefined ? clear("No setting has settled yet.") : follow());
   onChoice(byId("detector-epoch"), refresh);
   return refresh;
+}
+
+function clearHit(why) {
+  setText("hit-caption", why);
+  byId("hit").replaceChildren();
 }
 
 function shape(tag, attributes) {
@@ -72,7 +76,15 @@ function bars({ low, high, counts }) {
   return { type: "bar", x: y.map((_, bin) => x0 + dx * (first + bin)), y, name: "", marker: { color: BLUE, line: { width: 0 } } };
 }
 
-function showPlots({ powder, peakogram, radial, cell }) {
+function showPlots(plots) {
+  const { epoch, radial, cell } = plots;
+  if (radial.counts.some(Boolean)) showPeaks(plots);
+  else for (const id of CHARTS.slice(0, -1)) showEmpty(byId(id), `No hit of epoch ${epoch} has been saved, so there are no peaks.`);
+  if (Object.values(cell).some(({ counts }) => counts.some(Boolean))) showCell(cell);
+  else showEmpty(byId("cell"), `No hit of epoch ${epoch} has been indexed, so there is no cell.`);
+}
+
+function showPeaks({ powder, peakogram, radial }) {
   const rings = { tickvals: RINGS_A.map((d) => 1 / d), ticktext: RINGS_A.map(String), tickangle: 0 };
   draw(byId("powder"), [heatmap(powder)], {
     xaxis: axis("x (mm)", { constrain: "domain" }),
@@ -80,6 +92,9 @@ function showPlots({ powder, peakogram, radial, cell }) {
   });
   draw(byId("peakogram"), [heatmap(peakogram)], { xaxis: axis("resolution (Å)", rings), yaxis: axis("log₁₀ photons") });
   draw(byId("radial"), [bars(radial)], { xaxis: axis("resolution (Å)", rings), yaxis: axis("peaks"), bargap: 0 });
+}
+
+function showCell(cell) {
   const layout = { grid: { rows: 2, columns: 3, pattern: "independent", ygap: 0.42 }, bargap: 0 };
   const traces = Object.entries(cell).map(([name, histogram], place) => {
     const suffix = place ? place + 1 : "";

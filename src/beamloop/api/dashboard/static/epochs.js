@@ -1,21 +1,24 @@
-// Every steady epoch so far: the table, the best of them, and a comparison of any two.
+// Every steady epoch so far: the table, the lists to choose from, and the best of them.
 
-import { METRICS, changeText, metricTiles } from "./answer.js";
-import { SYMBOLS, byId, count, element, knobValue, onChoice, setOptions, setText, settingText } from "./page.js";
-import { get } from "./server.js";
+import { METRICS } from "./answer.js";
+import { SYMBOLS, addOption, byId, clockTime, count, duration, element, knobValue, newsText, setText, settingText, suggest } from "./page.js";
 import { propose } from "./steering.js";
 
+const LISTS = ["compare-from", "compare-to", "detector-epoch"];
+const ROW_KEYS = { ArrowUp: -1, ArrowDown: 1, PageUp: -10, PageDown: 10, Home: -Infinity, End: Infinity };
+
+let tabStop = null;
 const rows = new Map(); // Only rows whose result has changed are rebuilt: a shift has over a thousand.
 const body = element("tbody", {});
 const head = element("thead", {});
 byId("epochs").append(head, body);
 
 export function showEpochs(cards, knobs, best) {
-  const titles = ["Epoch", ...knobs, ...METRICS.map(({ name }) => name), "Verdict", "Frames", "Indexed", "State", ""];
+  const titles = ["Epoch", "Began", "Stay", ...knobs, ...METRICS.map(({ name }) => name), "Verdict", "Frames", "Indexed", "State", ""];
   head.replaceChildren(element("tr", {}, ...titles.map((title) => element("th", {}, title))));
   for (const card of cards) {
     const { epoch, version } = card.result;
-    if (!rows.has(epoch)) body.prepend(rows.set(epoch, newRow(card.result)).get(epoch));
+    if (!rows.has(epoch)) addEpoch(card.result);
     const row = rows.get(epoch);
     const signature = `${version} ${epoch === best} ${knobs.length}`;
     if (row.dataset.signature === signature) continue;
@@ -23,27 +26,52 @@ export function showEpochs(cards, knobs, best) {
     while (row.children.length > 1) row.firstChild.remove();
     row.prepend(...cells(card, knobs, epoch === best));
   }
-  const options = cards.map(({ result }) => [result.epoch, `${result.epoch}`]).reverse();
-  setOptions(byId("compare-from"), options, options.at(-1)?.[0]);
-  setOptions(byId("compare-to"), options, options[0]?.[0]);
-  setOptions(byId("detector-epoch"), [["", "the current epoch"], ...options.map(([n]) => [n, `epoch ${n}`])], "");
+  if (!cards.length) return;
+  suggest(byId("compare-from"), cards[0].result.epoch);
+  suggest(byId("compare-to"), cards.at(-1).result.epoch);
 }
 
+function addEpoch(result) {
+  const first = !rows.size;
+  body.prepend(rows.set(result.epoch, newRow(result)).get(result.epoch));
+  if (first || !body.contains(document.activeElement)) setTabStop(body.firstChild);
+  const words = [result.epoch, result.began_unix_s !== null && clockTime(result.began_unix_s), settingText(result.setting)];
+  for (const id of LISTS) addOption(byId(id), result.epoch, words.filter((word) => word !== false).join(" · "));
+}
+
+// The table is one stop for the Tab key, and the arrow keys lead from row to row.
+function setTabStop(row) {
+  if (tabStop) tabStop.tabIndex = -1;
+  (tabStop = row.querySelector("button")).tabIndex = 0;
+}
+
+body.addEventListener("focusin", ({ target }) => setTabStop(target.closest("tr")));
+body.addEventListener("keydown", (event) => {
+  if (!(event.key in ROW_KEYS)) return;
+  event.preventDefault();
+  const place = event.target.closest("tr").sectionRowIndex + ROW_KEYS[event.key];
+  body.rows[Math.max(0, Math.min(place, body.rows.length - 1))].querySelector("button").focus();
+});
+
 function newRow(result) {
-  const use = element("button", { type: "button", title: "Put this setting in the steering form", onclick: () => propose(result) }, "Use");
+  const ariaLabel = `Use the setting of epoch ${result.epoch}: ${settingText(result.setting)}`;
+  const use = element("button", { type: "button", title: "Put this setting in the steering form", ariaLabel, tabIndex: -1, onclick: () => propose(result) }, "Use");
   return element("tr", {}, element("td", {}, use));
 }
 
-function cells({ result, headline }, knobs, isBest) {
+function cells({ result, headline, ended_unix_s, news }, knobs, isBest) {
+  const notes = [headline.detail, result.verdict.detail, ...news.map(newsText)].filter(Boolean);
   const cell = (...content) => element("td", {}, ...content);
   return [
     cell(`${isBest ? "★ best " : ""}${result.epoch}`),
+    element("td", { title: clockTime(result.began_unix_s, { day: true }) }, clockTime(result.began_unix_s)),
+    cell(ended_unix_s === null ? "–" : duration(ended_unix_s - result.began_unix_s)),
     ...knobs.map((knob) => cell(knobValue(result.setting[knob]))),
     ...METRICS.map(({ of, text }) => {
       const interval = of(result);
       return interval ? element("td", { title: `${text(interval.low)} to ${text(interval.high)}` }, text(interval.value)) : cell("–");
     }),
-    element("td", { className: `toned ${headline.tone}`, title: headline.detail }, `${SYMBOLS[headline.tone]} ${headline.title}`),
+    element("td", { className: `toned ${headline.tone}`, title: notes.join("\n") }, `${SYMBOLS[headline.tone]} ${headline.title}${news.length ? " ⚡" : ""}`),
     cell(count(result.edge.coverage.included)),
     cell(count(result.remote.indexed)),
     element("td", { title: result.warnings.join("\n") }, `${result.warnings.length ? "⚠ " : ""}${result.state}`),
@@ -52,32 +80,12 @@ function cells({ result, headline }, knobs, isBest) {
 
 // The star moves a second or two after a verdict. Until then, nobody is sent back to a setting that was just beaten.
 export function showBest(starred, current) {
-  const { against, yield: more, resolution } = current?.verdict ?? {};
+  const { against, yield: more, resolution } = current.verdict;
   const best = against === starred?.epoch && more === "better" && resolution !== "worse" ? null : starred;
-  const elsewhere = best && current && settingText(best.setting) !== settingText(current.setting);
+  // While motors move, they are at no setting at all.
+  const elsewhere = best && (current.kind !== "steady" || settingText(best.setting) !== settingText(current.setting));
   const figures = METRICS.slice(0, 2).filter(({ of }) => best && of(best)).map(({ of, text }) => text(of(best).value));
   const there = () => `★ Best: ${figures.join(" at ")}, in epoch ${best.epoch} (${settingText(best.setting)})`;
   setText("best", elsewhere ? there() : best ? "★ This is the best setting so far." : "");
   Object.assign(byId("use-best"), { hidden: !elsewhere, onclick: () => propose(best) });
-}
-
-export function setUpComparison(cards) {
-  const choice = () => `${byId("compare-to").value}/against/${byId("compare-from").value}`;
-  async function compare() {
-    const [asked, against] = [choice(), cards.get(+byId("compare-from").value)?.result];
-    const card = byId("compare-to").value === byId("compare-from").value
-      ? new Error("Choose two different epochs.")
-      : await get(`cards/${asked}`).catch((error) => error);
-    if (asked !== choice()) return;
-    if (card instanceof Error) {
-      setText("compared", card.message, "quiet");
-      return byId("compared-metrics").replaceChildren();
-    }
-    const { tone, title, detail } = card.headline;
-    const words = `${SYMBOLS[tone]} ${title}${detail && `: ${detail}`} (${changeText(against, card.result)})`;
-    setText("compared", words, `toned ${tone}`);
-    byId("compared-metrics").replaceChildren(...metricTiles(card.result, against));
-  }
-  for (const id of ["compare-from", "compare-to"]) onChoice(byId(id), compare);
-  return compare;
 }

@@ -1,16 +1,18 @@
 // The page holds the newest result that it has met, whichever API process sent it, and ages it on its own timer.
 
-import { showAnswer, showFreshness, showStrips, showSummary } from "./answer.js";
-import { drawKnobs, drawTimeline } from "./charts.js";
+import { STRIP_CELLS, showAnswer, showFreshness, showStrips, showSummary } from "./answer.js";
+import { drawKnobs } from "./charts.js";
+import { say } from "./commands.js";
+import { setUpComparison } from "./compare.js";
 import { setUpDiffraction } from "./diffraction.js";
-import { setUpComparison, showBest, showEpochs } from "./epochs.js";
+import { showBest, showEpochs } from "./epochs.js";
 import { showNodes } from "./nodes.js";
 import { byId, inView } from "./page.js";
 import { events, every, get, now } from "./server.js";
 import { setUpSteering, showSetting } from "./steering.js";
+import { setUpTimeline } from "./timeline.js";
 
 const REDRAW_MS = 200;
-const TIMELINE_S = 300;
 const TARGET_INDEXED = +new URLSearchParams(location.search).get("target") || 100000;
 
 const cards = new Map();
@@ -23,18 +25,26 @@ let instrument = null;
 let best = null;
 
 function redraw() {
-  showFreshness(held, held && held.result.edge.age_s + now() - held.sentAt, connected, trouble);
+  showFreshness(held, held && now() - held.sentAt, connected, trouble);
   if (!held || held === drawn) return;
-  showAnswer(held, cards.get(held.result.verdict.against)?.result);
+  showAnswer(held, cards.get(held.result.verdict.against)?.result, cards.get(held.result.epoch)?.news ?? []);
   showSetting(held.result);
   showBest(cards.get(best)?.result, held.result);
   drawn = held;
+}
+
+// Versions, epochs and knobs all start again with a new cluster, and what was typed was meant for the old one.
+function beginAnew() {
+  sessionStorage.newExperiment = "yes";
+  location.reload();
+  return new Promise(() => {});
 }
 
 async function follow() {
   try {
     for await (const event of events()) {
       connected = true;
+      if (held && event.result.experiment !== held.result.experiment) return beginAnew();
       if (!held || event.result.version > held.result.version) held = event;
     }
   } catch (error) {
@@ -58,10 +68,9 @@ async function refreshEpochs() {
   if (held && inView(byId("knob-charts"))) drawKnobs([...cards.values()], knobs, held.result);
 }
 
-async function refreshTimeline() {
-  const stretches = await get(`timeline?seconds=${TIMELINE_S}`);
-  showStrips(stretches);
-  drawTimeline(stretches, cards);
+function newestFrameS() {
+  const { began_unix_s, edge } = held.result;
+  return Math.max([...cards.values()].at(-1)?.ended_unix_s ?? 0, began_unix_s + edge.coverage.captured / instrument.rate_hz);
 }
 
 async function refreshSummary() {
@@ -77,9 +86,13 @@ async function refreshNodes() {
   if (nodes) showNodes(nodes);
 }
 
+// A slow answer does not hold up the next look, which may find that another epoch is wanted.
 function whileInView(id, refresh) {
-  every(1, async () => held && inView(byId(id)) && refresh());
+  setInterval(() => held && instrument && inView(byId(id)) && refresh().catch(console.warn), 1000);
 }
+
+if (sessionStorage.newExperiment) say("mixed", "Another experiment has begun at this address. The page now shows that one.");
+sessionStorage.removeItem("newExperiment");
 
 setInterval(redraw, REDRAW_MS);
 document.addEventListener("visibilitychange", redraw);
@@ -87,6 +100,8 @@ every(0.3, follow);
 every(1, refreshEpochs);
 every(1, refreshSummary);
 every(2, refreshNodes);
-whileInView("timeline", refreshTimeline);
+every(1, async () => held && inView(byId("coverage")) && showStrips(await get(`timeline?seconds=${STRIP_CELLS}`)));
+const refreshTimeline = setUpTimeline(cards, newestFrameS);
+every(1, async () => held && instrument && inView(byId("timeline")) && refreshTimeline());
 whileInView("comparison", setUpComparison(cards));
 whileInView("detector", setUpDiffraction(() => [...cards.keys()].at(-1)));

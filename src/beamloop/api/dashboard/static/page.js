@@ -16,22 +16,19 @@ export function setText(id, text, className) {
   if (className !== undefined) target.className = className;
 }
 
-// An open list is left alone, since changing it would close it under the pointer.
-export function setOptions(select, options, fallback) {
-  if (select === document.activeElement) return;
-  const chosen = select.dataset.chosen ?? fallback;
-  const signature = JSON.stringify(options);
-  if (select.dataset.signature !== signature) {
-    select.dataset.signature = signature;
-    select.replaceChildren(...options.map(([value, text]) => new Option(text, value)));
-  }
-  select.value = chosen;
+// Options are only ever added, newest first, so that a list can stay open and keep the keyboard's place.
+export function addOption(select, value, text) {
+  select.add(new Option(text, value), select.querySelector("option:not([value=''])"));
+}
+
+// A list shows `value` until the person has chosen, but does not change under their hands.
+export function suggest(select, value) {
+  if (!select.dataset.chosen && select !== document.activeElement) select.value = value;
 }
 
 export function onChoice(select, act) {
   select.addEventListener("change", () => {
-    select.dataset.chosen = select.value;
-    select.blur();
+    select.dataset.chosen = "yes";
     act();
   });
 }
@@ -51,6 +48,29 @@ export function duration(seconds) {
   return seconds < 5400 ? `${(seconds / 60).toFixed(0)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
+// In the viewer's time zone.
+export function clockTime(unixS, { seconds = true, day = false } = {}) {
+  if (unixS === null) return "–";
+  const date = new Date(1000 * unixS);
+  const time = date.toTimeString().slice(0, seconds ? 8 : 5);
+  return day ? `${date.toDateString().slice(4, 10)} ${time}` : time;
+}
+
+export const newsText = ({ words, unix_s }) => `${words}${unix_s === null ? "" : ` at ${clockTime(unix_s)}`}, and nothing was moved`;
+
 export function settingText(setting) {
   return Object.entries(setting).map(([knob, value]) => `${knob} ${knobValue(value)}`).join(" · ");
+}
+
+// A transition's setting holds its targets. Where the knob is, only the readback can say.
+export function positionText({ kind, setting, readback }, knob) {
+  return kind === "steady" ? knobValue(setting[knob]) : knob in readback ? knobValue(readback[knob]) : "?";
+}
+
+export function changeText(before, after) {
+  const changes = Object.entries(after.setting)
+    .map(([knob, value]) => [knob, knobValue(before.setting[knob]), knobValue(value)])
+    .filter(([, from, to]) => from !== to)
+    .map(([knob, from, to]) => `${knob} ${from} → ${to}`);
+  return changes.join(" · ") || `the same knobs as in epoch ${before.epoch}`;
 }

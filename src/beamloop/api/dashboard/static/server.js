@@ -5,6 +5,10 @@ import { byId, setText } from "./page.js";
 const ANSWER_WITHIN_MS = 5000;
 const SILENCE_MS = 1500;
 const MAX_CLOCK_DRIFT = 0.001;
+const SLOW_OPENING_S = 0.25;
+const REOPEN_AFTER_S = [0.25, 30]; // The first and the longest wait. It doubles while openings stay slow.
+
+let reopenAfterS = REOPEN_AFTER_S[0];
 
 export const now = () => performance.now() / 1000;
 export const pause = (seconds) => new Promise((resume) => setTimeout(resume, 1000 * seconds));
@@ -30,7 +34,7 @@ async function send(path, options) {
 }
 
 export async function get(path) {
-  const response = await send(path);
+  const response = await send(path).catch(() => Promise.reject(new Error("The API does not answer.")));
   const body = await response.json();
   if (!response.ok) throw new Error(body.detail);
   return body;
@@ -46,12 +50,33 @@ export async function every(seconds, refresh) {
   }
 }
 
-// Gives each event with the time, on this page's clock, at or after which it was sent. Ends when the stream does.
+// Keeps a part of the page on what is chosen. Whatever belongs to another choice is cleared at once, or dropped when
+// it comes, so that one epoch's answer never stands under another's name.
+export function followChoice(choice, clear, load, show) {
+  let current;
+  let loading = null;
+  return async () => {
+    const asked = choice();
+    if (asked !== current) clear((current = asked));
+    else if (loading === asked) return;
+    const loaded = await load((loading = asked));
+    if (loading === asked) loading = null;
+    if (asked === choice() && asked === current) show(loaded);
+  };
+}
+
+// Gives each event with the time, on this page's clock, at or after which it was sent. Throws when the stream fails.
+// The wait for the first event counts in every later age, so a stream that was slow to open is soon opened again.
 export async function* events() {
+  for (;;) yield* oneStream();
+}
+
+async function* oneStream() {
   const breaker = new AbortController();
   let timer = setTimeout(() => breaker.abort(), ANSWER_WITHIN_MS);
   let sentAt = now();
   let serverClock = null;
+  let endAt = Infinity;
   try {
     const response = await send("stream", { signal: breaker.signal });
     if (!response.ok) throw new Error((await response.json()).detail);
@@ -63,12 +88,19 @@ export async function* events() {
       unread = blocks.pop();
       for (const block of blocks.filter((text) => !text.startsWith(":"))) {
         const fields = Object.fromEntries(block.split("\n").map((line) => line.split(/: (.*)/s, 2)));
+        if (serverClock === null) {
+          const slow = now() - sentAt > SLOW_OPENING_S;
+          if (slow) endAt = now() + reopenAfterS;
+          reopenAfterS = slow ? Math.min(2 * reopenAfterS, REOPEN_AFTER_S[1]) : REOPEN_AFTER_S[0];
+        }
         const passed = +fields.clock - (serverClock ?? +fields.clock);
         sentAt = Math.min(now(), sentAt + passed * (1 + MAX_CLOCK_DRIFT));
         serverClock = +fields.clock;
         yield { result: JSON.parse(fields.data), headline: JSON.parse(fields.headline), sentAt };
       }
+      if (now() > endAt) return;
     }
+    throw new Error("the API has ended the stream");
   } finally {
     clearTimeout(timer);
     breaker.abort();

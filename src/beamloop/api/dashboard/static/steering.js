@@ -1,103 +1,117 @@
-// The steering form. A command is issued against the epoch that was on show when the person began to edit it,
-// and keeps its id until it has been decided, so that no retry can move anything twice.
+// The steering form. A move is issued against the epoch that was on show when the person began to edit it, so that it
+// is rejected if somebody else has changed anything since. Only a deliberate press sends one.
 
-import { byId, element, knobValue, setText } from "./page.js";
-import { askForToken, get, pause, post } from "./server.js";
+import { isOwn, say, submit } from "./commands.js";
+import { targetOf } from "./entry.js";
+import { byId, element, knobValue, positionText, settingText } from "./page.js";
+import { get, pause } from "./server.js";
+
+const READ_REJECTION_S = 2;
+const WITHOUT_A_MOVE = ["restart", "late"]; // These causes of an epoch leave every knob where it was.
 
 const rows = new Map();
-let shownEpoch = null;
-let shownSetting = {};
-let editedAgainst = null;
-let latestId = null;
+let shown = null;
+let seenEpoch = null; // The newest that the person knew of when they filled in the form. Null while it is empty.
+
+const filled = () => [...rows].filter(([, { input }]) => input.value.trim());
+const send = (fields) => submit(fields, () => shown);
+const against = (epoch) => ({ epoch, ...(shown.experiment && { experiment: shown.experiment }) });
+
+// Stop works before anything else has loaded.
+byId("stop").addEventListener("click", () => send({ epoch: shown?.epoch ?? 0, stop: true }));
+byId("confirm").addEventListener("click", () => send({ ...against(shown.epoch), confirm: true }));
+byId("steer").addEventListener("submit", (event) => {
+  event.preventDefault();
+  move();
+});
+// The second click of a double click, and the repeats of a key that is held down, press nothing.
+byId("steering").addEventListener("click", (event) => event.detail > 1 && event.target.closest("button") && ignore(event), true);
+document.addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && ignore(event), true);
+
+function ignore(event) {
+  event.preventDefault();
+  event.stopPropagation();
+}
 
 export function setUpSteering(knobs) {
   for (const [knob, limits] of Object.entries(knobs).filter(([, limits]) => limits)) {
     const readback = element("b", {});
-    const input = element("input", { type: "number", step: "any", name: knob, placeholder: limits.join(" to ") });
-    input.addEventListener("input", () => (editedAgainst = Object.keys(targets()).length ? (editedAgainst ?? shownEpoch) : null));
+    // A field of type "number" drops the characters that it dislikes, and changes under the mouse wheel.
+    const input = element("input", { type: "text", name: knob, placeholder: limits.join(" to "), autocomplete: "off", spellcheck: false });
+    input.addEventListener("input", () => {
+      input.ariaInvalid = null;
+      seenEpoch = filled().length ? (seenEpoch ?? shown?.epoch ?? null) : null;
+    });
     byId("knobs").append(element("label", {}, element("span", {}, knob), readback, input));
     rows.set(knob, { readback, input });
   }
   byId("steer").hidden = !rows.size;
-  byId("steer").addEventListener("submit", (event) => {
-    event.preventDefault();
-    move();
-  });
-  byId("stop").addEventListener("click", () => submit({ epoch: shownEpoch, stop: true }));
-  byId("confirm").addEventListener("click", () => submit({ epoch: shownEpoch, confirm: true }));
 }
 
 export function showSetting(result) {
-  shownEpoch = result.epoch;
-  shownSetting = result.setting;
+  shown = result;
+  if (filled().length) seenEpoch ??= result.epoch;
   byId("confirm").hidden = !result.warnings.some((warning) => warning.startsWith("manual:"));
-  for (const [knob, { readback }] of rows) readback.textContent = knobValue(result.setting[knob]);
+  for (const [knob, { readback }] of rows) readback.textContent = positionText(result, knob);
 }
 
-// Fills the form. Nothing moves until the person presses Move.
+// Fills in every knob, so that Move leads to that setting whatever is changed meanwhile. Nothing moves until then.
 export function propose({ epoch, setting }) {
-  for (const [knob, { readback, input }] of rows) {
-    input.value = knob in setting && knobValue(setting[knob]) !== readback.textContent ? knobValue(setting[knob]) : "";
-  }
-  const differs = Object.keys(targets()).length > 0;
-  editedAgainst = differs ? shownEpoch : null;
-  const others = Object.keys({ ...shownSetting, ...setting })
-    .filter((knob) => !rows.has(knob) && setting[knob] !== shownSetting[knob])
+  const differs = (knob) => setting[knob] !== shown.setting[knob];
+  const elsewhere = shown.kind !== "steady" || [...rows.keys()].some((knob) => knob in setting && differs(knob));
+  for (const [knob, { input }] of rows) Object.assign(input, { value: elsewhere ? (setting[knob] ?? "") : "", ariaInvalid: null });
+  seenEpoch = elsewhere ? shown.epoch : null;
+  const others = Object.keys({ ...shown.setting, ...setting })
+    .filter((knob) => !rows.has(knob) && differs(knob))
     .map((knob) => `${knob} ${knobValue(setting[knob])}`);
-  const form = differs ? `The form has the knobs of epoch ${epoch}. Press Move to go there.` : `The form's knobs are already as in epoch ${epoch}.`;
+  const form = elsewhere ? `The form has the knobs of epoch ${epoch}. Press Move to go there.` : `The form's knobs are already as in epoch ${epoch}.`;
   say("same", others.length ? `${form} It also had ${others.join(", ")}: set that with beamloop steer.` : form);
-  byId("move").focus();
-}
-
-function targets() {
-  return Object.fromEntries([...rows].filter(([, { input }]) => input.value !== "").map(([knob, { input }]) => [knob, +input.value]));
+  // The form itself takes the focus, since a further Enter on Move or in a field would send it.
+  byId("steer").focus();
 }
 
 async function move() {
-  if (!Object.keys(targets()).length) return say("same", "Enter a new value for at least one knob.");
+  if (!filled().length) return say("same", "Enter a new value for at least one knob.");
+  if (!shown) return say("worse", "✕ Nothing was sent. There is no result yet, so the setting is not known.");
+  const result = shown;
+  const typed = filled().map(([, { input }]) => [input, input.value]);
+  const targets = readTargets(result.setting);
+  if (!targets) return;
+  // A knob that is there already is left alone: it may be one that a person sets, or one with a long lag.
+  const changes = targets.filter(([knob, value]) => value !== result.setting[knob]);
   byId("move").disabled = true;
-  const accepted = await submit({ epoch: editedAgainst ?? shownEpoch, set: targets() });
+  const epoch = (await holdsNoNews(result)) ? result.epoch : seenEpoch;
+  const reply = await send({ ...against(epoch), set: Object.fromEntries(changes.length ? changes : targets) });
+  if (reply?.status === "accepted") {
+    for (const [input, sent] of typed) if (input.value === sent) input.value = "";
+    seenEpoch = filled().length ? epoch : null;
+  } else if (reply?.epoch > epoch) {
+    seenEpoch = filled().length ? reply.epoch : null;
+    await pause(READ_REJECTION_S);
+  }
   byId("move").disabled = false;
-  editedAgainst = accepted ? null : shownEpoch;
-  if (accepted) byId("steer").reset();
 }
 
-async function submit(fields) {
-  const command = { id: (latestId = crypto.randomUUID()), by: "dashboard", ...fields };
-  say("undecided", "Sending…");
-  for (;;) {
-    const [status, reply] = await post("commands", command)
-      .then(async (response) => [response.status, await response.json()])
-      .catch(() => [503, {}]);
-    if (status === 200) {
-      followMove(command);
-      return true;
+// If any field cannot be read, nothing is sent.
+function readTargets(setting) {
+  const problems = [];
+  const targets = filled().map(([knob, { input }]) => {
+    try {
+      return [knob, targetOf(knob, input.value, setting[knob])];
+    } catch (error) {
+      input.ariaInvalid = "true";
+      problems.push(error.message);
     }
-    // The epoch on show may be an old one, and a stop is meant for whatever moves now.
-    if (command.stop && latestId === command.id && reply.epoch > command.epoch) return submit({ ...fields, epoch: reply.epoch });
-    if (status < 500) {
-      say("worse", `✕ Rejected, and nothing was ${command.stop ? "stopped" : "moved"}. ${reply.reason ?? reply.detail}`);
-      if (status === 403) askForToken(reply.detail);
-      return false;
-    }
-    say("mixed", "? No answer yet, so it may or may not have moved. Asking again; it cannot move twice.");
-    await pause(0.5);
-    // After a Stop, a move that never arrived must not be sent again.
-    if (latestId !== command.id) return false;
-  }
+  });
+  if (problems.length) return say("worse", `✕ Nothing was sent. ${problems.join(" ")}`);
+  return targets;
 }
 
-async function followMove({ id, set }) {
-  say("better", set ? "✓ Accepted. Moving…" : "✓ Accepted.");
-  while (set) {
-    await pause(0.3);
-    const { state, failure } = await get(`commands/${id}`).catch(() => ({}));
-    if (latestId !== id) return;
-    if (state === "settled") return say("better", "✓ The move has settled.");
-    if (state === "failed") return say("worse", `✕ The move failed. ${failure}`);
-  }
-}
-
-function say(tone, words) {
-  setText("reply", words, tone);
+// Whether the person knows all that has led to this result: their own command, or a setting that they have seen.
+async function holdsNoNews(result) {
+  if (seenEpoch === null || seenEpoch >= result.epoch) return true;
+  if (isOwn(result.cause)) return true;
+  const seen = await get(`epochs/${seenEpoch}`).catch(() => null);
+  if (!seen || settingText(seen.setting) !== settingText(result.setting)) return false;
+  return seen.kind === "transition" || WITHOUT_A_MOVE.includes(result.cause);
 }

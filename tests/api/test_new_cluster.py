@@ -1,0 +1,89 @@
+"""Viewers that outlast a pause of the whole cluster, or the cluster itself."""
+
+import pytest
+from playwright.sync_api import expect
+
+import beamloop
+from beamloop.api.held import StreamClock
+from tests.api.shift import ShiftBeamline
+from tests.api.support import free_address
+
+
+def test_a_stream_that_was_slow_to_open_is_opened_again_ever_less_often():
+    clock, waits = StreamClock(0.0), []
+    for opening_s in (4, 0.3, 0.3, 0.01, 4):
+        clock.reopen(100.0)
+        assert clock.sent_s(7.0, 100.0 + opening_s) == 100.0
+        waits.append(clock.reopen_at_s - 100.0 - opening_s)
+    assert waits == pytest.approx([0.25, 0.5, 1, float("inf"), 0.25])
+
+
+def test_a_client_is_fresh_again_after_a_pause_of_the_cluster(tmp_path):
+    with ShiftBeamline(tmp_path) as beamline, beamloop.connect(beamline.ready().urls) as client:
+        results = client.watch(30)
+        first = next(results).version
+        assert any(result.version > first + 5 for result in results)
+        # The client gives up a silent stream after 0.75 s, so its last request has waited for over half a second.
+        beamline.pause(2.15)
+        assert any(result.edge.stale for result in results)
+        assert any(result.edge.age_s < 0.4 for result in results)
+
+
+@pytest.mark.system
+def test_the_page_is_live_again_after_a_pause_of_the_cluster(tmp_path, page):
+    with ShiftBeamline(tmp_path) as beamline:
+        page.goto(beamline.ready().urls[0])
+        expect(page.locator("#freshness")).to_contain_text("LIVE")
+        beamline.pause(4)
+        expect(page.locator("body.stale")).to_be_attached()
+        expect(page.locator("#freshness")).to_contain_text("LIVE", timeout=20_000)
+
+
+def test_a_client_follows_a_new_cluster_but_moves_nothing_in_it_unseen(tmp_path):
+    address = free_address()
+    with beamloop.connect(address) as client:
+        with ShiftBeamline(tmp_path / "old", api=address, experiment="old") as old:
+            old.version = 10**6
+            old.ready()
+            assert any(result.version > 10**6 for result in client.watch(60))
+        with ShiftBeamline(tmp_path / "new", api=address, experiment="new") as new:
+            new.ready()
+            assert "Another experiment" in client.steer(jet_um=5).reason
+            assert new.received == []
+            assert client.current().experiment == "new"
+            assert client.steer(jet_um=5).status == "accepted"
+            assert new.received[0].command.after is None
+
+
+def test_a_stop_reaches_a_cluster_whose_epoch_is_lower_than_the_one_held(tmp_path):
+    address = free_address()
+    with beamloop.connect(address) as client:
+        with ShiftBeamline(tmp_path / "old", [1, 1], address, experiment="old") as old:
+            old.ready()
+            assert client.current().epoch == 4
+        with ShiftBeamline(tmp_path / "new", api=address, experiment="new") as new:
+            new.ready()
+            assert client.steer(stop=True).status == "accepted"
+
+
+@pytest.mark.system
+def test_the_page_follows_a_new_cluster_and_stops_its_motors_even_before_that(tmp_path, page):
+    address = free_address()
+    with ShiftBeamline(tmp_path / "old", [1, 1], address, experiment="old") as old:
+        old.version = 10**6
+        page.goto(old.ready().urls[0])
+        expect(page.locator("#epochs tbody tr")).to_have_count(3)
+        page.fill("[name=jet_um]", "7")
+        page.route("**/{stream,cards?*}", lambda route: route.abort())
+    with ShiftBeamline(tmp_path / "new", api=address, experiment="new") as new:
+        new.ready()
+        page.click("#move")
+        expect(page.locator("#reply")).to_contain_text("Rejected, and nothing was moved. Another experiment")
+        page.click("#stop")
+        expect(page.locator("#reply")).to_contain_text("Accepted")
+        assert [(it.command.stop, it.command.epoch) for it in new.received] == [(True, 4), (True, 0)]
+        new.shown = {"epoch": 2, "experiment": "new"}
+        page.unroute_all()
+        expect(page.locator("#where")).to_contain_text("epoch 2 ")
+        expect(page.locator("#epochs tbody tr")).to_have_count(2)
+        expect(page.locator("[name=jet_um]")).to_have_value("")
