@@ -148,3 +148,54 @@ def test_a_damaged_image_is_refused(tmp_path, damage, said):
     path.write_bytes(content if damage == "changed" else content[:place])
     with pytest.raises(InputError, match=said):
         pixels(path)
+
+
+AXES = """
+_diffrn_detector.type {detector}
+_diffrn_radiation_wavelength.wavelength 1.0
+_array_intensities.gain {gain}
+loop_ _axis.id _axis.type _axis.depends_on
+_axis.vector[1] _axis.vector[2] _axis.vector[3] _axis.offset[1] _axis.offset[2] _axis.offset[3]
+ARM rotation . 0 1 0 . . .
+Z translation ARM 0 0 -1 . . .
+S0 translation Z 0 -1 0 -0.5 0.3 0
+F0 translation S0 1 0 0 0 0 0
+S1 translation Z 0 -1 0 -0.5 -0.3 0
+F1 translation S1 1 0 0 0 0 0
+loop_ _diffrn_scan_frame_axis.axis_id _diffrn_scan_frame_axis.angle _diffrn_scan_frame_axis.displacement
+ARM {two_theta} 0
+Z 0 120
+loop_ _array_structure_list_axis.axis_set_id _array_structure_list_axis.axis_id
+_array_structure_list_axis.displacement _array_structure_list_axis.displacement_increment
+F0 F0 0 0.1  S0 S0 0 0.1  F1 F1 0.05 0.1  S1 S1 0.05 0.1
+loop_ _array_structure_list.array_id _array_structure_list.index _array_structure_list.dimension
+_array_structure_list.axis_set_id
+A0 1 12 F0  A0 2 4 S0  A1 1 12 F1  A1 2 4 S1
+"""
+
+
+def write_with_axes(folder, detector="PILATUS", gain=1, two_theta=0):
+    path = write_with_cbflib(folder, "CBF_PACKED", np.split(FRAME, 2))
+    items = AXES.format(detector=detector, gain=gain, two_theta=two_theta)
+    path.write_bytes(path.read_bytes().replace(b"data_shot", b"data_shot" + items.encode()))
+    return path
+
+
+@pytest.mark.parametrize("two_theta", [0, 20])
+def test_the_table_of_axes_places_each_module(tmp_path, two_theta):
+    geometry, _ = prepared(write_with_axes(tmp_path, two_theta=two_theta))
+    rays = geometry.q([4.5, 4.5], [2.5, 4]) + np.array([0, 0, 1])
+    assert np.degrees(np.arctan2(rays[:, 0], rays[:, 2])) == pytest.approx([two_theta] * 2, abs=1e-6)
+    assert 120 * rays[:, 1] == pytest.approx([0, -0.35], abs=1e-4)
+
+
+def test_an_integrating_detectors_values_are_not_taken_for_photons(tmp_path):
+    with pytest.raises(InputError, match="--adu-per-photon"):
+        prepared(path := write_with_axes(tmp_path, "Rayonix"))
+    assert prepared(path, adu_per_photon=25)[0].panels[1].adu_per_photon == 25
+    assert prepared(write_with_axes(tmp_path, "Rayonix", gain=3))[0].panels[1].adu_per_photon == 3
+
+
+def test_modules_lie_side_by_side_if_the_geometry_has_them_so(tmp_path):
+    path = write_with_cbflib(tmp_path, "CBF_PACKED", [half.copy() for half in np.hsplit(FRAME, 2)])
+    assert np.array_equal(pixels(path, geometry="clen = 0.1\nphoton_energy = 9000\n" + GEOMETRY), [FRAME])

@@ -289,3 +289,10 @@ def test_frames_stored_wider_than_their_depth_keep_their_flags(path, dtype):
         detector["bit_depth_image"] = 16
     (frame,) = pixels(path)
     assert (frame.itemsize, frame[1, 1], flagged_at(frame)) == (4, 1, [[0, 0]])
+
+
+def test_frames_in_units_of_energy_are_not_taken_for_photons(path):
+    with master(path, frames(1, dtype="f4")) as detector:
+        detector.file["entry/data/data"].attrs["units"] = "keV"
+    with pytest.raises(InputError, match="--adu-per-photon"):
+        prepared(path)

@@ -195,3 +195,9 @@ def test_every_real_geometry_reads_inverts_and_survives_writing(shared):
         shapes[path.stem] = geometry.shape
     assert len(shapes) == 11
     assert (shapes["xwiz_agipd_vds"], shapes["xwiz_jf4m_vds"]) == ((16 * 512, 128), (8 * 512, 1024))
+
+
+def test_a_bad_area_with_its_limits_swapped_is_refused():
+    area = "bad_x/min_x = 10\nbad_x/max_x = -10\nbad_x/min_y = 0\nbad_x/max_y = 5\n"
+    with pytest.raises(InputError, match="below min_x"):
+        parse_geometry(TWO_PANELS + area)

@@ -1,5 +1,6 @@
 import gzip
 import io
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -92,3 +93,10 @@ def test_the_index_command_finds_the_authors_lattices(shared, tmp_path, name, ce
             assert np.allclose(found.q(ours.geometry), given.q(theirs.geometry))
             right += any(is_correct(it.basis, [c.basis for c in given.crystals]) for it in found.crystals)
     assert right >= at_least
+
+
+def test_a_chunks_unset_camera_length_is_not_believed():
+    geometry = replace(tiled_geometry((64, 64), 1.0, 100, 9500), distance_mm=None)
+    chunk = Chunk("a.cxi", None, np.array([(10, 20, 500)], PEAK), {"average_camera_length": "0.000000 m"})
+    with pytest.raises(InputError, match="0 mm is impossible"):
+        chunk.q(geometry)

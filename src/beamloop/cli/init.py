@@ -59,7 +59,7 @@ def init(
         for source in filter(None, inputs.values()):
             if source.resolve().parent != folder.resolve():
                 shutil.copyfile(source, folder / source.name)
-        cluster_file.write_text(starter_file(machines, names[0], names[1], rate_hz, slots, port))
+        cluster_file.write_text(starter_file(machines, names[0], names[1], rate_hz, slots, port), "utf-8")
         make_credentials(folder / "credentials", map(machine_of, read_cluster(cluster_file).node))
     except OSError as error:
         raise InputError(f"Cannot use {error.filename}: {error.strerror}.") from None

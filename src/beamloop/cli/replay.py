@@ -24,6 +24,9 @@ def replay(
     geom: Annotated[Path | None, typer.Option(help="A CrystFEL geometry. Default: the files' own.")] = None,
     distance_mm: Annotated[float | None, typer.Option(help="In place of the geometry's.")] = None,
     photon_ev: Annotated[float | None, typer.Option(help="In place of the geometry's.")] = None,
+    adu_per_photon: Annotated[
+        float | None, typer.Option(help="In place of the geometry's.", min=1e-6)
+    ] = None,
     calibration: Annotated[Path | None, typer.Option(help="An .npz, for raw detector words.")] = None,
     mask: Annotated[Path | None, typer.Option(help="An .npy that is true for bad pixels.")] = None,
     min_peaks: Annotated[int, typer.Option(help="A frame with this many peaks is a hit.")] = 12,
@@ -45,7 +48,7 @@ def replay(
 
     thresholds = Thresholds(min_peaks, min(0.05, min_peaks / 4), lone_pixels)
     request = setup.Request(
-        files, cell, geom, distance_mm, photon_ev, calibration, mask, thresholds, skip_absent
+        files, cell, geom, distance_mm, photon_ev, calibration, mask, thresholds, skip_absent, adu_per_photon
     )
 
     async def play() -> "Result":

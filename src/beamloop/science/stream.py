@@ -20,6 +20,7 @@ from beamloop.errors import InputError
 from beamloop.model.records import PEAK, Table
 from beamloop.science.cell import Cell, Matrix, cell_parameters
 from beamloop.science.geometry import Geometry, parse_geometry
+from beamloop.science.geometry.layout import PHOTON_EV
 
 FORMAT = "CrystFEL stream format 2.3"
 _PEAK_TITLES = "  fs/px   ss/px (1/d)/nm^-1   Intensity  Panel"
@@ -63,11 +64,17 @@ class Chunk:
                 + np.array([panel.rows.start // slab_rows * slab_rows for panel in geometry.panels])[numbers]
             )
         photon_ev = self._number("photon_energy_eV")
-        if photon_ev is not None and (photon_ev < 100 or photon_ev > 1e7):
+        if photon_ev is not None and (photon_ev < PHOTON_EV[0] or photon_ev > PHOTON_EV[1]):
             raise InputError(
                 f"In the chunk of {self.filename}, photon_energy_eV is {photon_ev:g}. Give it in eV."
             )
         distance_mm = self._distance_mm(geometry) if geometry.distance_mm is None else None
+        lowest, highest = geometry.possible_distances_mm
+        if distance_mm is not None and (distance_mm < lowest or distance_mm > highest):
+            raise InputError(
+                f"In the chunk of {self.filename}, the camera length of {distance_mm:g} mm is impossible. "
+                "Correct it, or give `clen` a number in the stream's geometry."
+            )
         return geometry.q(self.peaks["fs"], ss, distance_mm, photon_ev, numbers)
 
     def _distance_mm(self, geometry: Geometry) -> float | None:

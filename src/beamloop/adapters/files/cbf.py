@@ -1,4 +1,4 @@
-"""CBF images, plain or compressed: one frame a file. A PILATUS-style header can stand in for a geometry."""
+"""CBF images, plain or compressed: one frame a file. Its header can stand in for a geometry."""
 
 import bz2
 import gzip
@@ -9,27 +9,29 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, Any
 
-import gemmi
 import numpy as np
 
-from beamloop.adapters.files.cbf_pixels import BOUNDARY, START, Section, read_pixels
+from beamloop.adapters.files.cbf_pixels import BOUNDARY, START, Section, read_arrays
 from beamloop.adapters.files.frame_file import FrameFile, flagged
 from beamloop.adapters.files.headers import (
     MILLIMETRES,
+    Module,
     believed_distance,
     believed_energy,
+    camera_length_mm,
     energy_ev,
     flat_module,
     geometry_of,
     unit_factor,
 )
+from beamloop.adapters.files.imgcif import ImgCif
 from beamloop.errors import InputError
 from beamloop.science.geometry import Geometry
 from beamloop.science.photons import Array
 
 _PIECE_BYTES, _MOST_HEADER_BYTES = 1 << 14, 1 << 24
 _QUANTITY = re.compile(r"(?<![\w.])([-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?)")
-_ARRAYS = re.compile(r"(loop_\s+(_array_data\.\w+\s+)*)?_array_data\.data\b.*", re.DOTALL)  # To the end.
+_COUNTS_PHOTONS = re.compile("Count_cutoff|PILATUS|EIGER", re.IGNORECASE)
 _CURVED = re.compile(r"PILATUS\d? *12M|S/N 120-0100", re.IGNORECASE)
 
 
@@ -37,9 +39,50 @@ class _Header:
     """The text before the first array: `# Key value unit` lines, the items of imgCIF, or both."""
 
     def __init__(self, text: str) -> None:
-        self.text, _, section = text.rpartition(BOUNDARY.decode())
-        self.section = Section(section)
-        self.is_curved = bool(_CURVED.search(self._line("Detector")))
+        self._text, _, section = text.rpartition(BOUNDARY.decode())
+        self._shape, self.items = Section(section).shape, ImgCif(self._text)
+
+    @property
+    def adu_per_photon(self) -> float:
+        """Writers that do not know the gain give 1."""
+        if not self._integrates:
+            return 1.0
+        gains = np.unique(self.items.numbers("_array_intensities.gain"))
+        return float(gains[0]) if len(gains) == 1 and 0 < gains[0] != 1 else np.nan
+
+    @property
+    def _integrates(self) -> bool:
+        return "_array_intensities" in self._text and not _COUNTS_PHOTONS.search(self._text)
+
+    def invalid(self, frame: Array) -> Array:
+        limits = (*self.numbers("Count_cutoff"), *self.items.numbers("_array_intensities.overload"))
+        bad: Array = frame > min((limit for limit in limits if limit > 0), default=np.inf)
+        undefined = self.items.numbers("_array_intensities.undefined_value")
+        if not self._integrates:
+            bad |= frame < 0  # A photon counter's flags. Another detector's noise may be negative.
+        for value in set(undefined[undefined < 0]):
+            bad |= frame <= value
+        return bad
+
+    def distance_mm(self) -> Array | float:
+        self._require_flat()
+        if self.items.places_modules:
+            return camera_length_mm(self.modules())
+        return self.lengths_mm("Detector_distance", 1, {"": 1000.0})
+
+    def modules(self) -> list[Module]:
+        """Where there is a table of axes, it counts: the lines above it are only a summary."""
+        self._require_flat()
+        if self.items.places_modules:
+            return self.items.modules(self._shape)
+        if abs(self.numbers("Detector_2theta")[0]) > 0:
+            raise InputError("Its detector is swung out (Detector_2theta).")
+        pixel_mm = self.lengths_mm("Pixel_size", 2, {"": 1000.0})
+        if np.isnan([pixel_mm, self.numbers("Beam_xy", 2)]).any():
+            raise InputError("Its header lacks Beam_xy or Pixel_size.")
+        with np.errstate(divide="ignore", invalid="ignore"):
+            beam = self.lengths_mm("Beam_xy", 2, {"": pixel_mm, "pixel": pixel_mm}) / pixel_mm
+        return [flat_module(self._shape, beam.tolist(), pixel_mm.tolist(), np.eye(3))]
 
     def numbers(self, key: str, count: int = 1) -> Array:
         """NaN unless the line holds that many."""
@@ -55,18 +98,12 @@ class _Header:
             raise InputError(f"Its {key} is in {unit!r}, which is not a unit of length.")
         return values * factor
 
-    def item(self, tag: str) -> Array:
-        """The values of an imgCIF item, if any."""
-        if tag not in self.text:
-            return np.zeros(0)
-        try:
-            block = gemmi.cif.read_string(_ARRAYS.sub("", self.text))[0]
-        except (ValueError, RuntimeError, IndexError):
-            block = gemmi.cif.Block("none")
-        return np.array([gemmi.cif.as_number(value) for value in block.find_values(tag)])
+    def _require_flat(self) -> None:
+        if _CURVED.search(self._line("Detector")):
+            raise InputError("Its detector, a PILATUS 12M, is curved, and the header describes it as flat.")
 
     def _line(self, key: str) -> str:
-        line = re.search(rf"^#? *{key}\b[:= ]*([^\r\n]*)", self.text, re.MULTILINE)
+        line = re.search(rf"^#? *{key}\b[:= ]*([^\r\n]*)", self._text, re.MULTILINE)
         return line[1] if line else ""
 
 
@@ -82,39 +119,24 @@ def open_cbf(path: Path, geometry: Geometry | None) -> FrameFile:
 
     def frames() -> Iterator[Array]:
         with _opened(path) as file:
-            frame = read_pixels(file.read())
-        limits = (*header.numbers("Count_cutoff"), *header.item("_array_intensities.overload"))
-        bad = frame > min((limit for limit in limits if limit > 0), default=np.inf)
-        if "_array_intensities" not in header.text or "Count_cutoff" in header.text:
-            bad |= frame < 0  # A photon counter's flags. Another detector's noise may be negative.
-        yield flagged(frame, bad)
-
-    def require_flat() -> None:
-        if header.is_curved:
-            raise InputError("Its detector, a PILATUS 12M, is curved, and the header describes it as flat.")
-
-    def distance_mm() -> Array:
-        require_flat()
-        return header.lengths_mm("Detector_distance", 1, {"": 1000.0})
+            arrays = read_arrays(file.read())
+        # A CSPAD's geometry may have its four quadrants side by side.
+        beside = geometry and geometry.shape == (len(arrays[0]), sum(array.shape[1] for array in arrays))
+        frame = arrays[0] if len(arrays) == 1 else np.concatenate(arrays, axis=1 if beside else 0)
+        yield flagged(frame, header.invalid(frame))
 
     def photon_ev() -> Array:
         stated = header.lengths_mm("Wavelength", 1, {"": 1e-7})
-        listed = 1e-7 * header.item("_diffrn_radiation_wavelength.wavelength")
+        listed = 1e-7 * header.items.numbers("_diffrn_radiation_wavelength.wavelength")
         return energy_ev(listed if len(listed) == 1 and not stated[0] > 0 else stated)
 
     def own_geometry() -> Geometry:
-        require_flat()
-        if abs(header.numbers("Detector_2theta")[0]) > 0:
-            raise InputError("Its detector is swung out (Detector_2theta).")
-        pixel_mm = header.lengths_mm("Pixel_size", 2, {"": 1000.0})
-        if np.isnan([pixel_mm, header.numbers("Beam_xy", 2)]).any():
-            raise InputError("Its header lacks Beam_xy or Pixel_size.")
-        with np.errstate(divide="ignore", invalid="ignore"):
-            beam = header.lengths_mm("Beam_xy", 2, {"": pixel_mm, "pixel": pixel_mm}) / pixel_mm
-        return geometry_of([flat_module(header.section.shape, beam.tolist(), pixel_mm.tolist(), np.eye(3))])
+        return geometry_of(header.modules())
 
-    distance, energy = believed_distance(distance_mm, geometry), believed_energy(photon_ev)
-    return FrameFile(path, np.arange(1), distance, energy, frames, own_geometry)
+    distance, energy = believed_distance(header.distance_mm, geometry), believed_energy(photon_ev)
+    return FrameFile(
+        path, np.arange(1), distance, energy, frames, own_geometry, adu_per_photon=header.adu_per_photon
+    )
 
 
 @contextmanager

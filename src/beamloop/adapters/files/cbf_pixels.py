@@ -37,11 +37,11 @@ class Section:
         return found[1].strip() if found else ""
 
 
-def read_pixels(content: bytes) -> Array:
-    """Several arrays are modules, and are stacked along the rows in the file's order."""
+def read_arrays(content: bytes) -> list[Array]:
+    """In the file's order. The layers of an array of three dimensions are stacked along its rows."""
     sections = list(_sections(content))
-    if not sections or len({(it.shape[1], it.dtype) for it, _ in sections}) > 1:
-        raise InputError("it holds no array, or arrays of different widths or types.")
+    if not sections or len({(it.shape, it.dtype) for it, _ in sections}) > 1:
+        raise InputError("it holds no array, or arrays of different sizes or types.")
     if all(section.compression.lower() == _BYTE_OFFSET.lower() for section, _ in sections):
         expand = require("fabio.compression", "files").decByteOffset
         arrays = [expand(payload, it.shape[0] * it.shape[1], it.dtype) for it, payload in sections]
@@ -54,8 +54,10 @@ def read_pixels(content: bytes) -> Array:
         )
     if any(array.size != it.shape[0] * it.shape[1] for array, (it, _) in zip(arrays, sections, strict=True)):
         raise InputError("it holds fewer pixels than its header says. Copy the file again.")
-    joined = arrays[0] if len(arrays) == 1 else np.concatenate(arrays)
-    return np.require(joined, sections[0][0].dtype, "W").reshape(-1, sections[0][0].shape[1])
+    return [
+        np.require(array, it.dtype, "W").reshape(it.shape)
+        for array, (it, _) in zip(arrays, sections, strict=True)
+    ]
 
 
 def _sections(content: bytes) -> Iterator[tuple[Section, bytes]]:

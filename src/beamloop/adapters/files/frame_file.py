@@ -24,6 +24,7 @@ class FrameFile:
     own_geometry: Callable[[], Geometry]  # From the file's headers, or an `InputError`.
     notes: tuple[str, ...] = ()  # For the user: what was left out, and why.
     high_gain: Array | None = None  # JUNGFRAU only: 1 or 0 for each frame, or NaN in a forced gain stage.
+    adu_per_photon: float = 1.0  # NaN if the file shows that its values are not photons, but not their scale.
 
     def __len__(self) -> int:
         return len(self.events)

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from beamloop.adapters.files import nxmx, nxmx_geometry
+from beamloop.adapters.files import nexus, nxmx, nxmx_geometry
 from beamloop.adapters.files.frame_file import FrameFile, flagged
 from beamloop.adapters.files.geometry_paths import DataFileMaps, header_values, matching
 from beamloop.adapters.files.headers import Module, believed_distance, believed_energy, geometry_of
@@ -21,6 +21,7 @@ from beamloop.science.geometry import Geometry
 from beamloop.science.photons import Array
 
 _USUAL_PLACES = ("/entry_1/data_1/data", "/data/data")
+_NOT_PHOTONS = ("adu", "ev", "kev")
 
 
 @dataclass(frozen=True)
@@ -49,6 +50,7 @@ def open_hdf5(path: Path, geometry: Geometry | None, skip_absent: bool) -> Frame
         entry = nxmx.Entry(file, geometry.dataset if geometry else None)
         parts = [_part(file, entry, *found, geometry) for found in _find_frames(file, entry, geometry)]
         notes = tuple(note for part in parts for note in _account_for(file, part, skip_absent))
+        notes += tuple(_other_place(file, geometry, parts[0].series))
         events, series = reduce(np.intersect1d, (part.series.events for part in parts)), parts[0].series
 
         # What the geometry states or points to comes first; the NXmx headers only fill in.
@@ -72,6 +74,8 @@ def open_hdf5(path: Path, geometry: Geometry | None, skip_absent: bool) -> Frame
 
         distance, energy = believed_distance(distance_mm, geometry), believed_energy(photon_ev)
         high_gain = high_gain_of(series.beside_frames(file, "daq_rec", events))
+        unit = nexus.attribute(file[series.stacks[0].name], "units").lower()
+        adu_per_photon = np.nan if unit in _NOT_PHOTONS else 1.0
 
     def frames() -> Iterator[Array]:
         with _opened(path) as file:
@@ -84,7 +88,7 @@ def open_hdf5(path: Path, geometry: Geometry | None, skip_absent: bool) -> Frame
         with _opened(path) as file:
             return geometry_of(_modules(file, parts, events))
 
-    return FrameFile(path, events, distance, energy, frames, own_geometry, notes, high_gain)
+    return FrameFile(path, events, distance, energy, frames, own_geometry, notes, high_gain, adu_per_photon)
 
 
 @contextmanager
@@ -172,6 +176,12 @@ def _account_for(file: Any, part: _Part, skip_absent: bool) -> Iterator[str]:
         if not skip_absent:
             raise InputError(f"{lack} Put it beside it, or add --skip-absent to do without.")
         yield lack
+
+
+def _other_place(file: Any, geometry: Geometry | None, series: Series) -> Iterator[str]:
+    """One geometry often serves a detector's files of several formats."""
+    if geometry and geometry.dataset and not matching(file, geometry.dataset):
+        yield f"{file.filename} has no {geometry.dataset}, so the frames come from {series.stacks[0].name}."
 
 
 def _modules(file: Any, parts: list[_Part], events: Array) -> list[Module]:

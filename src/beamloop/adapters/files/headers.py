@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 import numpy.typing as npt
+from scipy.spatial.transform import Rotation
 
 from beamloop.errors import InputError
 from beamloop.science.geometry import EV_ANGSTROM, Geometry, Panel
@@ -65,6 +66,15 @@ def energy_ev(wavelength_mm: npt.ArrayLike) -> Array:
 
 def unit_factor(unit: str, units: dict[str, float]) -> float | None:
     return units.get(unit.lower().removesuffix("s"))
+
+
+def rotation(axis: Array, angle: float, name: str) -> Array:
+    """The matrix of a right-handed turn, in radians."""
+    if not angle:
+        return np.eye(3)
+    if not np.isfinite(angle) or not np.linalg.norm(axis) > 0:
+        raise InputError(f"The rotation {name} has no axis or no angle.")
+    return np.asarray(Rotation.from_rotvec(axis / np.linalg.norm(axis) * angle).as_matrix())
 
 
 class Module(NamedTuple):

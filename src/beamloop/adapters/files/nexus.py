@@ -5,9 +5,8 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
-from scipy.spatial.transform import Rotation
 
-from beamloop.adapters.files.headers import MILLIMETRES, RADIANS, unit_factor
+from beamloop.adapters.files.headers import MILLIMETRES, RADIANS, rotation, unit_factor
 from beamloop.errors import InputError
 from beamloop.science.photons import Array
 
@@ -88,10 +87,7 @@ def transformation(links: Sequence[Any], events: Array) -> Array:
         vector = np.asarray(link.attrs.get("vector", np.zeros(3)), np.float64).ravel()
         unit = attribute(link, "units")
         if kind == "rotation" or (not kind and unit_factor(unit, RADIANS)):
-            if angle := _standing(link, RADIANS, events, _STILL_RADIANS):
-                if not np.linalg.norm(vector) > 0:
-                    raise InputError(f"The rotation {link.name} has no axis.")
-                matrix[:3, :3] = Rotation.from_rotvec(vector / np.linalg.norm(vector) * angle).as_matrix()
+            matrix[:3, :3] = rotation(vector, _standing(link, RADIANS, events, _STILL_RADIANS), link.name)
         elif kind == "translation" or unit_factor(unit, MILLIMETRES):
             matrix[:3, 3] = vector * _standing(link, MILLIMETRES, events, _STILL_MM)
         matrix[:3, 3] += offset_mm(link)

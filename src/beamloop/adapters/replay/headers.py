@@ -35,6 +35,22 @@ def own_geometry(files: list[FrameFile]) -> Geometry:
     return first
 
 
+def with_scale(geometry: Geometry, adu_per_photon: float) -> Geometry:
+    panels = (replace(panel, adu_per_photon=adu_per_photon, adu_per_ev=None) for panel in geometry.panels)
+    return replace(geometry, panels=tuple(panels))
+
+
+def own_scale(files: list[FrameFile]) -> float:
+    """The value of one photon. Taken for photons, the noise of an integrating detector would make hits."""
+    # NaN differs even from itself.
+    if doubted := next((file for file in files if file.adu_per_photon != files[0].adu_per_photon), None):
+        raise InputError(
+            f"The pixels of {doubted.path} are not photon counts, and the headers give no single scale. "
+            "Give --adu-per-photon, --calibration or --geom."
+        )
+    return files[0].adu_per_photon
+
+
 def cropped(file: FrameFile, shape: tuple[int, int]) -> FrameFile:
     """A file's own modules need not reach to the last row and column of its frames."""
     return replace(file, frames=lambda: (frame[: shape[0], : shape[1]] for frame in file.frames()))

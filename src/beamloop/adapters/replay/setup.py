@@ -11,7 +11,14 @@ import numpy as np
 
 from beamloop.adapters.files import FrameFile, open_frames
 from beamloop.adapters.files.jungfrau import modes_in, require_mode
-from beamloop.adapters.replay.headers import cropped, own_geometry, with_distance, with_photon_energy
+from beamloop.adapters.replay.headers import (
+    cropped,
+    own_geometry,
+    own_scale,
+    with_distance,
+    with_photon_energy,
+    with_scale,
+)
 from beamloop.config.cluster import Cluster, Role
 from beamloop.config.detector import DetectorConfig, Thresholds
 from beamloop.config.file import write_cluster
@@ -39,6 +46,7 @@ class Request:
     mask: Path | None = None
     thresholds: Thresholds | None = None
     skip_absent: bool = False
+    adu_per_photon: float | None = None
 
 
 def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
@@ -54,6 +62,8 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
     if (geometry := given) is None:
         geometry = own_geometry(files).supplied(request.distance_mm, request.photon_ev)
         files = [cropped(file, geometry.shape) for file in files]
+    if request.adu_per_photon or not (given or request.calibration):
+        geometry = with_scale(geometry, request.adu_per_photon or own_scale(files))
     geometry, files = with_photon_energy(with_distance(geometry, files), files)
     geometry.require_complete()
     if request.calibration and (modes := modes_in(files)):
@@ -62,7 +72,7 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
             require_mode(constants.gain, request.calibration, mode)
     n_frames = sum(map(len, files))
 
-    (folder / "detector.geom").write_text(geometry.without_maps(only_in_data_files=True).text())
+    (folder / "detector.geom").write_text(geometry.without_maps(only_in_data_files=True).text(), "utf-8")
     (folder / "sample.cell").write_text(cell.text())
     calibration = (
         request.calibration.resolve() if request.calibration else _scale_from(geometry, files, folder)

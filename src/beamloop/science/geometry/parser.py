@@ -11,7 +11,14 @@ from typing import TypeVar
 
 from beamloop.config.cluster import Cluster
 from beamloop.errors import InputError
-from beamloop.science.geometry.layout import EV_ANGSTROM, Geometry, HeaderValue
+from beamloop.science.geometry.layout import (
+    DISTANCE_MM,
+    EV_ANGSTROM,
+    PHOTON_EV,
+    PIXEL_MM,
+    Geometry,
+    HeaderValue,
+)
 from beamloop.science.geometry.panel import BadArea, BadPixels, MapSource, MaskSource, Panel
 from beamloop.science.geometry.syntax import FILE_WIDE, OLD_NAMES, Entry, Keys, Sections, split_sections
 
@@ -168,7 +175,7 @@ def _distance(sections: Sections) -> float | HeaderValue | None:
             if entry.value != given[0].value:
                 raise entry.error("panels share one camera length. Give each its own `coffset` instead.")
         return header
-    if abs(distance_mm := given[0].quantity(_LENGTH_MM)) > 20_000:
+    if abs(distance_mm := given[0].quantity(_LENGTH_MM)) > DISTANCE_MM[1]:
         raise given[0].error(f"that is {distance_mm / 1000:g} metres. Write the unit, as in `clen = 120 mm`.")
     return distance_mm
 
@@ -187,7 +194,7 @@ def _photon_energy(keys: Keys) -> float | HeaderValue | None:
     if header := _header(entry, units):
         return header
     photon_ev = entry.positive(units) if units is _ENERGY_EV else EV_ANGSTROM / entry.positive(units)
-    if not 100 <= photon_ev <= 1e7:
+    if not PHOTON_EV[0] <= photon_ev <= PHOTON_EV[1]:
         raise entry.error(f"that is a photon energy of {photon_ev:g} eV. Check the unit.")
     return photon_ev
 
@@ -211,7 +218,7 @@ def _panel(name: str, keys: Keys, file_wide: Keys) -> Panel:
         return [entry.number() for key in names for entry in keys.get(key, [])]
 
     pixels_per_m = last["res"].positive()
-    if not 100 <= pixels_per_m <= 1e7:
+    if not PIXEL_MM[0] <= 1000 / pixels_per_m <= PIXEL_MM[1]:
         raise last["res"].error("`res` is in pixels a metre: 13333.3 for pixels of 75 micrometres.")
     shifts = (file_wide.get(f"detector_shift_{axis}") for axis in "xy")
     shift_x, shift_y = (
@@ -307,6 +314,11 @@ def _bad_region(name: str, keys: Keys, panels: list[Panel]) -> BadPixels | BadAr
         raise keys[stray[0]][-1].error(f"this bad region takes only {', '.join(needed)} and panel.")
     if in_lab:
         min_x, max_x, min_y, max_y = (keys[key][-1].number() for key in needed)
+        for axis, low, high in ("x", min_x, max_x), ("y", min_y, max_y):
+            if high < low:
+                raise keys[f"max_{axis}"][-1].error(
+                    f"this lies below min_{axis}, so nothing would be masked."
+                )
         return BadArea(name, (min_x, max_x), (min_y, max_y))
     if "panel" not in keys and len(panels) > 1:
         raise first.error(f"there are several panels, so add `{name}/panel = ...`.")

@@ -54,7 +54,9 @@ def check_drill(scenario: Scenario, folder: Path, more: Iterable[Check] = ()) ->
     record = Record.read(folder)
     report = judge(scenario, record, more)
     (folder / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(report)))
-    (folder / "report.html").write_text(render_page(report.name, report.checks, report.figures, record))
+    (folder / "report.html").write_text(
+        render_page(report.name, report.checks, report.figures, record), "utf-8"
+    )
     return report
 
 
