@@ -12,6 +12,7 @@ from beamloop.adapters.export.transitions import geometry_known
 from beamloop.config.instrument import KnobConfig
 from beamloop.control import epoch_map
 from beamloop.control.reduction import Reducers
+from beamloop.edge.reduction import LiveReducer
 from beamloop.ledger.reading import reader_for
 from beamloop.model.records import Author, Kind
 from beamloop.science.calibration import Calibration
@@ -227,5 +228,30 @@ def test_a_transition_has_a_geometry_only_if_the_detector_stood_still(tmp_path, 
         back = await hutch.settled(number)
         assert back.setting["distance_mm"] == 120 and not known_before(back)
         assert known_before(await hutch.change(set={"jet_um": 2.0}))
+
+    hutch.run(story)
+
+
+def test_a_run_that_begins_while_the_cluster_starts_has_the_edited_geometry_throughout(tmp_path, monkeypatch):
+    hutch = Hutch(tmp_path)
+
+    stored = LiveReducer._stored
+
+    async def slowly(self):
+        await asyncio.sleep(2)
+        return await stored(self)
+
+    async def story():
+        monkeypatch.setattr(LiveReducer, "_stored", slowly)
+        for name in ("agent0", "agent1", *EDGES):
+            hutch.world.kill(name)
+        write(hutch, "g", SHIFTED)
+        hutch.instrument.restart()
+        for name in ("agent0", "agent1", *EDGES):
+            hutch.world.start(name)
+            await asyncio.sleep(0.2)
+        await asyncio.sleep(8)
+        names = {epoch.setup.geometry for epoch in hutch.map.epochs if epoch.run == 2}
+        assert corners(hutch)[-1] == -69 and names == {hutch.map.current.setup.geometry}
 
     hutch.run(story)

@@ -158,7 +158,7 @@ class Reducers:
         return digest
 
     async def survey(self, reduction: Reduction) -> Counter[int] | None:
-        """Tell the nodes what is in force, and count the digests in use. None while all may still be starting."""
+        """Tell the nodes what is in force, and count the digests in use. None while they may still be starting."""
 
         async def ask(caller: Caller) -> int | Refused | None:
             try:
@@ -174,7 +174,9 @@ class Reducers:
             name: it for name, it in zip(self._callers, answers, strict=True) if isinstance(it, int)
         }
         digests = Counter(self._digests.values())
-        return digests if digests or None not in answers else None
+        # One node with other settings decides nothing, and the next that starts may bring them into force.
+        alone = answers.count(None) == len(answers) - 1 and reduction.digest not in (0, *digests)
+        return digests if (digests and not alone) or None not in answers else None
 
     async def store(self, digest: int, in_force: Setup | None) -> StoredSetup:
         """Have the setup stored by a node that gave this digest at the last `load` or `survey`."""

@@ -87,9 +87,7 @@ class Mover:
                             await self._follow_nodes(reducers, in_use)
                     elif head.loading and reduction.prevailing(in_use, known.digest) != known.digest:
                         self._sequencer.end_outdated_epoch(self._host.now())  # By edited settings.
-                # A second node that starts may bring an edit into force, and the first frames follow soon.
-                starting = not self.surveyed.is_set() or (in_use is not None and in_use.total() == 1)
-                await asyncio.sleep(RETRY_S if starting else SURVEY_EVERY_S)
+                await asyncio.sleep(SURVEY_EVERY_S if self.surveyed.is_set() else RETRY_S)
 
     async def await_predecessor(self) -> None:
         """An agent that says it is standing by has no move left to send. Silence proves nothing."""

@@ -111,7 +111,7 @@ class Tenure:
         while True:
             self.sequencer.changes.check_bound()
             began = self._host.now()
-            counted = await self._read_counter()
+            counted = await self._read_counter(mover)
             await self._read_knobs()
             if self.sequencer.changes.uncommitted or (
                 counted and (self.sequencer.steady or began >= beat_at)
@@ -120,7 +120,7 @@ class Tenure:
                 self.committer.beat()
             await asyncio.sleep(BEAT_S if self.sequencer.steady or self._troubles else SETTLING_POLL_S)
 
-    async def _read_counter(self) -> bool:
+    async def _read_counter(self, mover: Mover) -> bool:
         sequencer, sent = self.sequencer, self._host.now()
         try:
             listed = await self._devices.read_counter()
@@ -133,8 +133,21 @@ class Tenure:
             self._note("counter", f"The frame counter cannot be read: {error}")
             return False
         self._note("counter", None)
+        if listed and listed[-1].id not in sequencer.head.runs and await self._waited_for_survey(mover):
+            return await self._read_counter(mover)
         sequencer.on_counter(listed, span)
         return True
+
+    async def _waited_for_survey(self, mover: Mover) -> bool:
+        """The cluster may be starting with an edited geometry, which a new run must have from its first frame on.
+
+        A command under way needs the readings, and ends in a new epoch anyway.
+        """
+        waited = False
+        while not (mover.surveyed.is_set() or self.sequencer.head.move):
+            waited = True
+            await asyncio.sleep(SETTLING_POLL_S)
+        return waited
 
     async def _read_knobs(self) -> None:
         sent = self._host.now()
