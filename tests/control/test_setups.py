@@ -1,4 +1,4 @@
-"""An epoch keeps its geometry, cell, mask, calibration and thresholds. Real edge nodes and reducers, in virtual time."""
+"""An epoch keeps its geometry, cell, mask, calibration and thresholds. With real reducers, in virtual time."""
 
 import asyncio
 import io

@@ -177,6 +177,8 @@ class Publisher:
             verdict=verdict,
             leap=book.sparse,
             warnings=self._warnings(book),
+            cell=self._tally.reader.unit_cell_of(epoch),
+            geometry=epoch.setup.geometry if epoch.setup else "",
             experiment=self._experiment,
             began_unix_s=unix_time_of(epoch.frame_times, epoch.first_frame, book.grid.rate_hz),
             frame_times=epoch.frame_times,
