@@ -48,5 +48,5 @@ def frame_reports(cluster: Cluster, files: list[FrameFile]) -> Iterator[FrameRep
             )
             for basis, limit_a, count in crystals_of(winner, crystals)
         ]
-        hit = bool(row["flags"] & RowFlag.HIT.value)
+        hit = bool(row["flags"] & RowFlag.HIT.value and not row["flags"] & RowFlag.HOT_PIXELS.value)
         yield FrameReport(str(file.path), event, int(row["frame"]), hit, int(row["n_found"]), lattices)
