@@ -18,3 +18,20 @@ cores were busy. The tour's first move is 4 s of that.
 
 **What the lock must not do.** A paused node must not hold up another's start. So a kernel that is in the cache is loaded
 without the lock, and a process that has waited 30 s compiles for itself.
+
+## A cache folder for each CPU and each state of the sources
+
+At first `science/jit.py` wrote the times of a kernel's sources into numba's private index object, and took its lock only while that
+index was empty. So a second kind of CPU, or a second signature, wrote to the index without the lock, and could lose another's entry. A
+constant imported from an ordinary module was not watched at all.
+
+| Option | |
+|---|---|
+| One folder named by a digest of the whole package | Not built. Every edit would compile everything again |
+| A cache locator class of our own | Not built. It would extend numba's private classes |
+| Wait for the lock in a listener to numba's `compile` event | Not built. The event comes after the cache was searched, so each process would still compile |
+| A folder for each module, set through `numba.config.CACHE_DIR` while its kernels are defined | Chosen |
+
+The folder's name holds the CPU and a digest of the module's text, of the modules whose kernels it imports, and of the values of the
+numbers, enumerations and types of record that it imports. Turns are taken in a wrapper around each kernel's `compile` method. Should numba stop calling
+that, processes would compile side by side again, but none would run outdated code.

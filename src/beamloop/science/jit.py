@@ -1,20 +1,18 @@
 """The one way that kernels are compiled: cached on disk, and run without the GIL."""
 
-import fcntl
-import time
+import threading
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import nullcontext
 from pathlib import Path
-from types import FunctionType
 from typing import Any, TypeVar, cast
 
 import numba
-from numba.core.compiler_lock import global_compiler_lock
-from numba.core.types import unliteral
+
+from beamloop.science.kernel_cache import folder_for, source_digest, turn_to_compile
 
 F = TypeVar("F", bound=Callable[..., Any])
 
-TURN_PATIENCE_S = 30.0  # The process whose turn it is may be paused.
+_defining, _compiling = threading.Lock(), threading.RLock()
 
 
 def kernel(**options: Any) -> Callable[[F], F]:
@@ -24,11 +22,14 @@ def kernel(**options: Any) -> Callable[[F], F]:
     """
 
     def compile_lazily(function: F) -> F:
-        compiled = _njit(function, cache=True, **options)
-        # numba only watches the kernel's own file, and would keep running an old copy of what it calls.
-        compiled._cache._cache_file._source_stamp = sorted(compiled.sources)
-        _take_turns(compiled)
-        return cast(F, compiled)
+        # numba reads this setting when a kernel is defined. Other programs' kernels keep their usual place.
+        with _defining:
+            usual, folder = numba.config.CACHE_DIR, folder_for(function)
+            numba.config.CACHE_DIR = str(folder)
+            try:
+                return cast(F, _njit(function, folder, options))
+            finally:
+                numba.config.CACHE_DIR = usual
 
     return compile_lazily
 
@@ -41,49 +42,29 @@ def step(**options: Any) -> Callable[[F], F]:
     options |= {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "_nrt": False}
 
     def compile_lazily(function: F) -> F:
-        return cast(F, _njit(function, **options))
+        source_digest(function.__globals__)  # The modules that import it will ask for this.
+        return cast(F, _njit(function, None, options))
 
     return compile_lazily
 
 
-def _njit(function: Callable[..., Any], **options: Any) -> Any:
-    compiled = numba.njit(**{"nogil": True, "error_model": "numpy"} | options)(function)
-    # A constant argument would otherwise compile a copy of the function of its own.
-    template = compiled.get_call_template
-    compiled.get_call_template = lambda types, keywords: template(tuple(map(unliteral, types)), keywords)
-    compiled.sources = {stamp_of(function.__code__.co_filename)}.union(
-        *(
-            getattr(value, "sources", ())
-            for value in function.__globals__.values()
-            if isinstance(value, FunctionType | type(compiled))
-        )
+def _njit(function: Callable[..., Any], folder: Path | None, options: dict[str, Any]) -> Any:
+    """`folder` is the one that it is cached in, if any."""
+    compiled = numba.njit(**{"nogil": True, "error_model": "numpy", "cache": bool(folder)} | options)(
+        function
     )
-    return compiled
-
-
-def _take_turns(compiled: Any) -> None:
-    """Of the processes that start together, one compiles the kernel, and the others then find it in the cache."""
-    compile_or_load, files = compiled.compile, compiled._cache._cache_file
+    compile_or_load = compiled.compile
 
     def compile_in_turn(signature: Any) -> Any:
-        # numba's lock comes first, and a caller's file before its callee's, so no two wait for each other.
-        with global_compiler_lock, ExitStack() as turn:
-            if not files._load_index():
-                with suppress(OSError):  # Without a lock, compiling only takes longer.
-                    _wait_for(turn.enter_context(Path(f"{files._index_path}.lock").open("ab")).fileno())
+        if isinstance(signature, tuple):
+            # A constant argument would otherwise compile a copy of the function of its own.
+            signature = tuple(map(numba.types.unliteral, signature))
+        # The threads' lock comes first, and a caller's turn before its callee's, so no two wait for each other.
+        with _compiling, turn_to_compile(folder, function.__name__, signature) if folder else nullcontext():
             return compile_or_load(signature)
 
     compiled.compile = compile_in_turn
+    return compiled
 
 
-def _wait_for(lock: int) -> None:
-    deadline_s = time.monotonic() + TURN_PATIENCE_S
-    while time.monotonic() < deadline_s:
-        with suppress(BlockingIOError):
-            return fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        time.sleep(0.05)
-    return None
-
-
-def stamp_of(source: str) -> tuple[str, int]:
-    return Path(source).name, Path(source).stat().st_mtime_ns
+source_digest(globals())  # A change to the options here outdates every kernel.

@@ -20,7 +20,9 @@ from numba.core import cgutils
 from numba.core.typing.templates import AbstractTemplate, infer_global
 from numba.extending import lower_builtin, models, register_model, type_callable
 
-from beamloop.science.jit import stamp_of
+from beamloop.science.kernel_cache import source_digest
+
+source_digest(globals())  # A change here outdates the kernels that import any of these operations.
 
 WIDTH = 16
 WORDS = 32
@@ -129,7 +131,6 @@ def _operation(result: Any) -> Callable[[Callable[..., Any]], Any]:
         def typed(_: Any, arguments: Any, __: Any) -> Any:
             return (result or _numbers_among(*arguments))(*map(types.unliteral, arguments))
 
-        marker.sources = {stamp_of(__file__)}  # type: ignore[attr-defined]
         template = type(emit.__name__, (AbstractTemplate,), {"key": staticmethod(marker), "generic": typed})
         infer_global(marker, types.Function(template))
         lower_builtin(marker, types.VarArg(types.Any))(emit)

@@ -1,0 +1,104 @@
+"""Where compiled kernels are kept, and how the processes that share that place take turns.
+
+numba watches only a kernel's own file, so it would keep running an old copy of what the kernel calls. It also keeps one
+index for all kinds of CPU, which two machines can overwrite for each other. So each module's kernels get a folder of
+their own, named by the CPU and by all that they were compiled from.
+"""
+
+import fcntl
+import os
+import shutil
+import sys
+import time
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager, suppress
+from enum import EnumMeta
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+import numba
+import numpy as np
+import xxhash
+from llvmlite import binding
+
+TURN_PATIENCE_S = 30.0  # The process whose turn it is may be paused.
+
+_KEEP_OUTDATED_S = 24 * 3600  # A process that was started before an upgrade may still use such a folder.
+_digests: dict[str, str] = {}
+_folders: dict[str, Path] = {}
+
+
+def source_digest(namespace: Mapping[str, Any]) -> str:
+    """Of the module with these globals: its text, and the kernels, operations and constants that it has imported."""
+    name = namespace["__name__"]
+    if name not in _digests:
+        parts = set()
+        for key, value in namespace.items():
+            if isinstance(value, EnumMeta):
+                parts.add(f"{key} {value.__members__}")
+            elif isinstance(value, int | float | np.number | np.dtype):
+                parts.add(f"{key} {value!r}")
+            elif callable(value) and not isinstance(value, type):
+                parts.add(_digests.get(getattr(value, "__module__", ""), ""))
+        _digests[name] = _short(Path(namespace["__file__"]).read_bytes(), sorted(parts - {""}))
+    return _digests[name]
+
+
+def folder_for(function: Callable[..., Any]) -> Path:
+    """It lies within the folder that numba would choose: NUMBA_CACHE_DIR, `__pycache__`, or the user's own cache."""
+    module = function.__module__
+    if module not in _folders:
+        parent = Path(numba.njit(cache=True)(function).stats.cache_path)
+        stem = f"{Path(function.__code__.co_filename).stem}-{_machine()}"
+        folder = _folders[module] = parent / f"{stem}-{source_digest(function.__globals__)}"
+        if not folder.exists():
+            for outdated in parent.glob(f"{stem}-*"):
+                with suppress(OSError):
+                    if outdated.stat().st_mtime < time.time() - _KEEP_OUTDATED_S:
+                        shutil.rmtree(outdated)
+    return _folders[module]
+
+
+@cache
+def _machine() -> str:
+    """The user is part of it, since one user cannot write in another's folder."""
+    cpu = numba.config.CPU_NAME or binding.get_host_cpu_name()
+    features = (
+        binding.get_host_cpu_features().flatten(),
+        numba.config.CPU_FEATURES,
+        bool(numba.config.ENABLE_AVX),
+    )
+    return f"{cpu}-{_short(features, numba.__version__, sys.implementation.cache_tag, os.getuid())}"
+
+
+def _short(*parts: object) -> str:
+    return xxhash.xxh3_64_hexdigest(repr(parts).encode())
+
+
+@contextmanager
+def turn_to_compile(folder: Path, name: str, signature: object) -> Iterator[None]:
+    """Of the processes that need a kernel together, one compiles it, and the others then find it in the cache.
+
+    One that has been compiled before is loaded without waiting. The lock is for all of a kernel's signatures, because
+    they share an index.
+    """
+    compiled = folder / f"{name}-{_short(str(signature))}.compiled"
+    if compiled.exists():
+        yield
+        return
+    with ExitStack() as turn:
+        with suppress(OSError):  # Without a lock, compiling only takes longer.
+            _wait_for(turn.enter_context((folder / f"{name}.lock").open("ab")).fileno())
+        yield
+        with suppress(OSError):
+            compiled.touch()
+
+
+def _wait_for(lock: int) -> None:
+    deadline_s = time.monotonic() + TURN_PATIENCE_S
+    while time.monotonic() < deadline_s:
+        with suppress(BlockingIOError):
+            return fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        time.sleep(0.05)
+    return None
