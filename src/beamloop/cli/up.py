@@ -42,11 +42,10 @@ def up(
             if gateway:
                 arguments = [*gateway.split(), str(supervisor.cluster_file)]
                 supervisor.start(GATEWAY, [sys.executable, "-m", "beamloop", "gateway", *arguments])
-            saying = asyncio.create_task(keep_saying_store_alarms())
             # Other machines may come up much later, and these nodes wait for them.
             await supervisor.wait_ready(timeout_s=float("inf"), progress=say_waiting, with_results=False)
             print("Ready. Ctrl-C stops every node.", flush=True)
-            await saying
+            await keep_saying_store_alarms()
 
     async def keep_saying_store_alarms() -> None:
         """Nothing works without the store, and `status` may not either. An alarm that passes at once is left out."""

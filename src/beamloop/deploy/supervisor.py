@@ -14,9 +14,9 @@ from typing import Self
 
 from beamloop.config.cluster import Node
 from beamloop.config.file import read_cluster
-from beamloop.deploy.logs import last_words_in, rotate
+from beamloop.deploy.logs import last_words_in, logs_of, rotate
 from beamloop.deploy.process import SUPERVISOR_VARIABLE, postpone_forced_exit
-from beamloop.errors import BeamloopError, Unreachable
+from beamloop.errors import BeamloopError
 from beamloop.net.access import host_in
 from beamloop.net.calls import Caller
 from beamloop.net.health import JOINING_GAUGE, Health, HealthRequest
@@ -37,7 +37,7 @@ class Supervisor:
     def __init__(self, cluster_file: Path) -> None:
         self.cluster_file = cluster_file.resolve()
         self.cluster = read_cluster(cluster_file)
-        self.logs = self.cluster.experiment_folder / ".logs"
+        self.logs = logs_of(self.cluster)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.crashes: list[
             tuple[str, str]
@@ -107,7 +107,7 @@ class Supervisor:
         del self.processes[name]
 
     async def health(self, node: Node) -> Health | None:
-        with closing(Caller(self._host, node.health_address)) as caller, suppress(Unreachable):
+        with closing(Caller(self._host, node.health_address)) as caller, suppress(BeamloopError):
             return await caller.call(HealthRequest(), Health, timeout_s=2.0)
         return None
 
