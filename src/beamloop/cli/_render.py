@@ -70,7 +70,7 @@ def result_view(result: Result, against: Result | None) -> RenderableType:
         parts.append(plain(result.verdict.detail))
     if against is not None:
         parts.append(plain(f"against epoch {against.epoch}: {change_text(against.setting, result.setting)}"))
-        parts.append(Text(basis_text(result), "dim"))
+        parts += [Text(basis_text(result), "dim")] * bool(result.verdict.frames)
     parts += [_MetricTable(result, against), _coverage_table(result)]
     if result.cell:
         parts.append(Text(f" cell     {cell_text(result.cell)}"))

@@ -44,7 +44,7 @@ export function showAnswer({ result, headline }, against, news) {
   setText("known", verdict.detail);
   setText("change", steady && against ? changeText(against, result) : whereText(result));
   const basis = [
-    steady && verdict.against !== null && `Against epoch ${verdict.against}, from ${count(verdict.frames)} frames, at ${+(100 * verdict.confidence).toFixed(1)}% confidence`,
+    steady && verdict.against !== null && verdict.frames > 0 && `Against epoch ${verdict.against}, from ${count(verdict.frames)} frames, at ${+(100 * verdict.confidence).toFixed(1)}% confidence`,
     cell && `Cell ${cell.lattice_type} ${cell.centering}, ${[cell.a, cell.b, cell.c].map(knobValue).join(" ")} Å, ${[cell.alpha, cell.beta, cell.gamma].map(knobValue).join(" ")}°`,
   ];
   setText("basis", basis.filter(Boolean).join(" · "));

@@ -11,6 +11,7 @@ const WITHOUT_A_MOVE = ["restart", "late"]; // These causes of an epoch leave ev
 
 const rows = new Map();
 let shown = null;
+let stops = 0;
 let seenEpoch = null; // The newest that the person knew of when they filled in the form. Null while it is empty.
 
 const filled = () => [...rows].filter(([, { input }]) => input.value.trim());
@@ -18,7 +19,10 @@ const send = (fields) => submit(fields, () => shown);
 const against = (epoch) => ({ epoch, ...(shown.experiment && { experiment: shown.experiment }) });
 
 // Stop works before anything else has loaded.
-byId("stop").addEventListener("click", () => send({ epoch: shown?.epoch ?? 0, stop: true }));
+byId("stop").addEventListener("click", () => {
+  stops += 1;
+  send({ epoch: shown?.epoch ?? 0, stop: true });
+});
 byId("confirm").addEventListener("click", () => send({ ...against(shown.epoch), confirm: true }));
 byId("steer").addEventListener("submit", (event) => {
   event.preventDefault();
@@ -80,8 +84,10 @@ async function move() {
   // A knob that is there already is left alone: it may be one that a person sets, or one with a long lag.
   const changes = targets.filter(([knob, value]) => value !== result.setting[knob]);
   byId("move").disabled = true;
-  const epoch = (await holdsNoNews(result)) ? result.epoch : seenEpoch;
-  const reply = await send({ ...against(epoch), set: Object.fromEntries(changes.length ? changes : targets) });
+  const [stopsBefore, seen] = [stops, seenEpoch];
+  const epoch = (await holdsNoNews(result)) ? result.epoch : seen;
+  // A Stop that was pressed during that wait has the last word.
+  const reply = stops > stopsBefore ? null : await send({ ...against(epoch), set: Object.fromEntries(changes.length ? changes : targets) });
   if (reply?.status === "accepted") {
     for (const [input, sent] of typed) if (input.value === sent) input.value = "";
     seenEpoch = filled().length ? epoch : null;

@@ -13,7 +13,8 @@ const TICKS_S = [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 
 const LEAST_SPAN_S = 10;
 const REDRAWS_A_SPAN = 300; // A wide view changes slowly, and costs more to fetch.
 const LABEL_REM = 1.75; // The room that one slanted label needs along the axis.
-const LABEL_CHARS = 18;
+const KNOB_CHARS = 20;
+const VERDICT_CHARS = 11;
 
 const chart = byId("timeline");
 let view = { spanS: 300, toS: null }; // With no `toS`, it follows the newest frame.
@@ -109,20 +110,28 @@ function seriesTraces({ key, name, of, colour, symbol }, cards, dots, roomy) {
 // The time between the steady epochs, when motors moved or the detector stood still, as one shape.
 function gaps(cards, fromS, toS) {
   const starts = [fromS, ...cards.map((card) => card.ended_unix_s)];
-  const ends = [...cards.map(({ result }) => result.began_unix_s), toS];
+  const ends = [...cards.map(({ result }) => result.began_unix_s), cards.at(-1)?.result.state === "open" ? fromS : toS];
   const parts = starts.map((start, place) => (start < ends[place] ? `M${start},0L${ends[place]},0L${ends[place]},1L${start},1Z` : ""));
   return parts.join("");
+}
+
+// The value at the end is kept whole, since a number that has lost digits would be read as another.
+function shortened(text) {
+  const value = text.slice(text.lastIndexOf(" "));
+  return text.length > KNOB_CHARS ? `${text.slice(0, Math.max(1, KNOB_CHARS - 1 - value.length))}…${value}` : text;
 }
 
 function eventsOf({ result, headline, news }, before) {
   const moved = before ? Object.entries(result.setting).filter(([knob, value]) => value !== before.result.setting[knob]) : [];
   const symbol = before ? SYMBOLS[headline.tone] : "●";
-  const knobs = moved.map(([knob, value]) => `${knob} ${knobValue(value)}`).join(", ") || "no knob moved";
+  const knobs = moved.map(([knob, value]) => `${knob} ${knobValue(value)}`);
+  const what = knobs.length ? `${shortened(knobs[0])}${knobs.length > 1 ? ` (+${knobs.length - 1})` : ""}` : "no knob moved";
+  const verdict = headline.title.length <= VERDICT_CHARS ? headline.title.toLowerCase() : headline.tone;
   const change = {
     atS: result.began_unix_s,
     colour: TONES[headline.tone],
     symbol,
-    label: before ? `${knobs.length > LABEL_CHARS ? `${knobs.slice(0, LABEL_CHARS - 1)}…` : knobs}: ${headline.tone}` : "first setting",
+    label: before ? `${what}: ${verdict}` : "first setting",
     words: `${clockTime(result.began_unix_s)}, epoch ${result.epoch}: ${headline.title}${before ? ` (${changeText(before.result, result)})` : ""}`,
   };
   const steps = news.map((step) => ({ atS: step.unix_s, colour: TONES.mixed, symbol: "⚡", label: step.words, words: newsText(step) }));
