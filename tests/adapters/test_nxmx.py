@@ -296,3 +296,11 @@ def test_frames_in_units_of_energy_are_not_taken_for_photons(path):
         detector.file["entry/data/data"].attrs["units"] = "keV"
     with pytest.raises(InputError, match="--adu-per-photon"):
         prepared(path)
+
+
+def test_the_geometrys_data_chooses_one_of_several_detectors_and_its_mask(path):
+    with master(path) as detector:
+        other = add_detector(detector.parent, "side")
+        other["corrected/data"], other["pixel_mask"] = frames(1), mask_at((1, 1))
+    (frame,) = pixels(path, geometry="data = /entry/instrument/side/corrected/data\n" + GEOMETRY)
+    assert flagged_at(frame) == [[1, 1]]

@@ -118,7 +118,10 @@ def _find_frames(file: Any, entry: nxmx.Entry, geometry: Geometry | None) -> lis
         each = [(nxmx.frames_in(detector), detector) for detector in entry.detectors]
         if names:
             each = [
-                (names, detector) for own, detector in each if own and file.get(own[0]) == file.get(names[0])
+                (names, detector)
+                for own, detector in each
+                if names[0].startswith(f"{detector.name}/")
+                or (own and file.get(own[0]) == file.get(names[0]))
             ]
         if not each or not all(own for own, _ in each):
             raise InputError(
