@@ -45,17 +45,26 @@ The secret was not the only key to the motors. `node.key` opened etcd's peer por
 certificate of its own, without the hutch's common name or any machine's name. Dropping client certificates across the link would
 have been simpler, but the proof comes before TLS and is not bound to it.
 
-What remains: the archive may send records back to the edge, the witness of the control store among them. So a broker or archive
-machine is still trusted with the data, and with what a lost store is rebuilt from. A worker is not.
+## A centre that could add to the witness
 
-Two ways to end that were weighed, and neither was taken:
+The archive may send records back to the edge, the witness of the control store among them. So the centre's secret could add
+entries from which a lost store takes its epochs and commands.
 
-- **The edge refuses witness batches from the centre.** It cannot tell one that it lost from one that it never had, so it would refuse
-  them all. Tried by keeping the archive from sending them: with the edge's disks lost, and the store's 10 s later, the store
-  opened with none of its three epochs. With them, `a_witness_that_the_archive_gave_back_rebuilds_the_store` gets every epoch and the command back.
-- **The hutch signs each witness batch with its secret.** That is the right fix, but it changes a stored format. Batches of 0.1.0 and 0.2.0
-  have no signature, and replacing a leaked secret would void the rest, so both would have to be signed anew. A signature must also name
-  the data folder, or an earlier beam time's batches could be sent in. It was not built.
+| Option | Why not, or why |
+|---|---|
+| The edge refuses witness batches from the centre | It cannot tell one that it lost from one that it never had, so it would refuse them all. Tried by keeping the archive from sending them: with the edge's disks lost, and the store's 10 s later, the store opened with none of its three epochs |
+| The agent signs each entry, and checks them when it restores | Not built. Replacing a leaked secret would void the whole history, and the store would open empty. The ledger's records would need the same again. And the agent does not know a batch's id, so an old entry could be sent under the id of one to come |
+| A signing key of its own for each experiment | Not built. It outlives a change of secret, but must be handed to every wiped node, and is lost with the hutch |
+| **The edge node signs as it saves, and checks only what the archive sends** | Chosen. What lies in an edge log is trusted as before, so neither an upgrade nor a new secret voids it |
+
+The signature covers the experiment, the batch's id, its author and its rows. It lies in the batch's details, which were empty, so the stored
+format keeps its version. Batches from before, which have none, keep their ids and bytes: an edge node that starts with some saves
+their digests in a signed batch, and the archive can then give back both.
+
+That leaves batches whose two edge copies were lost before the upgrade. Nothing can tell them from forged ones. We weighed taking unsigned
+batches for a while after a wipe, but that opens the same hole at every later wipe. So they are refused with an alarm, and a person can vouch for them once.
+
+A broker or archive machine is still trusted with frames and outcomes. A worker is not.
 
 ## Options off loopback
 

@@ -289,6 +289,9 @@ def test_entries_without_a_format_open_whole_and_those_of_a_later_one_stop_the_n
         write_cluster(
             replace(stores.cluster, node=(*stores.cluster.node, *others)), tmp_path / "cluster.toml"
         )
+        # Only an experiment from before 0.3 has its keys right under the prefix.
+        (tmp_path / "data/edge0").mkdir(parents=True)
+        (tmp_path / "data/edge0/watermark").touch()
         command = [sys.executable, "-m", "beamloop", "node", "store", "--name", "store0"]
         node = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=60)
         assert (node.returncode, "has the later format 2. Upgrade beamloop." in node.stderr) == (1, True)

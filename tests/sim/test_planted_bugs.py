@@ -16,6 +16,7 @@ from beamloop.control.store import Update
 from beamloop.ledger.publisher import Publisher
 from beamloop.ledger.tally import Tally
 from beamloop.model.records import Kind
+from beamloop.net.experiment import Badge
 from beamloop.sim.seeded import run
 from beamloop.sim.seeded.faults import Focus
 from beamloop.storage.hedge import abandon
@@ -126,6 +127,10 @@ def no_fencing(patch):
     patch.setattr(instrument.Router, "call", deaf_to_terms)
 
 
+def no_experiment_check(patch):
+    patch.setattr(Badge, "agrees_with", lambda *_: True)
+
+
 @pytest.mark.parametrize(
     ("plant", "focus", "caught_by"),
     [
@@ -140,6 +145,7 @@ def no_fencing(patch):
         (publish_before_commit, Focus(("kill",), ("ledger",)), "A result is committed"),
         (no_epoch_check, Focus(("kill",), ("worker",)), "Promise 5: a command against an outdated"),
         (no_fencing, Focus(("pause",), ("agent",)), "Promise"),
+        (no_experiment_check, Focus(("kill",), ("worker",)), "Experiments never mix"),
     ],
 )
 def test_a_planted_bug_is_caught(plant, focus, caught_by, monkeypatch, caplog):

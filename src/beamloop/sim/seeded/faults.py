@@ -3,8 +3,8 @@ storage tier has its disk destroyed. Every one is undone in the end, and the clu
 """
 
 import asyncio
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from typing import NamedTuple
 
 from beamloop.config.cluster import Cluster, Node, Role
@@ -58,9 +58,20 @@ class Faults:
 
     async def restart(self, node: Node) -> None:
         """As a person would, once no other fault keeps the node down."""
+        async with self.stopped(node):
+            await asyncio.sleep(self._random.choice((0.05, 0.3)) * self._random.uniform(0.5, 1.5))
+
+    @asynccontextmanager
+    async def stopped(self, node: Node) -> AsyncIterator[None]:
+        """Kills it once no other fault keeps it down, and starts it again afterwards."""
         while node.name in self._stopped:
             await asyncio.sleep(0.05)
-        await self._strike("kill", node, {}, (0.05, 0.3))
+        self.log.append(
+            line := {"t": self._world.now(), "until_t": None, "kind": "kill", "target": node.name}
+        )
+        with self._stop("kill", node, [node.name], {}):
+            yield
+        line["until_t"] = self._world.now()
 
     async def _disasters(self, count: int, for_s: float) -> None:
         """Whole roles go at one instant, with their disks, and often again before all have recovered."""

@@ -33,6 +33,7 @@ from beamloop.sim.seeded.geometries import FIRST_FILE, FOLDER, Geometries
 from beamloop.sim.seeded.history import Historian
 from beamloop.sim.seeded.sources import BadSources
 from beamloop.sim.seeded.standins import CELL, ChancyIndexer
+from beamloop.sim.seeded.strangers import Stranger, run_stamped
 from beamloop.sim.store import VirtualFile
 from beamloop.sim.virtual import World
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
@@ -93,6 +94,7 @@ class _Run:
     def __init__(self, seed: int, focus: Focus) -> None:
         self._world = world = World(seed)
         self._cluster = cluster = _draw_cluster(world.random)
+        world.data = cluster.experiment_path
         self._traffic = scenario.Traffic(
             lane_weights=tuple(world.random.uniform(0.1, 1) for _ in cluster.nodes("edge")),
             drop_prob=world.random.choice((0, 0, 0.02)),
@@ -115,6 +117,7 @@ class _Run:
         self._faults = Faults(world, cluster, focus)
         self._geometries = Geometries(world, cluster)
         self._sources = BadSources(world, cluster, self._detector)
+        self._stranger = Stranger(world, cluster)
         self._stuck: list[str] = []
         self._committed_t: dict[int, float] = {}
 
@@ -153,6 +156,9 @@ class _Run:
             breaches("Promise 3: no past epoch or window steps backwards", self._historian.breaches),
             breaches("An epoch keeps its geometry", self._geometries.breaches()),
             *self._sources.checks(saved),
+            breaches(
+                "Experiments never mix", self._stranger.breaches([it["result"] for it in record.results])
+            ),
             breaches("The cluster recovers by itself", self._stuck),
         ]
         return judge(script, record, more), record
@@ -170,7 +176,7 @@ class _Run:
                 substitutes = {"geometry": self._geometries.files[FIRST_FILE], "cell": CELL.text()}
             case "worker":
                 substitutes = {"engine": self._geometries.noting(ChancyIndexer(host.random, self._index_s))}
-        await run(host, self._cluster, node, **substitutes)
+        await run_stamped(self._world, run, host, self._cluster, node, **substitutes)
 
     async def _story(self) -> list[Json]:
         world, clients, detector = self._world, self._clients, self._detector
@@ -186,6 +192,7 @@ class _Run:
             async with asyncio.timeout(TROUBLE_S + DRAIN_S), asyncio.TaskGroup() as trouble:
                 trouble.create_task(self._faults.run(TROUBLE_S, self._disasters))
                 trouble.create_task(self._meddle())
+                trouble.create_task(self._stranger.visit(self._faults, TROUBLE_S))
                 trouble.create_task(self._sources.run(TROUBLE_S, self._faults.log))
                 trouble.create_task(self._geometries.change(clients, self._faults, TROUBLE_S))
                 for client in ("operator", "script"):

@@ -34,7 +34,7 @@ class VirtualHost:
         self.name = name
         self.disk = world.disks[name]
         self.random = Random(world.random.getrandbits(64))
-        self.membership = Membership()
+        self.membership = Membership(world.data)
         self.process = Process()
         self.connections: dict[VirtualConnection, None] = {}
         self._world = world
@@ -135,6 +135,7 @@ async def _serve(handler: Handler, connection: Connection) -> None:
 class World:
     def __init__(self, seed: int = 0) -> None:
         self.seed = seed
+        self.data = ""  # The data folder that the cluster file of each new host names.
         self.random = Random(seed)
         self.loop = VirtualLoop()
         self.network = Network(self.loop, self.random)

@@ -9,7 +9,6 @@ import os
 import re
 import shutil
 import signal
-import socket
 import subprocess
 from collections.abc import Mapping
 from pathlib import Path
@@ -19,6 +18,7 @@ from beamloop.errors import InputError
 from beamloop.model.addresses import split_address
 from beamloop.net.access import credentials_of
 from beamloop.net.credentials import HUTCH_NAME
+from beamloop.net.sockets import interface_for
 
 HEARTBEAT_MS = 30
 ELECTION_MS = 300
@@ -131,7 +131,7 @@ def _listening_url(peer_url: str) -> str:
     """etcd binds only to numeric addresses."""
     scheme, _, address = peer_url.partition("://")
     host, port = split_address(address)
-    return f"{scheme}://{socket.gethostbyname(host)}:{port}"
+    return f"{scheme}://{interface_for(host)}:{port}"
 
 
 def _end_with_parent() -> None:

@@ -1,0 +1,142 @@
+"""`beamloop experiment`, and what keeps the folders of two experiments apart."""
+
+import fcntl
+import json
+import os
+
+import pytest
+
+from beamloop.adapters.export.ownership import claim_folder
+from beamloop.cli.main import main
+from beamloop.config.file import read_cluster
+from beamloop.config.instrument import StoreConfig
+from beamloop.control.store.etcd.node import prefix_of
+from beamloop.deploy.experiments import check_one_experiment, chosen_cluster
+from beamloop.deploy.joining import found_if_alone
+from beamloop.errors import InputError
+from beamloop.net.access import membership_of
+
+
+@pytest.fixture
+def run(tmp_path, monkeypatch, capsys):
+    def command(*arguments):
+        with pytest.raises(SystemExit) as ended:
+            main(list(arguments))
+        return ended.value.code, " ".join("".join(capsys.readouterr()).split())
+
+    monkeypatch.chdir(tmp_path)
+    command("init")
+    return command
+
+
+def collect(folder):
+    """Leaves what a first start does, and gives the experiment's identity."""
+    cluster = read_cluster(folder / "cluster.toml")
+    found_if_alone(cluster, cluster.named("edge0"))
+    (cluster.experiment_folder / "edge0/0-1.segment").write_bytes(bytes(1000))
+    return membership_of(cluster, "lane0").experiment
+
+
+@pytest.mark.parametrize(
+    "save",
+    [
+        str,
+        lambda text: "\ufeff" + text.replace("\n", "\r\n"),
+        lambda text: "  'experiment' = 'default'  # ours\n" + text,
+    ],
+    ids=["plain", "from Windows", "named by hand"],
+)
+def test_the_next_experiment_begins_empty_and_the_file_keeps_its_comments(run, tmp_path, save):
+    file = tmp_path / "cluster.toml"
+    file.write_bytes(save(file.read_text()).encode())
+    comments, first = file.read_text().count("#"), collect(tmp_path)
+    assert [run("experiment", "new", name)[0] for name in ("typo", "team-b")] == [0, 0]
+    assert (file.read_text().count("#"), read_cluster(file).experiment) == (comments, "team-b")
+    second = collect(tmp_path)
+    assert first != second
+    listed = json.loads(run("experiment", "list", "--json")[1])
+    assert [(it["name"], it["identity"], it["current"]) for it in listed] == [
+        ("default", first, False),
+        ("team-b", second, True),
+    ]
+    assert "team-b" in run("experiment", "list")[1]
+
+
+@pytest.mark.parametrize("name", ["default", "../up", "two words", ""])
+def test_a_name_that_is_taken_or_is_no_folder_changes_nothing(run, tmp_path, name):
+    collect(tmp_path)
+    before = (tmp_path / "cluster.toml").read_bytes()
+    assert run("experiment", "new", name)[0] == 1
+    assert (tmp_path / "cluster.toml").read_bytes() == before
+
+
+def test_an_earlier_experiment_is_read_with_the_file_that_it_ran_with(run, tmp_path):
+    collect(tmp_path)
+    run("experiment", "new", "team-b")
+    file = tmp_path / "cluster.toml"
+    file.write_text(file.read_text().replace("rate_hz = 1000.0", "rate_hz = 50.0"))
+    assert [chosen_cluster(file, name).detector.rate_hz for name in ("default", None)] == [1000, 50]
+
+
+def test_only_an_earlier_experiment_that_nothing_uses_is_deleted(run, tmp_path):
+    collect(tmp_path)
+    (notes := tmp_path / "data/notes.txt").write_text("not beamloop's")
+    fcntl.flock(node := os.open(tmp_path / "data/edge0", os.O_RDONLY), fcntl.LOCK_EX)
+    assert "is running here" in run("experiment", "new", "team-b")[1]
+    fcntl.flock(node, fcntl.LOCK_UN)
+    run("experiment", "new", "team-b")
+    second = collect(tmp_path)
+    fcntl.flock(node, fcntl.LOCK_EX)
+    assert "is running here" in run("experiment", "delete", "default", "--yes")[1]
+    os.close(node)
+    assert [run("experiment", "delete", name, "--yes")[0] for name in ("team-b", "absent", "..")] == [1, 1, 1]
+    assert (tmp_path / "data/edge0/0-1.segment").exists()
+    assert run("experiment", "delete", "default", "--yes")[0] == 0
+    assert sorted(path.name for path in notes.parent.iterdir()) == ["experiments", "notes.txt"]
+    assert [it["identity"] for it in json.loads(run("experiment", "list", "--json")[1])] == [second]
+
+
+def test_a_folder_keeps_its_experiment_when_it_is_renamed(run, tmp_path):
+    first, file = collect(tmp_path), tmp_path / "cluster.toml"
+    (tmp_path / "data").rename(tmp_path / "monday")
+    assert collect(tmp_path) != first
+    file.write_text(file.read_text().replace('data = "data"', 'data = "monday"'))
+    assert membership_of(read_cluster(file), "edge1").experiment == first
+
+
+def test_a_folder_of_an_earlier_release_among_those_of_a_new_experiment_is_named(run, tmp_path):
+    first = collect(tmp_path)
+    (tmp_path / "data/archive0").mkdir()
+    (tmp_path / "data/archive0/0-1.segment").touch()
+    with pytest.raises(
+        InputError, match=f"edge0 belongs to {first}, but .*archive0 belongs to data-upgraded-"
+    ):
+        check_one_experiment(read_cluster(tmp_path / "cluster.toml"))
+
+
+def test_an_export_never_replaces_the_files_of_another_experiment(tmp_path):
+    claim_folder(tmp_path / "new", "a-0123456789ab")
+    claim_folder(tmp_path / "new", "a-0123456789ab")
+    with pytest.raises(InputError, match=r"a-0123456789ab.*b-0123456789ab"):
+        claim_folder(tmp_path / "new", "b-0123456789ab")
+    (tmp_path / "epochs.csv").touch()
+    with pytest.raises(InputError, match=r"before 0\.3"):
+        claim_folder(tmp_path, "b-0123456789ab")
+    claim_folder(tmp_path, "data-upgraded-0123456789ab")
+
+
+def test_experiments_have_keys_of_their_own_in_an_existing_etcd():
+    config = StoreConfig("etcd", ("https://etcd:2379",))
+    assert [prefix_of(config, it) for it in ("a-0123456789ab", "data-upgraded-0123456789ab")] == [
+        "beamloop@a-0123456789ab",
+        "beamloop",
+    ]
+
+
+def test_another_first_port_moves_the_api_too(run, tmp_path):
+    run("init", "other", "--port", "7500")
+    usual, other = (read_cluster(tmp_path / folder / "cluster.toml") for folder in (".", "other"))
+    assert [cluster.nodes("api")[0].address for cluster in (usual, other)] == [
+        "127.0.0.1:8750",
+        "127.0.0.1:7498",
+    ]

@@ -1,0 +1,97 @@
+"""One experiment is read while the next runs on its ports."""
+
+import asyncio
+import shutil
+import subprocess
+import sys
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from beamloop.config.file import read_cluster, write_cluster
+from beamloop.control.store import Store
+from beamloop.control.store.etcd.stored import serve_stored
+from beamloop.deploy.layout import free_addresses
+from beamloop.deploy.supervisor import Supervisor
+from beamloop.deploy.waking import keepers_of, moved
+from beamloop.net.access import host_in
+from tests.api.support import read_until
+from tests.control.stores import RealStores, needs_etcd, patiently
+from tests.releases.test_opening import RELEASES, expected, exported_hits, folder, run  # noqa: F401
+
+pytestmark = pytest.mark.system
+newest_release = pytest.mark.parametrize("folder", RELEASES[-1:], ids=lambda path: path.name, indirect=True)
+
+
+def while_the_next_runs(cluster_file, check):
+    async def serve():
+        async with Supervisor(cluster_file) as supervisor:
+            supervisor.start_all(keepers_of(supervisor.cluster))
+            await supervisor.wait_ready()
+            await asyncio.to_thread(check)
+            assert not supervisor.crashes
+
+    asyncio.run(serve())
+
+
+@newest_release
+def test_an_earlier_experiment_is_exported_while_the_next_runs(folder, expected):  # noqa: F811
+    def check():
+        run(folder, "export", "--experiment", "default")
+        assert exported_hits(folder / "export") == expected["hits"]
+        assert len(list(folder.glob("export/data-upgraded-*.experiment"))) == 1
+
+    run(folder, "experiment", "new", "next")
+    while_the_next_runs(folder / "cluster.toml", check)
+
+
+@newest_release
+def test_one_that_lies_on_several_machines_is_served_from_each(folder, expected):  # noqa: F811
+    cluster = read_cluster(folder / "cluster.toml")
+    write_cluster(replace(cluster, data="data-b"), folder / "b.toml")
+    (laptop := folder / "laptop").mkdir()
+    for path in folder.iterdir():
+        if path.name not in ("data", "laptop"):
+            (shutil.copytree if path.is_dir() else shutil.copy)(path, laptop / path.name)
+    write_cluster(replace(cluster, folder="."), laptop / "cluster.toml")
+
+    def check():
+        with pytest.raises(AssertionError, match=r"Another experiment is running.*'data-b'.*'data'"):
+            run(laptop, "export")
+        command = [sys.executable, "-m", "beamloop", "experiment", "serve", "default"]
+        with subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, text=True) as serving:
+            try:
+                read_until(serving, "Serving")
+                run(laptop, "export")
+            finally:
+                serving.terminate()
+        assert exported_hits(laptop / "export") == expected["hits"]
+
+    while_the_next_runs(folder / "b.toml", check)
+
+
+@needs_etcd
+def test_a_stopped_etcd_member_is_read_alone_on_other_ports(tmp_path):
+    stores = RealStores("etcd", tmp_path)
+
+    async def write(store):
+        await patiently(lambda: store.commit({}, {"map/head": b"kept"}))
+        await stores.all_serving()
+        await asyncio.sleep(0.5)
+
+    async def read():
+        cluster = moved(stores.cluster, dict(zip(stores.names, free_addresses(), strict=False)))
+        host, node = host_in(cluster, "store1"), cluster.named("store1")
+        serving = asyncio.create_task(serve_stored(host, cluster, node))
+        with closing(Store(host, [node.address], restoring=True)) as store:
+            assert await patiently(lambda: store.get("map/head")) == b"kept"
+        serving.cancel()
+
+    def files():
+        return {path: path.read_bytes() for path in tmp_path.glob("data/store1/**/*") if path.is_file()}
+
+    stores.run(write)
+    before = files()
+    asyncio.run(read())
+    assert files() == before

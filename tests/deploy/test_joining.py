@@ -1,0 +1,154 @@
+"""How nodes on machines of their own come by their experiment, in virtual time."""
+
+import asyncio
+from contextlib import closing
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from beamloop.config.cluster import Cluster, Node
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.errors import InputError
+from beamloop.net.calls import Caller, Router
+from beamloop.net.experiment import Membership, OtherExperiment
+from beamloop.net.health import Health, HealthRequest, answer_health
+from beamloop.net.stamps import stamp_among
+from beamloop.sim.seeded.strangers import run_stamped
+from beamloop.sim.virtual import World
+
+HUTCH = ("edge0", "edge1", "edge2", "store0", "store1", "store2", "ledger0")
+CENTRE = ("archive0", "archive1")
+NODES = tuple(Node(name, name[:-1], f"{name}:1") for name in HUTCH + CENTRE)
+CLUSTER = Cluster(DetectorConfig("", 1.0), InstrumentConfig("counter:1"), IndexingConfig(""), NODES)
+
+
+async def idle(host, _, node):
+    router = Router()
+    answer_health(router, Health)
+    async with host.listen(node.address, router):
+        await asyncio.Future()
+
+
+class Site:
+    def __init__(self):
+        self.world = World()
+
+    async def start(self, *names, data="data", wiped=False):
+        for name in names:
+            self.world.wipe(name) if wiped else self.world.kill(name)
+            cluster = replace(CLUSTER, data=data)
+            self.world.start(
+                name, partial(run_stamped, self.world, idle, cluster=cluster, node=cluster.named(name))
+            )
+        await asyncio.sleep(5)
+
+    def stamps(self, *names):
+        return {stamp_among(self.world.disks[name].files, name) for name in names}
+
+    async def health(self, name):
+        with closing(Caller(self.world.host(f"asker of {name}"), f"{name}:1")) as caller:
+            return await caller.call(HealthRequest(), Health, timeout_s=1)
+
+
+def told(story):
+    site = Site()
+    site.world.run(story(site))
+
+
+def test_machines_may_start_in_any_order_and_one_store_node_may_stay_away():
+    async def story(site):
+        await site.start(*CENTRE, "edge0", "edge1", "store0", "store1", "ledger0")
+        assert site.stamps(*HUTCH, *CENTRE) == {""}
+        assert "edge2" in (await site.health("edge0")).alarms[0]
+        await site.start("edge2")
+        (experiment,) = site.stamps(*{*HUTCH, *CENTRE} - {"store2"})
+        assert experiment.startswith("data-")
+
+    told(story)
+
+
+@pytest.mark.parametrize(
+    "wiped", [["edge0"], CENTRE, ["edge0", "edge1", "edge2"], [name for name in HUTCH if name != "ledger0"]]
+)
+def test_wiped_nodes_rejoin_by_themselves(wiped):
+    async def story(site):
+        await site.start(*HUTCH, *CENTRE)
+        before = site.stamps("edge0")
+        await site.start(*wiped, wiped=True)
+        assert site.stamps(*HUTCH, *CENTRE) == before != {""}
+        assert (await site.health(wiped[0])).ready
+
+    told(story)
+
+
+def test_wiped_edge_nodes_wait_for_a_store_that_is_down():
+    async def story(site):
+        await site.start(*HUTCH)
+        before = site.stamps("edge0")
+        for name in HUTCH:
+            site.world.kill(name)
+        await site.start("edge0", "edge1", "edge2", "store0", wiped=True)
+        assert site.stamps("edge0") == {""}
+        await site.start("store1")
+        assert site.stamps(*HUTCH) == before
+
+    told(story)
+
+
+@pytest.mark.parametrize("data", ["data-b", "data"], ids=["another folder", "the same folder, emptied"])
+def test_an_archive_that_was_left_running_is_refused_by_both_names(data):
+    async def story(site):
+        await site.start(*HUTCH, *CENTRE)
+        await site.start(*HUTCH, data=data, wiped=True)
+        (old,), (new,) = site.stamps(*CENTRE), site.stamps(*HUTCH)
+        assert "" != old != new != ""
+        with pytest.raises(OtherExperiment, match=f"{new}.*{old}"):
+            await site.world.hosts["archive0"].connect("edge0:1")
+        edge = site.world.hosts["edge0"]
+        assert old in edge.membership.alarms(edge.now())[0]
+
+    told(story)
+
+
+def test_a_hutch_machine_on_the_old_file_draws_nobody_into_its_experiment():
+    async def story(site):
+        await site.start(*HUTCH)
+        (old,) = site.stamps("edge2")
+        await site.start(*(name for name in HUTCH if name != "edge2"), data="data-b", wiped=True)
+        assert site.stamps("edge0", "store0") == {""}
+        assert any(old in alarm and "data-b" in alarm for alarm in (await site.health("edge0")).alarms)
+
+    told(story)
+
+
+def test_a_wiped_node_follows_the_others_and_not_one_folder_from_a_wrong_backup():
+    async def story(site):
+        await site.start(*HUTCH)
+        ours = site.stamps("edge0")
+        site.world.rollback("edge1", {"data-of-last-year.experiment": b""})
+        await site.start("edge1")
+        await site.start("edge0", wiped=True)
+        assert site.stamps("edge0") == ours
+
+    told(story)
+
+
+def test_a_program_without_a_folder_stays_with_the_experiment_that_it_first_met():
+    async def story(site):
+        lane = site.world.host("lane")
+        lane.membership = Membership("data")
+        await site.start(*HUTCH)
+        await lane.connect("edge1:1")
+        await site.start(*HUTCH, wiped=True)
+        with pytest.raises(OtherExperiment):
+            await lane.connect("edge1:1")
+
+    told(story)
+
+
+def test_a_folder_that_was_copied_over_another_is_refused():
+    with pytest.raises(InputError, match="a and b"):
+        stamp_among(["b.experiment", "0-1.segment", "a.experiment"], "edge0")
