@@ -31,6 +31,8 @@ def while_the_next_runs(cluster_file, check):
             await supervisor.wait_ready()
             await asyncio.to_thread(check)
             assert not supervisor.crashes
+            health = await supervisor.health(supervisor.cluster.named("edge0"))
+            assert not [alarm for alarm in health.alarms if alarm.startswith("experiment:")]
 
     asyncio.run(serve())
 

@@ -44,10 +44,9 @@ async def open_cluster(
     """Of the experiment that the file names, or of an earlier one. Nodes of any other are never read."""
     cluster = chosen_cluster(cluster_file, experiment)
     check_one_experiment(cluster)
-    host = host_in(cluster, name)
-    running, refusals = await survey(host, keepers_of(cluster))
+    running, refusals = await survey(cluster, keepers_of(cluster))
     if any(node.role != "archive" for node in running):
-        yield await _snapshot(host, cluster)
+        yield await _snapshot(host_in(cluster, name), cluster)
         return
     stopped = [node for node in keepers_of(cluster) if node not in running]
     if all(lies_here(cluster, node) for node in stopped):
@@ -56,15 +55,14 @@ async def open_cluster(
             yield await _stored_snapshot(host_in(cluster, name), cluster)
         return
     cluster = moved(cluster, {node.name: reading_address(node) for node in stopped})
-    host = host_in(cluster, name)
-    served, _ = await survey(host, cluster.nodes("store"))
+    served, _ = await survey(cluster, cluster.nodes("store"))
     if not served:
         found = f"Another experiment is running: {refusals[0].difference}" if refusals else "No node answers."
         raise InputError(
             f"{found} The data folder {cluster.experiment_folder} does not hold every node's records. Run "
             f"`beamloop experiment serve {cluster.experiment}` on each machine that has some, and try again."
         )
-    yield await _stored_snapshot(host, cluster)
+    yield await _stored_snapshot(host_in(cluster, name), cluster)
 
 
 async def _snapshot(host: Host, cluster: Cluster) -> Snapshot:

@@ -62,7 +62,6 @@ def serve(name: str, cluster_file: ClusterFile = _USUAL) -> None:
     from beamloop.deploy.process import run_process
     from beamloop.deploy.waking import keepers_of, lies_here, moved, reading_address, survey, woken
     from beamloop.errors import InputError
-    from beamloop.net.access import host_in
 
     cluster = chosen_cluster(cluster_file, name)
     keepers = keepers_of(cluster)
@@ -70,7 +69,7 @@ def serve(name: str, cluster_file: ClusterFile = _USUAL) -> None:
         raise InputError(f"This machine has no records of {name} in {cluster.experiment_folder}.")
 
     async def keep_serving() -> None:
-        running, _ = await survey(host_in(cluster, "serve"), keepers)
+        running, _ = await survey(cluster, keepers)
         addresses = {node.name: reading_address(node) for node in keepers if node not in running}
         if not (names := [node.name for node in here if node not in running]):
             raise InputError(f"The nodes of {name} are running here, and can be read as they are.")

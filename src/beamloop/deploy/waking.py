@@ -17,11 +17,10 @@ from beamloop.deploy.machine import is_here
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.model.addresses import split_address
-from beamloop.net.access import folder_of
+from beamloop.net.access import folder_of, host_in
 from beamloop.net.calls import Caller
 from beamloop.net.experiment import OtherExperiment
 from beamloop.net.health import Health, HealthRequest
-from beamloop.net.host import Host
 
 READING_PORT_OFFSET = 1000
 
@@ -48,9 +47,10 @@ def moved(cluster: Cluster, addresses: Mapping[str, str]) -> Cluster:
     return replace(cluster, node=(*nodes, *unused))
 
 
-async def survey(host: Host, nodes: Sequence[Node]) -> tuple[list[Node], list[OtherExperiment]]:
+async def survey(cluster: Cluster, nodes: Sequence[Node]) -> tuple[list[Node], list[OtherExperiment]]:
     """Those that answer, and why others were refused."""
-    refusals = []
+    host, refusals = host_in(cluster, "survey"), []
+    host.membership.badge = replace(host.membership.badge, looking=True)
 
     async def answers(node: Node) -> bool:
         with closing(Caller(host, node.health_address)) as caller:

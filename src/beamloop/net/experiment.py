@@ -9,6 +9,7 @@ import hmac
 from collections.abc import Callable
 
 import msgspec
+from msgspec.structs import replace
 
 from beamloop.errors import Unreachable
 
@@ -21,6 +22,7 @@ class Badge(msgspec.Struct, frozen=True):
 
     experiment: str  # Empty until it is known.
     data: str  # The experiment's folder, as the cluster file spells it. Empty without a cluster file.
+    looking: bool = False  # It only asks who is there, so meeting another experiment is no cause for alarm.
 
     def agrees_with(self, other: "Badge") -> bool:
         if self.experiment and other.experiment:
@@ -35,11 +37,11 @@ class Badge(msgspec.Struct, frozen=True):
 class OtherExperiment(Unreachable):
     """The peer has this cluster's credentials, but belongs to another beam time."""
 
-    def __init__(self, difference: str) -> None:
+    def __init__(self, difference: str, alarming: bool) -> None:
         super().__init__(
             f"{difference} Give every machine the same cluster file, and restart what still runs on an earlier one."
         )
-        self.difference = difference
+        self.difference, self.alarming = difference, alarming
 
 
 class Membership:
@@ -57,15 +59,19 @@ class Membership:
         return self.badge.experiment
 
     def enter(self, experiment: str) -> None:
-        self.badge = Badge(self.experiment or experiment, self.badge.data)
+        self.badge = replace(self.badge, experiment=self.experiment or experiment)
 
     def meet(self, address: str, peer: Badge, now: float) -> None:
         if self.badge.agrees_with(peer):
             if not self.experiment:
                 self.on_introduced(address, peer.experiment)
             return
-        error = OtherExperiment(f"{address} belongs to {peer}, but this process belongs to {self.badge}.")
-        self._refused[peer] = now, str(error)
+        error = OtherExperiment(
+            f"{address} belongs to {peer}, but this process belongs to {self.badge}.",
+            not (peer.looking or self.badge.looking),
+        )
+        if error.alarming:
+            self._refused[peer] = now, str(error)
         if len(self._refused) > _MAX_REMEMBERED:
             del self._refused[next(iter(self._refused))]
         raise error

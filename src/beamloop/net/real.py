@@ -171,7 +171,9 @@ class RealHost:
         return connection if rank == Rank.HUTCH else Restricted(connection, rank)
 
     def _complain(self, peer: str, error: OSError) -> None:
-        refused = isinstance(error, handshake.Stranger | OtherExperiment)
+        refused = (
+            error.alarming if isinstance(error, OtherExperiment) else isinstance(error, handshake.Stranger)
+        )
         if refused and self.now() > self._complained_at + _COMPLAIN_EVERY_S:
             self._complained_at = self.now()
             log.warning("turned away %s: %s", peer, error)
