@@ -5,7 +5,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 import beamloop
-from tests.api.support import Beamline
+from tests.api.support import Beamline, demo_process, free_address, read_until
 
 
 @pytest.fixture(autouse=True)
@@ -38,6 +38,14 @@ def secure(tmp_path, monkeypatch):
     monkeypatch.setattr("beamloop.api.node.is_loopback", lambda _: False)
     with Beamline(tmp_path, secure=True) as running:
         yield running.ready()
+
+
+@pytest.fixture(scope="module")
+def demo_url(tmp_path_factory):
+    address = free_address()
+    with demo_process(tmp_path_factory.mktemp("demo"), address.split(":")[1], "--no-tour") as demo:
+        read_until(demo, "yield")
+        yield f"http://{address}"
 
 
 @pytest.fixture

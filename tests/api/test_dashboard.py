@@ -97,7 +97,7 @@ def test_a_restart_of_the_detector_is_no_news_but_a_stop_overtakes_the_move(beam
     beamline.shown = {"epoch": 2, "cause": "restart"}
     expect(page.locator("#where")).to_contain_text("epoch 2")
     waiting = []
-    page.route("**/epochs/0", lambda route: waiting.append(route), times=1)
+    page.route("**/epochs/0", lambda route: route.continue_() if waiting else waiting.append(route))
     page.route(
         "**/commands", lambda route: route.fulfill(status=409, json={"reason": "Nothing moves."}), times=1
     )

@@ -6,28 +6,19 @@ import pytest
 from playwright.sync_api import expect
 
 import beamloop
-from tests.api.support import demo_process, free_address, read_until
 
 pytestmark = pytest.mark.system
 
 HOME = {"distance_mm": 100.0, "dilution": 4.0, "jet_um": 3.0}
 
 
-@pytest.fixture(scope="module")
-def url(tmp_path_factory):
-    address = free_address()
-    with demo_process(tmp_path_factory.mktemp("demo"), address.split(":")[1], "--no-tour") as demo:
-        read_until(demo, "yield")
-        yield f"http://{address}"
-
-
 @pytest.fixture
-def colleague(url, page):
+def colleague(demo_url, page):
     """Puts the knobs at HOME, and opens the page."""
-    with beamloop.connect(url, name="ana") as client:
+    with beamloop.connect(demo_url, name="ana") as client:
         next(client.follow())
         move(client, **HOME)
-        page.goto(url)
+        page.goto(demo_url)
         expect(page.locator("#where")).to_contain_text(f"epoch {client.current().epoch} ")
         expect(page.locator("[name=jet_um]")).to_be_visible()
         yield client

@@ -51,14 +51,6 @@ def test_a_port_in_use_is_named(tmp_path):
     assert "Traceback" not in printed
 
 
-@pytest.fixture(scope="module")
-def demo_url(tmp_path_factory):
-    address = free_address()
-    with demo_process(tmp_path_factory.mktemp("demo"), address.split(":")[1], "--no-tour") as demo:
-        read_until(demo, "yield")
-        yield f"http://{address}"
-
-
 @pytest.mark.system
 def test_a_real_run_engine_finds_the_jet_by_verdicts(demo_url):
     documents = defaultdict(list)

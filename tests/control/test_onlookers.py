@@ -44,9 +44,9 @@ def test_frames_after_a_pause_of_the_detector_keep_their_clock_times():
 
 def test_a_motor_is_shown_where_it_is_while_it_moves_and_once_it_is_stopped():
     bench = Bench()
-    bench.instrument.move_s = 10.0
 
     async def story():
+        bench.instrument.move_s = 10.0
         await bench.send(set={"jet_um": 100.0})
         await asyncio.sleep(4)
         assert bench.map.current.setting["jet_um"] == 100

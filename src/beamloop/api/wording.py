@@ -71,7 +71,7 @@ def position_text(result: Result) -> str:
     """The setting. While knobs move it is where they are, each with its target, or "?" without a readback."""
     if result.kind == "steady" or result.state != "open":
         return setting_text(result.setting)
-    commanded = result.cause not in ("start", "hand", "restart", "late")
+    commanded = result.cause not in ("start", "hand", "restart", "late", "leap")
     positions = {}
     for knob, target in result.setting.items():
         here = knob_value(result.readback[knob]) if knob in result.readback else "?"

@@ -1,6 +1,6 @@
 // The first thing on the page: did the change help, how sure is that, and how complete and fresh is the answer?
 
-import { SYMBOLS, angstrom, byId, changeText, clockTime, count, duration, element, knobValue, newsText, percent, positionText, setText } from "./page.js";
+import { SYMBOLS, WITHOUT_A_MOVE, angstrom, byId, changeText, clockTime, count, duration, element, knobValue, newsText, percent, positionText, setText } from "./page.js";
 
 const STALE_AFTER_S = 1;
 export const STRIP_CELLS = 30;
@@ -61,7 +61,7 @@ export function showAnswer({ result, headline }, against, news) {
 
 function whereText(result) {
   // Only a command has a target. A change by hand goes wherever the person takes it.
-  const commanded = result.kind !== "steady" && !["start", "hand", "restart", "late"].includes(result.cause);
+  const commanded = result.kind !== "steady" && !["start", "hand", ...WITHOUT_A_MOVE].includes(result.cause);
   const knobs = Object.entries(result.setting).map(([knob, target]) => {
     const position = positionText(result, knob);
     return `${knob} ${position}${commanded && position !== knobValue(target) ? ` → ${knobValue(target)}` : ""}`;

@@ -69,8 +69,10 @@ async function refreshEpochs() {
 }
 
 function newestFrameS() {
-  const { began_unix_s, edge } = held.result;
-  return Math.max([...cards.values()].at(-1)?.ended_unix_s ?? 0, began_unix_s + edge.coverage.captured / instrument.rate_hz);
+  const { frame_times, first_frame, edge, leap } = held.result;
+  const [frame, unixS] = frame_times.at(-1) ?? [first_frame, 0];
+  const laterS = leap ? 0 : (first_frame + edge.coverage.captured - frame) / instrument.rate_hz;
+  return Math.max([...cards.values()].at(-1)?.ended_unix_s ?? 0, unixS + laterS);
 }
 
 async function refreshSummary() {

@@ -2,6 +2,8 @@
 
 export const SYMBOLS = { better: "▲", worse: "▼", same: "=", mixed: "◆", undecided: "?", moving: "…" };
 
+export const WITHOUT_A_MOVE = ["restart", "late", "leap"]; // These causes of an epoch leave every knob where it was.
+
 export const byId = (id) => document.getElementById(id);
 
 export function element(tag, properties, ...children) {

@@ -3,11 +3,10 @@
 
 import { isOwn, say, submit } from "./commands.js";
 import { targetOf } from "./entry.js";
-import { byId, element, knobValue, positionText, settingText } from "./page.js";
+import { WITHOUT_A_MOVE, byId, element, knobValue, positionText, settingText } from "./page.js";
 import { get, pause } from "./server.js";
 
 const READ_REJECTION_S = 2;
-const WITHOUT_A_MOVE = ["restart", "late"]; // These causes of an epoch leave every knob where it was.
 
 const rows = new Map();
 let shown = null;
