@@ -64,6 +64,13 @@ On real processes at 200 Hz, five kills in a row kept one run, cost transitions 
 were listed. Five orderly stops lost more: 48. A stopping gateway's sockets went on taking their share while it saved its buffer. It now
 hangs up first, and lost 2 and 0 in two runs. ZeroMQ completes a hang-up only while the socket is still polled, which a test found by hanging.
 
+Hanging up first was right only for a gateway that keeps up. ZeroMQ drops what the sender had queued for a socket that leaves, and a
+backlogged gateway lost 984 of 1,000 messages in a mock. A PULL socket cannot ask the sender to stop and still receive the rest, so the
+gateway now reads on until it has caught up. A live stream never leaves its socket empty for long, so "caught up" is judged from the images'
+timestamps. The first version trusted what it had seen before the signal. It passed in virtual time, and on real sockets saved 15 of 900
+images: the process had been paused, and its last look had found the socket empty. It now needs a quarter of a second of punctual
+images or silence after the signal, and saves 900 of 900. `beamloop up` also used to stop the edge nodes at the same moment as the gateway.
+
 ## Full means stop reading
 
 A lane normally drops its oldest frames, because a detector cannot wait. This one has a buffer of its own and cannot

@@ -50,6 +50,23 @@ def test_a_backlog_is_saved_before_the_gateway_hangs_up(period_s, sync_s):
     beamline.run(story)
 
 
+def test_a_backlog_behind_a_slow_network_is_saved_though_the_socket_is_often_empty():
+    class Trickling(Stoppable):
+        async def _fetch(self):
+            await asyncio.sleep(0.02)
+            return await super()._fetch() if self.world.random.random() < 0.7 else []
+
+    beamline = Trickling()
+
+    async def story():
+        beamline.queue.extend([start(), *(image(n, BLANK, n / 1000) for n in range(300))])
+        await asyncio.sleep(1)
+        await beamline.stop()
+        assert (beamline.dropped, len(beamline.pixels)) == (0, 300)
+
+    beamline.run(story)
+
+
 def test_a_gateway_that_keeps_up_with_the_stream_stops_at_once():
     beamline = Stoppable()
 

@@ -100,6 +100,7 @@ async def _drain(host: Host, receivers: list[Receiver], hang_up: Callable[[], No
     for receiver in receivers:
         if not receiver.backlog.is_clear(began):
             receiver.read_sparingly()
+        receiver.backlog.doubt(began)
     if not await reaches(lambda receiver: receiver.backlog.is_clear(host.now()), CATCH_UP_S):
         log.error("hanging up while behind the stream: what the detector had queued for this gateway is lost")
     hang_up()

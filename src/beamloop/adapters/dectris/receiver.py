@@ -113,7 +113,7 @@ class Receiver:
                     await self._take(await self._fetch(), drained=False)
                 elif self.full:
                     await asyncio.sleep(_PAUSE_S)
-                    self.backlog.on_unread(self._host.now())
+                    self.backlog.doubt(self._host.now())
                     await self._take([], drained=False)
                 else:
                     batch = await self._fetch()
