@@ -46,7 +46,7 @@ class _Scrape:
         yield GaugeMetricFamily(
             "beamloop_result_remote_stale",
             "1 unless the current result's yield is fresh.",
-            self.result is None or self.result.remote.stale,
+            self.result is None or stale or self.result.remote.stale,
         )
         if self.result:
             yield from _result_metrics(self.result)
