@@ -1,5 +1,7 @@
 """`beamloop calibrate`: where the darks lie, and JUNGFRAU's gain mode."""
 
+import io
+
 import h5py
 import numpy as np
 import pytest
@@ -91,3 +93,21 @@ def test_a_replay_refuses_a_calibration_for_the_other_mode(calibrate, tmp_path):
     assert len(prepared(tmp_path / "0.h5", **options)[1][0]) == 1
     with pytest.raises(InputError, match="high gain mode"):
         prepared(tmp_path / "1.h5", **options)
+
+
+def test_a_name_that_the_terminal_cannot_show_is_escaped(calibrate, monkeypatch):
+    monkeypatch.setattr("sys.stdout", terminal := io.TextIOWrapper(io.BytesIO(), "ascii", write_through=True))
+    with pytest.raises(SystemExit, match="0"):
+        main(
+            [
+                "calibrate",
+                *write_darks(NORMAL),
+                "--photon-ev",
+                "9000",
+                "--adu-per-photon",
+                "30",
+                "-o",
+                "Zoë.npz",
+            ]
+        )
+    assert b"Wrote Zo\\xeb.npz" in terminal.buffer.getvalue()

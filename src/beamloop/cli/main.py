@@ -5,6 +5,7 @@ underscore are helpers. Only the module that was asked for is imported. `--help`
 keeps its heavy imports inside its function.
 """
 
+import io
 import sys
 from importlib import import_module
 from typing import Annotated
@@ -38,6 +39,10 @@ def beamloop(
 def main(arguments: list[str] | None = None) -> None:
     """Always ends in `SystemExit`."""
     arguments = sys.argv[1:] if arguments is None else arguments
+    if isinstance(
+        sys.stdout, io.TextIOWrapper
+    ):  # Names from users' files need not fit the terminal's encoding.
+        sys.stdout.reconfigure(errors="backslashreplace")
     app = typer.Typer(
         callback=beamloop, no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False
     )
