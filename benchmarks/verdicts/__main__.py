@@ -4,15 +4,17 @@ import os
 import secrets
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 
 import numpy as np
 
 from beamloop.refine.review import warm_up
-from benchmarks.verdicts.cases import OPEN, SPEED, TRUST, Case
+from benchmarks.verdicts.cases import OPEN, REAL_SPEED, REAL_TRUST, SPEED, TRUST, Case, trace_cases
 from benchmarks.verdicts.watch import METRICS, Change, play
 
-SUITES = {"speed": (SPEED, 300), "trust": (TRUST, 1000), "open": (OPEN, 1000)}
+SUITES = {"real-speed": REAL_SPEED, "real-trust": REAL_TRUST, "speed": SPEED, "trust": TRUST, "open": OPEN}
 ALLOWED_SHARE = 0.05
+LATE_S, STEP_S = 15.0, 3.0
 
 
 def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
@@ -20,11 +22,11 @@ def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
     for metric in METRICS[:3]:
         times_s = [change.time_s(metric) for change in changes if change.due(metric)]
         if times_s:
-            median, p99, judged = np.quantile(times_s, [0.5, 0.99, case.quantile], method="higher")
-            cells.append(f"{metric.rstrip('_')} {median:.2f} / {p99:.2f} / {max(times_s):.2f} s")
+            median, p95, p99, judged = np.quantile(times_s, [0.5, 0.95, 0.99, case.quantile], method="higher")
+            cells.append(f"{metric.rstrip('_')} {median:.2f} / {p95:.2f} / {p99:.2f} s")
             if never := sum(map(math.isinf, times_s)):
                 cells[-1] += f" ({never} never)"
-            met &= math.isfinite(p99)
+            met &= math.isfinite(judged if case.start.longest_s else p99)
             if case.targets_s and metric != "index_rate":
                 met &= judged <= case.targets_s[metric == "yield_"]
     wrong = np.mean([bool(change.wrong) for change in changes])
@@ -37,7 +39,15 @@ def trust_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
     wrong = np.mean([bool(change.wrong) for change in changes])
     each = "/".join(str(sum(metric in change.wrong for change in changes)) for metric in METRICS)
     row = f"false {wrong:.1%} of {len(changes)} ({each})"
-    if case.start.drift:  # A drifting jet has no one true rate.
+    if case.start.longest_s:
+        row += (
+            f", {np.mean([LATE_S < change.wrong_s < math.inf for change in changes]):.1%} after {LATE_S:g} s"
+        )
+    hours = sum(change.seconds for change in changes) / 3600
+    row += f"; {sum(change.false_steps for change in changes) / hours:.1f} false steps an hour"
+    if steps_s := [each for change in changes for each in change.steps_s]:
+        row += f"; {np.mean(np.array(steps_s) <= STEP_S):.1%} of {len(steps_s)} twofold steps told in {STEP_S:g} s"
+    if case.start.drift or case.start.slow_sigma or case.start.trace:  # A drifting jet has no one true rate.
         return row, wrong <= ALLOWED_SHARE
     missed = [np.mean([metric in change.uncovered for change in changes]) for metric in METRICS]
     always = np.mean([not change.uncovered for change in changes])
@@ -48,31 +58,32 @@ def trust_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.verdicts")
     parser.add_argument("suites", nargs="*", default=list(SUITES), help=" ".join(SUITES))
+    parser.add_argument("--changes", type=int, default=1000, help="for each case")
     parser.add_argument(
-        "--changes", type=int, help="for each case; by default 300 for speed and 1,000 otherwise"
+        "--trace", type=Path, action="append", default=[], help="a run's hits, for the real suites"
     )
     parser.add_argument("--only", default="", help="the cases whose name contains this")
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
     parser.add_argument("--shard", default="0/1", help="I/N: every Nth case, from number I")
     options = parser.parse_args()
-    print(f"seed {options.seed}. Times are median / p99 / worst. Metrics: {' / '.join(METRICS)}.", flush=True)
+    print(f"seed {options.seed}. Times are median / p95 / p99. Metrics: {' / '.join(METRICS)}.", flush=True)
+    for speed, trust in map(trace_cases, options.trace):
+        REAL_SPEED.append(speed)
+        REAL_TRUST.append(trust)
     warm_up()
     all_met = True
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         jobs = []
         cases = [
-            (suite, case)
-            for suite in options.suites
-            for case in SUITES[suite][0]
-            if options.only in case.name
+            (suite, case) for suite in options.suites for case in SUITES[suite] if options.only in case.name
         ]
         shard, shards = map(int, options.shard.split("/"))
         for suite, case in cases[shard::shards]:
-            runs = range(math.ceil((options.changes or SUITES[suite][1]) * case.share / case.changes_a_run))
+            runs = range(math.ceil(options.changes * case.share / case.changes_a_run))
             jobs.append((suite, case, [pool.submit(play, case, run, options.seed) for run in runs]))
         for suite, case, runs in jobs:
             changes = [change for run in runs for change in run.result()]
-            row, met = (speed_row if suite == "speed" else trust_row)(case, changes)
+            row, met = (speed_row if suite.endswith("speed") else trust_row)(case, changes)
             all_met &= met or suite == "open"
             print(f"{'ok  ' if met else 'MISS'} {case.name:34} {row}", flush=True)
     return 0 if all_met else 1

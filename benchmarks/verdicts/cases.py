@@ -1,7 +1,9 @@
 """The kinds of change and of jet that verdicts are measured on."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from pathlib import Path
 
 import numpy as np
 
@@ -84,6 +86,11 @@ class Case:
     quantile: float = 0.99
 
 
+def twofold_trace(setting: Setting, _: np.random.Generator) -> Setting:
+    """Every other crystal of the trace is taken away, or comes back."""
+    return replace(setting, hit_prob=1.5 - setting.hit_prob)
+
+
 def _jet(**fields) -> Setting:
     return Setting(0.0, **fields)
 
@@ -91,6 +98,53 @@ def _jet(**fields) -> Setting:
 _USUAL, _SLOW, _ROUGH = _jet(), _jet(tau_s=3), _jet(seconds=30, sigma=0.3)
 _BROWN_OUT = replace(EXPENSIVE, round_trip_s=0.15)
 _BELOW_HALF = (0.02, 0.04, 0.08, 0.15, 0.3)
+_RICH_LANES = {"block_frames": 1, "lanes_in_turn": True, "lane_factors": (0.64,) * 10 + (1.6,) * 6}
+
+
+def _real(**fields) -> Setting:
+    return _jet(**{"sigma": 0.0, "longest_s": 90.0, "move_s": 0.4} | fields)
+
+
+_LCLS, _EUXFEL = {"slow_sigma": 0.38, "slow_tau_s": 18.0}, {"slow_sigma": 0.16, "slow_tau_s": 29.0}
+# Jets like those measured on public runs, each with its quantile and target for a twofold change in yield.
+REAL_JETS = {
+    "38% over 18 s": (_real(**_LCLS), 0.95, 2.0),
+    "16% over 29 s": (_real(**_EUXFEL), 0.99, 1.5),
+    "16% over 29 s and 10% over 0.5 s": (_real(**_EUXFEL, sigma=0.1), 0.99, 1.5),
+    "16% over 29 s, steps": (_real(**_EUXFEL, step_gap_s=120), 0.95, 2.0),
+    "16% over 29 s and 10% over 0.5 s, steps": (_real(**_EUXFEL, sigma=0.1, step_gap_s=120), 0.95, 2.0),
+    "80% over 26 ms": (_real(sigma=0.8, tau_s=0.026), 0.99, 2.5),
+}
+REAL_SPEED = [
+    Case(name, jet, twofold_hits, targets_s=(math.inf, target_s), quantile=quantile)
+    for name, (jet, quantile, target_s) in REAL_JETS.items()
+]
+REAL_TRUST = [
+    *(Case(name, jet) for name, (jet, _, _) in REAL_JETS.items()),
+    Case("38% over 18 s, moves of 7 s", _real(**_LCLS, move_s=7.0, longest_s=30)),
+    Case("16% over 29 s, steps, moves of 7 s", _real(**_EUXFEL, step_gap_s=120, move_s=7.0, longest_s=30)),
+    Case(
+        "16% over 29 s, a twofold step",
+        _real(**_EUXFEL, twofold_step_s=8, longest_s=0),
+        hit_probs=(0.04, 0.08, 0.15, 0.32, 0.6),
+        share=0.5,
+    ),
+    Case(
+        "16% over 29 s and 10% over 0.5 s, a twofold step",
+        _real(**_EUXFEL, sigma=0.1, twofold_step_s=8, longest_s=0),
+        hit_probs=(0.04, 0.08, 0.15, 0.32, 0.6),
+        share=0.5,
+    ),
+]
+
+
+def trace_cases(path: Path) -> tuple[Case, Case]:
+    """Twofold changes, and moves without effect, cut at random into a recorded run. Every hit is taken as indexed."""
+    jet = _real(trace=str(path), index_prob=1.0)
+    fields = {"hit_probs": (1.0,), "rate_hz": float(np.load(path)["rate_hz"]), "changes_a_run": 8}
+    speed = Case(path.stem, jet, twofold_trace, targets_s=(math.inf, 2.0), quantile=0.5, **fields)
+    return speed, Case(path.stem, jet, **fields)
+
 
 SPEED = [
     Case("10% over 0.5 s", _USUAL, twofold_hits, targets_s=(1.5, 2)),
@@ -108,6 +162,7 @@ SPEED = [
     Case("dark lanes, blocks of 4", _jet(block_frames=4), twofold_as_lanes_fail),
     Case("dark lanes, frames in turn", _jet(block_frames=1, lanes_in_turn=True), twofold_as_lanes_fail),
     Case("dark lanes, frames at random", _jet(block_frames=1), twofold_as_lanes_fail),
+    Case("dark lanes that were richer", _jet(**_RICH_LANES), twofold_as_lanes_fail),
     Case("edge crash", replace(_USUAL, late_share=0.4), twofold_hits, targets_s=(2.5, 3)),
     Case("ledger failover, expensive", replace(_USUAL, failover=True), twofold_hits, EXPENSIVE),
 ]
@@ -137,6 +192,7 @@ TRUST = [
     Case("most hits go missing, frames at random", _jet(block_frames=1), lose_most_hits),
     Case("hits go missing as lanes go dark", _jet(block_frames=1), lose_hits_and_lanes),
     Case("a lane goes dark", _jet(), darken_lane),
+    Case("the richer lanes go dark", _jet(**_RICH_LANES), darken_lane, hit_probs=_BELOW_HALF),
     Case("60 s epochs", _jet(seconds=60), changes_a_run=7, share=0.4),
 ]
 

@@ -24,12 +24,15 @@ SLOW_SUCCESSES = Indexer(1024, 2.0, 0.2)
 
 
 class Centre:
-    def __init__(self, indexer: Indexer, random: np.random.Generator, tick_s: float) -> None:
+    def __init__(self, indexer: Indexer, random: np.random.Generator) -> None:
         self.indexer, self.random = indexer, random
-        mean_cost_s = (indexer.ok_s + indexer.fail_s) / 2
-        self.credit = round(indexer.slots * (1 + (indexer.round_trip_s + 2 * tick_s) / mean_cost_s))
         self._free_at_s = np.zeros(indexer.slots)
         self.forget()
+
+    def credit(self, tick_s: float) -> int:
+        indexer = self.indexer
+        mean_cost_s = (indexer.ok_s + indexer.fail_s) / 2
+        return round(indexer.slots * (1 + (indexer.round_trip_s + 2 * tick_s) / mean_cost_s))
 
     def send(self, now_s: float, frames: np.ndarray, indexable: np.ndarray, priority: Priority) -> None:
         costs_s = np.where(indexable, self.indexer.ok_s, self.indexer.fail_s)

@@ -1,6 +1,7 @@
 """What is in each frame of one setting. It shares no code and no assumption with the estimates that it tests."""
 
 from dataclasses import dataclass
+from functools import cache
 
 import numpy as np
 from scipy.signal import lfilter
@@ -14,12 +15,20 @@ LANES = 16
 class Setting:
     hit_prob: float
     seconds: float = 15.0
+    longest_s: float = 0.0  # If set, each stay is drawn evenly from between `seconds` and this.
+    move_s: float = 0.3
     index_prob: float = 0.65
     resolution_a: float = 2.0  # Median; crystals scatter by 10% around it.
     sigma: float = 0.1
     tau_s: float = 0.5
     afresh: bool = False  # The wander forgets its past at the move.
     drift: float = 0.0  # Random walk of the log hit rate, for each square root of a second.
+    slow_sigma: float = 0.0  # A second wander, which never starts afresh.
+    slow_tau_s: float = 20.0
+    step_gap_s: float = 0.0  # Mean time between two moments at which a third factor is drawn anew.
+    step_sigma: float = 0.5
+    twofold_step_s: float = 0.0  # If set, the jet halves or doubles by itself this long into each stay.
+    trace: str = ""  # A file of real hits. Only its frames can hold a crystal, and then do with `hit_prob`.
     dropout_gap_s: float = 0.0
     dropout_s: float = 0.3
     repeat_frames: float = 1.0
@@ -29,6 +38,8 @@ class Setting:
     lost_blanks: float = 0.0
     block_frames: int = 16
     dark_share: float = 0.0  # Of the blocks, which never arrive.
+    # With `lanes_in_turn`, these multiply the hit rate by lane. The last lanes are the first to go dark.
+    lane_factors: tuple[float, ...] = ()
     lanes_in_turn: bool = False  # Otherwise each block goes to one of the `LANES` at random.
     late_share: float = 0.0  # Of the blocks in the first `late_s`, which arrive only when that has passed.
     late_s: float = 0.6
@@ -42,6 +53,8 @@ class Frames:
     indexable: np.ndarray
     resolution_a: np.ndarray
     lane: np.ndarray
+    slot: np.ndarray
+    steps: list[tuple[float, float]]  # When the jet jumped by itself, and by what factor.
     ready_s: np.ndarray  # When the frame leaves the detector, from the start of the setting. Infinite: never.
 
 
@@ -50,6 +63,9 @@ class Jet:
         self.random, self.rate_hz = random, rate_hz
         self.wander, self.drifted = random.normal(), 0.0
         self.lots_in_turn = (random.spawn(1)[0].permutation(LANES) + 0.5) / LANES
+        self.slow_random = random.spawn(1)[0]  # For all that changes over many seconds.
+        self.slow, self.stepped, self.halved = self.slow_random.normal(), self.slow_random.normal(), 0
+        self.trace_place = int(self.slow_random.integers(1 << 30))
 
     def frames(self, setting: Setting, seconds: float) -> Frames:
         random, count = self.random, round(seconds * self.rate_hz)
@@ -57,15 +73,27 @@ class Jet:
         if setting.train_hz:
             seen_s = np.floor(seen_s * setting.train_hz) / setting.train_hz
             ready_s = seen_s + 0.5 * (ready_s - seen_s)
-        factor, runs = self.history(setting, int(seconds / STEP_S) + 1)
+        factor, runs, jumps = self.history(setting, int(seconds / STEP_S) + 1)
         steps = (seen_s / STEP_S).astype(int)
-        chance = setting.hit_prob * factor[steps] * np.resize(setting.slot_factors, count)
+        chance = (
+            setting.hit_prob
+            * factor[steps]
+            * np.take(setting.slot_factors, np.arange(count) % len(setting.slot_factors))
+        )
+        if setting.trace:
+            chance = chance * _trace(setting.trace).take(self.trace_place + np.arange(count), mode="wrap")
+            self.trace_place = (self.trace_place + count) % len(_trace(setting.trace))
+        blocks = np.arange(count) // setting.block_frames
+        if setting.lane_factors:
+            chance = (
+                chance
+                * np.take(setting.lane_factors, (self.lots_in_turn * LANES).astype(int))[blocks % LANES]
+            )
         begins = random.random(count) < 1 / setting.repeat_frames
         crystal = np.maximum.accumulate(np.where(begins, np.arange(count), 0))
         hit = (random.random(count) < np.minimum(chance, MAX_HIT_PROB))[crystal] & runs[steps]
         # A block's lot decides its lane, and whether it is late or dark.
-        lots = np.resize(self.lots_in_turn, count) if setting.lanes_in_turn else random.random(count)
-        block = lots[np.arange(count) // setting.block_frames]
+        block = self.lots_in_turn[blocks % LANES] if setting.lanes_in_turn else random.random(count)[blocks]
         ready_s = np.where(block < setting.late_share, np.maximum(ready_s, setting.late_s), ready_s)
         lost = random.random(count) < np.where(hit, setting.lost_hits, setting.lost_blanks)
         return Frames(
@@ -74,26 +102,61 @@ class Jet:
             (random.random(count) < setting.index_prob)[crystal],
             setting.resolution_a * np.exp(0.1 * random.normal(size=count))[crystal],
             (block * LANES).astype(int),
+            np.arange(count) % round(self.rate_hz / (setting.train_hz or self.rate_hz)),
+            jumps,
             np.where(lost | (block > 1 - setting.dark_share), np.inf, ready_s),
         )
 
-    def history(self, setting: Setting, steps: int) -> tuple[np.ndarray, np.ndarray]:
-        random, memory = self.random, np.exp(-STEP_S / setting.tau_s)
-        start = random.normal() if setting.afresh else self.wander
-        kicks = np.sqrt(1 - memory**2) * random.normal(size=steps)
-        wander = lfilter([1], [1, -memory], kicks, zi=[memory * start])[0]
+    def history(
+        self, setting: Setting, steps: int
+    ) -> tuple[np.ndarray, np.ndarray, list[tuple[float, float]]]:
+        """For each `STEP_S`, the factor on the hit rate and whether the jet runs. Then the jet's own jumps."""
+        random = self.random
+        wander = _wander(random, random.normal() if setting.afresh else self.wander, setting.tau_s, steps)
+        slow = _wander(self.slow_random, self.slow, setting.slow_tau_s, steps)
+        level, jumps = self._level(setting, steps)
         # Pulled back over minutes, so that a long shift stays near its hit rate.
         pull = np.exp(-STEP_S / 300)
         walk = setting.drift * np.sqrt(STEP_S) * random.normal(size=steps)
         drifted = lfilter([1], [1, -pull], walk, zi=[self.drifted])[0]
-        self.wander, self.drifted = wander[-1], drifted[-1]
+        self.wander, self.slow, self.drifted = wander[-1], slow[-1], drifted[-1]
         runs = np.ones(steps, bool)
         if setting.dropout_gap_s:
             for first in np.flatnonzero(random.random(steps) < STEP_S / setting.dropout_gap_s):
                 runs[first : first + round(setting.dropout_s * np.exp(0.5 * random.normal()) / STEP_S)] = (
                     False
                 )
-        return np.exp(setting.sigma * wander - setting.sigma**2 / 2 + drifted), runs
+        logs = setting.sigma * wander + setting.slow_sigma * slow + drifted + level
+        return np.exp(logs - (setting.sigma**2 + setting.slow_sigma**2) / 2), runs, jumps
+
+    def _level(self, setting: Setting, steps: int) -> tuple[np.ndarray, list[tuple[float, float]]]:
+        sigma = setting.step_sigma * bool(setting.step_gap_s)
+
+        def now() -> float:
+            return sigma * self.stepped - sigma**2 / 2 - self.halved * np.log(2)
+
+        level, jumps = np.full(steps, now()), []
+        planned = round(setting.twofold_step_s / STEP_S)
+        drawn = np.flatnonzero(self.slow_random.random(steps) * setting.step_gap_s < STEP_S * bool(sigma))
+        for place in [planned] if 0 < planned < steps else drawn:
+            if planned:
+                self.halved = 1 - self.halved
+            else:
+                self.stepped = self.slow_random.normal()
+            jumps.append((place * STEP_S, float(np.exp(now() - level[place]))))
+            level[place:] = now()
+        return level, jumps
+
+
+def _wander(random: np.random.Generator, start: float, tau_s: float, steps: int) -> np.ndarray:
+    memory = np.exp(-STEP_S / tau_s)
+    kicks = np.sqrt(1 - memory**2) * random.normal(size=steps)
+    return lfilter([1], [1, -memory], kicks, zi=[memory * start])[0]
+
+
+@cache
+def _trace(path: str) -> np.ndarray:
+    return np.load(path)["hit"]
 
 
 def true_hit_rate(setting: Setting) -> float:

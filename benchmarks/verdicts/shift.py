@@ -1,6 +1,8 @@
 """A run of settings through the real fold, sample, scheduler and verdicts, in virtual time.
 
-Only the wires are modelled, by the delays below. Every result is looked at: 20 a second.
+Only the wires are modelled, by the delays below. For the first seconds of a setting, and after a step of the jet, every
+result is looked at: 20 a second. At other times each look waits until the epoch has grown by `LOOK_GROWTH`, and time
+runs in longer ticks.
 """
 
 import math
@@ -22,7 +24,7 @@ from benchmarks.verdicts.centre import Centre, Indexer
 from benchmarks.verdicts.jet import Frames, Jet, Setting
 
 TICK_S = 0.05
-MOVE_S = 0.3
+BUSY_S, LOOK_GROWTH, LONG_TICKS = 4.0, 0.08, 4
 SETTLE_S = 0.1  # Settled frames that the transition takes in.
 EDGE_S = 0.1  # From the detector to the ledger, with two synced copies and the watermark.
 PUBLISH_S = 0.03
@@ -38,7 +40,7 @@ class Shift:
     def __init__(self, indexer: Indexer, seed: int, rate_hz: float) -> None:
         random = np.random.default_rng(seed)
         self.grid = Grid.at(rate_hz)
-        self.jet, self.centre = Jet(random, rate_hz), Centre(indexer, random, TICK_S)
+        self.jet, self.centre = Jet(random, rate_hz), Centre(indexer, random)
         self.tally, self.review = (
             Tally(self.grid, Reader(_GEOMETRY, _CELL, DetectorConfig("", rate_hz))),
             Review(self.grid),
@@ -50,22 +52,35 @@ class Shift:
         self._captured = self._batches = 0
         self._urgent: list[int] = []
         self._answers = np.zeros(0, np.int64)
+        self.steps: list[tuple[float, float]] = []  # Of the jet, in the current setting.
 
     def run(self, setting: Setting) -> Iterator[tuple[float, Report]]:
         """Move, then yield each published result with its time since the setting settled."""
         if self._epoch:
-            for _ in self._capture("transition", self.jet.frames(setting, MOVE_S + SETTLE_S)):
+            for _ in self._capture("transition", self.jet.frames(setting, setting.move_s + SETTLE_S)):
                 pass
         dies_s = self.jet.random.uniform(0, 2) if setting.failover else math.inf
-        for elapsed_s in self._capture("steady", self.jet.frames(setting, setting.seconds)):
+        seconds = self.jet.slow_random.uniform(setting.seconds, max(setting.longest_s, setting.seconds))
+        frames, looked_s = self.jet.frames(setting, round(seconds / TICK_S) * TICK_S), 0.0
+        self.steps = frames.steps
+        for elapsed_s in self._capture("steady", frames):
             if elapsed_s > dies_s:
                 dies_s = math.inf
                 self._fail_over()
-            if self.now_s >= self._leaderless_until_s:
+            is_due = self._is_busy(elapsed_s) or elapsed_s > looked_s * (1 + LOOK_GROWTH)
+            if is_due and self.now_s >= self._leaderless_until_s:
+                looked_s = elapsed_s
                 yield SETTLE_S + EDGE_S + elapsed_s + PUBLISH_S, self.review.report(self._epoch.number)
 
-    def tick(self) -> None:
-        self.now_s += TICK_S
+    @property
+    def first_frame(self) -> int:
+        return self._epoch.first_frame
+
+    def _is_busy(self, elapsed_s: float) -> bool:
+        return any(0 <= elapsed_s - start_s < BUSY_S for start_s in [0, *(at_s for at_s, _ in self.steps)])
+
+    def tick(self, ticks: int = 1) -> None:
+        self.now_s += ticks * TICK_S
         # Outcomes take a tick to be saved twice and read back.
         self._save(self._answers)
         self._answers = self.centre.answers(self.now_s)
@@ -76,14 +91,14 @@ class Shift:
             if book.epoch.end_frame is not None and book.totals["hits"] == book.totals["refined"]:
                 self.review.retire(number)
         if self.now_s >= self._leaderless_until_s:
-            self.dispatch()
+            self.dispatch(ticks)
 
-    def dispatch(self) -> None:
+    def dispatch(self, ticks: int = 1) -> None:
         urgent, before = self.scheduler.urgent_epochs(), self._urgent
         self._urgent = urgent
         if set(before) - set(urgent):
             self.centre.demote()
-        for order in self.scheduler.choose(self.centre.credit, self.centre.outstanding):
+        for order in self.scheduler.choose(self.centre.credit(ticks * TICK_S), self.centre.outstanding):
             frames = np.array(order.frames)
             self.centre.send(self.now_s, frames, self.indexable[frames % _RING_FRAMES], order.priority)
 
@@ -112,18 +127,25 @@ class Shift:
         first, count = self._captured, len(frames.hit)
         rows = np.zeros(count, ROW)
         rows["frame"], rows["monitor"], rows["lane"] = first + np.arange(count), 1, frames.lane
+        rows["slot"] = frames.slot
         rows["flags"] = frames.hit * RowFlag.HIT.value + ~frames.jet * RowFlag.NO_SOLVENT.value
         places = rows["frame"] % _RING_FRAMES
         self.indexable[places], self.resolution_a[places] = frames.indexable, frames.resolution_a
-        order = np.argsort(frames.ready_s, kind="stable")
-        rows, ready_s = rows[order], frames.ready_s[order]
+        if (np.diff((ready_s := frames.ready_s).clip(max=1e9)) < 0).any():
+            order = np.argsort(ready_s, kind="stable")
+            rows, ready_s = rows.take(order), ready_s[order]
         ticks = round(count / self.grid.rate_hz / TICK_S)
         ends = np.searchsorted(ready_s, TICK_S * np.arange(ticks + 1) - 1e-9)
-        for tick in range(1, ticks + 1):
-            self._take(Records(Kind.FRAMES, 1, rows[ends[tick - 1] : ends[tick]], _NO_PEAKS))
+        tick = 0
+        while (last := tick) < ticks:
+            is_calm = last + 3 * LONG_TICKS < ticks and not any(
+                self._is_busy((last + ahead) * TICK_S) for ahead in (0, LONG_TICKS)
+            )
+            tick += LONG_TICKS if is_calm else 1
+            self._take(Records(Kind.FRAMES, 1, rows[ends[last] : ends[tick]], _NO_PEAKS))
             newest = rows["frame"][ends[tick] - 1] + 1 if ends[tick] else first
             self._captured = max(self._captured, first + count * tick // ticks, int(newest))
-            self.tick()
+            self.tick(tick - last)
             yield tick * TICK_S
 
     def _save(self, frames: np.ndarray) -> None:

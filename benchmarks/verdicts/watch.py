@@ -7,9 +7,10 @@ import numpy as np
 
 from benchmarks.verdicts.cases import Case
 from benchmarks.verdicts.jet import Setting, true_hit_rate
-from benchmarks.verdicts.shift import Shift
+from benchmarks.verdicts.shift import BUSY_S, SETTLE_S, Shift
 
 METRICS = ("hit_rate", "index_rate", "yield_", "resolution")
+STEP_MATCH_S = 2.0  # A report of a step is true if the jet stepped this near to the time that it gives.
 
 
 @dataclass
@@ -21,6 +22,11 @@ class Change:
     )  # When each real change was first called rightly.
     wrong: set[str] = field(default_factory=set)  # Metrics that ever had a wrong verdict.
     uncovered: set[str] = field(default_factory=set)  # Metrics whose interval ever missed the truth.
+    seconds: float = 0.0
+    wrong_s: float = math.inf  # When the first wrong verdict came.
+    # For each step of the jet that was twofold or more: the time until it was reported. Then the reports of no step.
+    steps_s: list[float] = field(default_factory=list)
+    false_steps: int = 0
 
     def time_s(self, metric: str) -> float:
         return self.called_s.get(metric, math.inf)
@@ -50,7 +56,11 @@ def play(case: Case, run: int, seed: int) -> list[Change]:
 def watch(shift: Shift, change: Change) -> None:
     due = {metric: change.due(metric) for metric in METRICS}
     truths = _metrics(true_hit_rate(change.after), change.after)
+    reported: dict[int, float] = {}
     for time_s, report in shift.run(change.after):
+        change.seconds = time_s
+        for step in report.jet_steps:
+            reported.setdefault(step.frame, time_s)
         intervals = (report.hit_rate, report.index_rate, report.yield_, report.resolution_a)
         for metric, interval in zip(METRICS, intervals, strict=True):
             call = getattr(report.verdict, metric)
@@ -58,8 +68,17 @@ def watch(shift: Shift, change: Change) -> None:
                 change.called_s.setdefault(metric, time_s)
             elif call in ("better", "worse") or (call == "same" and due[metric]):
                 change.wrong.add(metric)
+                change.wrong_s = min(change.wrong_s, time_s)
             if interval and not interval.low <= truths[metric] <= interval.high:
                 change.uncovered.add(metric)
+    news = {(frame - shift.first_frame) / shift.grid.rate_hz: time_s for frame, time_s in reported.items()}
+    change.false_steps = sum(
+        all(abs(at_s - true_s) > STEP_MATCH_S for true_s, _ in shift.steps) for at_s in news
+    )
+    for true_s, factor in shift.steps:
+        if not 0.501 < factor < 1.999 and STEP_MATCH_S < true_s < change.seconds - BUSY_S:
+            times_s = [time_s for at_s, time_s in news.items() if abs(at_s - true_s) <= STEP_MATCH_S]
+            change.steps_s.append(min(times_s, default=math.inf) - SETTLE_S - true_s)
 
 
 def _nominal(setting: Setting) -> dict[str, float]:

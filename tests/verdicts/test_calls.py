@@ -14,7 +14,7 @@ from beamloop.model.results import Verdict
 from beamloop.refine import hash_order, sample
 from beamloop.refine import review as review_module
 from beamloop.refine.review import Review
-from beamloop.verdicts import estimate, outcomes, wander
+from beamloop.verdicts import estimate, outcomes, steps, strata, wander
 from tests.refine.books import GRID, Hand, finished, flags
 
 
@@ -243,10 +243,8 @@ def test_a_long_epoch_is_weighed_less_often_but_always_at_its_end(monkeypatch):
         values.add(hand.report().hit_rate.value)
     assert len(values) == 3
     review.retire(0)
-    finished(review, 1, 0.1)
     hits, frames = hand.book.totals["hits"], hand.book.totals["included"]
-    ratio = review.verdict(0, 1).change["hit_rate"].value
-    assert ratio * review.report(1).hit_rate.value == pytest.approx(hits / frames)
+    assert review.evidence(0).interval("hit_rate").value == pytest.approx(hits / frames)
 
 
 @pytest.mark.parametrize(
@@ -292,7 +290,7 @@ def test_no_kernel_is_compiled_after_the_warm_up():
     hand.capture(flags(0.2, 1))
     hand.answer(hand.sample.take(0, 60)[1:])
     assert hand.report().verdict.hit_rate == "better"
-    for module in (estimate, hash_order, outcomes, sample, wander):
+    for module in (estimate, hash_order, outcomes, sample, steps, strata, wander):
         for name, kernel in vars(module).items():
             if isinstance(kernel, Dispatcher) and name != "resolution_code":
                 assert len(kernel.signatures) <= 1, name

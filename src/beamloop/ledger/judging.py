@@ -4,6 +4,7 @@ An epoch that can get no more work is retired from the review, and only its last
 brings it back.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -13,7 +14,7 @@ from beamloop.errors import Corrupt
 from beamloop.ledger.book import Book
 from beamloop.ledger.floor import coverage
 from beamloop.ledger.tally import Changes, Tally
-from beamloop.model.results import Interval, RemoteResult, Verdict
+from beamloop.model.results import Interval, JetStep, RemoteResult, Verdict
 from beamloop.refine.review import Review
 
 
@@ -21,11 +22,20 @@ class Assessment(NamedTuple):
     hit_rate: Interval | None
     remote: RemoteResult
     verdict: Verdict
+    jet_steps: tuple[JetStep, ...] = ()
 
 
 class _Saved(msgspec.Struct, frozen=True):
     review: bytes
     retired: Assessment | None
+
+
+def of_same_sample(books: Sequence[Book], book: Book) -> list[Book]:
+    return [each for each in books if _sample_of(each) == _sample_of(book)]
+
+
+def _sample_of(book: Book) -> tuple[object, str]:
+    return book.epoch.setting.get("sample"), book.epoch.cell
 
 
 class Judge:
@@ -35,6 +45,7 @@ class Judge:
         self._books = tally.books
         self._unread: set[int] = set()  # Epochs whose review is waiting for pages.
         self._pending: dict[int, int] = {}  # As last assessed.
+        self._best: tuple[object, int | None] = None, None
 
     def saved(self, number: int) -> bytes:
         return msgspec.msgpack.encode(_Saved(self.review.checkpoint(number), self.retired.get(number)))
@@ -61,9 +72,12 @@ class Judge:
             if not self.review.is_current(number):
                 self._unread.add(number)
             elif book.final:
+                self.review.catch_up(number)
                 self.retired[number] = self.assess(book)
                 self.review.retire(number)
                 self._pending.pop(number)
+                if book.epoch.kind == "steady":  # It may have changed which setting is the best.
+                    affected.setdefault(self._newest_steady_like(book), [])
             if book.epoch.kind == "steady" and (later := self._steady_after(number)) is not None:
                 affected.setdefault(later, [])
         return affected
@@ -91,7 +105,22 @@ class Judge:
             report.yield_,
             report.resolution_a,
         )
-        return Assessment(report.hit_rate, remote, report.verdict)
+        return Assessment(report.hit_rate, remote, report.verdict, report.jet_steps)
+
+    def best_so_far(self, book: Book) -> int | None:
+        """Only for the newest steady epoch of a sample. While that is open, it is worked out once a window."""
+        number = book.epoch.number
+        if book.epoch.kind != "steady" or number != self._newest_steady_like(book):
+            return None
+        moment = number, book.slice_count // book.grid.window_slices, self.review.last_verdict(number).yield_
+        if book.epoch.end_frame is not None or self._best[0] != moment:
+            among = (each.epoch.number for each in of_same_sample(self._books[: number + 1], book))
+            self._best = moment, self.review.best(among)
+        return self._best[1]
+
+    def _newest_steady_like(self, book: Book) -> int:
+        later = (each.epoch for each in reversed(self._books) if _sample_of(each) == _sample_of(book))
+        return next(epoch.number for epoch in later if epoch.kind == "steady")
 
     def _steady_after(self, number: int) -> int | None:
         later = range(number + 1, len(self._books))

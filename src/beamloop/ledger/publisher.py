@@ -58,7 +58,7 @@ class Publisher:
         self.note({book.epoch.number: [] for book in self._tally.books})
         for number, pages in self._due.items():
             if published := self._floor.result(number):
-                self._judge.review.uphold(number, published.verdict)
+                self._judge.review.uphold(number, published.verdict, published.jet_steps)
             pages.update(range(self._page_of(self._tally.books[number].slice_count - 1) + 1))
 
     def note(self, changes: Changes) -> None:
@@ -154,7 +154,7 @@ class Publisher:
         closed = epoch.end_frame is not None
         age_s = self._accounts.age_s(epoch.number)
         mark = self._accounts.map.watermark
-        hit_rate, remote, verdict = self._judge.assess(book)
+        hit_rate, remote, verdict, jet_steps = self._judge.assess(book)
         remote_age_s = self._remote_age.age_s(book, age_s, self._accounts.folded_at)
         return Result(
             version=0,
@@ -175,6 +175,8 @@ class Publisher:
             ),
             remote=replace(remote, age_s=remote_age_s, stale=remote_age_s > REMOTE_STALE_AFTER_S),
             verdict=verdict,
+            jet_steps=jet_steps,
+            best_epoch=self._judge.best_so_far(book),
             leap=book.sparse,
             warnings=self._warnings(book),
             cell=self._tally.reader.unit_cell_of(epoch),

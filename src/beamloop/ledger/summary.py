@@ -1,10 +1,8 @@
 """An epoch's summary: lost time, lattices, and how far its sample is from a target number of indexed frames."""
 
-from collections.abc import Sequence
-
 from beamloop.ledger import plots
 from beamloop.ledger.book import Book
-from beamloop.ledger.judging import Judge
+from beamloop.ledger.judging import Judge, of_same_sample
 from beamloop.ledger.tally import Tally
 from beamloop.ledger.warnings import knows_its_setting
 from beamloop.model.insights import Summary
@@ -14,7 +12,7 @@ from beamloop.model.results import Interval
 
 def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_indexed: int) -> Summary:
     totals, rate_hz = book.totals, book.grid.rate_hz
-    books = _of_same_sample(tally.books[: book.epoch.number + 1])
+    books = of_same_sample(tally.books[: book.epoch.number + 1], book)
     indexed = expected = 0.0
     for other in books:
         counts = other.totals
@@ -41,10 +39,3 @@ def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_inde
         target_indexed=target_indexed,
         beam_time_needed_s=needed_s,
     )
-
-
-def _of_same_sample(books: Sequence[Book]) -> list[Book]:
-    """The last book, and all others with its sample and cell."""
-    last = books[-1].epoch
-    sample = last.setting.get("sample"), last.cell
-    return [book for book in books if (book.epoch.setting.get("sample"), book.epoch.cell) == sample]

@@ -106,6 +106,9 @@ class Result(Snapshot, frozen=True):
     warnings: tuple[str, ...] = ()  # Each is "condition: a sentence", such as "ice: ...".
     experiment: str = ""  # The identity of the beam time. Versions and epochs count anew in each.
     jet_steps: tuple[JetStep, ...] = ()  # The newest of this epoch, in the order in which they happened.
+    best_epoch: int | None = (
+        None  # Of this sample's settings. Only its newest steady epoch keeps this up to date.
+    )
     began_unix_s: float | None = None  # The clock time of its first frame. None if it was stored without one.
     frame_times: FrameTimes = ()  # For `clock_time.unix_time_of`.
     cause: str = ""  # The id of the command behind it, or "start", "hand", "restart", "late".

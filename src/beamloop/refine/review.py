@@ -4,30 +4,33 @@ An epoch that still has work keeps a `Sample`. A retired one keeps only its `Evi
 be compared at once.
 """
 
-import math
-from bisect import bisect_left, insort
-from collections import Counter
+import dataclasses
 from collections.abc import Iterable
-from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
+from beamloop.model.clock_time import unix_time_of
 from beamloop.model.entries import Grid
-from beamloop.model.results import Interval, Verdict
+from beamloop.model.results import Interval, JetStep, Verdict
 from beamloop.refine.sample import Book, Sample, compile_kernels
-from beamloop.verdicts.evidence import STANDARDS, Evidence, judge, upgrade, weigh
+from beamloop.verdicts.comparison import Pair, Terms, judge
+from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
+from beamloop.verdicts.history import History, Span
 from beamloop.verdicts.outcomes import SENT
-from beamloop.verdicts.tally import TALLY
+from beamloop.verdicts.ratios import STANDARDS
 
-# A long epoch is weighed only once for every this many of its slices' worth of updates, as one more changes little.
-SLICES_AN_UPDATE = 2000
+# An epoch is weighed again once its frames or its outcomes have grown by this share. Less than that changes little, so
+# it may wait for this many updates, or in a long epoch for one update for every so many of its slices.
+WORTH_WEIGHING = 0.02
+UPDATES_PUT_OFF, SLICES_AN_UPDATE = 5, 2000
+SHOWN_STEPS = 8
 
 
-@dataclass(frozen=True, slots=True)
+@dataclasses.dataclass(frozen=True, slots=True)
 class Report:
     hit_rate: Interval | None
     index_rate: Interval | None
@@ -35,43 +38,52 @@ class Report:
     resolution_a: Interval | None
     pending: int
     verdict: Verdict
+    jet_steps: tuple[JetStep, ...] = ()
 
 
 class _Checkpoint(msgspec.Struct, frozen=True):
-    version: Literal[1, 2]  # Raise it when a tally, the evidence or a grid of wander changes.
-    steady: bool
+    version: Literal[3]  # Raise it when a tally, the evidence or a grid of wander changes.
+    span: Span
     evidence: bytes
     verdict: Verdict
     tallies: bytes = b""
 
 
+class _Weighed(NamedTuple):
+    """How far an epoch had got when it was last weighed, and the intervals that it had then."""
+
+    counts: tuple[int, int] = (0, 0)  # Of frames and outcomes.
+    updates_since: int = 0
+    intervals: list[Interval | None] | None = None
+
+
 class Review:
+    """Keeps a sample for each unfinished epoch, and weighs its tallies when they are next asked for."""
+
     def __init__(self, grid: Grid, config: VerdictConfig | None = None) -> None:
         self.grid = grid
-        self._config = config or VerdictConfig()
         self.samples: dict[int, Sample] = {}
         self.newest = -1
-        self._steady: list[int] = []  # In rising order.
-        self._evidence: dict[int, Evidence] = {}
-        self._outdated: set[int] = set()  # Evidence is weighed when it is next asked for.
-        self._unweighed: Counter[int] = Counter()  # Updates of long epochs that were put off.
-        self._merits: dict[int, tuple[Interval | None, Interval | None]] = {}  # Yield and resolution.
+        self._history = History(config or VerdictConfig())
+        self._outdated: set[int] = set()
+        self._weighed: dict[int, _Weighed] = {}
         self._restored: dict[int, _Checkpoint] = {}
-        self._verdicts: dict[int, Verdict] = {}
 
     def update(self, book: Book, changed: Iterable[int]) -> None:
         """Take in the slices of an epoch that changed. Call it again, changes or not, until `is_current`."""
         number = book.epoch.number
+        self._enter(number, self._span_of(book))
         if number not in self.samples:
-            self.samples[number] = sample = Sample(book)
-            self._enter(number, book.epoch.kind == "steady")
-            known = self._restored.pop(number, _Checkpoint(2, False, b"", Verdict()))
-            tallies = np.frombuffer(known.tallies, TALLY)[: len(book.slices)]
-            sample.adopt(tallies)
-        self.samples[number].book = book
-        self.samples[number].refresh(changed)
-        self._unweighed[number] += 1
-        if self._unweighed[number] * SLICES_AN_UPDATE > len(book.slices) or number not in self._evidence:
+            self.samples[number], self._weighed[number] = Sample(book), _Weighed()
+            known = self._restored.pop(number, None)
+            self.samples[number].adopt(known.tallies if known else b"")
+        sample, then = self.samples[number], self._weighed[number]
+        sample.book = book
+        sample.refresh(changed)
+        self._weighed[number] = then._replace(updates_since=then.updates_since + 1)
+        grown = any(abs(a - b) > WORTH_WEIGHING * b for a, b in zip(_counts(book), then.counts, strict=True))
+        overdue = then.updates_since + 1 >= max(UPDATES_PUT_OFF, len(book.slices) / SLICES_AN_UPDATE)
+        if grown or overdue or not self._history.has_evidence(number):
             self._outdated.add(number)
 
     def is_current(self, number: int) -> bool:
@@ -79,59 +91,53 @@ class Review:
         return number not in self.samples or self.samples[number].is_current
 
     def report(self, number: int) -> Report:
-        evidence, sample = self._weighed(number), self.samples[number]
-        hit_rate, index_rate, yield_, resolution_a = map(evidence.interval, STANDARDS)
-        verdict = self.own_verdict(number)
-        return Report(hit_rate, index_rate, yield_, resolution_a, int(sample.pending.sum()), verdict)
+        evidence, sample = self.evidence(number), self.samples[number]
+        intervals = self._weighed[number].intervals or list(map(evidence.interval, STANDARDS))
+        self._weighed[number] = self._weighed[number]._replace(intervals=intervals)
+        hit_rate, index_rate, yield_, resolution_a = intervals
+        verdict, pending = self.own_verdict(number), int(sample.pending.sum())
+        return Report(hit_rate, index_rate, yield_, resolution_a, pending, verdict, self.jet_steps(number))
+
+    def jet_steps(self, number: int) -> tuple[JetStep, ...]:
+        first_frame, slice_frames = self._history.spans[number].first_frame, self.grid.slice_frames
+        return tuple(
+            JetStep(metric, first_frame + place * slice_frames, factor)
+            for place, metric, factor in self.evidence(number).steps
+            if metric and factor
+        )[-SHOWN_STEPS:]
 
     def own_verdict(self, number: int) -> Verdict:
         """Against the last steady epoch before it that had any beam and jet. Also for a retired epoch."""
-        against = self.steady_before(number) if self._is_steady(number) else None
-        while against is not None and not self._weighed(against).estimates:
-            against = self.steady_before(against)
-        self._verdicts[number] = Verdict() if against is None else self.verdict(number, against)
-        return self._verdicts[number]
+        self.evidence(number)
+        against = self._history.reference_of(number) if self._history.is_steady(number) else None
+        self._history.standing[number] = Verdict() if against is None else self.verdict(number, against)
+        return self._history.standing[number]
 
     def verdict(self, number: int, against: int) -> Verdict:
-        """Undecided throughout unless both epochs are steady."""
-        if not (self._is_steady(number) and self._is_steady(against)):
-            return Verdict(against)
-        last = self.last_verdict(number)
-        standing = last if last.against == against else Verdict(against)
-        return judge(self._weighed(number), self._weighed(against), standing, self._config)
+        self.evidence(max(number, against))
+        return self._history.verdict(number, against)
 
-    def uphold(self, number: int, published: Verdict) -> None:
-        """Take over a verdict that another ledger published. It stands for as long as it would have there."""
-        self._verdicts[number] = published
+    def uphold(self, number: int, published: Verdict, jet_steps: Iterable[JetStep] = ()) -> None:
+        """Take over what another ledger published. It stands for as long as it would have there."""
+        self._history.standing[number] = published
+        if jet_steps and (span := self._history.spans.get(number)):
+            evidence, near = self.evidence(number), self.grid.window_slices
+            theirs = [
+                Step((each.frame - span.first_frame) // self.grid.slice_frames, each.metric, each.factor)
+                for each in jet_steps
+            ]
+            own = [step for step in evidence.steps if all(abs(step.place - it.place) > near for it in theirs)]
+            self._history.record(number, dataclasses.replace(evidence, steps=tuple(sorted(own + theirs))))
 
     def last_verdict(self, number: int) -> Verdict:
-        return self._verdicts.get(number, Verdict())
+        return self._history.standing.get(number, Verdict())
 
     def best(self, among: Iterable[int]) -> int | None:
-        """The steady epoch with the highest yield that can be vouched for: a lucky second does not win.
-
-        Nor does one that is surely less sharp than another with about the same yield.
-        """
-        self._weighed(self.newest)
-        yields, resolutions = {}, {}
-        for number in filter(self._is_steady, among):
-            if number not in self._merits:
-                evidence = self._weighed(number)
-                self._merits[number] = evidence.interval("yield"), evidence.interval("resolution")
-            yield_, resolution = self._merits[number]
-            if yield_ and yield_.low:
-                yields[number], resolutions[number] = yield_, resolution or Interval(math.inf, 0.0, math.inf)
-        if not yields:
-            return None
-        bar = max(each.low for each in yields.values())
-        near = 1 - self._config.rate_margin
-        rivals = [n for n, each in yields.items() if each.value >= near * bar and each.low >= bar / 2]
-        blurred = min(resolutions[n].high for n in rivals) * (1 + self._config.resolution_margin)
-        return max((n for n in rivals if resolutions[n].low <= blurred), key=lambda n: yields[n].low)
+        self.evidence(self.newest)
+        return self._history.best(among)
 
     def steady_before(self, number: int) -> int | None:
-        place = bisect_left(self._steady, number)
-        return self._steady[place - 1] if place else None
+        return self._history.steady_before(number)
 
     def is_pending(self, number: int, frame: int) -> bool:
         return number in self.samples and self.samples[number].is_pending(frame)
@@ -140,54 +146,76 @@ class Review:
         sample = self.samples.get(number)
         return sample.pending_among(frames) if sample else []
 
+    def catch_up(self, number: int) -> None:
+        """Let no update of this epoch be put off any longer."""
+        if number in self.samples and self._weighed[number].updates_since:
+            self._outdated.add(number)
+
     def retire(self, number: int) -> None:
         """Keep only the evidence. A later `update` reads the whole epoch again."""
         if number in self.samples:
-            self._outdated.add(number)
-            self._weighed(number)
-            del self.samples[number]
+            self.catch_up(number)
+            self.evidence(number)
+            del self.samples[number], self._weighed[number]
 
     def checkpoint(self, number: int) -> bytes:
         saved = self._restored.get(number) or _Checkpoint(
-            2, self._is_steady(number), self._weighed(number).encode(), self.last_verdict(number)
+            3, self._history.spans[number], self.evidence(number).encode(), self.last_verdict(number)
         )
         if sample := self.samples.get(number):
-            saved = replace(saved, tallies=sample.tallies.tobytes())
+            saved = replace(saved, tallies=sample.saved_tallies())
         return msgspec.msgpack.encode(saved)
 
     def restore(self, number: int, checkpoint: bytes) -> None:
         saved = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
-        if saved.version == 1:  # Its tallies are counted again from the entries.
-            saved = _Checkpoint(2, saved.steady, upgrade(saved.evidence), saved.verdict)
-        self._enter(number, saved.steady)
-        self._evidence[number] = Evidence.decode(saved.evidence)
-        self._verdicts[number] = saved.verdict
+        self._enter(number, saved.span)
+        self._history.record(number, Evidence.decode(saved.evidence))
+        self._history.standing[number] = saved.verdict
         if saved.tallies:
             self._restored[number] = saved
 
-    def _enter(self, number: int, steady: bool) -> None:
-        self.newest = max(self.newest, number)
-        if steady and not self._is_steady(number):
-            insort(self._steady, number)
-
-    def _is_steady(self, number: int) -> bool:
-        return self.steady_before(number + 1) == number
-
-    def _weighed(self, number: int) -> Evidence:
+    def evidence(self, number: int) -> Evidence:
+        history = self._history
         # Oldest first, since each epoch starts from what the one before taught.
-        for outdated in sorted(n for n in self._outdated if n <= number):
-            self._outdated.remove(outdated)
-            self._unweighed.pop(outdated, None)
-            self._merits.pop(outdated, None)
-            sample = self.samples[outdated]
-            if sample.is_current or outdated not in self._evidence:
-                before = self.steady_before(outdated)
-                earlier = Evidence() if before is None else self._evidence.get(before, Evidence())
-                self._evidence[outdated] = weigh(sample.tallies, sample.sent, earlier, self.grid.slice_s)
-        return self._evidence.get(number, Evidence())
+        for each in sorted(n for n in self._outdated if n <= number):
+            self._outdated.remove(each)
+            sample = self.samples[each]
+            if sample.is_current or not history.has_evidence(each):
+                self._weighed[each] = _Weighed(_counts(sample.book)) if sample.is_current else _Weighed()
+                past = history.lessons_before(each), history.evidence(each).steps
+                steady = history.is_steady(each)
+                history.record(
+                    each, weigh(sample.tallies, sample.sent, *past, self.grid.slice_s, steady=steady)
+                )
+        return history.evidence(number)
+
+    def _enter(self, number: int, span: Span) -> None:
+        self.newest = max(self.newest, number)
+        self._history.enter(number, span)
+
+    def _span_of(self, book: Book) -> Span:
+        epoch, rate_hz = book.epoch, self.grid.rate_hz
+        first, last = (
+            unix_time_of(epoch.frame_times, epoch.first_frame + offset, rate_hz)
+            for offset in (0, max(book.captured - 1, 0))
+        )
+        return Span(
+            epoch.kind == "steady",
+            epoch.first_frame,
+            book.captured / rate_hz,
+            epoch.end_frame is None,
+            None if first is None or last is None else (first, last),
+            epoch.resolution_doubt,
+            epoch.header,
+        )
+
+
+def _counts(book: Book) -> tuple[int, int]:
+    totals = book.totals
+    return totals["usable"], totals["usable_refined"]
 
 
 def warm_up() -> None:
     """Compile or load every kernel, so that the first result does not wait for them."""
-    evidence = weigh(compile_kernels(), np.zeros(0, SENT), Evidence(), 1.0)
-    evidence.interval("yield")
+    evidence = weigh(compile_kernels(), np.zeros(0, SENT), Lessons(), (), 1.0)
+    judge(Pair(evidence, evidence, 1.0), (), Terms(0), VerdictConfig())

@@ -8,11 +8,12 @@ Another ledger's tickets are unknown, but it kept to the same order. So an outco
 every hit before it in its slice was sent too. Those are *inherited*: they are tallied at once, answered or not.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Protocol
 
 import numpy as np
 import numpy.typing as npt
+import zstandard
 
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.epochs import Epoch
@@ -43,6 +44,13 @@ class Book(Protocol):
     @property
     def slices(self) -> Table:
         """A SLICE for every slice so far."""
+
+    @property
+    def captured(self) -> int: ...
+
+    @property
+    def totals(self) -> Mapping[str, int]:
+        """The sum of each field of the slices."""
 
     def entries(self, index: int, /) -> Table | None:
         """An ENTRY for every captured frame of a slice. None while they are being read from disk: ask again."""
@@ -100,9 +108,13 @@ class Sample:
     def pending_among(self, frames: list[int]) -> list[int]:
         return list(filter(self.is_pending, frames))
 
-    def adopt(self, tallies: Table) -> None:
+    def saved_tallies(self) -> bytes:
+        return zstandard.compress(self.tallies.tobytes(), -1)
+
+    def adopt(self, saved: bytes) -> None:
         """Start from a predecessor's work, so that slices that have not changed since need not be read."""
         slices = self.book.slices
+        tallies = np.frombuffer(saved and zstandard.decompress(saved), TALLY)[: len(slices)]
         self._grow(len(slices))
         self._tallies[: len(tallies)] = tallies
         self.waiting[:] = slices["hits"] - slices["refined"]
@@ -176,13 +188,16 @@ class Sample:
             self._n_sent -= step
 
     def _count(self, index: int, entries: Table) -> None:
-        keys = sample_keys(self.book.epoch.run, self.book.first_frame_of(index), len(entries))
+        first_frame = self.book.first_frame_of(index)
+        keys = sample_keys(self.book.epoch.run, first_frame, len(entries))
         highest = highest_answered(entries, keys)
         taken, inherited = self._reach[index].item()
         if highest > taken:
             self._reach[index] = inherited = highest
         tickets = self._tickets.get(index, _NO_TICKETS)
-        if not _tally(self._tallies, index, entries, keys, inherited, tickets, self._front, self._sent):
+        tallied, any_held = _tallied(entries, keys, inherited, tickets, self._front, self._sent)
+        count_slice(self._tallies, index, first_frame, entries, tallied)
+        if not any_held:
             self._tickets.pop(index, None)
         if self._tallies["unanswered"][index]:
             self._holes.add(index)
@@ -199,7 +214,7 @@ def compile_kernels() -> Table:
     _give_tickets(sent, 0, 1, np.zeros(1, _REACH), 0, entries, keys, tickets, rows)
     _note_answers(sent, 1, entries, tickets)
     highest_answered(entries, keys)
-    _tally(tallies, 0, entries, keys, NO_KEY, tickets, 1, sent)
+    count_slice(tallies, 0, 0, entries, _tallied(entries, keys, NO_KEY, tickets, 1, sent)[0])
     return tallies
 
 
@@ -244,17 +259,10 @@ def _note_answers(sent: Table, front: int, entries: Table, tickets: Integers) ->
 
 
 @kernel()
-def _tally(
-    tallies: Table,
-    index: int,
-    entries: Table,
-    keys: Integers,
-    inherited: int,
-    tickets: Integers,
-    front: int,
-    sent: Table,
-) -> bool:
-    """Put each sampled hit either in the tally or in `sent`. Returns whether any ticket is still in `sent`."""
+def _tallied(
+    entries: Table, keys: Integers, inherited: int, tickets: Integers, front: int, sent: Table
+) -> tuple[npt.NDArray[np.bool_], bool]:
+    """Each sampled hit counts either in the tally or in `sent`. Also returns whether any ticket is still in `sent`."""
     tallied, any_held = np.zeros(len(entries), np.bool_), False
     for row in range(len(entries)):
         held = row < len(tickets) and tickets[row] >= front
@@ -263,5 +271,4 @@ def _tally(
             any_held = True
             counts = entries[row]["marks"] & _USABLE != 0 and entries[row]["marks"] & _HIT != 0
             sent[tickets[row] - front]["usable"] = counts and not tallied[row]
-    count_slice(tallies, index, entries, tallied)
-    return any_held
+    return tallied, any_held

@@ -6,7 +6,7 @@ under the model the chance that it ever gets there is about 1 / `odds` at most, 
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -18,7 +18,7 @@ from beamloop.verdicts.wander import LADDER, Errors, Floats
 # Counting errors are skewed when counts are small. Each side gets the variance that is exact this many deviations out.
 TYPICAL_DEVIATIONS = 3.3
 # A call that has been made stands until the odds for it fall below this. Otherwise it would flicker at the threshold.
-HOLDING_ODDS = 3.0
+HOLDING_ODDS, HOLDING_RISK = 3.0, 4.0  # The second multiplies a `risk`.
 # For an epoch's own intervals. Nobody waits for those, so they are wide enough for all four to hold together.
 INTERVAL_ODDS = 100.0
 
@@ -52,6 +52,12 @@ class Estimate:
     above: Side
     errors: Errors
     none_seen: bool = False  # Then `log_value` stands for a fraction of one event, as zero has no logarithm.
+    reducible: float = 0.0  # The part of `variance` that more frames or more outcomes could still remove.
+
+    @property
+    def variance(self) -> float:
+        """A typical figure, for telling larger errors from smaller ones. The test does not use it."""
+        return self.errors.variance + (self.below.variance + self.above.variance) / 2
 
     def times(self, other: "Estimate") -> "Estimate":
         return Estimate(
@@ -60,16 +66,24 @@ class Estimate:
             self.above.plus(other.above),
             self.errors.plus(other.errors),
             self.none_seen or other.none_seen,
+            self.reducible + other.reducible,
         )
 
-    def over(self, reference: "Estimate") -> "Estimate":
-        """What the move before `reference` may have done to the jet is no longer in question."""
-        errors = reference.errors._replace(feared=reference.errors.at_move)
-        return self.times(Estimate(-reference.log_value, reference.above, reference.below, errors))
+    def inverse(self) -> "Estimate":
+        return Estimate(-self.log_value, self.above, self.below, self.errors, reducible=self.reducible)
 
     def with_scattered_share(self, share: float) -> "Estimate":
         below, above = self.below.with_scattered_share(share), self.above.with_scattered_share(share)
-        return Estimate(self.log_value, below, above, self.errors)
+        return replace(self, below=below, above=above)
+
+    def reaching(self, lower: float, higher: float) -> "Estimate":
+        return replace(
+            self, below=self.below.plus(Side(lower, 0, 0)), above=self.above.plus(Side(higher, 0, 0))
+        )
+
+    def widened(self, unknown: float = 0.0, variance: float = 0.0) -> "Estimate":
+        more = Side(unknown, variance, 0.0)
+        return replace(self, below=self.below.plus(more), above=self.above.plus(more))
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,34 +95,45 @@ class Standard:
     higher_is_better: bool = True
 
     def interval(self, estimate: Estimate) -> Interval:
-        return self._limits(estimate, estimate.errors.of_level, estimate.errors.of_level, INTERVAL_ODDS)
+        return self._limits(estimate, estimate.errors.expected, estimate.errors.expected, INTERVAL_ODDS)
 
-    def call(self, ratio: Estimate, margin: float, standing: Call) -> tuple[Call, Interval]:
-        """The call on a ratio of two epochs, given the last one, and limits that agree with it."""
+    def call(
+        self, ratio: Estimate, margin: float, standing: Call, risk: float = 0.0
+    ) -> tuple[Call, Interval]:
+        """The call on a ratio of two epochs, given the last one, and limits that agree with it.
+
+        An error of over half the `effect` is also ruled out if one so large has no more than the chance `risk`. That
+        is no bound on a test that is repeated, so it is only for an estimate that has nearly stopped changing.
+        """
         up, down = (1.0, math.inf), (0.0, 1.0)
         claims: dict[Call, tuple[float, float]] = {
             "same": (1 - margin, 1 + margin),
             "better": up if self.higher_is_better else down,
             "worse": down if self.higher_is_better else up,
         }
-        mixtures = ratio.errors.feared, ratio.errors.at_move
-        limits = self._limits(ratio, *mixtures, self.odds)
+        mixtures = ratio.errors.feared, ratio.errors.expected
+        limits = self._limits(ratio, *mixtures, self.odds, risk)
         for call, (low, high) in claims.items():
             if low <= limits.low and limits.high <= high:
                 return call, limits
         if standing in claims:
-            (low, high), loose = claims[standing], self._limits(ratio, *mixtures, HOLDING_ODDS)
+            (low, high), loose = (
+                claims[standing],
+                self._limits(ratio, *mixtures, HOLDING_ODDS, HOLDING_RISK * risk),
+            )
             if low <= loose.low and loose.high <= high:
                 # Limits hold at all times at once, so what they have ruled out before may stay ruled out.
                 return standing, Interval(limits.value, max(limits.low, low), min(limits.high, high))
         return "undecided", limits
 
-    def _limits(self, estimate: Estimate, feared: Floats, expected: Floats, odds: float) -> Interval:
+    def _limits(
+        self, estimate: Estimate, feared: Floats, expected: Floats, odds: float, risk: float = 0.0
+    ) -> Interval:
         def reach(side: Side) -> float:
             bound = side.unknown + side.scattered
             # Of a real change, only what lies beyond the bound is left to find.
             effect = max(self.effect - bound, self.effect / 2)
-            return bound + _radius(feared, expected, LADDER, side.variance, effect, odds)
+            return bound + _radius(feared, expected, LADDER, side.variance, effect, odds, risk)
 
         low, high = reach(estimate.below), reach(estimate.above)
         centre = estimate.log_value
@@ -117,18 +142,18 @@ class Standard:
 
 @kernel()
 def _radius(
-    feared: Floats, expected: Floats, ladder: Floats, counting: float, effect: float, odds: float
+    feared: Floats, expected: Floats, ladder: Floats, counting: float, effect: float, odds: float, risk: float
 ) -> float:
     """The least error at which the likelihood ratio reaches `odds`, rounded up by at most 0.4%."""
     # The ratio may dip again beyond `effect`, so the search climbs from an error of a usual size.
     median = np.searchsorted(np.cumsum(expected), 0.5)
     outside = 1.5 * np.sqrt(ladder[median] + counting)
-    while outside < 30 and not _is_ruled_out(outside, feared, expected, ladder, counting, effect, odds):
+    while outside < 30 and not _is_ruled_out(outside, feared, expected, ladder, counting, effect, odds, risk):
         outside *= 1.25
     inside = outside / 1.25
     for _ in range(6):
         error = np.sqrt(inside * outside)
-        if _is_ruled_out(error, feared, expected, ladder, counting, effect, odds):
+        if _is_ruled_out(error, feared, expected, ladder, counting, effect, odds, risk):
             outside = error
         else:
             inside = error
@@ -144,17 +169,19 @@ def _is_ruled_out(
     counting: float,
     effect: float,
     odds: float,
+    risk: float,
 ) -> bool:
-    here = elsewhere = 0.0
+    here = elsewhere = beyond = 0.0
     for rung in range(len(feared)):
         if feared[rung] > _NEGLIGIBLE:
             variance = ladder[rung] + counting
+            beyond += feared[rung] * math.erfc(error / np.sqrt(2 * variance))
             here += feared[rung] * _density(error, variance)
             for weight, distance, spread in _ELSEWHERE:
                 wider = variance + (spread * effect) ** 2
                 both = _density(error - distance * effect, wider) + _density(error + distance * effect, wider)
                 elsewhere += expected[rung] * weight * both / 2
-    return elsewhere >= odds * here
+    return elsewhere >= odds * here or (error > effect / 2 and beyond < risk)
 
 
 @kernel()

@@ -1,64 +1,82 @@
-"""All that verdicts need of one epoch, in a few kilobytes, and the comparison of two epochs.
+"""All that verdicts need of one epoch, in some kilobytes.
 
-Evidence is a pure function of the epoch's tallies, its unanswered hits and what earlier epochs taught about the wander.
-So a verdict is withdrawn as soon as the data stop supporting it, and any ledger that holds the same records agrees.
+Evidence is a function of the epoch's tallies, its unanswered hits, the steps of the jet that were found in it before,
+and what earlier epochs taught about the noise. So a verdict is withdrawn as soon as the data stop supporting it, and
+any ledger that holds the same records agrees.
 """
 
 import math
-from dataclasses import dataclass, field
-from typing import Any
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
 
-from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.records import Table
-from beamloop.model.results import Call, Interval, Verdict
-from beamloop.verdicts.estimate import Estimate, Standard
-from beamloop.verdicts.headline import headline
-from beamloop.verdicts.loss import Delivery, suspect_share
-from beamloop.verdicts.moves import Memory
-from beamloop.verdicts.outcomes import Outcomes
-from beamloop.verdicts.rates import study_jet
+from beamloop.model.results import Interval
+from beamloop.verdicts.moves import MOVES, Memory
+from beamloop.verdicts.rates import hit_counts
+from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR, ratios_between
+from beamloop.verdicts.strata import Profile, bias_between, learn_profile
+from beamloop.verdicts.study import Levels, Noise, Stretch
 from beamloop.verdicts.wander import CRYSTALS, JET, Floats
 
-# The four metrics share one allowance of 5% false verdicts. Most of it goes to the hit rate, which comes first.
-STANDARDS = {
-    "hit_rate": Standard(odds=15.0, effect=0.7),
-    "index_rate": Standard(odds=100.0, effect=0.7),
-    "yield": Standard(odds=30.0, effect=0.7),
-    "resolution": Standard(odds=100.0, effect=0.15, higher_is_better=False),
-}
-# Once one of its two factors has been called, the change has an effect, and yield gets an allowance to itself.
-YIELD_AFTER_A_FACTOR = Standard(odds=6.0, effect=0.7)
+FIT_SLICES = (
+    1200  # Only this many slices at each end of a long epoch are fitted, which bounds the cost of an update.
+)
+# A step stands once it is this old. Until then it may turn out to be a burst, or to lie a little later.
+CONFIRM_S = 1.5
+MEASURE_S = 10.0  # A step's factor is worked out again until the step is this old.
+SETTLING_S = (
+    2.0  # A step this soon after a move may be the move's doing, or the end of a disturbance that it made.
+)
+KEPT_STEPS = 32  # Of one epoch: the first, and the newest.
 
-_FIRST_BELIEFS = {
-    "hit_rate": JET.first_belief,
-    "index_rate": CRYSTALS.first_belief,
-    "resolution": CRYSTALS.first_belief,
-}
+
+class Step(NamedTuple):
+    """A jump within an epoch. It has no metric if it is not sure, or if missing frames could explain it."""
+
+    place: int  # The first slice after it.
+    metric: Literal["hit_rate", "yield"] | None = None
+    factor: Interval | None = None
 
 
 @dataclass(frozen=True, slots=True)
+class Lessons:
+    """What the shift has taught, up to the end of one epoch."""
+
+    jet: Memory = field(default_factory=lambda: Memory(JET.first_belief))
+    index_rate: Floats = field(default_factory=lambda: CRYSTALS.first_belief)
+    resolution: Floats = field(default_factory=lambda: CRYSTALS.first_belief)
+    repeat: float = 0.5  # The chance that a frame shows the same crystal, or the same gap, as the one before.
+    profile: Profile = field(default_factory=Profile)
+    steps: int = 0
+    watched_s: float = 0.0  # The time in which those steps were seen.
+
+
+@dataclass(frozen=True, slots=True, eq=False)
 class Evidence:
-    estimates: dict[str, Estimate] = field(default_factory=dict)  # Only the metrics that have data.
-    beliefs: dict[str, Floats] = field(default_factory=lambda: _FIRST_BELIEFS)
-    deceptive: float = 0.0  # See `moves.Memory`.
-    repeat: float = 0.5  # See `rates.Jet`.
-    delivery: Delivery = field(default_factory=Delivery)
+    """One epoch's levels on average, just after the move that began it, and just before the next."""
+
+    lessons: Lessons = field(default_factory=Lessons)
+    mean: Levels = field(default_factory=Levels)
+    start: Levels = field(default_factory=Levels)
+    end: Levels = field(default_factory=Levels)
+    steps: tuple[Step, ...] = ()
 
     def interval(self, metric: str) -> Interval | None:
-        if metric not in self.estimates:
+        if (estimate := self.mean.estimates.get(metric)) is None:
             return None
-        interval = STANDARDS[metric].interval(self.estimates[metric])
+        interval = STANDARDS[metric].interval(estimate)
         if metric == "resolution":
             return interval
-        if self.estimates[metric].none_seen:
+        if estimate.none_seen:
             return Interval(0.0, 0.0, min(interval.high, 1.0))
         return Interval(*(min(share, 1.0) for share in (interval.value, interval.low, interval.high)))
 
     def encode(self) -> bytes:
-        return msgspec.msgpack.encode(self, enc_hook=np.ndarray.tobytes)
+        return msgspec.msgpack.encode(self, enc_hook=_plain)
 
     @staticmethod
     def decode(data: bytes) -> "Evidence":
@@ -68,65 +86,108 @@ class Evidence:
         return msgspec.msgpack.decode(data, type=Evidence, dec_hook=floats)
 
 
-def upgrade(data: bytes) -> bytes:
-    """Encoded evidence of release 0.1.0, which knew no lanes and no feared mixture."""
-    old = msgspec.msgpack.decode(data)
-    for estimate in old["estimates"].values():
-        estimate["errors"].append(estimate["errors"][1])
-    hit_rate = math.exp(old["estimates"]["hit_rate"]["log_value"]) if old["estimates"] else 0.0
-    old["delivery"] = Delivery(hit_rate, old.pop("scattered"))
-    return msgspec.msgpack.encode(old, enc_hook=np.ndarray.tobytes)
+def weigh(
+    tallies: Table,
+    sent: Table,
+    earlier: Lessons,
+    steps: Sequence[Step],
+    slice_s: float,
+    *,
+    steady: bool = True,
+) -> Evidence:
+    """`earlier` is what the steady epochs before have taught. `steps` are those that this epoch has shown so far."""
+    if not tallies["frames"].any():
+        return Evidence(earlier)
+    hits, repeat = hit_counts(tallies, earlier.repeat)
+    whole, size = Stretch(tallies, sent, hits, slice_s), len(tallies)
+    profile = learn_profile(tallies[-FIT_SLICES:], earlier.profile)
+    priors = CRYSTALS.after_move(earlier.index_rate), CRYSTALS.after_move(earlier.resolution)
+    with_data = np.flatnonzero(hits.trials)
+    first, end = int(with_data[0]), int(with_data[-1]) + 1
+    places = {step.place for step in steps if step.place < size}
 
+    def learn(low: int, high: int) -> Noise:
+        known = [place - low for place in places if low < place < high]
+        noise = whole.between(low, high).learn(earlier.jet, priors, profile, known)
+        places.update(place + low for place in noise.steps)
+        return noise
 
-def weigh(tallies: Table, sent: Table, earlier: Evidence, slice_s: float) -> Evidence:
-    """`earlier` is the evidence of the steady epoch before, or an empty one."""
-    memory = Memory(earlier.beliefs["hit_rate"], earlier.deceptive)
-    jet = study_jet(tallies, memory, earlier.repeat, slice_s)
-    if jet is None:
-        return Evidence(beliefs=earlier.beliefs, deceptive=earlier.deceptive, repeat=earlier.repeat)
-    outcomes = Outcomes(tallies, sent, jet, slice_s)
-    index_rate, resolution = (
-        outcomes.index_rate(CRYSTALS.after_move(earlier.beliefs["index_rate"])),
-        outcomes.resolution(CRYSTALS.after_move(earlier.beliefs["resolution"])),
+    newest = learn(max(end - FIT_SLICES, first), end)
+    mean = _allow_for_absent_strata(whole.mean(newest), profile)
+    if not steady:
+        return Evidence(earlier, mean)
+    oldest = learn(first, first + FIT_SLICES) if end - first > FIT_SLICES else newest
+    bounds = [0, *sorted(places), size]
+    found = _measure_steps(whole, bounds, {step.place: step for step in steps}, newest, profile)
+    start = whole.between(0, bounds[1]).at_start(oldest, may_grow=not found)
+    if len(bounds) > 2 and (bounds[1] - first) * slice_s < SETTLING_S:
+        start = _reaching_to(start, whole.between(*bounds[1:3]).at_start(oldest, may_grow=False))
+    lessons = Lessons(
+        MOVES.remember(earlier.jet, newest.jet.expected),
+        newest.index_rate,
+        newest.resolution,
+        repeat,
+        profile,
+        earlier.steps + len(found),
+        earlier.watched_s + mean.seconds,
     )
-    estimates = {"hit_rate": jet.hit_rate}
-    if index_rate.estimate:
-        estimates |= {"index_rate": index_rate.estimate, "yield": jet.hit_rate.times(index_rate.estimate)}
-    elif jet.hit_rate.none_seen:
-        estimates["yield"] = jet.hit_rate  # No yield can exceed the hit rate.
-    if resolution.estimate:
-        estimates["resolution"] = resolution.estimate
-    beliefs = {
-        "hit_rate": jet.memory.belief,
-        "index_rate": index_rate.belief,
-        "resolution": resolution.belief,
-    }
-    return Evidence(estimates, beliefs, jet.memory.deceptive, jet.repeat, jet.delivery)
+    start, last = replace(start, ends_at_step=bool(found)), whole.between(bounds[-2], size).at_end(newest)
+    return Evidence(lessons, mean, start, last, (*found[:1], *found[1:][1 - KEPT_STEPS :]))
 
 
-def judge(evidence: Evidence, reference: Evidence, standing: Verdict, config: VerdictConfig) -> Verdict:
-    """Is the epoch of `evidence` better than epoch `standing.against`, whose evidence is `reference`?
+def _reaching_to(levels: Levels, other: Levels) -> Levels:
+    """The same estimates, with limits that take in the values of `other` too."""
+    estimates = dict(levels.estimates)
+    for metric in estimates.keys() & other.estimates.keys():
+        rise = other.estimates[metric].log_value - estimates[metric].log_value
+        estimates[metric] = estimates[metric].reaching(max(-rise, 0.0), max(rise, 0.0))
+    return replace(levels, estimates=estimates)
 
-    `standing` is the last verdict on the same pair. Its calls are kept while the evidence still leans their way.
-    """
-    excess = suspect_share(evidence.delivery, reference.delivery)
-    reference_excess = suspect_share(reference.delivery, evidence.delivery)
-    calls: dict[str, Call] = dict.fromkeys(STANDARDS, "undecided")
-    change = {}
-    for metric, standard in STANDARDS.items():
-        if metric in evidence.estimates and metric in reference.estimates:
-            if metric == "yield" and {calls["hit_rate"], calls["index_rate"]} & {"better", "worse"}:
-                standard = YIELD_AFTER_A_FACTOR
-            margin = config.resolution_margin if metric == "resolution" else config.rate_margin
-            new = evidence.estimates[metric].with_scattered_share(excess)
-            old = reference.estimates[metric].with_scattered_share(reference_excess)
-            calls[metric], change[metric] = standard.call(new.over(old), margin, standing[metric])
-    return Verdict(
-        standing.against,
-        calls["hit_rate"],
-        calls["index_rate"],
-        calls["yield"],
-        calls["resolution"],
-        headline=headline(calls["hit_rate"], calls["yield"], calls["resolution"]),
-        change=change,
-    )
+
+def _measure_steps(
+    whole: Stretch, bounds: list[int], known: dict[int, Step], noise: Noise, profile: Profile
+) -> list[Step]:
+    steps, calm = [], noise.without_fear()
+    for first, place, end in zip(bounds, bounds[1:-1], bounds[2:], strict=False):
+        step, age_s = known.get(place), (len(whole) - place) * whole.slice_s
+        if step is None and age_s < CONFIRM_S:
+            continue
+        if step is None or age_s < MEASURE_S:
+            step = step or Step(place)
+            before, after = whole.between(first, place), whole.between(place, end)
+            ratios = ratios_between(after.at_start(calm, may_grow=False), before.at_end(calm), profile)
+            metrics: tuple[Literal["yield", "hit_rate"], ...] = "yield", "hit_rate"
+            for metric in (each for each in metrics if each in ratios):
+                call, factor = YIELD_AFTER_A_FACTOR.call(ratios[metric], 0.0, "undecided")
+                if call != "undecided":
+                    step = Step(place, metric, factor)
+                    break
+        steps.append(step)
+    return steps
+
+
+def _allow_for_absent_strata(mean: Levels, profile: Profile) -> Levels:
+    """The values stay the plain ratios, and their limits reach to what the missing frames would have made of them."""
+    missing = mean.delivery.blocked
+    if not missing:
+        return mean
+    estimates = dict(mean.estimates)
+    for metric, mix in zip(("hit_rate", "index_rate"), mean.mixes, strict=False):
+        estimate = estimates[metric]
+        if profile.full_mix.any():
+            bias = bias_between(mix, profile.full_mix, profile, missing, of_indexing=metric == "index_rate")
+            lower, higher, variance = max(bias.log_factor, 0), max(-bias.log_factor, 0), bias.variance
+        elif metric == "hit_rate":  # Nothing says what the missing frames were like.
+            lower, higher = -math.log1p(-missing), math.log1p(missing * math.expm1(-estimate.log_value))
+            variance = 0.0
+        else:
+            continue
+        estimates[metric] = estimate.reaching(lower, higher).widened(variance=variance)
+    if "yield" in estimates:
+        rate = estimates["hit_rate"]
+        estimates["yield"] = rate.times(estimates["index_rate"]) if "index_rate" in estimates else rate
+    return replace(mean, estimates=estimates)
+
+
+def _plain(value: Any) -> Any:
+    return value.tobytes() if isinstance(value, np.ndarray) else value.item()

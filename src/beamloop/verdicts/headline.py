@@ -2,6 +2,8 @@
 
 from beamloop.model.results import Call
 
+TOO_EARLY = "Too early to tell"
+
 _WITH_RESOLUTION: dict[tuple[Call, Call], str] = {
     ("better", "better"): "Better: more, and sharper",
     ("better", "worse"): "More, but less sharp",
@@ -23,7 +25,7 @@ _YIELD_ALONE: dict[Call, str] = {
     "better": "Better: more indexed",
     "worse": "Worse: fewer indexed",
     "same": "Same yield",
-    "undecided": "Too early to tell",
+    "undecided": TOO_EARLY,
 }
 
 

@@ -7,7 +7,7 @@ Three kinds of loss cannot:
   rate, and a lane that has lost far more than all its hits cannot hide more than its share of them;
 - beyond that, a loss far above all the hits that either epoch has, since that is mostly blanks.
 
-The last two count like a loss in blocks.
+The last two count like a loss in blocks, which `strata` corrects for.
 """
 
 import math
@@ -18,9 +18,6 @@ import numpy as np
 from beamloop.verdicts.tally import LANES
 from beamloop.verdicts.wander import Floats
 
-# Hits and blanks of a batch are saved or refused together, so frames that go missing in blocks are taken to have a hit
-# rate within this factor of their neighbours'.
-BLOCK_LOSS_FACTOR = 1.25
 BLIND_LOSS = 2.0  # Times the hit rate.
 # A lane is failing if it delivers less than this share of its blanks alone, and that by this many deviations.
 FAILING_SHARE, FAILING_DEVIATIONS = 0.75, 6.0
@@ -37,6 +34,11 @@ class Delivery(NamedTuple):
     blocked: float = 0.0  # Share that went missing in blocks or in a pattern.
     frames: float = 0.0  # Captured, with beam and jet.
     lanes: Floats = np.zeros(LANES)  # The share of those that each lane delivered one by one.
+
+    @property
+    def hidden_hits(self) -> float:
+        """The share of all hits that the frames missing one by one could hide."""
+        return self.scattered / (self.scattered + (1 - self.scattered) * self.hit_rate)
 
 
 def suspect_share(own: Delivery, other: Delivery) -> float:
@@ -62,5 +64,5 @@ def suspect_share(own: Delivery, other: Delivery) -> float:
     if own.scattered - blind > BLIND_LOSS * most_hits:
         blind = excess
     # What a failing lane still delivers may be its blanks, which would lower the rate seen.
-    suspect = excess - blind + own.hit_rate * (blind * (BLOCK_LOSS_FACTOR - 1) + left / max(1 - usual, 1e-9))
+    suspect = excess - blind + own.hit_rate * left / max(1 - usual, 1e-9)
     return min(suspect, excess) / own.scattered

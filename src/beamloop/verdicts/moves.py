@@ -10,12 +10,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from beamloop.verdicts.wander import JET, Errors, Floats, posterior
+from beamloop.verdicts.wander import JET, Floats
 
 ROUGH_SIZE = 0.3  # A rough jet wanders by this much, or by `ROUGHER` times what it did before.
 ROUGHER = 1.6
 SLOW_S = 2.0  # A rough jet that is this slow does not show itself before a deadline.
-FULL_RATE_HZ = 100  # With fewer hits a second than this, a second shows less of the jet, and counts for less.
+FULL_RATE_HZ = 20  # With fewer hits a second than this, a second shows less of the jet, and counts for less.
 MOST_FEAR = 5.0  # So that a change of threefold or more need not wait.
 EXPECTED_OF_FEARED = 0.15  # A real change comes with a rough jet this much less often than is feared.
 NEWEST_WEIGHT = 0.15  # Of one epoch, among the recent ones.
@@ -26,16 +26,22 @@ class Memory(NamedTuple):
     deceptive: float = 0.0  # The share of recent epochs whose jet was rough and slow.
 
 
+class Beliefs(NamedTuple):
+    """Three sets of weights on one grid, after one epoch's slices."""
+
+    cautious: Floats  # For the epoch's own intervals.
+    expected: Floats
+    feared: Floats  # For a call on the move that began the epoch. They may add up to more than 1.
+
+
 @dataclass(eq=False)
 class Moves:
     """A *fear* is the weight of a jet that has turned rough, where one that stays as it was has 1."""
 
     least_fear: float = 0.02  # Once patience has run out.
     haste: float = 6.0  # Before then, the fear is larger by this power of the time.
-    patience_s: tuple[float, float] = (
-        1.05,
-        1.7,
-    )  # For a jet that wanders over 0.5 s or less, and 3 s or more.
+    # For a jet that wanders over 0.5 s or less, and 3 s or more.
+    patience_s: tuple[float, float] = (1.05, 1.7)
     wariness: float = 3.0  # Further fear, times `Memory.deceptive`.
 
     def __post_init__(self) -> None:
@@ -43,31 +49,33 @@ class Moves:
         self._patience_s = np.interp(np.log(time_s), np.log([0.5, 3]), self.patience_s)
         self._is_calm = JET.size < ROUGH_SIZE
         self._is_deceptive = ~self._is_calm & (JET.time_s >= SLOW_S)
-        # From each point of the grid (a row) to each point (a column). A jet that turns rough keeps about its pace.
-        rough = _near(JET.size, np.maximum(ROUGHER * JET.size, ROUGH_SIZE), 0.16) * _near(
-            JET.time_s, time_s, 0.9
-        )
-        rough *= JET.drift == JET.drift[:, None]
+        # From each size and time (a row) to each (a column). A jet that turns rough keeps about its pace.
+        size, pace_s, time_s = (each[:: len(JET.drifts)] for each in (JET.size, time_s, JET.time_s))
+        rough = _near(size, np.maximum(ROUGHER * size, ROUGH_SIZE), 0.16) * _near(time_s, pace_s, 0.9)
         self._to_rough = rough / rough.sum(axis=1, keepdims=True)
 
-    def learn(
-        self, memory: Memory, likelihood: Floats, hits: float, n_slices: float, slice_s: float
-    ) -> tuple[Errors, Memory]:
-        """The errors of the new epoch's mean, and what the next epoch starts from."""
-        shown_s = max(min(n_slices * slice_s, hits / FULL_RATE_HZ), slice_s)
+    def prior(self, memory: Memory) -> Floats:
+        """The cautious belief before any slice of the new epoch."""
+        return JET.after_move(memory.belief) + self._roughened(memory.belief)
+
+    def beliefs(self, memory: Memory, likelihood: Floats, hits: float, seconds: float) -> Beliefs:
+        shown_s = max(min(seconds, hits / FULL_RATE_HZ), 0.01)
         lasting = self.least_fear + self.wariness * memory.deceptive * self._is_calm
         fear = np.minimum(lasting * np.maximum(self._patience_s / shown_s, 1) ** self.haste, MOST_FEAR)
-        weights = np.array([np.ones_like(fear), EXPECTED_OF_FEARED * lasting, fear])
-        priors = JET.after_move(memory.belief) + (weights * memory.belief) @ self._to_rough
-        cautious, expected, feared = priors
-        belief = posterior(expected, likelihood)
-        errors = Errors(
-            JET.errors(posterior(cautious, likelihood), n_slices, slice_s).of_level,
-            JET.errors(belief, n_slices, slice_s).at_move,
-            JET.errors(feared * likelihood / (expected @ likelihood), n_slices, slice_s).at_move,
+        unchanged = JET.after_move(memory.belief)
+        cautious, expected, feared = (
+            (unchanged + self._roughened(weight * memory.belief)) * likelihood
+            for weight in (1.0, EXPECTED_OF_FEARED * lasting, fear)
         )
+        return Beliefs(cautious / cautious.sum(), expected / expected.sum(), feared / expected.sum())
+
+    def remember(self, memory: Memory, belief: Floats) -> Memory:
+        """What the next epoch starts from."""
         news = float(belief[self._is_deceptive].sum()) - memory.deceptive
-        return errors, Memory(belief, memory.deceptive + NEWEST_WEIGHT * news)
+        return Memory(belief, memory.deceptive + NEWEST_WEIGHT * news)
+
+    def _roughened(self, weights: Floats) -> Floats:
+        return np.asarray((self._to_rough.T @ weights.reshape(len(self._to_rough), -1)).ravel())
 
 
 def _near(points: Floats, centres: Floats, log_width: float) -> Floats:

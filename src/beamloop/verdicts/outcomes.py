@@ -7,6 +7,7 @@ for looking often.
 """
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -14,16 +15,10 @@ import numpy as np
 from beamloop.model.records import Status, Table
 from beamloop.science.jit import kernel
 from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
-from beamloop.verdicts.rates import (
-    Jet,
-    counting_limits,
-    effective_count,
-    log_share,
-    share_series,
-    variance_out_to,
-)
+from beamloop.verdicts.rates import counting_limits, effective_count, log_share, variance_out_to
+from beamloop.verdicts.steps import Counts
 from beamloop.verdicts.tally import CODE_ORIGIN, CODE_STEP, CODES
-from beamloop.verdicts.wander import CRYSTALS, Floats
+from beamloop.verdicts.wander import Errors, Floats, Series
 
 # Hits in the order of sending, from the first that is unanswered. Their outcomes are not in the tallies.
 SENT = np.dtype([("slice", "<i4"), ("status", "u1"), ("usable", "?"), ("resolution", "<u2")], align=True)
@@ -31,6 +26,7 @@ SENT = np.dtype([("slice", "<i4"), ("status", "u1"), ("usable", "?"), ("resoluti
 MIN_PREFIX = 40  # A shorter one would be chosen only for a lucky run of quick outcomes.
 MIN_CRYSTALS = 8  # Fewer have no median worth showing.
 RESOLUTION_WANDER = 0.15  # Resolution wanders on the same grid as the indexing rate, scaled by this.
+LEAST_SPREAD = 0.005  # Of the crystals' resolutions, relative to their mean.
 
 _INDEXED, _NONE = Status.INDEXED.value, Status.NONE.value
 
@@ -40,71 +36,91 @@ class Prefix(NamedTuple):
 
     length: int
     weights: Floats  # For each slice: the hits that one sampled hit stands for.
+    stands_for: Floats  # For each slice: the hits that its whole sample stands for.
     indexed: float
     unanswered: float
     trials: float  # The number of independent hits that would tell as much.
-    n_slices: float
 
 
-class Study(NamedTuple):
-    estimate: Estimate | None
-    belief: Floats
+# Gives the errors that wander leaves in an average with these weights for the slices.
+ErrorsOf = Callable[[Floats], Errors]
 
 
 class Outcomes:
-    def __init__(self, tallies: Table, sent: Table, jet: Jet, slice_s: float) -> None:
-        self._tallies, self._sent, self._jet, self._slice_s = tallies, sent[sent["usable"]], jet, slice_s
+    """The sample of some consecutive slices. Each estimate takes a factor by which each slice is to count."""
+
+    def __init__(self, tallies: Table, sent: Table, dispersion: float) -> None:
+        """`dispersion` is that of the hits."""
+        self._tallies, self._sent, self._dispersion = tallies, sent[sent["usable"]], dispersion
         self._hits, self._unanswered, self._answered, self._indexed = (
             tallies[name].astype(np.float64) for name in ("hits", "unanswered", "answered", "indexed")
         )
-        self._prefixes: list[Prefix] = []
-        if self._answered.any() or self._sent["status"].any():
-            lengths = _best_lengths(self._sent, self._answered.sum(), self._indexed.sum(), TYPICAL_DEVIATIONS)
-            by_length = {length: self._prefix(length) for length in set(lengths)}
-            self._prefixes = [by_length[length] for length in lengths]
+        self.has_answers = bool(self._answered.any() or self._sent["status"].any())
+        self._lengths = _best_lengths(
+            self._sent, self._answered.sum(), self._indexed.sum(), TYPICAL_DEVIATIONS
+        )
+        self.sampled = self._sampled(self._lengths[1])  # For each slice.
+        self.rate_guess = float((self._indexed.sum() + 0.5) / (self._answered.sum() + 1))
 
-    def index_rate(self, prior: Floats) -> Study:
-        if not self._prefixes:
-            return Study(None, prior)
-        lower, middle, upper = self._prefixes
-        dispersion = self._dispersion(float(self._answered.sum()))
+    def index_counts(self) -> Counts:
         # What has finished in a slice that is still open says little about its rate.
         settled = self._unanswered == 0
-        belief = CRYSTALS.learn(
-            prior, *share_series(self._indexed * settled, self._answered * settled, dispersion), self._slice_s
-        )
+        return Counts(self._indexed * settled, self._answered * settled, self.sample_dispersion)
+
+    def resolution_series(self) -> Series:
+        """In units of `RESOLUTION_WANDER`."""
+        counts, means = (self._tallies[name].astype(np.float64) for name in ("measured", "log_resolution"))
+        seen = counts > 0
+        if seen.sum() < 3:
+            return Series(np.zeros(0), np.zeros(0))
+        # Neighbouring slices differ by little but counting noise, which shows it even when the distribution has far
+        # tails.
+        steps = np.diff(means[seen]) ** 2 / (1 / counts[seen][1:] + 1 / counts[seen][:-1])
+        variance = max(float(steps.mean()), LEAST_SPREAD**2) / RESOLUTION_WANDER**2
+        with np.errstate(divide="ignore"):
+            return Series((means - means[seen][0]) / RESOLUTION_WANDER, variance / counts)
+
+    @property
+    def sample_dispersion(self) -> float:
+        """Frames of one crystal share an outcome, which matters if the sample is dense enough to take several."""
+        return 1 + (self._dispersion - 1) * min(float(self._answered.sum() / max(self._hits.sum(), 1)), 1)
+
+    def index_rate(self, factors: Floats, hidden_hits: float, errors_of: ErrorsOf) -> Estimate:
+        by_length = {length: self._prefix(length, factors) for length in set(self._lengths)}
+        lower, middle, upper = (by_length[length] for length in self._lengths)
         least, most = lower.indexed, min(upper.indexed + upper.unanswered, 1.0)
         log_least, log_most = log_share(least, lower.trials), log_share(most, upper.trials)
-        guess = (self._indexed.sum() + 0.5) / (self._answered.sum() + 1)
-        centre = log_share(middle.indexed + guess * middle.unanswered, middle.trials)
+        centre = log_share(middle.indexed + self.rate_guess * middle.unanswered, middle.trials)
         centre = min(max(centre, log_least), log_most)
-        hidden = self._jet.hidden_hits
         below = Side(
             centre - log_least,
             variance_out_to(log_least - math.log(counting_limits(least, lower.trials)[0])),
-            -math.log1p(-hidden),
+            -math.log1p(-hidden_hits),
         )
         above = Side(
             log_most - centre,
             variance_out_to(math.log(counting_limits(most, upper.trials)[1]) - log_most),
-            math.log1p(hidden * math.expm1(-log_most)),
+            math.log1p(hidden_hits * math.expm1(-log_most)),
         )
-        error = CRYSTALS.errors(belief, min(lower.n_slices, upper.n_slices), self._slice_s)
-        return Study(Estimate(centre, below, above, error, most == 0), belief)
+        narrowest = min(lower, upper, key=lambda prefix: effective_count(prefix.stands_for))
+        return Estimate(centre, below, above, errors_of(narrowest.stands_for), most == 0)
 
-    def resolution(self, prior: Floats) -> Study:
-        """The median. Its limits are quantiles of the crystals seen, so they assume no shape of distribution."""
-        if not self._prefixes:
-            return Study(None, prior)
-        prefix = self._prefixes[1]
+    def resolution(
+        self, factors: Floats, hidden_hits: float, errors_of: ErrorsOf
+    ) -> tuple[Estimate, float] | None:
+        """The median, and the spread of the crystals around it.
+
+        Its limits are quantiles of the crystals seen, so they assume no shape of distribution.
+        """
+        prefix = self._prefix(self._lengths[1], factors)
         weights, squares = _histogram(self._tallies, self._sent[: prefix.length], prefix.weights)
         cumulative = np.cumsum(weights)
-        crystals = cumulative[-1] ** 2 / max(squares, 1e-9) / self._dispersion(float(self._answered.sum()))
+        crystals = cumulative[-1] ** 2 / max(squares, 1e-300) / self.sample_dispersion
         if crystals < MIN_CRYSTALS:
-            return Study(None, prior)
+            return None
         unknown = 0.5 * prefix.unanswered / prefix.indexed
         counting = counting_limits(0.5, crystals)[1] - 0.5
-        scattered = 0.5 * self._jet.hidden_hits / (1 - self._jet.hidden_hits) / prefix.indexed
+        scattered = 0.5 * hidden_hits / (1 - hidden_hits) / prefix.indexed
         reach = np.array([0, unknown, unknown + counting, unknown + scattered, 0.34])
         # Past the ends of the histogram, the median could be anything.
         lows, highs = (
@@ -115,43 +131,29 @@ class Outcomes:
             Side(float(out[1]), variance_out_to(float(out[2] - out[1]) + CODE_STEP), float(out[3] - out[1]))
             for out in (lows[0] - lows, highs - highs[0])
         )
-        belief = self._learn_resolution(prior, float(highs[4] - lows[4]) / 2)
-        error = CRYSTALS.errors(belief, prefix.n_slices, self._slice_s, RESOLUTION_WANDER)
-        return Study(Estimate(float(lows[0]), below, above, error), belief)
+        return Estimate(float(lows[0]), below, above, errors_of(prefix.stands_for)), float(
+            highs[4] - lows[4]
+        ) / 2
 
-    def _learn_resolution(self, prior: Floats, spread: float) -> Floats:
-        counts, means = (self._tallies[name].astype(np.float64) for name in ("measured", "log_resolution"))
-        seen = counts > 0
-        if seen.sum() < 3:
-            return prior
-        # Neighbouring slices differ by little but counting noise, which shows it even when the distribution has far
-        # tails.
-        steps = np.diff(means[seen]) ** 2 / (1 / counts[seen][1:] + 1 / counts[seen][:-1])
-        variance = max(float(steps.mean()), spread**2, CODE_STEP**2) / RESOLUTION_WANDER**2
-        with np.errstate(divide="ignore"):
-            return CRYSTALS.learn(
-                prior, (means - means[seen][0]) / RESOLUTION_WANDER, variance / counts, self._slice_s
-            )
+    def _sampled(self, length: int) -> Floats:
+        sent = np.bincount(self._sent["slice"][:length], minlength=len(self._hits))
+        return np.asarray(self._answered + self._unanswered + sent)
 
-    def _dispersion(self, sampled: float) -> float:
-        """Frames of one crystal share an outcome, which matters if the sample is dense enough to take several."""
-        return 1 + (self._jet.dispersion - 1) * min(sampled / max(float(self._hits.sum()), 1), 1)
-
-    def _prefix(self, length: int) -> Prefix:
-        sent, size = self._sent[:length], len(self._hits)
-        sampled = self._answered + self._unanswered + np.bincount(sent["slice"], minlength=size)
+    def _prefix(self, length: int, factors: Floats) -> Prefix:
+        sent, sampled = self._sent[:length], self._sampled(length)
         weights = np.where(sampled > 0, np.maximum(self._hits / np.maximum(sampled, 1), 1), 0.0)
         # A slice whose sample has only begun would otherwise let one hit outvote hundreds.
         ranked = np.sort(weights[sampled > 0])
         weights = np.minimum(weights, 2 * ranked[(len(ranked) - 1) * 3 // 4])
+        density = float(sampled.sum() / (weights @ sampled))
+        weights *= factors
         stands_for = weights * sampled
         total, each = stands_for.sum(), weights[sent["slice"]]
         indexed = weights @ self._indexed + each[sent["status"] == _INDEXED].sum()
         unanswered = weights @ self._unanswered + each[sent["status"] == _NONE].sum()
-        density = float(sampled.sum() / total)
-        trials = total**2 / (weights @ stands_for) / (1 + (self._jet.dispersion - 1) * density)
+        trials = total**2 / (weights @ stands_for) / (1 + (self._dispersion - 1) * density)
         shares = min(float(indexed / total), 1.0), min(float(unanswered / total), 1.0)
-        return Prefix(length, weights, *shares, float(trials), effective_count(stands_for))
+        return Prefix(length, weights, stands_for, *shares, float(trials))
 
 
 @kernel()

@@ -1,33 +1,21 @@
 """Estimates of the hit rate, and what the other metrics share with it."""
 
 import math
-from typing import NamedTuple
 
 import numpy as np
 from scipy.special import betaincinv, ndtr
 
 from beamloop.model.records import Table
 from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
-from beamloop.verdicts.loss import BLOCK_LOSS_FACTOR, Delivery
-from beamloop.verdicts.moves import MOVES, Memory
-from beamloop.verdicts.wander import JET, Floats
+from beamloop.verdicts.loss import Delivery
+from beamloop.verdicts.steps import Counts
+from beamloop.verdicts.wander import Errors, Floats
 
 # A slice with this much more scattered loss than is usual for its epoch is still arriving, and waits.
 UNUSUAL_SCATTER = 0.05
 EARLIER_HITS = 4  # What the epoch before says about repeated crystals counts as much as this many hits.
 
 _TAIL = float(ndtr(-TYPICAL_DEVIATIONS))
-
-
-class Jet(NamedTuple):
-    """What the edge alone says about an epoch."""
-
-    hit_rate: Estimate
-    memory: Memory
-    repeat: float  # The chance that a frame shows the same crystal, or the same gap, as the one before.
-    dispersion: float  # Variance of a count of hits, over what independent frames would give.
-    delivery: Delivery
-    hidden_hits: float  # Share of hits that the frames missing one by one could hide.
 
 
 def counting_limits(share: float, trials: float) -> tuple[float, float]:
@@ -49,49 +37,32 @@ def effective_count(weights: Floats) -> float:
     return float(weights.sum() ** 2 / (weights @ weights))
 
 
-def share_series(successes: Floats, trials: Floats, dispersion: float) -> tuple[Floats, Floats]:
-    """Each slice's share, relative to that of all slices, and its counting variance."""
-    share = (successes.sum() + 0.5) / (trials.sum() + 1)
-    with np.errstate(divide="ignore"):
-        noise = dispersion * max(1 - share, 0.02) / (share * trials)
-    return successes / (share * np.maximum(trials, 1)) - 1, noise
-
-
-def study_jet(tallies: Table, earlier: Memory, earlier_repeat: float, slice_s: float) -> Jet | None:
-    """None until there is a usable frame."""
+def hit_counts(tallies: Table, earlier_repeat: float) -> tuple[Counts, float]:
+    """Also the chance that a frame shows the same crystal, or the same gap, as the one before."""
     frames, hits = tallies["frames"].astype(np.float64), tallies["hits"].astype(np.float64)
-    if not frames.any():
-        return None
     if tallies["scattered"].max() > UNUSUAL_SCATTER:
         arriving = tallies["scattered"] > np.median(tallies["scattered"][frames > 0]) + UNUSUAL_SCATTER
         frames[arriving] = hits[arriving] = 0
+    repeat = _repeat_chance(tallies, float(hits.sum() / frames.sum()), earlier_repeat)
+    return Counts(hits, frames, (1 + repeat) / (1 - repeat)), repeat
+
+
+def hit_rate(tallies: Table, counts: Counts, factors: Floats, errors: Errors) -> tuple[Estimate, Delivery]:
+    """The hit rate of the frames that arrived, when each slice counts by its factor."""
+    frames = factors * counts.trials
     total = float(frames.sum())
-    rate = float(hits.sum()) / total
-    repeat = _repeat_chance(tallies, rate, earlier_repeat)
-    dispersion = (1 + repeat) / (1 - repeat)
-    likelihood = JET.likelihood(*share_series(hits, frames, dispersion), slice_s)
+    rate = min(float(factors @ counts.events) / total, 1.0)
+    independent = total**2 / float(factors @ frames)
+    trials = independent / counts.dispersion
     blocked, scattered = (float(frames @ tallies[name]) / total for name in ("blocked", "scattered"))
-    trials = total / dispersion
     centre = log_share(rate, trials)
     low, high = counting_limits(rate, trials)
-    below = Side(
-        -math.log1p(blocked * (1 / BLOCK_LOSS_FACTOR - 1)),
-        variance_out_to(centre - math.log(low)),
-        -math.log1p(-scattered),
-    )
-    above = Side(
-        math.log1p(blocked * (BLOCK_LOSS_FACTOR - 1)),
-        variance_out_to(math.log(high) - centre),
-        math.log1p(scattered * math.expm1(-centre)),
-    )
-    error, memory = MOVES.learn(earlier, likelihood, rate * trials, effective_count(frames), slice_s)
-    hidden_hits = scattered / (scattered + (1 - scattered) * math.exp(centre))
-    captured = total / (1 - blocked - scattered)
-    lanes = tallies["lanes"].sum(axis=0, where=frames[:, None] > 0) / captured
-    delivery = Delivery(math.exp(centre), scattered, blocked, captured, lanes)
-    return Jet(
-        Estimate(centre, below, above, error, rate == 0), memory, repeat, dispersion, delivery, hidden_hits
-    )
+    below = Side(0.0, variance_out_to(centre - math.log(low)), -math.log1p(-scattered))
+    above = Side(0.0, variance_out_to(math.log(high) - centre), math.log1p(scattered * math.expm1(-centre)))
+    arrived = 1 - blocked - scattered
+    lanes = (factors * (frames > 0)) @ tallies["lanes"] * (arrived / total)
+    delivery = Delivery(math.exp(centre), scattered, blocked, independent / arrived, lanes)
+    return Estimate(centre, below, above, errors, rate == 0), delivery
 
 
 def _repeat_chance(tallies: Table, rate: float, earlier: float) -> float:

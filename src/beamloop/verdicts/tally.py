@@ -9,6 +9,7 @@ import numpy.typing as npt
 from beamloop.model.entries import Mark
 from beamloop.model.records import Status, Table
 from beamloop.science.jit import kernel
+from beamloop.verdicts.strata import ANSWERED, FRAMES, HITS, INDEXED, STRATA, strata_of
 
 KEPT_RESOLUTIONS = 32
 SHORT_GAP_FRAMES = 3
@@ -29,11 +30,9 @@ TALLY = np.dtype(
         ("measured", "<i4"),  # Indexed, with a resolution.
         ("log_resolution", "<f4"),  # Mean over those.
         ("resolutions", "<u2", (KEPT_RESOLUTIONS,)),  # Codes of an evenly spaced choice of those, then zeros.
-        (
-            "lanes",
-            "<u2",
-            (LANES,),
-        ),  # Frames by lane, of those dealt in runs short enough to go missing one by one.
+        # Frames by lane, of those dealt in runs short enough to go missing one by one.
+        ("lanes", "<u2", (LANES,)),
+        ("strata", "<u2", (4, STRATA)),  # Frames, hits, answered hits and indexed ones, by stratum.
     ],
     align=True,
 )
@@ -55,7 +54,9 @@ def resolution_code(resolution_a: float) -> int:
 
 
 @kernel()
-def count_slice(tallies: Table, index: int, entries: Table, sampled: npt.NDArray[np.bool_]) -> None:
+def count_slice(
+    tallies: Table, index: int, first_frame: int, entries: Table, sampled: npt.NDArray[np.bool_]
+) -> None:
     """Write `tallies[index]`. Only the outcomes of the `sampled` frames count."""
     tally = tallies[index]
     codes = np.zeros(len(entries), np.uint16)
@@ -88,6 +89,24 @@ def count_slice(tallies: Table, index: int, entries: Table, sampled: npt.NDArray
         tally["resolutions"][place] = codes[place * measured // kept] if place < kept else 0
     tally["blocked"], tally["scattered"] = _missing_shares(entries)
     _count_lanes(tally["lanes"], entries)
+    _count_strata(tally["strata"], first_frame, entries, sampled)
+
+
+@kernel()
+def _count_strata(
+    counts: npt.NDArray[np.uint16], first_frame: int, entries: Table, sampled: npt.NDArray[np.bool_]
+) -> None:
+    counts[:] = 0
+    for row in range(len(entries)):
+        entry = entries[row]
+        if entry["marks"] & _USABLE:
+            hit = entry["marks"] & _HIT != 0
+            for stratum in strata_of(int(entry["lane"]), int(entry["slot"]), first_frame + row):
+                counts[FRAMES, stratum] += 1
+                counts[HITS, stratum] += hit
+                if hit and sampled[row]:
+                    counts[ANSWERED, stratum] += entry["status"] != 0
+                    counts[INDEXED, stratum] += entry["status"] == _INDEXED
 
 
 @kernel()

@@ -1,13 +1,13 @@
 """How much a metric wanders while nothing is changed, learned from the slices themselves.
 
-A metric is a level that drifts as a random walk, plus wander of some size and correlation time, plus counting noise.
-Nobody knows the size, the time or the drift, so a *belief* gives a weight to every point of a grid of the three. The
-error that they leave in an epoch's mean is then a *mixture*: a weight for each rung of a ladder of variances. No step
-keeps only the best fit, because the unlikely rough jets are the ones that cause false verdicts.
+On the log scale a metric is a constant, plus slow *drift*, plus faster *wander*, plus counting noise. Drift carries on
+through a move, but wander may start afresh at one. Nobody knows the size of either or the wander's correlation time, so
+a *belief* gives a weight to every point of a grid of the three. The error that they leave in an average is then a
+*mixture*: a weight for each rung of a ladder of variances. No step keeps only the best fit, because the unlikely rough
+jets are the ones that cause false verdicts.
 """
 
 from dataclasses import dataclass
-from functools import lru_cache
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -18,33 +18,55 @@ from beamloop.science.jit import kernel
 Floats: TypeAlias = npt.NDArray[np.float64]
 Rungs: TypeAlias = npt.NDArray[np.intp]
 
-FIT_SLICES = 1200  # Only the newest slices of a long epoch are fitted, which bounds the cost of an update.
-MAX_DRIFT_S = 90.0  # Drift over more of an epoch than this counts as part of what that epoch was like.
+DRIFT_TIME_S = 25.0  # The correlation time of drift. Real jets have shown 18 to 29 s.
+# Over a gap, drift is taken for a random walk for this long, which allows for a longer correlation time than that.
+LONGEST_WALK_S = 90.0
+DRIFT_SPREAD = 0.04  # The chance that the drift moves to each neighbouring size between two epochs.
+# Wander that is at least this slow can hardly be told from drift. A jet is rarely taken to have both.
+SLOW_WANDER_S, BOTH_SLOW_WEIGHT = 2.0, 0.05
+# An average near a move gives a slice less weight the further it lies from the move, on one of these time scales.
+BANDWIDTHS_S = 0.15 * 1.6 ** np.arange(16)
 
 _RUNG = np.log(2) / 2
 LADDER = np.exp(np.arange(-42, 3) * _RUNG)
 
 
-def _rungs(variances: Floats) -> Rungs:
-    rungs = np.rint(np.log(variances / LADDER[0]) / _RUNG)
-    return np.asarray(rungs.clip(0, len(LADDER) - 1), np.intp)
+@kernel(nogil=False)
+def mixture(weights: Floats, variances: Floats) -> Floats:
+    """Put each weight on the rung that is nearest to its variance."""
+    total = np.zeros(len(LADDER))
+    for place in range(len(weights)):
+        rung = np.log(max(variances[place], LADDER[0]) / LADDER[0]) / _RUNG
+        total[min(int(rung + 0.5), len(LADDER) - 1)] += weights[place]
+    return total
 
 
-_SUM_RUNGS = _rungs(np.add.outer(LADDER, LADDER))
+_SUM_RUNGS = np.rint(np.log(np.add.outer(LADDER, LADDER) / LADDER[0]) / _RUNG).clip(0, len(LADDER) - 1)
+_SUM_RUNGS = _SUM_RUNGS.astype(np.intp)
 
 
 class Errors(NamedTuple):
-    """Three mixtures for one mean."""
+    """Two mixtures for one average."""
 
-    of_level: Floats  # From the epoch's own mean level.
-    at_move: Floats  # From the level at the epoch's start or end, where it meets its neighbour.
+    expected: Floats
     # The same, with more weight on the jets that could fake a change. A call must rule out all of it, so it may add up
     # to more than 1.
     feared: Floats
 
     def plus(self, other: "Errors") -> "Errors":
-        """For the sum, or the difference, of two independent means."""
+        """For the sum, or the difference, of two independent averages."""
         return Errors(*(_add(own, theirs, _SUM_RUNGS) for own, theirs in zip(self, other, strict=True)))
+
+    @property
+    def variance(self) -> float:
+        return float(self.expected @ LADDER)
+
+
+class Series(NamedTuple):
+    """One value for each slice, on the log scale."""
+
+    values: Floats
+    noise: Floats  # The variance of counting. Infinite where nothing was seen.
 
 
 def posterior(prior: Floats, likelihood: Floats) -> Floats:
@@ -54,65 +76,80 @@ def posterior(prior: Floats, likelihood: Floats) -> Floats:
 
 @dataclass(eq=False)
 class WanderModel:
-    """Each axis maps its points to their weights before any data."""
+    """A grid of the ways in which one metric may vary. Each axis maps its points to their weights before any data."""
 
-    sizes: dict[float, float]  # Relative to the level.
+    sizes: dict[float, float]  # Of the wander, relative to the level. The first stands for no wander.
     times_s: dict[float, float]
-    drifts: dict[float, float]  # Relative to the level, for each square root of a second.
-    fresh_start: float  # The chance that a move changes the wander so that the past says nothing about it.
+    drifts: dict[float, float]  # Relative to the level.
+    fresh_start: float  # The chance that a move changes the jet so that the past says nothing about it.
 
     def __post_init__(self) -> None:
         axes = self.sizes, self.times_s, self.drifts
-        self.size, self.time_s, self.drift = (
-            each.ravel() for each in np.meshgrid(*map(list, axes), indexing="ij")
-        )
+        points = (each.ravel() for each in np.meshgrid(*map(list, axes), indexing="ij"))
+        self.size, self.time_s, self.drift = points
+        self._times_s = np.array(list(self.times_s))
+        self._time_index = np.searchsorted(self._times_s, self.time_s)
+        self.walk: Floats = 2 * self.drift**2 / DRIFT_TIME_S  # The variance that drift adds in a second.
         weights = np.einsum("i,j,k", *(list(axis.values()) for axis in axes)).ravel()
+        hides_wander = (self.time_s >= SLOW_WANDER_S) & (self.drift >= self.size) & (self.size > self.size[0])
+        weights = weights * np.where(hides_wander, BOTH_SLOW_WEIGHT, 1)
         self.first_belief: Floats = weights / weights.sum()
-        self._rungs_for = lru_cache(maxsize=256)(self._work_out_rungs)
+        # Less goes to a size that is rarer, so that spreading alone leaves the first belief as it is.
+        usual = np.array(list(self.drifts.values()))
+        neighbours = np.eye(len(usual), k=1) + np.eye(len(usual), k=-1)
+        self._spread = DRIFT_SPREAD * neighbours * np.minimum(usual / usual[:, None], 1)
+        self._spread += np.diag(1 - self._spread.sum(axis=1))
 
     def after_move(self, belief: Floats) -> Floats:
-        return (1 - self.fresh_start) * belief + self.fresh_start * self.first_belief
+        carried = (belief.reshape(-1, len(self.drifts)) @ self._spread).ravel()
+        return np.asarray((1 - self.fresh_start) * carried + self.fresh_start * self.first_belief)
 
-    def likelihood(self, values: Floats, noise: Floats, slice_s: float) -> Floats:
-        """Of each grid point, given one value a slice, each with its counting variance (infinite: not seen)."""
-        decay, steps = np.exp(-slice_s / self.time_s), self.drift**2 * slice_s
-        fit = _log_likelihoods(values[-FIT_SLICES:], noise[-FIT_SLICES:], self.size**2, decay, steps)
-        return np.asarray(np.exp(fit - fit.max()))
-
-    def learn(self, prior: Floats, values: Floats, noise: Floats, slice_s: float) -> Floats:
-        return posterior(prior, self.likelihood(values, noise, slice_s))
-
-    def errors(self, belief: Floats, n_slices: float, slice_s: float, scale: float = 1.0) -> Errors:
-        """For a mean over `n_slices`. Gaps between them only lower the variance that wander leaves."""
-        both = self._rungs_for(max(round(n_slices), 1), slice_s, scale)
-        of_level, at_move = (
-            np.asarray(np.bincount(rungs, belief, len(LADDER)), np.float64) for rungs in both
-        )
-        return Errors(of_level, at_move, at_move)
-
-    def _work_out_rungs(self, n: int, slice_s: float, scale: float) -> tuple[Rungs, Rungs]:
+    def log_likelihood(self, series: Series, jumps: Floats, slice_s: float) -> Floats:
+        """Of each grid point. `jumps` is the variance of a step just before each slice, and is mostly zero."""
         decay = np.exp(-slice_s / self.time_s)
-        share = (1 + decay) / (n * (1 - decay)) - 2 * decay * (1 - decay**n) / (n * (1 - decay)) ** 2
-        wandered, drifted = self.size**2 * share, self.drift**2 * min(n * slice_s, MAX_DRIFT_S) / 3
-        return _rungs(wandered * scale**2), _rungs((wandered + drifted) * scale**2)
+        return _log_likelihoods(*series, jumps, self.size**2, decay, self.drift**2, slice_s)
+
+    def fading(self, belief: Floats, trials: Floats, noise: float, slice_s: float) -> tuple[Floats, float]:
+        """The factors by which slices should count towards the level at a move, and the least variance within reach.
+
+        The slices are in order of their distance from the move, and one trial has a counting variance of `noise`.
+        """
+        wander = np.asarray(np.bincount(self._time_index, belief * self.size**2), np.float64)
+        walk = float(belief @ self.walk)
+        bandwidth_s = _best_bandwidth(trials, noise, wander, self._times_s, walk, slice_s)
+        # With slices like these for as long as it takes, this is what the best linear filter achieves.
+        roughness = noise * len(trials) * slice_s / trials.sum() + 2 * float(wander @ self._times_s)
+        distances = np.maximum(np.arange(len(trials)) - np.argmax(trials > 0), 0)
+        return np.exp(-slice_s / bandwidth_s * distances) + 1e-9, float(np.sqrt(walk * roughness))
+
+    def variances_at_move(self, weights: Floats, slice_s: float) -> Floats:
+        """For each grid point: how far a weighted average may lie from the level just before its first slice."""
+        shares, walked_s = _noise_shares(weights / weights.sum(), self._times_s, slice_s)
+        return np.asarray(self.size**2 * shares[self._time_index] + self.walk * walked_s)
+
+    def variances_of_mean(self, n_slices: float, slice_s: float) -> Floats:
+        """For each grid point: how far wander takes a mean from the epoch's own mean level. Gaps only lower that."""
+        n, decay = max(n_slices, 1), np.exp(-slice_s / self._times_s)
+        shares = (1 + decay) / (n * (1 - decay)) - 2 * decay * (1 - decay**n) / (n * (1 - decay)) ** 2
+        return np.asarray(self.size**2 * shares[self._time_index])
 
 
 JET = WanderModel(
-    sizes=dict.fromkeys([0.004, 0.02, 0.045, 0.07, 0.1, 0.14, 0.2, 0.3, 0.42, 0.6], 1),
+    sizes=dict.fromkeys([0.004, 0.02, 0.045, 0.07, 0.1, 0.14, 0.2, 0.3, 0.42, 0.6, 0.85], 1),
     times_s=dict.fromkeys([0.02, 0.06, 0.2, 0.5, 1.0, 2.0, 4.0], 1),
-    drifts={0.0: 6, 0.008: 2, 0.02: 1, 0.05: 1},
+    drifts={0.0: 4, 0.05: 1, 0.1: 1, 0.16: 1, 0.23: 1, 0.33: 1, 0.46: 1, 0.7: 0.5},
     fresh_start=0.005,
 )
 # The quality of the crystals mostly holds still.
 CRYSTALS = WanderModel(
     sizes={0.004: 40, 0.02: 4, 0.045: 3, 0.1: 2, 0.2: 0.7, 0.4: 0.3},
     times_s=dict.fromkeys([0.06, 0.25, 0.8, 2.5], 1),
-    drifts={0.0: 50, 0.02: 1},
+    drifts={0.0: 50, 0.07: 1, 0.18: 0.5, 0.45: 0.25},
     fresh_start=0.02,
 )
 
 
-@kernel()
+@kernel(nogil=False)
 def _add(first: Floats, second: Floats, sum_rungs: Rungs) -> Floats:
     total = np.zeros(len(first))
     for one in range(len(first)):
@@ -122,26 +159,71 @@ def _add(first: Floats, second: Floats, sum_rungs: Rungs) -> Floats:
     return total
 
 
+@kernel(nogil=False)
+def _noise_shares(weights: Floats, times_s: Floats, slice_s: float) -> tuple[Floats, float]:
+    """What an average keeps of wander of each correlation time, and of a random walk, in seconds of it."""
+    decay, nearer, shares = np.exp(-slice_s / times_s), np.zeros(len(times_s)), np.zeros(len(times_s))
+    beyond, walked_s = 1.0, 0.0
+    for weight in weights:
+        for k in range(len(times_s)):
+            shares[k] += weight * (weight + 2 * nearer[k])
+            nearer[k] = decay[k] * (nearer[k] + weight)
+        walked_s += (beyond - weight / 2) ** 2 * slice_s
+        beyond -= weight
+    return shares, walked_s
+
+
+@kernel(nogil=False)
+def _best_bandwidth(
+    trials: Floats, noise: float, wander: Floats, times_s: Floats, walk: float, slice_s: float
+) -> float:
+    best_s, least, weights = BANDWIDTHS_S[-1], np.inf, np.empty(len(trials))
+    for bandwidth_s in BANDWIDTHS_S[::-1]:
+        factor, decay, squares = 1.0, np.exp(-slice_s / bandwidth_s), 0.0
+        for index in range(len(trials)):
+            weights[index] = factor * trials[index]
+            squares += factor * weights[index]
+            factor *= decay if squares else 1.0
+        total = weights.sum()
+        shares, walked_s = _noise_shares(weights / total, times_s, slice_s)
+        variance = noise * squares / total**2 + (wander * shares).sum() + walk * walked_s
+        if not variance < least:
+            break
+        best_s, least = bandwidth_s, variance
+    return float(best_s)
+
+
 @kernel(fastmath={"contract", "reassoc", "arcp"})
-def _log_likelihoods(values: Floats, noise: Floats, variance: Floats, decay: Floats, steps: Floats) -> Floats:
-    """One Kalman filter for each grid point. Its state is the level, unknown at first, and the wander."""
-    size = len(variance)
-    level, wander, misfit, product = np.zeros(size), np.zeros(size), np.zeros(size), np.ones(size)
-    level_variance, covariance, wander_variance = np.full(size, 100.0), np.zeros(size), variance.copy()
+def _log_likelihoods(
+    values: Floats, noise: Floats, jumps: Floats, wander: Floats, decay: Floats, drift: Floats, slice_s: float
+) -> Floats:
+    """One Kalman filter for each grid point. Its state is the constant c, the drift d and the wander w."""
+    size, slow = len(wander), np.exp(-slice_s / DRIFT_TIME_S)
+    c, d, w, misfit, product = np.zeros(size), np.zeros(size), np.zeros(size), np.zeros(size), np.ones(size)
+    cc, dd, ww = np.full(size, 100.0), drift.copy(), wander.copy()
+    cd, cw, dw = np.zeros(size), np.zeros(size), np.zeros(size)
     for step in range(len(values)):
-        value, counting = values[step], min(noise[step], 1e30)
+        value, counting, jump = values[step], min(noise[step], 1e30), jumps[step]
         for g in range(size):
-            with_level, with_wander = level_variance[g] + covariance[g], covariance[g] + wander_variance[g]
-            inverse = 1.0 / (with_level + with_wander + counting)
-            surprise = value - level[g] - wander[g]
+            with_c, with_d, with_w = (
+                cc[g] + jump + cd[g] + cw[g],
+                cd[g] + dd[g] + dw[g],
+                cw[g] + dw[g] + ww[g],
+            )
+            inverse = 1.0 / (with_c + with_d + with_w + counting)
+            surprise = value - c[g] - d[g] - w[g]
+            gain_c, gain_d, gain_w = with_c * inverse, with_d * inverse, with_w * inverse
             misfit[g] += surprise * surprise * inverse
             product[g] *= counting * inverse
-            level[g] += with_level * inverse * surprise
-            wander[g] = decay[g] * (wander[g] + with_wander * inverse * surprise)
-            level_variance[g] += steps[g] - with_level * with_level * inverse
-            covariance[g] = decay[g] * (covariance[g] - with_level * with_wander * inverse)
-            excess = wander_variance[g] - with_wander * with_wander * inverse - variance[g]
-            wander_variance[g] = variance[g] + decay[g] * decay[g] * excess
+            c[g] += gain_c * surprise
+            d[g] = slow * (d[g] + gain_d * surprise)
+            w[g] = decay[g] * (w[g] + gain_w * surprise)
+            cc[g] += jump - gain_c * with_c
+            cd[g] = slow * (cd[g] - gain_c * with_d)
+            cw[g] = decay[g] * (cw[g] - gain_c * with_w)
+            dw[g] = slow * decay[g] * (dw[g] - gain_d * with_w)
+            dd[g] = drift[g] + slow * slow * (dd[g] - gain_d * with_d - drift[g])
+            ww[g] = wander[g] + decay[g] * decay[g] * (ww[g] - gain_w * with_w - wander[g])
         # Logarithms cost more than all the rest, so they are taken of products that are too short to underflow.
         if step % 32 == 31 or step == len(values) - 1:
             for g in range(size):

@@ -1,7 +1,7 @@
 """The table of epochs as CSV, and the shift report as one HTML page. Names and notes stay text in both."""
 
 import csv
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from html import escape
 from pathlib import Path
 
@@ -73,14 +73,8 @@ def write_report(results: Sequence[Result], rate_hz: float, path: Path) -> None:
     if times := [result.began_unix_s for result in results if result.began_unix_s is not None]:
         first, last = (wording.clock_time(unix_s, "%Y-%m-%d %H:%M %Z") for unix_s in (times[0], times[-1]))
         facts.append(f"The first epoch began at {first}, and the last at {last}.")
-    yields = [(result.remote.yield_, result) for result in steady if result.remote.yield_]
-    if yields:
-        interval, best = max(yields, key=lambda pair: pair[0].low)
-        facts.append(
-            f"The highest yield that is certain is that of epoch {best.epoch} ({wording.setting_text(best.setting)}): "
-            f"{wording.percent(interval.value)}, and at least {wording.percent(interval.low)}."
-        )
-    top = max((interval.high for interval, _ in yields), default=0) or 1
+    facts += _best_settings(steady)
+    top = max((result.remote.yield_.high for result in steady if result.remote.yield_), default=0) or 1
     titles = (
         "Epoch",
         "Began",
@@ -105,6 +99,18 @@ def write_report(results: Sequence[Result], rate_hz: float, path: Path) -> None:
         "and each verdict is against the epoch named under it.</small></p></html>",
     ]
     path.write_text("\n".join(page), encoding="utf-8")
+
+
+def _best_settings(steady: Sequence[Result]) -> Iterator[str]:
+    """One for each sample, as the ledger last named it."""
+    by_number = {result.epoch: result for result in steady}
+    named = {(r.setting.get("sample"), r.cell): r.best_epoch for r in steady if r.best_epoch is not None}
+    for number in named.values():
+        if (best := by_number.get(number)) and (interval := best.remote.yield_):
+            yield (
+                f"The best setting is that of epoch {number} ({wording.setting_text(best.setting)}), with a yield of "
+                f"{wording.percent(interval.value)}, and at least {wording.percent(interval.low)}."
+            )
 
 
 def _report_row(result: Result, top: float) -> str:

@@ -1,0 +1,165 @@
+"""Compares two epochs by what the moves between them did.
+
+For neighbours that is the jump from the end of one to the start of the other, less sure the longer the move took. For
+two that lie further apart there are two routes: straight across the gap, with all the drift that it may hold, or along
+the jumps of the moves in between. The route with the smaller error is taken, whatever it says.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
+from functools import cache, lru_cache, reduce
+from typing import NamedTuple
+
+import numpy as np
+
+from beamloop.config.verdicts import VerdictConfig
+from beamloop.model.results import Call, Interval, Verdict
+from beamloop.verdicts.estimate import Estimate
+from beamloop.verdicts.evidence import Evidence
+from beamloop.verdicts.explanation import Question, explain
+from beamloop.verdicts.outcomes import RESOLUTION_WANDER
+from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR, ratios_between
+from beamloop.verdicts.steps import STEP_VARIANCE
+from beamloop.verdicts.wander import CRYSTALS, JET, LONGEST_WALK_S, Errors, Floats, mixture
+
+MOST_JUMPS = 12  # A longer route through the moves in between is not tried.
+# Drift too slow for any epoch to show: its variance for each second, and the most that it adds up to.
+UNSEEN_WALK, UNSEEN_VARIANCE = 0.005**2, 0.3**2
+# Before a shift has shown how often its jet steps, it counts as having had this many steps in this time.
+PRIOR_STEPS, PRIOR_WATCHED_S = 0.1, 120.0
+# On a noisy jet a twofold change lies only four or five deviations out, and waiting adds little. The usual test then
+# spends almost none of its allowance of false verdicts, so from this time on the hit rate takes this further risk.
+DEADLINE_S, DEADLINE_RISK = 1.5, 0.018
+YIELD_RISK = 1.5  # Times that, once one of its factors has been called.
+NOISY_VARIANCES = (
+    0.012,
+    0.04,
+)  # That such a jet leaves in the level at a move of `USUAL_GAP_S`, by the deadline.
+USUAL_GAP_S = 0.5
+WIDEST_SHOWN = (
+    1000.0  # A ratio whose limits are further apart than this factor says nothing, and is left out.
+)
+
+
+class Pair(NamedTuple):
+    """Two steady epochs, and the time from the end of the earlier to the start of the later."""
+
+    earlier: Evidence
+    later: Evidence
+    gap_s: float
+
+
+class Terms(NamedTuple):
+    """What is asked of a comparison."""
+
+    against: int
+    # The last calls on the same question, by metric. They are kept while the evidence still leans their way.
+    standing: tuple[Call, ...] = ("undecided", "undecided", "undecided", "undecided")
+    resolution_doubt: float = (
+        0.0  # The relative change of resolution that an error of the geometry could explain.
+    )
+    backwards: bool = False  # The earlier epoch is judged against the later.
+    is_open: bool = False  # The later epoch is still taking frames.
+
+
+def judge(pair: Pair, moves: Sequence[Pair], terms: Terms, config: VerdictConfig) -> Verdict:
+    """`moves` lead from one epoch to the other, and are empty if the two are neighbours or lie too far apart."""
+    backwards, standing = terms.backwards, dict(zip(STANDARDS, terms.standing, strict=True))
+    ratios = dict(jump(pair))
+    jumps = [jump(move) for move in moves]
+    for metric, across in ratios.items():
+        if jumps and all(metric in each for each in jumps):
+            along = reduce(Estimate.times, (each[metric] for each in jumps))
+            ratios[metric] = min(across, along, key=_error)
+    if "resolution" in ratios:
+        ratios["resolution"] = ratios["resolution"].widened(math.log1p(terms.resolution_doubt))
+    new, old = (pair.earlier.end, pair.later.start) if backwards else (pair.later.start, pair.earlier.end)
+    calls: dict[str, Call] = dict.fromkeys(STANDARDS, "undecided")
+    limits: dict[str, Interval] = {}
+    for metric, ratio in ratios.items():
+        standard, risk = STANDARDS[metric], _risk_at_deadline(pair) * (metric == "hit_rate")
+        if metric == "yield" and {calls["hit_rate"], calls["index_rate"]} & {"better", "worse"}:
+            standard, risk = YIELD_AFTER_A_FACTOR, _risk_at_deadline(pair) * YIELD_RISK
+        margin = config.resolution_margin if metric == "resolution" else config.rate_margin
+        calls[metric], found = standard.call(
+            ratio.inverse() if backwards else ratio, margin, standing[metric], risk
+        )
+        nothing_now, nothing_before = (each.estimates[metric].none_seen for each in (new, old))
+        limits[metric] = Interval(
+            0.0 if nothing_now else math.inf if nothing_before else found.value,
+            0.0 if nothing_now else found.low,
+            math.inf if nothing_before else found.high,
+        )
+    drift = _gap_errors(pair)["hit_rate"].variance
+    question = Question(
+        calls, limits, ratios, pair.earlier.end, pair.later.start, pair.gap_s, drift, terms.is_open
+    )
+    headline, detail = explain(question)
+    return Verdict(
+        terms.against,
+        calls["hit_rate"],
+        calls["index_rate"],
+        calls["yield"],
+        calls["resolution"],
+        headline=headline,
+        change={metric: each for metric, each in limits.items() if _says_something(each)},
+        detail=detail,
+        frames=new.frames,
+    )
+
+
+def _risk_at_deadline(pair: Pair) -> float:
+    """It depends on the jet before the move, so that a move that roughens a calm jet is held to the usual test."""
+    if pair.later.start.seconds < DEADLINE_S:
+        return 0.0
+    return DEADLINE_RISK * float(pair.earlier.lessons.jet.belief @ _is_noisy()) ** 2
+
+
+@cache
+def _is_noisy() -> Floats:
+    slice_s = 0.05
+    variances = JET.variances_at_move(np.ones(round(DEADLINE_S / slice_s)), slice_s) + JET.walk * USUAL_GAP_S
+    return np.asarray((NOISY_VARIANCES[0] < variances) & (variances < NOISY_VARIANCES[1]), np.float64)
+
+
+def _says_something(ratio: Interval) -> bool:
+    return ratio.high < WIDEST_SHOWN * (ratio.low or 1 / math.sqrt(WIDEST_SHOWN))
+
+
+def _error(ratio: Estimate) -> float:
+    bounds = sum(side.unknown + side.scattered for side in (ratio.below, ratio.above)) / 2
+    return bounds + 3 * math.sqrt(ratio.variance)
+
+
+@lru_cache(maxsize=128)
+def jump(pair: Pair) -> Mapping[str, Estimate]:
+    """For each metric, the later epoch's level at its start over the earlier one's at its end."""
+    ratios, gap = (
+        ratios_between(pair.later.start, pair.earlier.end, pair.later.lessons.profile),
+        _gap_errors(pair),
+    )
+    return {metric: replace(ratio, errors=ratio.errors.plus(gap[metric])) for metric, ratio in ratios.items()}
+
+
+@lru_cache(maxsize=4)
+def _gap_errors(pair: Pair) -> dict[str, Errors]:
+    """How far each metric may have gone by itself between the two epochs."""
+    before, after = pair.earlier.lessons, pair.later.lessons
+    walk_s, unseen = min(pair.gap_s, LONGEST_WALK_S), min(UNSEEN_WALK * pair.gap_s, UNSEEN_VARIANCE)
+    # Steps in the steady epochs between were seen. One during a move cannot be told from its effect.
+    unwatched_s = max(pair.gap_s - max(after.watched_s - pair.later.mean.seconds - before.watched_s, 0), 0)
+    chance = -math.expm1(-unwatched_s * (after.steps + PRIOR_STEPS) / (after.watched_s + PRIOR_WATCHED_S))
+    if after.steps - len(pair.later.steps) > before.steps and pair.gap_s > unwatched_s + 1:
+        chance = 1.0
+    step = mixture(np.array([1 - chance, chance]), np.array([0.0, STEP_VARIANCE]))
+    hits, indexing, resolution = (
+        Errors(each, each)
+        for each in (
+            mixture(after.jet.belief, JET.walk * walk_s + unseen),
+            mixture(after.index_rate, CRYSTALS.walk * walk_s),
+            mixture(after.resolution, CRYSTALS.walk * walk_s * RESOLUTION_WANDER**2),
+        )
+    )
+    hits = hits.plus(Errors(step, step))
+    return {"hit_rate": hits, "index_rate": indexing, "yield": hits.plus(indexing), "resolution": resolution}

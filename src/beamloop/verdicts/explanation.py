@@ -1,0 +1,112 @@
+"""Says what a comparison knows while the yield is undecided, and whether waiting can help."""
+
+import math
+from typing import NamedTuple
+
+from beamloop.model.results import Call, Interval
+from beamloop.verdicts.estimate import Estimate
+from beamloop.verdicts.headline import TOO_EARLY, headline
+from beamloop.verdicts.study import Levels
+
+EARLY_S = 3.0  # Until then a move may have made the jet rough, and waiting always helps.
+WORTH_WAITING = 0.3  # The share of a ratio's variance that more data must be able to remove.
+SHORT_STAY_S = 3.0
+LONG_MOVE_S = 1.5
+TRY_ADVICE = "`beamloop try` can settle it by alternating the two settings."
+
+
+class Question(NamedTuple):
+    """One comparison, with all that went into it."""
+
+    calls: dict[str, Call]
+    limits: dict[str, Interval]  # 0 and infinity where one side had none.
+    ratios: dict[str, Estimate]
+    earlier: Levels
+    later: Levels
+    gap_s: float
+    gap_variance: float
+    is_open: bool  # The later epoch is still taking frames.
+
+
+def explain(question: Question) -> tuple[str, str]:
+    """The headline, and a few sentences to go under it."""
+    calls, limits = question.calls, question.limits.get("yield")
+    short = headline(calls["hit_rate"], calls["yield"], calls["resolution"])
+    if limits is None:
+        return short, _nothing_to_compare(question)
+    if limits.value == limits.low == 0 and math.isinf(limits.high):
+        return (
+            "No yield at either setting" if short == TOO_EARLY else short,
+            "Nothing was indexed at either setting.",
+        )
+    if calls["yield"] != "undecided":
+        return short, _zero_on_one_side(limits)
+    known, helps = _known(limits), _waiting_helps(question)
+    if short == TOO_EARLY and (known or not helps):
+        short = known or "Cannot tell"
+        known = ""
+    advice = "Waiting will narrow that." if helps else f"Waiting will not help: {_cause(question)}"
+    if helps and short == TOO_EARLY:
+        advice = "Waiting will help."
+    return short, f"{known}. {advice}" if known else advice
+
+
+def _nothing_to_compare(question: Question) -> str:
+    if not question.later.estimates:
+        return "No frame with beam and jet has been counted yet."
+    if not question.earlier.estimates:
+        return "The setting before has no frames with beam and jet to compare with."
+    which = "the later setting" if "yield" not in question.later.estimates else "the earlier setting"
+    return f"No hit of {which} has come back from indexing yet."
+
+
+def _zero_on_one_side(limits: Interval) -> str:
+    if math.isinf(limits.value):
+        return "Nothing was indexed at the other setting, so there is no factor to give."
+    return "" if limits.value else "Nothing is indexed at this setting."
+
+
+def _known(limits: Interval) -> str:
+    """Nothing, until a halving and a doubling are not both possible."""
+    fall, rise = math.ceil(100 * max(1 - limits.low, 0)), math.ceil(100 * min(max(limits.high - 1, 0), 10))
+    if limits.low > 0.5 and limits.high < 2:
+        if max(fall, rise) <= 2 * min(fall, rise):
+            return f"No change larger than {max(fall, rise)}%"
+        return f"Yield changed by between -{fall}% and +{rise}%"
+    if limits.low > 0.5:
+        return f"No loss larger than {fall}%"
+    return f"No gain larger than {rise}%" if limits.high < 2 else ""
+
+
+def _waiting_helps(question: Question) -> bool:
+    ratio, later = question.ratios["yield"], question.later
+    outcomes = question.ratios.get("index_rate")
+    if outcomes and max(outcomes.below.unknown, outcomes.above.unknown) > math.sqrt(ratio.variance):
+        return True  # Hits are still being indexed.
+    if not question.is_open:
+        return False
+    early = later.seconds < EARLY_S and not later.ends_at_step
+    return early or ratio.reducible > WORTH_WAITING * ratio.variance
+
+
+def _cause(question: Question) -> str:
+    ratio, earlier, later = question.ratios["yield"], question.earlier, question.later
+    before, after = (each.estimates["yield"].variance for each in (earlier, later))
+    if max(ratio.below.scattered, ratio.above.scattered) > 2 * math.sqrt(ratio.variance):
+        return "frames went missing that could have been the hits. Find the cause, then make the move again."
+    if question.gap_s > LONG_MOVE_S and question.gap_variance > max(before, after):
+        drift = 100 * math.expm1(math.sqrt(question.gap_variance))
+        return (
+            f"{question.gap_s:.0f} s lie between the two settings, and the jet may drift by {drift:.0f}% in that "
+            f"time. A quicker move would show more, and {TRY_ADVICE}"
+        )
+    if later.ends_at_step and later.seconds < SHORT_STAY_S and after > before:
+        return f"the jet changed by itself {later.seconds:.1f} s after the move. {TRY_ADVICE}"
+    if earlier.seconds < SHORT_STAY_S and before > after:
+        return (
+            f"the earlier setting was seen steadily for only {earlier.seconds:.1f} s. Go back to it for longer. "
+            f"{TRY_ADVICE}"
+        )
+    if not question.is_open:
+        return f"the later setting has ended. {TRY_ADVICE}"
+    return f"the jet varies as much by itself. {TRY_ADVICE}"

@@ -1,0 +1,127 @@
+"""The evidence of every epoch of a shift, and the verdicts between any two of them."""
+
+import math
+from bisect import bisect_left, insort
+from collections.abc import Iterable
+from functools import lru_cache
+from itertools import pairwise
+
+import msgspec
+
+from beamloop.config.verdicts import VerdictConfig
+from beamloop.model.header import DetectorHeader
+from beamloop.model.results import Call, Verdict
+from beamloop.verdicts.best import Merit, best_of, merit_of
+from beamloop.verdicts.comparison import MOST_JUMPS, Pair, Terms, judge, jump
+from beamloop.verdicts.evidence import Evidence, Lessons
+from beamloop.verdicts.ratios import STANDARDS
+
+_MIRRORED: dict[Call, Call] = {"better": "worse", "worse": "better"}
+_NO_EVIDENCE = Evidence()
+
+
+class Span(msgspec.Struct, frozen=True):
+    """What comparisons need of an epoch besides its evidence."""
+
+    steady: bool
+    first_frame: int
+    seconds: float
+    is_open: bool
+    unix_s: tuple[float, float] | None  # Of its first frame and its last.
+    resolution_doubt: float
+    header: DetectorHeader | None
+
+
+class History:
+    """Judges epochs against each other, and remembers each one's own verdict so that its calls can stand."""
+
+    def __init__(self, config: VerdictConfig) -> None:
+        self.spans: dict[int, Span] = {}
+        self.standing: dict[int, Verdict] = {}
+        self._config = config
+        self._steady: list[int] = []  # In rising order.
+        self._evidence: dict[int, Evidence] = {}
+        self._merits: dict[int, Merit | None] = {}
+        self._judge = lru_cache(maxsize=128)(judge)
+
+    def enter(self, number: int, span: Span) -> None:
+        if span.steady and number not in self.spans:
+            insort(self._steady, number)
+        self.spans[number] = span
+
+    def record(self, number: int, evidence: Evidence) -> None:
+        self._evidence[number] = evidence
+        self._merits.pop(number, None)
+
+    def has_evidence(self, number: int) -> bool:
+        return number in self._evidence
+
+    def evidence(self, number: int | None) -> Evidence:
+        return _NO_EVIDENCE if number is None else self._evidence.get(number, _NO_EVIDENCE)
+
+    def lessons_before(self, number: int) -> Lessons:
+        return self.evidence(self.steady_before(number)).lessons
+
+    def is_steady(self, number: int) -> bool:
+        return number in self.spans and self.spans[number].steady
+
+    def steady_before(self, number: int) -> int | None:
+        place = bisect_left(self._steady, number)
+        return self._steady[place - 1] if place else None
+
+    def reference_of(self, number: int) -> int | None:
+        """The last steady epoch before it that had any beam and jet."""
+        against = self.steady_before(number)
+        while against is not None and not self.evidence(against).end.estimates:
+            against = self.steady_before(against)
+        return against
+
+    def verdict(self, number: int, against: int) -> Verdict:
+        """Undecided throughout unless the epochs are two, and both steady. Swapping them mirrors the verdict."""
+        if number == against or not (self.is_steady(number) and self.is_steady(against)):
+            return Verdict(against)
+        earlier, later = sorted((number, against))
+        last = self.standing.get(later, Verdict())
+        calls: list[Call] = [last[metric] if last.against == earlier else "undecided" for metric in STANDARDS]
+        first, second = self.spans[earlier], self.spans[later]
+        # An error of the geometry that is the same in both epochs cancels.
+        same_error = (first.header, first.resolution_doubt) == (second.header, second.resolution_doubt)
+        terms = Terms(
+            against,
+            tuple(_MIRRORED.get(call, call) if number < against else call for call in calls),
+            resolution_doubt=0.0 if same_error else first.resolution_doubt + second.resolution_doubt,
+            backwards=number < against,
+            is_open=second.is_open,
+        )
+        moves = self._moves(earlier, later)
+        return self._judge(self._pair(earlier, later), moves if len(moves) > 1 else (), terms, self._config)
+
+    def best(self, among: Iterable[int]) -> int | None:
+        merits = {}
+        for number in sorted(filter(self.is_steady, among)):
+            if number not in self._merits:
+                self._merits[number] = merit_of(self.evidence(number))
+            if merit := self._merits[number]:
+                merits[number] = merit
+        return best_of(merits, self.verdict, self._lead, self._config)
+
+    def _lead(self, number: int, against: int) -> float:
+        """The log ratio of two yields, along the moves between them. Minus infinity if there is no such route."""
+        jumps = [jump(move).get("yield") for move in self._moves(*sorted((number, against)))]
+        if not jumps or None in jumps:
+            return -math.inf
+        return sum(each.log_value for each in jumps if each) * (1 if number > against else -1)
+
+    def _moves(self, earlier: int, later: int) -> tuple[Pair, ...]:
+        """From one epoch to the other, by way of the steady ones with data. Nothing if those are too many."""
+        route = [later]
+        while route[0] > earlier and len(route) <= MOST_JUMPS:
+            route.insert(0, max(self.reference_of(route[0]) or 0, earlier))
+        return tuple(self._pair(*ends) for ends in pairwise(route)) if route[0] == earlier else ()
+
+    def _pair(self, earlier: int, later: int) -> Pair:
+        """The gap is the longer of what the frames and the clock say: a detector may pause, or a clock be wrong."""
+        gap_s = sum(self.spans[n].seconds for n in range(earlier + 1, later) if n in self.spans)
+        if (before := self.spans[earlier].unix_s) and (after := self.spans[later].unix_s):
+            gap_s = max(gap_s, after[0] - before[1])
+        return Pair(self.evidence(earlier), self.evidence(later), gap_s)

@@ -1,0 +1,54 @@
+"""The ratio of each metric between two moments, and the standard of proof for calling it."""
+
+from dataclasses import replace
+
+from beamloop.verdicts.estimate import Estimate, Standard
+from beamloop.verdicts.loss import suspect_share
+from beamloop.verdicts.strata import Bias, Profile, bias_between
+from beamloop.verdicts.study import Levels
+
+# The four metrics share one allowance of 5% false verdicts. Most of it goes to the hit rate, which comes first.
+STANDARDS = {
+    "hit_rate": Standard(odds=15.0, effect=0.7),
+    "index_rate": Standard(odds=100.0, effect=0.7),
+    "yield": Standard(odds=30.0, effect=0.7),
+    "resolution": Standard(odds=100.0, effect=0.15, higher_is_better=False),
+}
+# Once one of its two factors has been called, the change has an effect, and yield gets an allowance to itself.
+YIELD_AFTER_A_FACTOR = Standard(odds=6.0, effect=0.7)
+
+# Swapping a share of the crystals for any others moves their median by about this many spreads, times that share.
+MEDIAN_SHIFT = 1.25
+
+
+def ratios_between(new: Levels, old: Levels, profile: Profile) -> dict[str, Estimate]:
+    """New over old, for each metric that both have, as if the same kinds of frame had arrived in both."""
+    if not (new.estimates and old.estimates):
+        return {}
+    missing = sum(each.delivery.blocked + each.delivery.scattered for each in (new, old))
+    hits = bias_between(new.mixes[0], old.mixes[0], profile, missing, of_indexing=False)
+    indexing = Bias()
+    if len(new.mixes) == len(old.mixes) == 2:
+        indexing = bias_between(new.mixes[1], old.mixes[1], profile, missing, of_indexing=True)
+    biases = {"hit_rate": [hits], "index_rate": [indexing], "yield": [hits, indexing], "resolution": []}
+    new_suspect, old_suspect = (
+        suspect_share(new.delivery, old.delivery),
+        suspect_share(old.delivery, new.delivery),
+    )
+    ratios = {}
+    for metric in STANDARDS:
+        if metric in new.estimates and metric in old.estimates:
+            reference = old.estimates[metric].with_scattered_share(old_suspect).inverse()
+            ratio = (
+                new.estimates[metric].with_scattered_share(new_suspect).times(replace(reference, reducible=0))
+            )
+            for bias in biases[metric]:
+                ratio = replace(ratio, log_value=ratio.log_value - bias.log_factor).widened(
+                    variance=bias.variance
+                )
+            ratios[metric] = ratio
+    if "resolution" in ratios and (unlike := min(hits.unlike + indexing.unlike, 0.9)):
+        # Richer pulses may give sharper patterns too, and resolutions are not kept by stratum.
+        spread = max(new.resolution_spread, old.resolution_spread)
+        ratios["resolution"] = ratios["resolution"].widened(MEDIAN_SHIFT * spread * unlike / (1 - unlike))
+    return ratios

@@ -1,0 +1,159 @@
+"""A verdict is about what the move did. What the jet does by itself is news, and neither makes nor overturns one."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from scipy.signal import lfilter
+
+from beamloop.refine.review import Review
+from tests.refine.books import GRID, Hand, finished, flags
+
+
+def stay(review, number, shares, kind="steady"):
+    """An epoch with one hit rate for each slice. Six hits in ten are indexed."""
+    hand = Hand(review, number, number * 10_000_000, kind)
+    go_on(hand, shares)
+    return hand
+
+
+def go_on(hand, shares):
+    random = np.random.default_rng([hand.number, hand.book.captured])
+    hits = hand.capture(random.random(len(shares) * GRID.slice_frames) < np.repeat(shares, GRID.slice_frames))
+    hand.answer(hits, random.random(len(hits)) < 0.6, 2 * np.exp(0.1 * random.normal(size=len(hits))))
+    return hand.report()
+
+
+def level(share, seconds):
+    return np.full(round(seconds / GRID.slice_s), share)
+
+
+def drifting(seconds, seed=0):
+    """38% over 18 s, as an LCLS jet did."""
+    memory = np.exp(-GRID.slice_s / 18)
+    kicks = np.random.default_rng(seed).normal(size=round(seconds / GRID.slice_s))
+    return 0.1 * np.exp(0.38 * lfilter([np.sqrt(1 - memory**2)], [1, -memory], kicks))
+
+
+def test_a_move_is_not_blamed_for_the_drift_of_the_minute_around_it():
+    review, shares = Review(GRID), 0.05 * np.exp(np.linspace(0, 1.6, 2400))
+    stay(review, 0, shares[:1200])
+    hand = stay(review, 1, shares[1200:1210])
+    for seconds in np.split(shares[1210:], 17):
+        assert not {"better", "worse"} & {
+            go_on(hand, seconds).verdict[metric] for metric in ("hit_rate", "yield")
+        }
+    assert hand.report().yield_.value > 2 * review.report(0).yield_.value
+
+
+@pytest.mark.parametrize(("factor", "call"), [(2, "better"), (0.5, "worse")])
+def test_a_twofold_change_on_a_drifting_jet_is_called_within_two_seconds(factor, call):
+    review, shares = Review(GRID), drifting(122)
+    stay(review, 0, shares[:1200])
+    stay(review, 1, shares[1200:2400])
+    stay(review, 2, shares[2400:2410], "transition")
+    assert stay(review, 3, factor * shares[2410:]).report().verdict.yield_ == call
+
+
+def test_after_a_long_move_on_a_drifting_jet_the_verdict_says_why_waiting_cannot_help():
+    review, shares = Review(GRID), drifting(100)
+    stay(review, 0, shares[:1200])
+    stay(review, 1, shares[1200:1600], "transition")
+    verdict = stay(review, 2, shares[1600:] * 1.5 * shares[1199] / shares[1600]).report().verdict
+    assert verdict.yield_ == "undecided"
+    assert "Waiting will not help: 20 s lie between" in verdict.detail
+    assert "beamloop try" in verdict.detail
+
+
+@pytest.mark.parametrize(("after_move", "after_step", "call"), [(0.1, 0.05, None), (0.2, 0.1, "better")])
+def test_a_step_of_the_jet_is_news_and_leaves_the_verdict_alone(after_move, after_step, call):
+    review = Review(GRID)
+    stay(review, 0, level(0.1, 20))
+    hand = stay(review, 1, level(after_move, 5))
+    reports = [go_on(hand, level(after_step, 0.25)) for _ in range(60)]
+    assert {each.verdict.yield_ for each in reports} <= ({call} if call else {"undecided", "same"})
+    assert [len(each.jet_steps) for each in reports[11:]] == [1] * 49
+    (step,) = reports[-1].jet_steps
+    assert step.metric == "yield"
+    assert step.factor.low < 0.5 < step.factor.high < 0.7
+    assert step.frame == pytest.approx(hand.book.epoch.first_frame + 50_000, abs=1000)
+
+
+def test_a_move_is_judged_against_the_jet_as_its_last_step_left_it():
+    review = Review(GRID)
+    stay(review, 0, np.r_[level(0.2, 30), level(0.05, 4)])
+    assert stay(review, 1, level(0.1, 3)).report().verdict.yield_ == "better"
+
+
+def test_a_successor_keeps_the_steps_that_were_published():
+    review, successor = Review(GRID), Review(GRID)
+    hand = stay(review, 0, np.r_[level(0.2, 20), level(0.1, 4)])
+    published = go_on(hand, level(0.1, 130))
+    successor.update(hand.book, [])
+    assert len(published.jet_steps) == 1
+    successor.uphold(0, published.verdict, published.jet_steps)
+    assert successor.report(0).jet_steps == published.jet_steps
+
+
+def test_a_move_without_effect_says_how_large_a_change_it_can_have_made():
+    review, wander = Review(GRID), lfilter([0.0426], [1, -0.905], np.random.default_rng(0).normal(size=720))
+    stay(review, 0, 0.1 * np.exp(wander[:240]))
+    verdict = stay(review, 1, 0.1 * np.exp(wander[240:])).report().verdict
+    assert verdict.yield_ == "undecided"
+    assert verdict.headline.startswith(("No change larger than", "Yield changed by between"))
+    assert verdict.frames == 240_000
+
+
+def test_epochs_far_apart_are_compared_by_the_moves_between_them_and_not_by_where_the_jet_has_got_to():
+    review, jet = Review(GRID), 0.25 * np.exp(np.linspace(0, -1.8, 2400))
+    for number, (shares, effect) in enumerate(zip(np.split(jet, 4), (1, 1, 1, 2), strict=True)):
+        stay(review, number, effect * shares)
+    assert review.report(3).yield_.high < review.report(0).yield_.low
+    assert review.verdict(2, 0).yield_ not in ("better", "worse")
+    assert (review.verdict(3, 0).yield_, review.verdict(0, 3).yield_) == ("better", "worse")
+    assert review.best(range(4)) == 3
+
+
+def test_the_best_setting_is_never_one_that_a_comparison_shows_to_be_beaten():
+    review = Review(GRID)
+    finished(review, 0, 0.091 / 0.6, seconds=45)
+    finished(review, 1, 0.15 / 0.6, seconds=3)
+    assert (review.verdict(1, 0).yield_, review.best(range(2))) == ("better", 1)
+
+
+def test_no_factor_is_given_against_an_epoch_without_yield():
+    review = Review(GRID)
+    finished(review, 0, 0.1, index_share=0.0)
+    verdict = finished(review, 1, 0.1).report().verdict
+    assert (verdict.yield_, "yield" in verdict.change) == ("better", False)
+    assert "Nothing was indexed at the other setting" in verdict.detail
+    back = review.verdict(0, 1).change["yield"]
+    assert back.value == back.low == 0 < back.high < 0.1
+
+
+@pytest.mark.parametrize(("doubt", "call"), [(0.0, "better"), (0.04, "undecided")])
+def test_resolution_gets_no_verdict_that_an_error_of_the_geometry_could_explain(doubt, call):
+    review = Review(GRID)
+    finished(review, 0, 0.3, resolution_a=2.06, seconds=20)
+    hand = finished(review, 1, 0.3, resolution_a=2.0, seconds=20)
+    hand.book.epoch = replace(hand.book.epoch, resolution_doubt=doubt)
+    review.update(hand.book, [])
+    assert hand.report().verdict.resolution == call
+
+
+def test_a_pause_of_the_detector_counts_as_time_in_which_the_jet_may_drift():
+    def call(pause_s):
+        review, shares = Review(GRID), drifting(63)
+        for number, (part, began_s) in enumerate([(shares[:1200], 0), (2 * shares[1200:], 60 + pause_s)]):
+            hand = stay(review, number, part)
+            hand.book.epoch = replace(hand.book.epoch, frame_times=((hand.book.epoch.first_frame, began_s),))
+            review.update(hand.book, [])
+        return hand.report().verdict.yield_
+
+    assert (call(0), call(120)) == ("better", "undecided")
+
+
+def test_a_jet_that_stops_giving_hits_is_news():
+    hand = Hand(Review(GRID))
+    hand.capture(np.r_[flags(0.05, 10), flags(0.0, 4)])
+    (step,) = hand.report().jet_steps
+    assert step.factor.high < 0.2
