@@ -37,8 +37,8 @@ async def as_member(role: Run, host: Host, cluster: Cluster, node: Node, **keywo
 
 
 def found_if_alone(cluster: Cluster, node: Node) -> None:
-    """Where every edge and store node is on this machine, their folders answer for them, whether they run or not."""
-    machines = {machine_of(it) for it in (node, *cluster.nodes("edge"), *cluster.nodes("store"))}
+    """Where the whole hutch is this machine, the nodes' folders answer for them, whether they run or not."""
+    machines = {machine_of(it) for it in cluster.node if it.role not in REMOTE_ROLES}
     if node.role in REMOTE_ROLES or len(machines) > 1:
         return
     with suppress(OSError):  # The node names a folder that it cannot use when it claims it.
