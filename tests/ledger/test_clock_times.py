@@ -4,7 +4,8 @@ import asyncio
 
 from msgspec.structs import replace
 
-from tests.ledger.hutch import Hutch
+from beamloop.model.results import Interval, JetStep
+from tests.ledger.hutch import RATE_HZ, Hutch
 
 
 def test_clock_times_survive_the_loss_of_the_ledger_and_its_disk():
@@ -20,5 +21,18 @@ def test_clock_times_survive_the_loss_of_the_ledger_and_its_disk():
         hutch.world.start("ledger0")
         await hutch.until(lambda: hutch.seen.current.version > version)
         assert (hutch.seen.current.began_unix_s, hutch.seen.current.frame_times) == (1_800_000_000, times)
+
+    hutch.run(story)
+
+
+def test_a_step_of_the_jet_has_the_clock_time_of_its_frame(monkeypatch):
+    step = JetStep("yield", 3 * RATE_HZ, Interval(0.5, 0.4, 0.6))
+    monkeypatch.setattr("beamloop.refine.review.Review.jet_steps", lambda *_: (step,))
+    hutch = Hutch(ledgers=1)
+    hutch.epochs[0] = replace(hutch.epochs[0], frame_times=((0, 1000.0), (2 * RATE_HZ, 1060.0)))
+
+    async def story():
+        await hutch.until(lambda: hutch.seen.current.jet_steps)
+        assert hutch.seen.current.jet_steps == (replace(step, unix_s=1061.0),)
 
     hutch.run(story)

@@ -7,6 +7,8 @@ A viewer must find every epoch before the current one. So after an outage, the c
 commit can hold.
 """
 
+from functools import partial
+
 import msgspec
 import numpy as np
 from msgspec.structs import replace
@@ -154,6 +156,7 @@ class Publisher:
         closed = epoch.end_frame is not None
         age_s = self._accounts.age_s(epoch.number)
         mark = self._accounts.map.watermark
+        clock_time = partial(unix_time_of, epoch.frame_times, rate_hz=book.grid.rate_hz)
         hit_rate, remote, verdict, jet_steps = self._judge.assess(book)
         remote_age_s = self._remote_age.age_s(book, age_s, self._accounts.folded_at)
         return Result(
@@ -175,14 +178,14 @@ class Publisher:
             ),
             remote=replace(remote, age_s=remote_age_s, stale=remote_age_s > REMOTE_STALE_AFTER_S),
             verdict=verdict,
-            jet_steps=jet_steps,
+            jet_steps=tuple(replace(step, unix_s=clock_time(step.frame)) for step in jet_steps),
             best_epoch=self._judge.best_so_far(book),
             leap=book.sparse,
             warnings=self._warnings(book),
             cell=self._tally.reader.unit_cell_of(epoch),
             geometry=epoch.setup.geometry if epoch.setup else "",
             experiment=self._experiment,
-            began_unix_s=unix_time_of(epoch.frame_times, epoch.first_frame, book.grid.rate_hz),
+            began_unix_s=clock_time(epoch.first_frame),
             frame_times=epoch.frame_times,
             cause=epoch.cause,
             readback=mark.readback if mark and not closed else {},
