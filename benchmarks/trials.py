@@ -1,0 +1,170 @@
+"""False verdicts and time to verdict of `beamloop try`, in virtual time: python -m benchmarks.trials
+
+The turns and the verdicts are the product's. The jet is that of `benchmarks.verdicts`, and both settings see the same
+swings of it. The way from a frame to a stay's counts is modelled, and the verdict is looked at after every stay.
+"""
+
+import argparse
+import math
+import os
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field, replace
+from functools import partial
+from pathlib import Path
+from random import Random
+
+import numpy as np
+
+from beamloop.config.verdicts import VerdictConfig
+from beamloop.model.trials import DEFAULT_SECONDS, Stay, TrialRequest
+from beamloop.verdicts.alternation import Alternation
+from benchmarks.verdicts.cases import REAL_JETS
+from benchmarks.verdicts.jet import MAX_HIT_PROB, STEP_S, Jet, Setting
+
+HIT_PROBS = (0.02, 0.0375, 0.08, 0.15, 0.32, 0.6)
+COMMAND_S = 0.2  # Beyond the motion: from a stay's last frame to the command, and from rest to the next epoch.
+
+
+@dataclass(frozen=True)
+class Row:
+    """An old setting, how the new one differs from it, and what else goes on."""
+
+    name: str
+    jet: Setting
+    new: dict = field(default_factory=dict)
+    factor: float = 1.0  # The true change of yield: up in one trial, and down in the next.
+    hit_probs: tuple[float, ...] = HIT_PROBS
+    rate_hz: float = 10_000
+    read_s: float = 0.3  # From the end of a stay until its counts are read.
+    sampled: int = 1 << 30  # The most hits of a stay that are sent for indexing.
+    failures_unanswered: float = 0.0  # At the new setting, when a stay is read.
+    after_a_move: float = 1.0  # A factor on the first stay after any move.
+    halves_in_s: float = math.inf
+
+
+class Beam:
+    """The counts that either setting would give at any time of one trial."""
+
+    def __init__(self, row: Row, number: int, seed: int) -> None:
+        self._row, self._random = row, np.random.default_rng([seed, number, 1])
+        old = replace(row.jet, hit_prob=row.hit_probs[number // 2 % len(row.hit_probs)])
+        self.factor = row.factor ** (1 if number % 2 else -1)
+        new = replace(old, **row.new)
+        lower = min(self.factor, 1 / self.factor)
+        self._settings = [
+            replace(it, hit_prob=it.hit_prob * (lower if is_lower else 1))
+            for it, is_lower in ((old, self.factor > 1), (new, self.factor < 1))
+        ]
+        steps = int((DEFAULT_SECONDS + 20) / STEP_S)
+        decline = 0.5 ** (np.arange(steps) * STEP_S / row.halves_in_s)
+        self._paths = []
+        for setting in self._settings:
+            factor, runs, _ = Jet(np.random.default_rng([seed, number]), row.rate_hz).history(setting, steps)
+            self._paths.append((np.minimum(setting.hit_prob * factor * decline, MAX_HIT_PROB), runs))
+        self._trace = np.load(old.trace)["hit"] if old.trace else None
+        self._trace_start = int(self._random.integers(1 << 30))
+
+    def stay(self, is_new: bool, from_s: float, stay_s: float, moved: bool) -> Stay:
+        row, random, setting = self._row, self._random, self._settings[is_new]
+        span = slice(int(from_s / STEP_S), int((from_s + stay_s) / STEP_S))
+        chances, runs = (each[span] for each in self._paths[is_new])
+        captured = round(stay_s * row.rate_hz)
+        usable = crystals = round(captured * runs.mean())
+        if self._trace is not None:
+            first = self._trace_start + int(from_s * row.rate_hz)
+            crystals = int(self._trace.take(first + np.arange(usable), mode="wrap").sum())
+        chance = chances[runs].mean() * (row.after_a_move if moved else 1) if usable else 0
+        hits = random.binomial(crystals, chance)
+        lost = random.binomial(hits, setting.lost_hits)
+        sampled = min(hits - lost, row.sampled)
+        indexed = random.binomial(sampled, setting.index_prob)
+        answered = sampled - random.binomial(sampled - indexed, row.failures_unanswered * is_new)
+        median_a = setting.resolution_a * math.exp(0.125 * random.normal() / math.sqrt(max(indexed, 1)))
+        arrived = captured - lost, lost, usable - lost, hits - lost
+        return Stay(captured, *arrived, sampled, answered, indexed, median_a if indexed else None)
+
+
+def run_trial(design: Callable, row: Row, seed: int, number: int) -> tuple[bool, bool, bool, bool, float, int]:
+    """Whether it was ever false, ended right, said "same" and held the truth; then its seconds and moves."""
+    beam, move_s = Beam(row, number, seed), row.jet.move_s + COMMAND_S
+    trial = design(TrialRequest("benchmark", 0), VerdictConfig(), Random(seed * 1_000_003 + number))
+    truth = "same" if beam.factor == 1 else "better" if beam.factor > 1 else "worse"
+    untrue = {"better", "worse"} - {truth}
+    unread = deque()
+    now_s, read_s, moves, at_new, false = 0.0, 0.0, 0, False, False
+    while not trial.is_sure:
+        turn = trial.next_turn(now_s, moves, move_s)
+        if turn:
+            moved, at_new = turn.is_new != at_new, turn.is_new
+            now_s += move_s if moved or getattr(trial, "waits_without_a_move", True) else 0
+            stay = beam.stay(at_new, now_s, turn.stay_s, moved)
+            now_s, moves = now_s + turn.stay_s, moves + moved
+            unread.append((now_s + row.read_s, turn, stay))
+        while unread and not trial.is_sure and (turn is None or unread[0][0] <= now_s):
+            read_s, *read = unread.popleft()
+            trial.record(*read)
+            false |= trial.verdict.yield_ in untrue or trial.verdict.resolution in ("better", "worse")
+        if turn is None:
+            break
+    call, ratio = trial.verdict.yield_, trial.verdict.change.get("yield")
+    covered = ratio is None or ratio.low <= beam.factor <= ratio.high
+    return false, call == truth, call == "same", covered, read_s if call == truth else math.inf, moves
+
+
+def rows(traces: list[Path]) -> list[Row]:
+    jets = {name: jet for name, (jet, _, _) in REAL_JETS.items()}
+    drifting, usual = jets["16% over 29 s"], Setting(0.0, move_s=0.4)
+    jets["10% over 0.5 s"] = usual
+    rough = {"sigma": 0.3, "tau_s": 3.0}
+    found = [Row(name, jet) for name, jet in jets.items()]
+    for path in traces:
+        jet = replace(usual, sigma=0.0, trace=str(path), index_prob=1.0)
+        trace = Row(path.stem, jet, hit_probs=(1.0,), rate_hz=float(np.load(path)["rate_hz"]))
+        found += [trace, replace(trace, name=f"{path.stem}: twofold", factor=2)]
+    return [
+        *found,
+        Row("10% over 0.5 s, overloaded centre", usual, read_s=3.0, sampled=200),
+        Row("new is rough and slow: 30% over 3 s", usual, rough),
+        Row("new is rough: 10% to 30%, both over 3 s", replace(usual, tau_s=3.0), rough),
+        Row("new is rough: 80% over 26 ms", usual, {"sigma": 0.8, "tau_s": 0.026}, hit_probs=HIT_PROBS[:3]),
+        Row("every move costs 30% for a stay", drifting, after_a_move=0.7),
+        Row("the jet halves every 20 s", drifting, halves_in_s=20),
+        Row("new drops out half the time", drifting, {"dropout_gap_s": 1.5, "dropout_s": 1.0}),
+        Row("new loses half its hits", drifting, {"lost_hits": 0.5}),
+        Row("new leaves its failures unanswered", drifting, failures_unanswered=0.8),
+        Row("16% over 29 s: 20%", drifting, factor=1.2),
+        Row("16% over 29 s: 20%, at 2% hits", drifting, factor=1.2, hit_probs=(0.02,)),
+        Row("16% over 29 s and 10% over 0.5 s: 20%", jets["16% over 29 s and 10% over 0.5 s"], factor=1.2),
+        Row("16% over 29 s, steps: 20%", jets["16% over 29 s, steps"], factor=1.2),
+        Row("38% over 18 s: 20%", jets["38% over 18 s"], factor=1.2),
+        Row("38% over 18 s: twofold", jets["38% over 18 s"], factor=2),
+        Row("38% over 18 s, moves of 7 s: twofold", replace(jets["38% over 18 s"], move_s=7.0), factor=2),
+    ]
+
+
+def main(designs: dict[str, Callable]) -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--trials", type=int, default=1000)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--trace", type=Path, action="append", default=[], help="An .npz file of real hits.")
+    parser.add_argument("--only", action="append", help="Only the rows whose name holds this.")
+    parser.add_argument("--design", action="append", choices=designs)
+    options = parser.parse_args()
+    print("| Row | Design | False | Right | Same | Covered | Median s | p95 s | Median moves |")
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        for row in rows(options.trace):
+            if options.only and not any(part in row.name for part in options.only):
+                continue
+            for name in options.design or designs:
+                run = partial(run_trial, designs[name], row, options.seed)
+                table = np.array(list(pool.map(run, range(options.trials), chunksize=20)))
+                shares = " | ".join(f"{share:.1%}" for share in table[:, :4].mean(axis=0))
+                median_s, late_s = np.quantile(table[:, 4], [0.5, 0.95], method="higher")
+                times = f"{median_s:.1f} | {late_s:.1f} | {np.median(table[:, 5]):.0f}"
+                print(f"| {row.name} | {name} | {shares} | {times} |", flush=True)
+
+
+if __name__ == "__main__":
+    main({"pairs": Alternation})

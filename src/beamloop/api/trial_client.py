@@ -1,0 +1,47 @@
+"""The client's part in a trial: it starts it, says that it is still there, and cancels it when it is interrupted."""
+
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from beamloop.errors import BeamloopError, InputError, Unreachable
+from beamloop.model.trials import Trial, TrialRequest
+
+PATIENCE_S = 30.0
+RETRY_PAUSE_S = 0.1
+
+Post = Callable[[str, object], Trial]
+
+
+def attend(post: Post, request: TrialRequest, show: Callable[[Trial], object]) -> Trial:
+    """Returns the trial once it has ended. `show` is given each state, the last one also after an interruption."""
+    path = f"trials/{request.id}"
+    try:
+        trial = _patiently(post, "trials", request)
+        while trial.state == "running":
+            show(trial)
+            trial = _patiently(post, f"{path}/hold", {})
+    except (InputError, Unreachable):
+        raise
+    except BaseException:
+        with suppress(BeamloopError):  # It may never have begun. Otherwise it ends by itself, for want of a client.
+            trial = post(f"{path}/cancel", {})
+            while trial.state == "running":
+                trial = _patiently(post, f"{path}/hold", {})
+            show(trial)
+        raise
+    show(trial)
+    return trial
+
+
+def _patiently(post: Post, path: str, body: object) -> Trial:
+    deadline_s = time.monotonic() + PATIENCE_S
+    while True:
+        try:
+            return post(path, body)
+        except Unreachable as error:
+            if time.monotonic() > deadline_s:
+                raise Unreachable(
+                    f"{error} A trial ends by itself without its client: `beamloop try` shows where it left the knobs."
+                ) from None
+            time.sleep(RETRY_PAUSE_S)

@@ -1,0 +1,171 @@
+"""Starts trials on request, winds up those whose process has died, and gives their routes."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from typing import Annotated, NoReturn
+
+import msgspec
+from fastapi import HTTPException, Path, Request, Response
+from msgspec.structs import replace
+
+from beamloop.api.guard import bounded_body
+from beamloop.api.routes import ANOTHER_EXPERIMENT
+from beamloop.api.schema import Routes, as_json
+from beamloop.api.services import Services
+from beamloop.api.trial_runner import TrialRunner, same_position
+from beamloop.api.trial_store import EndRequest
+from beamloop.api.trial_wording import with_report
+from beamloop.api.wording import setting_text
+from beamloop.config.cluster import Cluster
+from beamloop.control.agent import rules
+from beamloop.errors import InputError, Unreachable
+from beamloop.model.commands import Command
+from beamloop.model.results import Result, Verdict
+from beamloop.model.trials import ID_PATTERN, Trial, TrialRequest
+
+log = logging.getLogger(__name__)
+
+OWNER_SILENCE_S = 4.0
+LOOK_EVERY_S = 0.5
+HOLD_S = 0.25  # A client asks again at once, so it needs no timer, which a browser slows in a hidden tab.
+LATEST_RETURN_S = 60.0  # Of beam at one setting. After longer, people have got used to it, and no move is expected.
+
+TrialId = Annotated[str, Path(pattern=ID_PATTERN)]
+
+
+class Trials:
+    """The trials that this API process runs."""
+
+    def __init__(self, services: Services) -> None:
+        self._services, self._store = services, services.trial_store
+        self._begun: asyncio.Queue[TrialRunner] = asyncio.Queue()  # The store lets only one trial run at a time.
+
+    async def run(self) -> NoReturn:
+        while True:
+            runner = None
+            with suppress(TimeoutError):
+                async with asyncio.timeout(LOOK_EVERY_S):
+                    runner = await self._begun.get()
+            with suppress(Unreachable):
+                runner = runner or await self._abandoned()
+            if runner:
+                await runner.run()
+
+    async def start(self, request: TrialRequest) -> Trial:
+        """Asking again with the same id gives the same trial."""
+        if (known := await self._store.read(request.id)) is None:
+            running = self._store.newest
+            if running and running.state == "running":
+                raise InputError(_busy(running))
+            current = await self._services.feed.current()
+            trial = with_report(planned(request, current, self._services.cluster))
+            if owner := await self._store.begin(trial):
+                self._begun.put_nowait(TrialRunner(self._services, owner, trial, current))
+                return trial
+            if (known := await self._store.read(request.id)) is None:
+                raise InputError("Another trial has just begun. Wait for it, or end it with Stop.")
+        if known.request != request:
+            raise InputError(f"The id {request.id!r} was used for another trial. Choose a new id.")
+        return known
+
+    async def _abandoned(self) -> TrialRunner | None:
+        services, trial = self._services, self._store.newest
+        if not trial or trial.state == "ended" or services.host.now() < self._store.saved_s + OWNER_SILENCE_S:
+            return None
+        current = await services.feed.current()
+        start = await services.feed.epoch(trial.request.epoch) or current
+        if not (owner := await self._store.take_over()):
+            return None
+        trial = replace(
+            trial,
+            ending=trial.ending or "failed",
+            reason=f"{trial.reason} The API process that ran it was lost.".lstrip(),
+        )
+        if current.exposed_frames > LATEST_RETURN_S * services.cluster.detector.rate_hz:
+            trial = replace(trial, ending="interrupted", reason=f"{trial.reason} It was too late to move again.")
+        return TrialRunner(services, owner, trial, start)
+
+
+def planned(request: TrialRequest, current: Result, cluster: Cluster) -> Trial:
+    """Raises `InputError`, before anything has moved, unless both settings can be reached and judged."""
+    if request.experiment not in ("", current.experiment):
+        raise InputError(ANOTHER_EXPERIMENT)
+    if bool(request.set) == bool(request.step):
+        raise InputError("Give the setting to try, with exactly one of `set` and `step`.")
+    if current.kind != "steady":
+        raise InputError(f"Epoch {current.epoch} is a transition. Wait until the setting has settled.")
+    if current.epoch != request.epoch:
+        raise InputError(
+            f"Epoch {request.epoch} is not the current one, which is {current.epoch}. "
+            "Look at its setting, then ask again."
+        )
+    if current.edge.stale or current.state != "open":
+        raise InputError("No fresh frames are being counted, so nothing could be judged. See `beamloop status`.")
+    command = Command(request.id, request.epoch, request.set, request.step)
+    rules.check_size(command)
+    knobs = cluster.instrument.knobs
+    for name in request.set | request.step:
+        if name in rules.REDUCTION_KNOBS or (name in knobs and knobs[name].manual):
+            raise InputError(f"A trial can only use knobs that have a motor, and {name} has none. Steer it instead.")
+    targets = rules.targets_of(command, cluster, current.setting)
+    if unknown := targets.keys() - current.setting.keys():
+        raise InputError(f"{', '.join(sorted(unknown))} has no known position to go back to. Steer it first.")
+    new = {k: it for k, it in targets.items() if not same_position(it, current.setting[k], knobs[k].tolerance)}
+    if not new:
+        raise InputError(f"The setting already is {setting_text(targets)}. Give another to try against it.")
+    try:
+        old = rules.targets_of(Command("", 0, {k: current.setting[k] for k in new}), cluster, current.setting)
+    except InputError as error:
+        raise InputError(f"A trial could not go back to the present setting: {error}") from None
+    return Trial(request, old, new, verdict=Verdict(request.epoch))
+
+
+def _busy(running: Trial) -> str:
+    who = running.request.by or "Somebody"
+    return f"{who} is trying {setting_text(running.new)}. Wait for that trial, or end it with Stop."
+
+
+def add_trial_routes(routes: Routes, services: Services, trials: Trials) -> None:
+    store = services.trial_store
+
+    async def known(trial_id: str) -> Trial:
+        if (trial := await store.read(trial_id)) is None:
+            raise HTTPException(404, f"There is no trial with the id {trial_id!r}.")
+        return trial
+
+    @routes.post("/trials", TrialRequest, {200: Trial})
+    async def start(request: Request) -> Response:
+        """Start a trial. It goes back to the old setting and ends unless it is held at least every 3 s."""
+        try:
+            asked = msgspec.json.decode(await bounded_body(request), type=TrialRequest)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            example = '{"id": "t1", "epoch": 6, "set": {"jet_um": 12}}'
+            raise HTTPException(400, f"This is not a trial: {error}. One looks like {example}.") from None
+        log.info("%s asked for %.1000r", request.client.host if request.client else "", asked)
+        return as_json(await trials.start(asked))
+
+    @routes.get("/trials/newest", Trial | None)
+    async def newest() -> Response:
+        """The trial that is running, or else the last one. Null if there has been none."""
+        return as_json(store.newest)
+
+    @routes.get("/trials/{id}", Trial)
+    async def trial(id: TrialId) -> Response:
+        """How far a trial has come, or how it ended."""
+        return as_json(await known(id))
+
+    @routes.post("/trials/{id}/hold", dict, {200: Trial})
+    async def hold(id: TrialId) -> Response:
+        """Say that the trial's client is still there. It answers after a quarter of a second: ask again at once."""
+        if (await known(id)).state == "running":
+            await store.hold()
+            await asyncio.sleep(HOLD_S)
+        return as_json(await known(id))
+
+    @routes.post("/trials/{id}/cancel", dict, {200: Trial})
+    async def cancel(id: TrialId) -> Response:
+        """Ask the trial to go back to the old setting and end."""
+        if (trial := await known(id)).state == "running":
+            await store.ask_to_end(EndRequest(id, "cancelled", "It was cancelled."))
+        return as_json(trial)

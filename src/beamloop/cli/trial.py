@@ -1,0 +1,78 @@
+"""`beamloop try`: let the present setting and a new one take turns, and stay at the winner."""
+
+from typing import Annotated
+
+import typer
+
+from beamloop.cli._options import Json, Url, print_json
+from beamloop.cli.steer import parse_moves
+from beamloop.errors import InputError
+from beamloop.model.trials import DEFAULT_MOVES, DEFAULT_SECONDS, Trial
+
+CUT_SHORT = 1
+INTERRUPTED = 130
+
+
+def trial(
+    moves: Annotated[
+        list[str] | None,
+        typer.Argument(
+            metavar="KNOB=VALUE...", help="The setting to try, or steps such as jet_um+=2. None: show the last trial."
+        ),
+    ] = None,
+    url: Url = None,
+    as_json: Json = False,
+    max_seconds: Annotated[float, typer.Option(min=5, max=3600, help="The longest that it may take.")] = DEFAULT_SECONDS,
+    max_moves: Annotated[int, typer.Option(min=4, max=500, help="The most moves that it may make.")] = DEFAULT_MOVES,
+    epoch: Annotated[int | None, typer.Option(min=0, help="Begin only if this epoch is still the current one.")] = None,
+) -> None:
+    """Alternate the present setting and a new one until the verdict is sure, and stay at the winner.
+
+    Ctrl-C goes back to the old setting. Exits with 0 if it ran its course, and 1 if it was refused or cut short.
+    """
+    from rich.console import Console
+
+    from beamloop.api.client import connect
+    from beamloop.cli._render import plain
+
+    targets, steps = parse_moves(moves or [])
+    if targets and steps:
+        raise InputError("Give either targets (jet_um=5) or steps (jet_um+=5).")
+    console = Console(stderr=True, soft_wrap=True)
+    announced = False
+
+    def show(state: Trial) -> None:
+        nonlocal announced
+        if state.state == "ended":
+            status.stop()
+            _print(state, as_json)
+            return
+        if not announced:
+            limits = f"for at most {max_seconds:g} s and {max_moves} moves"
+            console.print(plain(f"{state.report[0]}, {limits}. Ctrl-C goes back to the old setting."))
+            announced = True
+        status.update(plain(" ".join(state.report[1:])))
+
+    with connect(url) as client:
+        if not moves:
+            if (last := client.get("trials/newest", Trial | None)) is None:
+                raise InputError("There has been no trial yet. Start one with: beamloop try KNOB=VALUE")
+            _print(last, as_json)
+            return
+        try:
+            with console.status("") as status:
+                ended = client.try_setting(
+                    targets, step=steps, epoch=epoch, max_seconds=max_seconds, max_moves=max_moves, progress=show
+                )
+        except KeyboardInterrupt:
+            raise typer.Exit(INTERRUPTED) from None
+    raise typer.Exit(0 if ended.ending in ("sure", "limit") and ended.kept in ("old", "new") else CUT_SHORT)
+
+
+def _print(state: Trial, as_json: bool) -> None:
+    from beamloop.cli._render import printable
+
+    if as_json:
+        print_json(state)
+    else:
+        print(*map(printable, state.report), sep="\n")

@@ -1,0 +1,44 @@
+"""The counts of a few slices of one epoch, which a trial takes as one stay. Pure: the caller brings the entries."""
+
+from collections.abc import Callable, Mapping
+
+import numpy as np
+
+from beamloop.model.entries import ENTRY, Mark
+from beamloop.model.records import Status, Table
+from beamloop.model.trials import Stay
+from beamloop.refine.hash_order import highest_answered, sample_keys
+from beamloop.verdicts.tally import _missing_shares as missing_shares
+
+
+def stay_of(run: int, slices: Mapping[int, Table], is_pending: Callable[[int], bool]) -> Stay:
+    """`slices` holds the entries of each slice under its first frame."""
+    entries = np.concatenate([np.zeros(0, ENTRY), *slices.values()])
+    usable = entries["marks"] & Mark.USABLE.value != 0
+    hit = usable & (entries["marks"] & Mark.HIT.value != 0)
+    answered = int(np.count_nonzero(entries["status"][hit]))
+    limits_a = entries["resolution_a"][hit & (entries["status"] == Status.INDEXED)]
+    measured_a = limits_a[np.isfinite(limits_a) & (limits_a > 0)]
+    return Stay(
+        captured=len(entries),
+        included=int(np.count_nonzero(entries["marks"] & Mark.INCLUDED.value)),
+        scattered=float(sum(missing_shares(each)[1] * len(each) for each in slices.values())),
+        usable=int(usable.sum()),
+        hits=int(hit.sum()),
+        sampled=answered + sum(_unanswered(run, first, each, is_pending) for first, each in slices.items()),
+        answered=answered,
+        indexed=len(limits_a),
+        resolution_a=float(np.median(measured_a)) if len(measured_a) else None,
+    )
+
+
+def _unanswered(run: int, first_frame: int, entries: Table, is_pending: Callable[[int], bool]) -> int:
+    """Hits are sent in hash order, so all that come before an answered one were sent too, by some ledger."""
+    keys = sample_keys(run, first_frame, len(entries))
+    highest, count = highest_answered(entries, keys), 0
+    rows = np.flatnonzero((entries["marks"] & Mark.HIT.value != 0) & (entries["status"] == Status.NONE))
+    for row in rows[np.argsort(keys[rows])].tolist():
+        if keys[row] > highest and not is_pending(first_frame + row):
+            break
+        count += bool(entries["marks"][row] & Mark.USABLE.value)
+    return count

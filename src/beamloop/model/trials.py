@@ -1,0 +1,76 @@
+"""A trial: an old and a new setting take turns in a random order, until it is sure which is better."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from beamloop.model.results import Snapshot, Verdict
+
+DEFAULT_SECONDS, DEFAULT_MOVES = 120.0, 60
+COMMAND_PREFIX = "try-"
+ID_PATTERN = "^[A-Za-z0-9_-]{1,64}$"
+
+Ending = Literal["sure", "limit", "cancelled", "client_lost", "interrupted", "failed"]
+
+
+class TrialRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Exactly one of `set` and `step` gives the new setting. The old one is that of `epoch`."""
+
+    id: Annotated[str, msgspec.Meta(pattern=ID_PATTERN)]
+    epoch: Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+    set: dict[str, float | str] = {}
+    step: dict[str, float] = {}
+    # Both limits include the last move, to the setting that is kept.
+    max_seconds: Annotated[float, msgspec.Meta(ge=5, le=3600)] = DEFAULT_SECONDS
+    max_moves: Annotated[int, msgspec.Meta(ge=4, le=500)] = DEFAULT_MOVES
+    by: Annotated[str, msgspec.Meta(max_length=100)] = ""
+    experiment: str = ""
+
+
+class Trial(Snapshot, frozen=True):
+    """How far a trial has come, or how it ended."""
+
+    request: TrialRequest
+    old: dict[str, float | str]  # These two hold only the knobs that take turns.
+    new: dict[str, float | str]
+    state: Literal["running", "ended"] = "running"
+    seconds: float = 0.0
+    moves: int = 0
+    stays: int = 0  # Those that the verdict rests on.
+    verdict: Verdict = Verdict()  # The new setting against the old, on yield and resolution.
+    ending: Ending | None = None
+    reason: str = ""  # The ending, as a sentence.
+    # Once it has ended: where it left the knobs. "unknown" only if the cluster could not tell.
+    kept: Literal["old", "new", "other", "unknown"] | None = None
+    setting: dict[str, float | str] = {}
+    epoch: int | None = None
+    report: tuple[str, ...] = ()  # All of the above in words, the headline first.
+
+
+class Stay(Snapshot, frozen=True):
+    """The counts of one turn at one setting. From `usable` on, they are of frames with beam and jet."""
+
+    captured: int
+    included: int
+    scattered: float  # Frames that are missing one by one, and so might have been picked for their content.
+    usable: int
+    hits: int
+    sampled: int  # Hits that were sent for indexing, which is decided without looking at them.
+    answered: int
+    indexed: int
+    resolution_a: float | None  # The median.
+
+
+def command_id(trial_id: str, move: int) -> str:
+    return f"{COMMAND_PREFIX}{trial_id}-{move}"
+
+
+def trial_behind(cause: str) -> str | None:
+    """The id of the trial whose command opened an epoch."""
+    trial_id, _, move = cause.removeprefix(COMMAND_PREFIX).rpartition("-")
+    return trial_id if cause.startswith(COMMAND_PREFIX) and trial_id and move.isdecimal() else None
+
+
+def is_passing(cause: str, next_cause: str) -> bool:
+    """Whether a trial both opened and ended an epoch. The epoch at which a trial ends is an ordinary one."""
+    return trial_behind(cause) is not None and trial_behind(cause) == trial_behind(next_cause)

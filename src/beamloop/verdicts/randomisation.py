@@ -1,0 +1,82 @@
+"""A sequential randomisation test of the ratio between two settings, which may be looked at after every pair of stays.
+
+A fair coin picks the order within each pair. A gambler bets that the new setting gave the higher value, and wins or
+loses by an odd function of the difference. If the setting makes no difference, the other order would have given the
+opposite difference. So every bet is fair whatever the jet does, and the gambler's wealth ever reaches 1/a with a chance
+of at most a (Ville's inequality). The stakes affect only how soon a real change is found.
+
+There is a gambler for each direction and each candidate ratio, who first divides that ratio out. The interval holds the
+ratios whose gamblers have not grown rich.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from beamloop.model.results import Interval
+
+LOG_RATIOS = np.sinh(np.linspace(-6.0, 6.0, 481)) / 50  # From 1/56 to 56, and finest near 1.
+BOLDNESS = np.array([0.4, 1.0, 2.5])[:, None]  # A gambler's purses: the stake for each standard deviation.
+MOST_STAKED = 0.95  # So that one step of the jet cannot ruin a gambler.
+SWING_PAIRS = 500  # After this many, the allowance for a rougher setting is its excess of roughness.
+WIDEST_SWING = math.log(3)
+
+
+class Reading(NamedTuple):
+    """A stay's value, above 0, and the least and most that it may prove to be once all its frames are known."""
+
+    value: float
+    low: float
+    high: float
+
+
+class RatioTest:
+    """The ratio of a value at the new setting to that at the old. Its interval ever misses with at most `risk`."""
+
+    def __init__(self, risk: float, usual_error: float) -> None:
+        self._bar = 2 / risk * len(BOLDNESS)
+        self._usual_error = usual_error
+        # Of those who bet that the ratio is higher, and of those who bet that it is lower.
+        self._log_wealth = np.zeros((2, len(BOLDNESS), len(LOG_RATIOS)))
+        self._pairs = np.zeros((0, 2))  # Old, new.
+
+    def add(self, old: Reading, new: Reading) -> None:
+        """Give the pairs in their order."""
+        half = np.exp(LOG_RATIOS / 2)
+        before = self._pairs[-1] if len(self._pairs) else (old.value, new.value)
+        # A difference over an earlier level, and not a log: a rougher jet of the same mean has a lower mean log.
+        unit = self._error() * (before[0] * half + before[1] / half) / 2
+        # Each gambler takes what is not yet known to turn out against them.
+        self._bet(np.array([new.low / half - old.high * half, old.low * half - new.high / half]) / unit)
+        self._pairs = np.vstack([self._pairs, (old.value, new.value)])
+
+    def interval(self) -> Interval | None:
+        """An end that is still open is that of `LOG_RATIOS`."""
+        if not len(self._pairs):
+            return None
+        too_low, too_high = np.exp(np.minimum(self._log_wealth, 50)).sum(axis=1) >= self._bar
+        # The ends are ratios that have been ruled out themselves.
+        low = LOG_RATIOS[np.flatnonzero(too_low).max(initial=0)] + 1e-9
+        high = LOG_RATIOS[np.flatnonzero(too_high).min(initial=len(LOG_RATIOS) - 1)] - 1e-9
+        old, new = self._pairs.sum(axis=0)
+        effect, swing = math.log(new / old), self._swing()
+        return Interval(new / old, math.exp(min(low, effect - swing)), math.exp(max(high, effect + swing)))
+
+    def _bet(self, leads: np.ndarray) -> None:
+        self._log_wealth += np.log1p(MOST_STAKED * np.tanh(BOLDNESS * leads[:, None]))
+
+    def _error(self) -> float:
+        """The scatter of the log ratio within a pair."""
+        count = len(self._pairs)
+        squares = count * np.var(np.diff(np.log(self._pairs))) if count else 0.0
+        return math.sqrt((self._usual_error**2 + squares) / max(count, 1))
+
+    def _swing(self) -> float:
+        """How far the ratio itself may wander, where one setting is rougher than the other.
+
+        During an upward swing the rougher setting really is the better one, and the coins would prove it. That does not
+        last, so the interval is at least this wide. Widening it can only make false verdicts rarer.
+        """
+        old, new = self._pairs.std(axis=0) / self._pairs.mean(axis=0)
+        return min(float(abs(new - old)) * math.sqrt(SWING_PAIRS / len(self._pairs)), WIDEST_SWING)
