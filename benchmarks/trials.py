@@ -24,7 +24,9 @@ from benchmarks.verdicts.cases import REAL_JETS
 from benchmarks.verdicts.jet import MAX_HIT_PROB, STEP_S, Jet, Setting
 
 HIT_PROBS = (0.02, 0.0375, 0.08, 0.15, 0.32, 0.6)
-COMMAND_S = 0.2  # Beyond the motion: from a stay's last frame to the command, and from rest to the next epoch.
+COMMAND_S = (
+    0.2  # Beyond the motion: from a stay's last frame to the command, and from rest to the next epoch.
+)
 
 
 @dataclass(frozen=True)
@@ -86,7 +88,9 @@ class Beam:
         return Stay(captured, *arrived, sampled, answered, indexed, median_a if indexed else None)
 
 
-def run_trial(design: Callable, row: Row, seed: int, number: int) -> tuple[bool, bool, bool, bool, float, int]:
+def run_trial(
+    design: Callable, row: Row, seed: int, number: int
+) -> tuple[bool, bool, bool, bool, float, int]:
     """Whether it was ever false, ended right, said "same" and held the truth; then its seconds and moves."""
     beam, move_s = Beam(row, number, seed), row.jet.move_s + COMMAND_S
     trial = design(TrialRequest("benchmark", 0), VerdictConfig(), Random(seed * 1_000_003 + number))

@@ -13,15 +13,17 @@ from beamloop.api.metrics import add_metrics
 from beamloop.api.routes import add_command_routes, add_result_routes
 from beamloop.api.schema import Routes, problem
 from beamloop.api.services import Services
+from beamloop.api.trials import Trials, add_trial_routes
 from beamloop.errors import BeamloopError, InputError, Refused
 
 
-def make_app(services: Services) -> FastAPI:
+def make_app(services: Services, trials: Trials) -> FastAPI:
     # FastAPI's own documentation pages are off, because they load their scripts from the internet.
     app = FastAPI(title="beamloop", version=version("beamloop"), docs_url=None, redoc_url=None)
     routes = Routes(app)
     add_result_routes(routes, services)
     add_command_routes(routes, services)
+    add_trial_routes(routes, services, trials)
     add_display_routes(routes, services)
     add_insight_routes(routes, services)
     add_metrics(app, services)

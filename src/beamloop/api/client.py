@@ -9,7 +9,7 @@ import os
 import secrets
 import threading
 import time
-from collections.abc import Generator, Mapping, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -19,13 +19,16 @@ import msgspec
 
 from beamloop.api.held import Held, StreamClock
 from beamloop.api.transport import Answer, Transport, refusal
+from beamloop.api.trial_client import attend
 from beamloop.api.wording import METRIC_NAMES
 from beamloop.config.api import DEFAULT_URL
 from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.results import Result
+from beamloop.model.trials import DEFAULT_MOVES, DEFAULT_SECONDS, Trial, TrialRequest
 
 T = TypeVar("T")
+R = TypeVar("R", Command, TrialRequest)
 
 RETRY_PAUSE_S = 0.05
 STALE_REPEAT_S = 1.0
@@ -169,6 +172,45 @@ class Client:
                 reply = self._send(command, deadline_s)
             return reply
 
+    def try_setting(
+        self,
+        set: Mapping[str, float | str] | None = None,
+        *,
+        step: Mapping[str, float] | None = None,
+        epoch: int | None = None,
+        max_seconds: float = DEFAULT_SECONDS,
+        max_moves: int = DEFAULT_MOVES,
+        progress: Callable[[Trial], object] = lambda _: None,
+        **knobs: float | str,
+    ) -> Trial:
+        """Let the present setting and a new one take turns until the verdict is sure, and stay at the winner.
+
+        `progress` is called a few times a second, and must return within one. After an exception, such as that of
+        Ctrl-C, the trial goes back to the old setting, and `progress` is told so before the exception goes on.
+        """
+        if epoch is None:
+            epoch = self.current().epoch if self._seen_epoch is None else self._seen_epoch
+        fields = {
+            "id": secrets.token_hex(6),
+            "epoch": epoch,
+            "set": {**(set or {}), **knobs},
+            "step": dict(step or {}),
+            "max_seconds": max_seconds,
+            "max_moves": max_moves,
+            "by": self._name,
+            "experiment": self._experiment,
+        }
+
+        def post(path: str, body: object) -> Trial:
+            return _decoded(self._transport.request(f"/api/v1/{path}", msgspec.json.encode(body)), Trial)
+
+        def show(trial: Trial) -> None:
+            if trial.state == "ended" and trial.epoch is not None:
+                self._seen_epoch, self._moved_from = trial.epoch, trial.epoch - 1
+            progress(trial)
+
+        return attend(post, _request(fields, TrialRequest, "trial"), show)
+
     def retry(self, timeout_s: float = 10.0) -> Reply:
         """Send the last command again, unchanged. It still applies at most once."""
         with self._steering:
@@ -302,11 +344,15 @@ def _is_answer(result: Result, metric: str) -> bool:
 
 
 def _command(fields: dict[str, Any]) -> Command:
+    return _request(fields, Command, "command")
+
+
+def _request(fields: dict[str, Any], kind: type[R], name: str) -> R:
     try:
         # numpy numbers, which scans are made of, become plain ones on the way.
-        command = msgspec.convert(msgspec.to_builtins(fields, enc_hook=lambda value: value.item()), Command)
+        command = msgspec.convert(msgspec.to_builtins(fields, enc_hook=lambda value: value.item()), kind)
     except (msgspec.ValidationError, AttributeError, ValueError) as error:
-        raise InputError(f"This is not a command: {error}.") from None
+        raise InputError(f"This is not a {name}: {error}.") from None
     for knob, value in (command.set | command.step).items():
         if isinstance(value, float) and not math.isfinite(value):
             raise InputError(f"{knob} cannot be {value}. Give a finite number.")

@@ -21,6 +21,7 @@ from beamloop.ledger.queries import PlotsAnswer, PlotsQuery, SummaryAnswer, Summ
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.insights import Plots, Summary
 from beamloop.model.results import Result
+from beamloop.model.trials import passing_epochs
 
 UnixTime = Annotated[float, Query(ge=0, le=1e11)]
 
@@ -28,11 +29,11 @@ UnixTime = Annotated[float, Query(ge=0, le=1e11)]
 def add_display_routes(routes: Routes, services: Services) -> None:
     feed, cluster = services.feed, services.cluster
 
-    def card(result: Result) -> Card:
+    def card(result: Result, passing: bool = False) -> Card:
         end_frame = result.first_frame + result.edge.coverage.captured
         ended_unix_s = unix_time_of(result.frame_times, end_frame, cluster.detector.rate_hz)
         news = [News(step.unix_s, step_words(step)) for step in result.jet_steps]
-        return Card(result, headline(result), ended_unix_s, news)
+        return Card(result, headline(result), ended_unix_s, news, passing)
 
     @routes.get("/instrument", Instrument)
     async def instrument() -> Response:
@@ -44,8 +45,10 @@ def add_display_routes(routes: Routes, services: Services) -> None:
     @routes.get("/cards", list[Card])
     async def cards(since: Count = 0) -> Response:
         """The steady epochs whose version is above `since`, each with its verdict in words."""
-        results = sorted((await feed.epochs()).items())
-        return as_json([card(it) for _, it in results if it.kind == "steady" and it.version > since])
+        results = [it for _, it in sorted((await feed.epochs()).items())]
+        passing = passing_epochs({it.epoch: it.cause for it in results})
+        shown = [it for it in results if it.kind == "steady" and it.version > since]
+        return as_json([card(it, it.epoch in passing) for it in shown])
 
     @routes.get("/cards/{n}/against/{other}", Card)
     async def card_against(n: Number, other: Number) -> Response:

@@ -53,6 +53,7 @@ class Card(msgspec.Struct, frozen=True):
     headline: Headline
     ended_unix_s: float | None  # The clock time of its newest frame.
     news: list[News]
+    passing: bool = False  # One of the short stays of a trial, which lists of settings leave out.
 
 
 class Point(msgspec.Struct, frozen=True):

@@ -114,6 +114,7 @@ def add_command_routes(routes: Routes, services: Services) -> None:
         else:
             # The log is all of one experiment, and a retry that does not name it is still the same command.
             command = msgspec.structs.replace(command, experiment="")
+            await services.trial_store.interrupt(command)
             reply = await services.steering.submit(command, f"{sender} via {services.host.name}")
         log.info("%s sent %.1000r: %r", sender, command, reply)
         return as_json(reply, STATUS_OF_REPLY[reply.status])

@@ -7,6 +7,7 @@ from typing import NoReturn, TypeVar
 from beamloop.api.feed import Feed
 from beamloop.api.monitor import Monitor
 from beamloop.api.stream import Broadcast
+from beamloop.api.trial_store import TrialStore
 from beamloop.config.cluster import Cluster
 from beamloop.control.steering import Steering
 from beamloop.control.store import open_store
@@ -30,6 +31,7 @@ class Services:
         self.feed = Feed(host, self.store, alone=len(cluster.nodes("api")) == 1)
         self.broadcast = Broadcast(host, self.feed)
         self.steering = Steering(host, cluster)
+        self.trial_store = TrialStore(host, self.store)
         self.monitor = Monitor(host, cluster)
         self._ledgers: dict[str, Caller] = {}
         self._ledger_room = asyncio.Semaphore(MAX_LEDGER_QUERIES)
@@ -40,6 +42,7 @@ class Services:
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self.broadcast.run())
                     tasks.create_task(self.monitor.run())
+                    tasks.create_task(self.trial_store.follow())
                     await self.feed.run()
         finally:
             for ledger in self._ledgers.values():

@@ -24,7 +24,9 @@ def attend(post: Post, request: TrialRequest, show: Callable[[Trial], object]) -
     except (InputError, Unreachable):
         raise
     except BaseException:
-        with suppress(BeamloopError):  # It may never have begun. Otherwise it ends by itself, for want of a client.
+        with suppress(
+            BeamloopError
+        ):  # It may never have begun. Otherwise it ends by itself, for want of a client.
             trial = post(f"{path}/cancel", {})
             while trial.state == "running":
                 trial = _patiently(post, f"{path}/hold", {})

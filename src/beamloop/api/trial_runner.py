@@ -21,8 +21,8 @@ from beamloop.ledger.queries import StayAnswer, StayQuery
 from beamloop.model.commands import Command
 from beamloop.model.entries import Grid
 from beamloop.model.results import Result
-from beamloop.model.trials import Ending, Trial, command_id, trial_behind
-from beamloop.verdicts.alternation import Alternation, Turn, is_ready, new_wins
+from beamloop.model.trials import Ending, Kept, Trial, command_id, trial_behind
+from beamloop.verdicts.alternation import Alternation, Turn, is_ready, least_time_s, new_wins
 
 CLIENT_SILENCE_S = 3.0
 SAVE_EVERY_S = 0.4
@@ -60,7 +60,9 @@ class TrialRunner:
 
     async def run(self) -> None:
         """Returns once the report is stored, or another process has taken the trial over."""
-        working = [asyncio.create_task(work()) for work in (self._conduct, self._read_stays, self._keep_saving)]
+        working = [
+            asyncio.create_task(work()) for work in (self._conduct, self._read_stays, self._keep_saving)
+        ]
         try:
             done, _ = await asyncio.wait(working, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
@@ -113,7 +115,7 @@ class TrialRunner:
             raise _Ended(asked.ending, asked.reason)
         current = self._services.feed.held() or self._here
         if current.epoch > self._here.epoch:
-            raise _taken_by(current)
+            raise self._taken_by(current)
         if self._alternation.is_sure:
             raise _Ended("sure", "The answer is sure.")
         if self._host.now() > max(self._store.held_s, self._began_s) + CLIENT_SILENCE_S:
@@ -122,8 +124,26 @@ class TrialRunner:
             raise self._at_its_limit()
         return current
 
+    def _interruption(self) -> _Ended | None:
+        asked = self._store.end_request(self._request.id)
+        return _Ended(asked.ending, asked.reason) if asked and asked.ending == "interrupted" else None
+
+    def _taken_by(self, current: Result) -> _Ended:
+        """Why an epoch has begun that the trial did not open."""
+        if interruption := self._interruption():
+            return interruption
+        if current.cause in _WITHOUT_A_MOVE:
+            return _Ended("failed", "The detector restarted, or its frames could not be placed.")
+        who = (
+            "A knob was moved by hand" if current.cause == "hand" else "Somebody else's command was accepted"
+        )
+        return _Ended("interrupted", f"{who}.")
+
     def _at_its_limit(self) -> _Ended:
         moves, seconds = self._request.max_moves, self._request.max_seconds
+        if (least_s := least_time_s(self._move_s)) > seconds:
+            why = f"A move takes {self._move_s:.1f} s, so no answer can come in less than {least_s:.0f} s"
+            return _Ended("limit", f"{why}. Allow more than {seconds:g} s.")
         limit = f"{moves} moves" if self._trial.moves + 3 > moves else f"{seconds:g} s"
         return _Ended("limit", f"It reached its limit of {limit}.")
 
@@ -132,7 +152,7 @@ class TrialRunner:
             return
         own = current.epoch == self._start.epoch or trial_behind(current.cause) == self._request.id
         if not own and not (current.cause in _WITHOUT_A_MOVE and self._kept(current) != "other"):
-            raise _taken_by(current)
+            raise self._taken_by(current)
         self._here = current
         answered = self._trial.ending in ("sure", "limit")
         winner = "new" if answered and new_wins(self._trial.verdict) else "old"
@@ -147,7 +167,7 @@ class TrialRunner:
         if (current := await self._at_rest(after=command.epoch)) is None:
             raise _Ended("failed", "No steady epoch followed a move.")
         if current.cause != command.id:
-            raise _taken_by(current)
+            raise self._taken_by(current)
         self._here = current
         if not self._is_at(current, targets):
             failure = ""
@@ -158,10 +178,14 @@ class TrialRunner:
             raise _Ended("interrupted", f"A move did not lead to the setting asked for. {failure}".strip())
 
     async def _send(self, command: Command, *, is_last: bool) -> None:
-        deadline_s, recorded, trouble = self._host.now() + CLUSTER_PATIENCE_S, False, "The control store is silent."
+        deadline_s, recorded, trouble = (
+            self._host.now() + CLUSTER_PATIENCE_S,
+            False,
+            "The control store is silent.",
+        )
         while self._host.now() < deadline_s:
-            if (asked := self._store.end_request(self._request.id)) and asked.ending == "interrupted":
-                raise _Ended(asked.ending, asked.reason)
+            if interruption := self._interruption():
+                raise interruption
             if not (recorded or is_last):
                 self._checked()
             if recorded := recorded or await self._record_move():
@@ -170,7 +194,7 @@ class TrialRunner:
                     return
                 if reply.status == "rejected":
                     self._trial = replace(self._trial, moves=self._trial.moves - 1)
-                    raise _Ended("interrupted", f"A move was rejected. {reply.reason}")
+                    raise self._interruption() or _Ended("failed", f"A move was rejected. {reply.reason}")
                 trouble = reply.reason or ""
             await asyncio.sleep(POLL_S)
         raise _Ended("failed", f"A move was not decided within {CLUSTER_PATIENCE_S:g} s. {trouble}")
@@ -194,15 +218,19 @@ class TrialRunner:
         return None
 
     async def _note_setting(self) -> None:
-        if self._trial.ending == "interrupted":  # The command that ended it may not have reached the results yet.
+        if (
+            self._trial.ending == "interrupted"
+        ):  # The command that ended it may not have reached the results yet.
             await asyncio.sleep(2 * SAVE_EVERY_S)
         trial, current = self._trial, await self._at_rest()
         if current and not (current.edge.stale and trial.ending == "failed"):
             trial = replace(trial, kept=self._kept(current), setting=current.setting, epoch=current.epoch)
         self._trial = replace(trial, state="ended", kept=trial.kept or "unknown")
 
-    def _kept(self, current: Result) -> str:
-        return next((name for name in ("old", "new") if self._is_at(current, self._trial[name])), "other")
+    def _kept(self, current: Result) -> Kept:
+        if self._is_at(current, self._trial.old):
+            return "old"
+        return "new" if self._is_at(current, self._trial.new) else "other"
 
     def _is_at(self, current: Result, targets: Setting) -> bool:
         """Whether these knobs are at their targets, and all others where they were at the start."""
@@ -217,7 +245,9 @@ class TrialRunner:
         alternation = self._alternation
         while True:
             await asyncio.sleep(POLL_S)
-            with suppress(BeamloopError):  # The ledger is being replaced. The stay can still be read afterwards.
+            with suppress(
+                BeamloopError
+            ):  # The ledger is being replaced. The stay can still be read afterwards.
                 while self._unread and not alternation.is_sure:
                     turn, query, ended_s = self._unread[0]
                     stay = (await self._services.ask_ledger(query, StayAnswer)).stay
@@ -225,7 +255,9 @@ class TrialRunner:
                         break
                     alternation.record(turn, stay)
                     self._unread.popleft()
-                    self._trial = replace(self._trial, verdict=alternation.verdict, stays=2 * alternation.pairs)
+                    self._trial = replace(
+                        self._trial, verdict=alternation.verdict, stays=2 * alternation.pairs
+                    )
 
     async def _keep_saving(self) -> None:
         while True:
@@ -255,11 +287,3 @@ def same_position(first: float | str, second: float | str, tolerance: float) -> 
     if isinstance(first, str) or isinstance(second, str):
         return first == second
     return abs(first - second) <= tolerance
-
-
-def _taken_by(current: Result) -> _Ended:
-    if current.cause in _WITHOUT_A_MOVE:
-        return _Ended("failed", "The detector restarted, or its frames could not be placed.")
-    if current.cause == "hand":
-        return _Ended("interrupted", "A knob was moved by hand.")
-    return _Ended("interrupted", f"Somebody else's command opened epoch {current.epoch}.")

@@ -4,13 +4,18 @@ At most one trial runs. The process named under `_OWNER` runs it, and every writ
 there. It records each move before sending it, and that write fails if somebody has asked for the end meanwhile.
 """
 
-from contextlib import aclosing
+import asyncio
+from contextlib import aclosing, suppress
 
 import msgspec
 
 from beamloop.control.store import Store
+from beamloop.errors import Unreachable
+from beamloop.model.commands import Command
 from beamloop.model.trials import Ending, Trial
 from beamloop.net.host import Host
+
+INTERRUPT_WITHIN_S = 0.3
 
 _NOW = "trial/now/"
 _OWNER, _NEWEST, _HELD, _END = (_NOW + name for name in ("owner", "newest", "held", "end"))
@@ -63,7 +68,11 @@ class TrialStore:
         """Returns the owner's name, or None if a trial is running or has had this id."""
         owner = self._new_word()
         expected = {_OWNER: None, _key(trial.request.id): None}
-        return owner if await self._store.commit(expected, {_OWNER: owner, **_writes(trial)}) else None
+        return (
+            owner
+            if await self._store.commit(expected, {_OWNER: owner, _END: None, **_writes(trial)})
+            else None
+        )
 
     async def take_over(self) -> bytes | None:
         """Returns the new owner's name, or None if the old owner has shown life, or another process was first."""
@@ -85,12 +94,17 @@ class TrialStore:
 
     async def ask_to_end(self, request: EndRequest) -> None:
         """A cancellation, which leads to one more move, never replaces an interruption, which forbids it."""
-        entry = await self._store.get(_END)
-        earlier = entry and msgspec.json.decode(entry, type=EndRequest).trial_id == request.trial_id
-        if request.ending == "interrupted":
-            await self._store.commit({}, {_END: msgspec.json.encode(request)})
-        elif not earlier:
-            await self._store.commit({_END: entry}, {_END: msgspec.json.encode(request)})
+        expected = {} if request.ending == "interrupted" else {_END: None}
+        await self._store.commit(expected, {_END: msgspec.json.encode(request)})
+
+    async def interrupt(self, command: Command) -> None:
+        """Anybody's command ends a running trial, also one that is rejected, so that the next is not outdated too."""
+        if (trial := self.newest) and trial.state == "running":
+            reason = f"{command.by or 'Somebody':.100} sent {'Stop' if command.stop else 'a command'}."
+            # The command must not wait long. If it is accepted, the trial finds out by itself.
+            with suppress(TimeoutError, Unreachable):
+                async with asyncio.timeout(INTERRUPT_WITHIN_S):
+                    await self.ask_to_end(EndRequest(trial.request.id, "interrupted", reason))
 
     def _new_word(self) -> bytes:
         return self._host.random.randbytes(8).hex().encode()

@@ -32,11 +32,15 @@ def with_report(trial: Trial) -> Trial:
 def _metric(name: str, call: Call, ratio: Interval | None) -> str:
     if ratio is None:
         return f"{name}: not measured at both settings."
-    ends = [f"{end - 1:+.1%}" if 1 / WIDEST_SHOWN < end < WIDEST_SHOWN else "" for end in (ratio.low, ratio.high)]
+    ends = [
+        f"{end - 1:+.1%}" if 1 / WIDEST_SHOWN < end < WIDEST_SHOWN else "" for end in (ratio.low, ratio.high)
+    ]
     if all(ends):
         bound = f"surely between {ends[0]} and {ends[1]}"
     else:
-        bound = f"surely above {ends[0]}" if ends[0] else f"surely below {ends[1]}" if ends[1] else "not bounded"
+        bound = (
+            f"surely above {ends[0]}" if ends[0] else f"surely below {ends[1]}" if ends[1] else "not bounded"
+        )
     return f"{name}: {call}. The change is about {ratio.value - 1:+.1%}, and {bound}."
 
 

@@ -18,6 +18,7 @@ from beamloop.api.trial_store import EndRequest
 from beamloop.api.trial_wording import with_report
 from beamloop.api.wording import setting_text
 from beamloop.config.cluster import Cluster
+from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.control.agent import rules
 from beamloop.errors import InputError, Unreachable
 from beamloop.model.commands import Command
@@ -29,7 +30,9 @@ log = logging.getLogger(__name__)
 OWNER_SILENCE_S = 4.0
 LOOK_EVERY_S = 0.5
 HOLD_S = 0.25  # A client asks again at once, so it needs no timer, which a browser slows in a hidden tab.
-LATEST_RETURN_S = 60.0  # Of beam at one setting. After longer, people have got used to it, and no move is expected.
+LATEST_RETURN_S = (
+    60.0  # Of beam at one setting. After longer, people have got used to it, and no move is expected.
+)
 
 TrialId = Annotated[str, Path(pattern=ID_PATTERN)]
 
@@ -39,7 +42,9 @@ class Trials:
 
     def __init__(self, services: Services) -> None:
         self._services, self._store = services, services.trial_store
-        self._begun: asyncio.Queue[TrialRunner] = asyncio.Queue()  # The store lets only one trial run at a time.
+        self._begun: asyncio.Queue[TrialRunner] = (
+            asyncio.Queue()
+        )  # The store lets only one trial run at a time.
 
     async def run(self) -> NoReturn:
         while True:
@@ -83,7 +88,9 @@ class Trials:
             reason=f"{trial.reason} The API process that ran it was lost.".lstrip(),
         )
         if current.exposed_frames > LATEST_RETURN_S * services.cluster.detector.rate_hz:
-            trial = replace(trial, ending="interrupted", reason=f"{trial.reason} It was too late to move again.")
+            trial = replace(
+                trial, ending="interrupted", reason=f"{trial.reason} It was too late to move again."
+            )
         return TrialRunner(services, owner, trial, start)
 
 
@@ -101,17 +108,23 @@ def planned(request: TrialRequest, current: Result, cluster: Cluster) -> Trial:
             "Look at its setting, then ask again."
         )
     if current.edge.stale or current.state != "open":
-        raise InputError("No fresh frames are being counted, so nothing could be judged. See `beamloop status`.")
+        raise InputError(
+            "No fresh frames are being counted, so nothing could be judged. See `beamloop status`."
+        )
     command = Command(request.id, request.epoch, request.set, request.step)
     rules.check_size(command)
     knobs = cluster.instrument.knobs
     for name in request.set | request.step:
-        if name in rules.REDUCTION_KNOBS or (name in knobs and knobs[name].manual):
-            raise InputError(f"A trial can only use knobs that have a motor, and {name} has none. Steer it instead.")
+        if name in REDUCTION_KNOBS or (name in knobs and knobs[name].manual):
+            raise InputError(
+                f"A trial can only use knobs that have a motor, and {name} has none. Steer it instead."
+            )
     targets = rules.targets_of(command, cluster, current.setting)
     if unknown := targets.keys() - current.setting.keys():
         raise InputError(f"{', '.join(sorted(unknown))} has no known position to go back to. Steer it first.")
-    new = {k: it for k, it in targets.items() if not same_position(it, current.setting[k], knobs[k].tolerance)}
+    new = {
+        k: it for k, it in targets.items() if not same_position(it, current.setting[k], knobs[k].tolerance)
+    }
     if not new:
         raise InputError(f"The setting already is {setting_text(targets)}. Give another to try against it.")
     try:

@@ -5,12 +5,14 @@ from typing import Annotated
 import typer
 
 from beamloop.cli._options import Json, Url, print_json
+from beamloop.model.trials import passing_epochs
 
 
 def epochs(
     url: Url = None,
     as_json: Json = False,
     last: Annotated[int | None, typer.Option(min=1, help="Only the newest epochs.")] = None,
+    every: Annotated[bool, typer.Option("--all", help="Also the short stays of trials, as in JSON.")] = False,
 ) -> None:
     """List the epochs, with their settings, yields and verdicts."""
     from beamloop.api.client import connect
@@ -22,4 +24,7 @@ def epochs(
     else:
         from beamloop.cli._render import EpochTable, show
 
-        show(EpochTable(results))
+        passing = set() if every else passing_epochs({it.epoch: it.cause for it in results})
+        show(EpochTable([it for it in results if it.epoch not in passing]))
+        if passing:
+            print(f"{len(passing)} epochs within trials are left out. Add --all to see them.")

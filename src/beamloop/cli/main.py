@@ -16,10 +16,11 @@ from beamloop.errors import BeamloopError
 
 GROUPS = {
     "To try it": ("demo", "replay", "index"),
-    "During a shift": ("status", "watch", "steer", "epochs", "compare", "export", "audit"),
+    "During a shift": ("status", "watch", "steer", "try", "epochs", "compare", "export", "audit"),
     "To run a beamline": ("init", "experiment", "calibrate", "up", "node", "gateway", "pv"),
     "To test it": ("drill", "simulate"),
 }
+PYTHON_NAMES = {"try": "trial"}  # For a command whose name is a keyword.
 
 
 def _print_version(asked: bool) -> None:
@@ -48,7 +49,8 @@ def main(arguments: list[str] | None = None) -> None:
     )
     groups = {name: title for title, names in GROUPS.items() for name in names}
     for name in [name for name in groups if name in arguments[:1]] or groups:
-        command = getattr(import_module(f"beamloop.cli.{name}"), name)
+        module = PYTHON_NAMES.get(name, name)
+        command = getattr(import_module(f"beamloop.cli.{module}"), module)
         if isinstance(command, typer.Typer):
             app.add_typer(command, name=name, rich_help_panel=groups[name])
         else:

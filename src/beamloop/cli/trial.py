@@ -17,14 +17,21 @@ def trial(
     moves: Annotated[
         list[str] | None,
         typer.Argument(
-            metavar="KNOB=VALUE...", help="The setting to try, or steps such as jet_um+=2. None: show the last trial."
+            metavar="KNOB=VALUE...",
+            help="The setting to try, or steps such as jet_um+=2. None: show the last trial.",
         ),
     ] = None,
     url: Url = None,
     as_json: Json = False,
-    max_seconds: Annotated[float, typer.Option(min=5, max=3600, help="The longest that it may take.")] = DEFAULT_SECONDS,
-    max_moves: Annotated[int, typer.Option(min=4, max=500, help="The most moves that it may make.")] = DEFAULT_MOVES,
-    epoch: Annotated[int | None, typer.Option(min=0, help="Begin only if this epoch is still the current one.")] = None,
+    max_seconds: Annotated[
+        float, typer.Option(min=5, max=3600, help="The longest that it may take.")
+    ] = DEFAULT_SECONDS,
+    max_moves: Annotated[
+        int, typer.Option(min=4, max=500, help="The most moves that it may make.")
+    ] = DEFAULT_MOVES,
+    epoch: Annotated[
+        int | None, typer.Option(min=0, help="Begin only if this epoch is still the current one.")
+    ] = None,
 ) -> None:
     """Alternate the present setting and a new one until the verdict is sure, and stay at the winner.
 
@@ -62,7 +69,12 @@ def trial(
         try:
             with console.status("") as status:
                 ended = client.try_setting(
-                    targets, step=steps, epoch=epoch, max_seconds=max_seconds, max_moves=max_moves, progress=show
+                    targets,
+                    step=steps,
+                    epoch=epoch,
+                    max_seconds=max_seconds,
+                    max_moves=max_moves,
+                    progress=show,
                 )
         except KeyboardInterrupt:
             raise typer.Exit(INTERRUPTED) from None

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 
@@ -22,10 +23,13 @@ from beamloop.ledger.queries import (
     LatestHitQuery,
     PlotsAnswer,
     PlotsQuery,
+    StayAnswer,
+    StayQuery,
     SummaryAnswer,
     SummaryQuery,
 )
 from beamloop.ledger.reading import distance_of
+from beamloop.ledger.stays import stay_of
 from beamloop.ledger.summary import summary_of
 from beamloop.ledger.tally import Tally
 from beamloop.model.entries import Mark
@@ -55,6 +59,7 @@ class Desk:
         router.call(FrameListQuery, self._list)
         router.call(PlotsQuery, self._plots)
         router.call(SummaryQuery, self._summary)
+        router.call(StayQuery, self._stay)
         router.call(LatestHitQuery, self._latest_hit)
 
     async def _frame(self, query: FrameQuery, _: memoryview) -> FrameAnswer:
@@ -107,6 +112,17 @@ class Desk:
             raise InputError(f"The target is {query.target_indexed} indexed frames. Give at least 1.")
         drawn = await _page(book, PLOTS_PAGE)
         return SummaryAnswer(summary_of(book, drawn, self._tally, self._judge, query.target_indexed))
+
+    async def _stay(self, query: StayQuery, _: memoryview) -> StayAnswer:
+        book = self._book(query.epoch)
+        if book.sparse or not 0 <= query.first_slice < query.end_slice <= book.slice_count:
+            raise Refused(f"This ledger does not have those frames of epoch {query.epoch} yet. Try again.")
+        slices = {}
+        for index in range(query.first_slice, query.end_slice):
+            while (entries := book.entries(index)) is None:
+                await _page(book, index // book.grid.window_slices)
+            slices[book.first_frame_of(index)] = entries.copy()
+        return StayAnswer(stay_of(book.epoch.run, slices, partial(self._review.is_pending, query.epoch)))
 
     async def _latest_hit(self, query: LatestHitQuery, _: memoryview) -> LatestHitAnswer:
         book = self._book(query.epoch)

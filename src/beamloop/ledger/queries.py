@@ -4,6 +4,7 @@ from typing import Literal
 
 from beamloop.model.insights import LatestHit, Plots, Summary
 from beamloop.model.results import FrameList, FrameStory, Verdict
+from beamloop.model.trials import Stay
 from beamloop.net.wire import Message
 
 MAX_RANGES = 10_000  # In one page of a list of frames.
@@ -56,6 +57,18 @@ class SummaryQuery(Message, frozen=True):
 
 class SummaryAnswer(Message, frozen=True):
     summary: Summary
+
+
+class StayQuery(Message, frozen=True):
+    """The slices `[first_slice, end_slice)` of a steady epoch."""
+
+    epoch: int
+    first_slice: int
+    end_slice: int
+
+
+class StayAnswer(Message, frozen=True):
+    stay: Stay
 
 
 class LatestHitQuery(Message, frozen=True):

@@ -1,5 +1,6 @@
 """A trial: an old and a new setting take turns in a random order, until it is sure which is better."""
 
+from collections.abc import Mapping
 from typing import Annotated, Literal
 
 import msgspec
@@ -10,6 +11,7 @@ DEFAULT_SECONDS, DEFAULT_MOVES = 120.0, 60
 COMMAND_PREFIX = "try-"
 ID_PATTERN = "^[A-Za-z0-9_-]{1,64}$"
 
+Kept = Literal["old", "new", "other", "unknown"]
 Ending = Literal["sure", "limit", "cancelled", "client_lost", "interrupted", "failed"]
 
 
@@ -41,7 +43,7 @@ class Trial(Snapshot, frozen=True):
     ending: Ending | None = None
     reason: str = ""  # The ending, as a sentence.
     # Once it has ended: where it left the knobs. "unknown" only if the cluster could not tell.
-    kept: Literal["old", "new", "other", "unknown"] | None = None
+    kept: Kept | None = None
     setting: dict[str, float | str] = {}
     epoch: int | None = None
     report: tuple[str, ...] = ()  # All of the above in words, the headline first.
@@ -71,6 +73,7 @@ def trial_behind(cause: str) -> str | None:
     return trial_id if cause.startswith(COMMAND_PREFIX) and trial_id and move.isdecimal() else None
 
 
-def is_passing(cause: str, next_cause: str) -> bool:
-    """Whether a trial both opened and ended an epoch. The epoch at which a trial ends is an ordinary one."""
-    return trial_behind(cause) is not None and trial_behind(cause) == trial_behind(next_cause)
+def passing_epochs(causes: Mapping[int, str]) -> set[int]:
+    """Those that one trial both opened and ended. The epoch at which a trial ends is an ordinary one."""
+    trials = {number: trial_behind(it) for number, it in causes.items() if it.startswith(COMMAND_PREFIX)}
+    return {number for number, trial_id in trials.items() if trial_id and trials.get(number + 1) == trial_id}

@@ -17,6 +17,7 @@ YIELD_RISK, RESOLUTION_RISK = 0.04, 0.01
 SHORTEST_STAY_S, LONGEST_STAY_S = 0.3, 10.0
 ENOUGH_INDEXED = 100  # A stay is lengthened until it is likely to have this many.
 FEWEST_STAYS = 50  # But not so far that fewer would fit in the time allowed.
+FEWEST_PAIRS = 6  # Fewer coins could all fall one way by chance.
 ENOUGH_SAMPLED = 200
 LEAST_USABLE_SHARE = 0.1  # A pair is left out if a stay has less beam and jet.
 NOTABLE_SHARE = 0.1
@@ -43,14 +44,18 @@ class Alternation:
         self.verdict = Verdict(request.epoch)
 
     def next_turn(self, elapsed_s: float, moves: int, move_s: float) -> Turn | None:
-        """None once another pair and a last move may not fit in the limits. `move_s` is how long a move takes."""
+        """None once another pair and a last move, or any answer, may not fit in the limits.
+
+        `move_s` is how long a move takes.
+        """
         if second := self._second:
             self._second = None
             return second
         limit_s = self._request.max_seconds
         wanted_s = max(ENOUGH_INDEXED * self._seconds / self._indexed, move_s / 2, elapsed_s / FEWEST_STAYS)
         stay_s = max(SHORTEST_STAY_S, min(wanted_s, limit_s / FEWEST_STAYS, LONGEST_STAY_S))
-        if moves + 3 > self._request.max_moves or elapsed_s + 2 * stay_s + 3 * move_s > limit_s:
+        needed_s = max(elapsed_s + 2 * stay_s + 3 * move_s, least_time_s(move_s))
+        if moves + 3 > self._request.max_moves or needed_s > limit_s:
             return None
         new_first = self._random.random() < 0.5
         self._second = Turn(not new_first, stay_s)
@@ -102,14 +107,23 @@ class Alternation:
         for name, stays in zip(("old", "new"), self._stays, strict=True):
             total = Stay(*(sum(each[field] for each in stays) for field in Stay.__struct_fields__[:-1]), None)
             if (dark := 1 - total.usable / max(total.included, 1)) > NOTABLE_SHARE:
-                doubts.append(f"At the {name} setting, {dark:.0%} of the frames had no beam or jet, and were left out.")
+                doubts.append(
+                    f"At the {name} setting, {dark:.0%} of the frames had no beam or jet, and were left out."
+                )
             if total.scattered > NOTABLE_SHARE * total.hits or total.included < total.captured / 2:
                 lost = 1 - total.included / total.captured
-                doubts.append(f"At the {name} setting, {lost:.1%} of the frames are missing, and may have been hits.")
+                doubts.append(
+                    f"At the {name} setting, {lost:.1%} of the frames are missing, and may have been hits."
+                )
             unknown = sum(it.hits * (1 - it.answered / max(it.sampled, 1)) for it in stays)
             if unknown > NOTABLE_SHARE * total.hits:
                 doubts.append(f"At the {name} setting, the indexer did not answer in time.")
         return " ".join(doubts)
+
+
+def least_time_s(move_s: float) -> float:
+    """Before this, no change can be called, however large."""
+    return 2 * FEWEST_PAIRS * (move_s + SHORTEST_STAY_S)
 
 
 def new_wins(verdict: Verdict) -> bool:

@@ -13,6 +13,7 @@ from beamloop.control.instrument import Setting
 from beamloop.errors import InputError
 from beamloop.model.commands import Command, Decision
 from beamloop.model.epochs import Epoch
+from beamloop.model.trials import trial_behind
 from beamloop.science.cell import parse_cell
 
 MAX_TEXT_CHARS = 200  # Ids, names of senders and knobs, and values.
@@ -77,7 +78,8 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
             f"Epoch {epoch.number} is outdated: command {turn.move.command.id!r} has been accepted against it. "
             f"{turn.changes}Wait for the next steady epoch, then send a new command against it."
         )
-    if epoch.kind == "steady" and command.stop and turn.still:
+    # Between two moves of a trial, a stop has the next one to prevent.
+    if epoch.kind == "steady" and command.stop and turn.still and not trial_behind(epoch.cause):
         raise InputError(f"Nothing is moving in epoch {epoch.number}, so there is nothing to stop.")
     return epoch
 
