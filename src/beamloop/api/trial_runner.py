@@ -1,4 +1,4 @@
-"""Carries out one trial: sends its moves as ordinary commands, reads its stays, and leaves the knobs at a known setting.
+"""Carries out one trial: sends its moves as ordinary commands, reads its stays, and ends at a known setting.
 
 It runs in an API process, so that it can still go back when its client is gone. Each command is issued against the
 epoch that the trial itself opened, so none is accepted once anybody else has moved anything.

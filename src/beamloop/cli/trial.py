@@ -62,7 +62,8 @@ def trial(
 
     with connect(url) as client:
         if not moves:
-            if (last := client.get("trials/newest", Trial | None)) is None:
+            last: Trial | None = client.get("trials/newest", Trial | None)
+            if last is None:
                 raise InputError("There has been no trial yet. Start one with: beamloop try KNOB=VALUE")
             _print(last, as_json)
             return

@@ -1,7 +1,7 @@
 """The decisions of a trial: which setting comes next and for how long, what the stays show, and who has won. No I/O.
 
-The times of a pair's two stays are fixed before its coin is tossed. So when the coin asks for no move, the trial still waits
-for as long as a move takes.
+The times of a pair's two stays are fixed before its coin is tossed. So when the coin asks for no move, the trial
+still waits for as long as a move takes.
 """
 
 from random import Random
@@ -105,18 +105,21 @@ class Alternation:
         """What has kept frames out of the verdict, or widened its interval."""
         doubts = []
         for name, stays in zip(("old", "new"), self._stays, strict=True):
-            total = Stay(*(sum(each[field] for each in stays) for field in Stay.__struct_fields__[:-1]), None)
-            if (dark := 1 - total.usable / max(total.included, 1)) > NOTABLE_SHARE:
+            captured, included, scattered, usable, hits = (
+                sum(each[field] for each in stays)
+                for field in ("captured", "included", "scattered", "usable", "hits")
+            )
+            if (dark := 1 - usable / max(included, 1)) > NOTABLE_SHARE:
                 doubts.append(
                     f"At the {name} setting, {dark:.0%} of the frames had no beam or jet, and were left out."
                 )
-            if total.scattered > NOTABLE_SHARE * total.hits or total.included < total.captured / 2:
-                lost = 1 - total.included / total.captured
+            if scattered > NOTABLE_SHARE * hits or included < captured / 2:
+                lost = 1 - included / captured
                 doubts.append(
                     f"At the {name} setting, {lost:.1%} of the frames are missing, and may have been hits."
                 )
             unknown = sum(it.hits * (1 - it.answered / max(it.sampled, 1)) for it in stays)
-            if unknown > NOTABLE_SHARE * total.hits:
+            if unknown > NOTABLE_SHARE * hits:
                 doubts.append(f"At the {name} setting, the indexer did not answer in time.")
         return " ".join(doubts)
 

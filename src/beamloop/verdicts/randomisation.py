@@ -59,7 +59,7 @@ class RatioTest:
         # The ends are ratios that have been ruled out themselves.
         low = LOG_RATIOS[np.flatnonzero(too_low).max(initial=0)] + 1e-9
         high = LOG_RATIOS[np.flatnonzero(too_high).min(initial=len(LOG_RATIOS) - 1)] - 1e-9
-        old, new = self._pairs.sum(axis=0)
+        old, new = self._pairs.sum(axis=0).tolist()
         effect, swing = math.log(new / old), self._swing()
         return Interval(new / old, math.exp(min(low, effect - swing)), math.exp(max(high, effect + swing)))
 

@@ -10,13 +10,17 @@ let ownIds = [];
 export const isOwn = (id) => ownIds.includes(id);
 export const say = (tone, words) => setText("reply", words, tone);
 
+export function sender() {
+  const name = byId("name").value.trim();
+  return name ? `${name} (dashboard)` : "dashboard";
+}
+
 byId("name").value = localStorage.name ?? "";
 byId("name").addEventListener("input", () => (localStorage.name = byId("name").value));
 
 // Returns the reply, or nothing if a later command has taken over. `shown` gives the result that is on the page.
 export async function submit(fields, shown) {
-  const name = byId("name").value.trim();
-  const command = { id: crypto.randomUUID(), by: name ? `${name} (dashboard)` : "dashboard", ...fields };
+  const command = { id: crypto.randomUUID(), by: sender(), ...fields };
   const latest = () => ownIds.at(-1) === command.id;
   ownIds = [...ownIds, command.id].slice(-OWN_COMMANDS_KEPT);
   say("undecided", "Sending…");

@@ -18,6 +18,10 @@ export function showEpochs(cards, knobs, best) {
   head.replaceChildren(element("tr", {}, ...titles.map((title) => element("th", {}, title))));
   for (const card of cards) {
     const { epoch, version } = card.result;
+    if (card.passing) {
+      if (rows.has(epoch)) removeEpoch(epoch);
+      continue;
+    }
     if (!rows.has(epoch)) addEpoch(card.result);
     const row = rows.get(epoch);
     const signature = `${version} ${epoch === best} ${knobs.length}`;
@@ -28,7 +32,7 @@ export function showEpochs(cards, knobs, best) {
   }
   if (!cards.length) return;
   suggest(byId("compare-from"), cards[0].result.epoch);
-  suggest(byId("compare-to"), cards.at(-1).result.epoch);
+  suggest(byId("compare-to"), cards.findLast(({ passing }) => !passing).result.epoch);
 }
 
 function addEpoch(result) {
@@ -37,6 +41,14 @@ function addEpoch(result) {
   if (first || !body.contains(document.activeElement)) setTabStop(body.firstChild);
   const words = [result.epoch, result.began_unix_s !== null && clockTime(result.began_unix_s), settingText(result.setting)];
   for (const id of LISTS) addOption(byId(id), result.epoch, words.filter((word) => word !== false).join(" · "));
+}
+
+// A stay of a trial is listed while it lasts, since the trial may end there.
+function removeEpoch(epoch) {
+  rows.get(epoch).remove();
+  rows.delete(epoch);
+  for (const id of LISTS) byId(id).querySelector(`option[value="${epoch}"]`).remove();
+  if (body.firstChild && !body.contains(tabStop)) setTabStop(body.firstChild);
 }
 
 // The table is one stop for the Tab key, and the arrow keys lead from row to row.

@@ -65,7 +65,7 @@ async function refreshEpochs() {
   const settings = [instrument.knobs, ...[...cards.values()].map(({ result }) => result.setting)];
   const knobs = [...new Set(settings.flatMap(Object.keys))];
   showEpochs([...cards.values()], knobs, best);
-  if (held && inView(byId("knob-charts"))) drawKnobs([...cards.values()], knobs, held.result);
+  if (held && inView(byId("knob-charts"))) drawKnobs([...cards.values()].filter(({ passing }) => !passing), knobs, held.result);
 }
 
 function newestFrameS() {

@@ -5,6 +5,7 @@ import { isOwn, say, submit } from "./commands.js";
 import { targetOf } from "./entry.js";
 import { WITHOUT_A_MOVE, byId, element, knobValue, positionText, settingText } from "./page.js";
 import { get, pause } from "./server.js";
+import { beginTrial } from "./trial.js";
 
 const READ_REJECTION_S = 2;
 
@@ -27,6 +28,7 @@ byId("steer").addEventListener("submit", (event) => {
   event.preventDefault();
   move();
 });
+byId("try").addEventListener("click", tryIt);
 // The second click of a double click, and the repeats of a key that is held down, press nothing.
 byId("steering").addEventListener("click", (event) => event.detail > 1 && event.target.closest("button") && ignore(event), true);
 document.addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && ignore(event), true);
@@ -95,6 +97,22 @@ async function move() {
     await pause(READ_REJECTION_S);
   }
   byId("move").disabled = false;
+}
+
+async function tryIt() {
+  if (!filled().length) return say("same", "Enter the value to try for at least one knob.");
+  if (!shown) return say("worse", "✕ Nothing was sent. There is no result yet, so the setting is not known.");
+  const [result, stopsBefore, seen] = [shown, stops, seenEpoch];
+  const targets = readTargets(result.setting);
+  if (!targets) return;
+  const epoch = (await holdsNoNews(result)) ? result.epoch : seen;
+  if (stops > stopsBefore) return;
+  const changes = targets.filter(([knob, value]) => value !== result.setting[knob]);
+  const begun = await beginTrial({ ...against(epoch), set: Object.fromEntries(changes.length ? changes : targets) });
+  if (begun) for (const [, { input }] of rows) input.value = "";
+  seenEpoch = filled().length ? result.epoch : null;
+  // A Stop that overtook the request found no trial to end.
+  if (begun && stops > stopsBefore) send({ epoch: shown.epoch, stop: true });
 }
 
 // If any field cannot be read, nothing is sent.
