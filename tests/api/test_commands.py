@@ -14,7 +14,7 @@ from rich.console import Console
 from beamloop import cli
 from beamloop.api.wording import headline
 from beamloop.cli._render import FIGURES, EpochTable, result_view
-from beamloop.cli.main import GROUPS, main
+from beamloop.cli.main import GROUPS, PYTHON_NAMES, main
 from beamloop.cli.steer import parse_moves
 from beamloop.errors import InputError
 from beamloop.model.results import Interval
@@ -137,7 +137,8 @@ def test_a_final_epoch_is_not_said_to_need_more_time():
 
 def test_help_lists_every_command_and_the_version_is_shown(capsys):
     modules = {module.name for module in pkgutil.iter_modules(cli.__path__) if module.name[0] != "_"}
-    assert {name for names in GROUPS.values() for name in names} == modules - {"main"}
+    listed = {PYTHON_NAMES.get(name, name) for names in GROUPS.values() for name in names}
+    assert listed == modules - {"main"}
     for option in ("--help", "--version"):
         with pytest.raises(SystemExit, match="0"):
             main([option])

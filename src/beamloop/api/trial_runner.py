@@ -21,15 +21,14 @@ from beamloop.ledger.queries import StayAnswer, StayQuery
 from beamloop.model.commands import Command
 from beamloop.model.entries import Grid
 from beamloop.model.results import Result
-from beamloop.model.trials import Ending, Kept, Trial, command_id, trial_behind
-from beamloop.verdicts.alternation import Alternation, Turn, is_ready, least_time_s, new_wins
+from beamloop.model.trials import BACK, TO_THE_WINNER, Ending, Kept, Trial, command_id, trial_behind
+from beamloop.verdicts.alternation import Alternation, Turn, is_ready, least_time_s, winner_of
 
 CLIENT_SILENCE_S = 3.0
 SAVE_EVERY_S = 0.4
 POLL_S = 0.05
 SLACK_S = 1.0  # Of the time limit, for a last move that is slower than the others.
 CLUSTER_PATIENCE_S = 20.0  # For a command's decision, and beyond `move_timeout_s` for the epoch after it.
-LAST_MOVE = 0  # In the command's id, so that two processes cannot both make it.
 _WITHOUT_A_MOVE = ("restart", "late", "leap")
 
 
@@ -154,16 +153,18 @@ class TrialRunner:
         if not own and not (current.cause in _WITHOUT_A_MOVE and self._kept(current) != "other"):
             raise self._taken_by(current)
         self._here = current
-        answered = self._trial.ending in ("sure", "limit")
-        winner = "new" if answered and new_wins(self._trial.verdict) else "old"
-        if self._kept(current) != winner:
-            await self._move(self._trial[winner], LAST_MOVE)
+        if self._trial.ending in ("sure", "limit") and (winner := winner_of(self._trial.verdict)):
+            # This is sent even if the knobs are there already: it tells the ledger which setting has lost.
+            if current.cause != command_id(self._request.id, TO_THE_WINNER):
+                await self._move(self._trial[winner], TO_THE_WINNER)
+        elif self._kept(current) != "old":
+            await self._move(self._trial.old, BACK)
 
-    async def _move(self, targets: Setting, number: int) -> None:
+    async def _move(self, targets: Setting, number: int | str) -> None:
         """Returns once the knobs rest at the targets, in the epoch `_here`."""
         by = f"{self._request.by} (trial)".lstrip()
         command = Command(command_id(self._request.id, number), self._here.epoch, set=targets, by=by)
-        await self._send(command, is_last=number == LAST_MOVE)
+        await self._send(command, is_last=isinstance(number, str))
         if (current := await self._at_rest(after=command.epoch)) is None:
             raise _Ended("failed", "No steady epoch followed a move.")
         if current.cause != command.id:

@@ -8,7 +8,7 @@ from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.records import Status, Table
 from beamloop.model.trials import Stay
 from beamloop.refine.hash_order import highest_answered, sample_keys
-from beamloop.verdicts.tally import _missing_shares as missing_shares
+from beamloop.verdicts.tally import missing_shares
 
 
 def stay_of(run: int, slices: Mapping[int, Table], is_pending: Callable[[int], bool]) -> Stay:

@@ -1,14 +1,17 @@
 """A trial: an old and a new setting take turns in a random order, until it is sure which is better."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Annotated, Literal
 
 import msgspec
 
+from beamloop.model.epochs import Epoch
 from beamloop.model.results import Snapshot, Verdict
 
 DEFAULT_SECONDS, DEFAULT_MOVES = 120.0, 60
 COMMAND_PREFIX = "try-"
+# The id of a trial's command ends in the number of its move. The last ends in one of these, so it is made only once.
+TO_THE_WINNER, BACK = "won", "back"
 ID_PATTERN = "^[A-Za-z0-9_-]{1,64}$"
 
 Kept = Literal["old", "new", "other", "unknown"]
@@ -63,17 +66,34 @@ class Stay(Snapshot, frozen=True):
     resolution_a: float | None  # The median.
 
 
-def command_id(trial_id: str, move: int) -> str:
+def command_id(trial_id: str, move: int | str) -> str:
     return f"{COMMAND_PREFIX}{trial_id}-{move}"
 
 
 def trial_behind(cause: str) -> str | None:
     """The id of the trial whose command opened an epoch."""
     trial_id, _, move = cause.removeprefix(COMMAND_PREFIX).rpartition("-")
-    return trial_id if cause.startswith(COMMAND_PREFIX) and trial_id and move.isdecimal() else None
+    is_trial = cause.startswith(COMMAND_PREFIX) and (move.isdecimal() or move in (TO_THE_WINNER, BACK))
+    return trial_id if is_trial and trial_id else None
 
 
 def passing_epochs(causes: Mapping[int, str]) -> set[int]:
     """Those that one trial both opened and ended. The epoch at which a trial ends is an ordinary one."""
     trials = {number: trial_behind(it) for number, it in causes.items() if it.startswith(COMMAND_PREFIX)}
     return {number for number, trial_id in trials.items() if trial_id and trials.get(number + 1) == trial_id}
+
+
+def never_best(epochs: Sequence[Epoch]) -> set[int]:
+    """The short stays of trials, and every epoch at a setting that has lost a later trial."""
+    passed_over = passing_epochs({epoch.number: epoch.cause for epoch in epochs})
+    winners: dict[str | None, dict[str, float | str]] = {}
+    losers = set()
+    for epoch in reversed(epochs if passed_over else ()):
+        trial_id = trial_behind(epoch.cause)
+        if trial_id and epoch.cause == command_id(trial_id, TO_THE_WINNER):
+            winners.setdefault(trial_id, epoch.setting)
+        elif epoch.kind == "steady" and winners.get(trial_id, epoch.setting) != epoch.setting:
+            losers.add(frozenset(epoch.setting.items()))
+        if losers and frozenset(epoch.setting.items()) in losers:
+            passed_over.add(epoch.number)
+    return passed_over

@@ -5,7 +5,7 @@ still waits for as long as a move takes.
 """
 
 from random import Random
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.results import Call, Interval, Verdict
@@ -129,11 +129,12 @@ def least_time_s(move_s: float) -> float:
     return 2 * FEWEST_PAIRS * (move_s + SHORTEST_STAY_S)
 
 
-def new_wins(verdict: Verdict) -> bool:
-    """Where yield and resolution disagree, the choice is a person's, and the old setting is kept."""
-    if verdict.yield_ == "better":
-        return verdict.resolution != "worse"
-    return (verdict.yield_, verdict.resolution) == ("same", "better")
+def winner_of(verdict: Verdict) -> Literal["old", "new"] | None:
+    """By yield, or with the same yield by resolution. Where the two disagree, the choice is a person's."""
+    calls = {verdict.yield_, verdict.resolution} & {"better", "worse"}
+    if verdict.yield_ == "undecided" or len(calls) != 1:
+        return None
+    return "new" if "better" in calls else "old"
 
 
 def yield_of(stay: Stay) -> Reading:

@@ -87,7 +87,7 @@ def count_slice(
     kept = min(measured, KEPT_RESOLUTIONS)
     for place in range(KEPT_RESOLUTIONS):
         tally["resolutions"][place] = codes[place * measured // kept] if place < kept else 0
-    tally["blocked"], tally["scattered"] = _missing_shares(entries)
+    tally["blocked"], tally["scattered"] = missing_shares(entries)
     _count_lanes(tally["lanes"], entries)
     _count_strata(tally["strata"], first_frame, entries, sampled)
 
@@ -124,7 +124,7 @@ def _count_lanes(counts: npt.NDArray[np.uint16], entries: Table) -> None:
 
 
 @kernel()
-def _missing_shares(entries: Table) -> tuple[float, float]:
+def missing_shares(entries: Table) -> tuple[float, float]:
     """Crystals arrive at random, so loss that picks hits leaves single frames missing, in no pattern."""
     absent = np.zeros(len(entries), np.bool_)
     short = np.zeros(SHORT_GAP_FRAMES + 1, np.int64)  # Gaps, by their length.

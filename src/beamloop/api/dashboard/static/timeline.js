@@ -69,7 +69,7 @@ function drawTimeline(dated, cards, [fromS, toS], look) {
   const visible = dated.filter(({ result, ended_unix_s }) => ended_unix_s >= fromS && result.began_unix_s <= toS);
   const dots = points.filter(({ unix_s }) => within(unix_s));
   const top = 1.2 * Math.max(0.005, ...dots.map((dot) => dot.hit_rate ?? 0), ...visible.map(({ result }) => result.edge.hit_rate?.value ?? 0));
-  const events = visible.flatMap((card) => eventsOf(card, cards.get(card.result.verdict.against))).filter(({ atS }) => within(atS));
+  const events = visible.filter(({ passing }) => !passing).flatMap((card) => eventsOf(card, cards.get(card.result.verdict.against))).filter(({ atS }) => within(atS));
   const widthPx = chart.clientWidth - 14 * rem();
   const named = events.length * LABEL_REM * rem() <= widthPx;
   const layout = {

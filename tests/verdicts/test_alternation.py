@@ -1,0 +1,114 @@
+"""The order, the test and the choice of a trial, in virtual time."""
+
+from random import Random
+
+import numpy as np
+import pytest
+
+from beamloop.api.trial_wording import with_report
+from beamloop.config.verdicts import VerdictConfig
+from beamloop.model.epochs import Epoch
+from beamloop.model.trials import Stay, Trial, TrialRequest, never_best
+from beamloop.verdicts.alternation import FEWEST_PAIRS, Alternation, is_ready, winner_of
+from beamloop.verdicts.randomisation import RatioTest, Reading
+from benchmarks.trials import rows, run_trial
+
+ROWS = {row.name: row for row in rows([])}
+
+
+def stay(indexed, resolution_a=2.0, usable=3000):
+    return Stay(
+        3000, 3000, 0.0, usable, indexed, indexed, indexed, indexed, resolution_a if indexed else None
+    )
+
+
+def played(old, new, move_s=0.6, **limits):
+    trial = Alternation(TrialRequest("t", 0, **limits), VerdictConfig(), Random(1))
+    elapsed_s, moves, at_new = 0.0, 0, False
+    while not trial.is_sure and (turn := trial.next_turn(elapsed_s, moves, move_s)):
+        elapsed_s, moves, at_new = (
+            elapsed_s + move_s + turn.stay_s,
+            moves + (turn.is_new != at_new),
+            turn.is_new,
+        )
+        trial.record(turn, new if turn.is_new else old)
+    return trial, elapsed_s, moves
+
+
+def test_no_sequence_of_values_fools_the_coins():
+    """Every order of ten pairs, on a jet whose second stay is always far above its first."""
+    values = np.random.default_rng(1).lognormal(0, 0.05, (10, 2)) * [1, 3]
+    false = 0
+    for order in range(1 << 10):
+        test = RatioTest(0.04, 0.1)
+        test._swing = lambda: 0.0
+        for place, pair in enumerate(values.tolist()):
+            test.add(*(Reading(it, it, it) for it in (pair[::-1] if order >> place & 1 else pair)))
+            if not test.interval().low <= 1 <= test.interval().high:
+                false += 1
+                break
+    assert 0 < false <= 0.04 * (1 << 10)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "38% over 18 s",
+        "new is rough: 10% to 30%, both over 3 s",
+        "new drops out half the time",
+        "new loses half its hits",
+        "new leaves its failures unanswered",
+    ],
+)
+def test_few_trials_without_an_effect_get_a_direction(name):
+    assert np.mean([run_trial(Alternation, ROWS[name], 7, number)[0] for number in range(100)]) <= 0.05
+
+
+def test_a_change_of_a_fifth_is_called_in_a_median_of_20_s():
+    row = ROWS["16% over 29 s: 20%"]
+    assert np.median([run_trial(Alternation, row, 7, number)[4] for number in range(96)]) <= 20
+
+
+@pytest.mark.parametrize(
+    ("new", "headline", "winner"),
+    [
+        (stay(600), "Better: more indexed", "new"),
+        (stay(0), "Worse: fewer indexed", "old"),
+        (stay(300), "Same yield", None),
+        (stay(300, 1.8), "Better: sharper, and as many", "new"),
+        (stay(150, 1.8), "Sharper, but fewer", None),
+        (stay(600, 2.4), "More, but less sharp", None),
+    ],
+)
+def test_resolution_is_waited_for_where_it_could_change_the_choice(new, headline, winner):
+    trial, _, _ = played(stay(300), new)
+    assert (trial.verdict.headline, winner_of(trial.verdict)) == (headline, winner)
+    assert trial.pairs >= FEWEST_PAIRS
+
+
+def test_a_setting_without_a_jet_is_undecided_within_the_limits_and_the_report_says_why():
+    trial, elapsed_s, moves = played(stay(300), stay(0, usable=0), max_seconds=30, max_moves=9)
+    assert elapsed_s + 0.6 <= 30
+    assert moves + 1 <= 9
+    ended = Trial(TrialRequest("t", 0), {"x": 1}, {"x": 2}, "ended", verdict=trial.verdict, kept="old")
+    report = " ".join(with_report(ended).report)
+    assert report.startswith("Undecided")
+    assert "At the new setting, 100% of the frames had no beam or jet" in report
+
+
+def test_nothing_is_moved_for_an_answer_that_cannot_come_in_time():
+    assert played(stay(300), stay(600), move_s=20)[2] == 0
+
+
+def test_a_stay_is_read_once_its_hits_are_answered_or_it_is_too_late():
+    waiting = Stay(3000, 3000, 0.0, 3000, 300, 300, 200, 200, 2.0)
+    assert is_ready(stay(300), 0.1)
+    assert not is_ready(waiting, 7)
+    assert is_ready(waiting, 8)
+
+
+@pytest.mark.parametrize(("last", "candidates"), [("try-a-won", [1, 5]), ("try-a-back", [0, 1, 2, 5])])
+def test_neither_a_short_stay_nor_a_beaten_setting_can_be_the_best(last, candidates):
+    stays = [("start", 0), ("try-this", 5), ("c2", 0), ("try-a-1", 1), ("try-a-2", 0), (last, 1)]
+    epochs = [Epoch(n, "steady", 1, 0, None, {"x": x}, cause=cause) for n, (cause, x) in enumerate(stays)]
+    assert sorted(set(range(6)) - never_best(epochs)) == candidates
