@@ -8,11 +8,30 @@ from pathlib import Path
 
 import numpy as np
 
+from beamloop.refine.hutch_sample import compile_kernels
 from beamloop.refine.review import warm_up
-from benchmarks.verdicts.cases import OPEN, REAL_SPEED, REAL_TRUST, SPEED, TRUST, Case, trace_cases
+from benchmarks.verdicts.cases import (
+    OPEN,
+    REAL_SPEED,
+    REAL_TRUST,
+    SPEED,
+    TRUST,
+    WITHOUT_CENTRE_SPEED,
+    WITHOUT_CENTRE_TRUST,
+    Case,
+    trace_cases,
+)
 from benchmarks.verdicts.watch import METRICS, Change, play
 
-SUITES = {"real-speed": REAL_SPEED, "real-trust": REAL_TRUST, "speed": SPEED, "trust": TRUST, "open": OPEN}
+SUITES = {
+    "real-speed": REAL_SPEED,
+    "real-trust": REAL_TRUST,
+    "speed": SPEED,
+    "trust": TRUST,
+    "open": OPEN,
+    "link-speed": WITHOUT_CENTRE_SPEED,
+    "link-trust": WITHOUT_CENTRE_TRUST,
+}
 ALLOWED_SHARE = 0.05
 LATE_S, STEP_S = 15.0, 3.0
 
@@ -65,12 +84,14 @@ def main() -> int:
     parser.add_argument("--only", default="", help="the cases whose name contains this")
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
     parser.add_argument("--shard", default="0/1", help="I/N: every Nth case, from number I")
+    parser.add_argument("--centre-only", action="store_true", help="index nothing at the hutch")
     options = parser.parse_args()
     print(f"seed {options.seed}. Times are median / p95 / p99. Metrics: {' / '.join(METRICS)}.", flush=True)
     for speed, trust in map(trace_cases, options.trace):
         REAL_SPEED.append(speed)
         REAL_TRUST.append(trust)
     warm_up()
+    compile_kernels()
     all_met = True
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         jobs = []
@@ -80,7 +101,13 @@ def main() -> int:
         shard, shards = map(int, options.shard.split("/"))
         for suite, case in cases[shard::shards]:
             runs = range(math.ceil(options.changes * case.share / case.changes_a_run))
-            jobs.append((suite, case, [pool.submit(play, case, run, options.seed) for run in runs]))
+            jobs.append(
+                (
+                    suite,
+                    case,
+                    [pool.submit(play, case, run, options.seed, not options.centre_only) for run in runs],
+                )
+            )
         for suite, case, runs in jobs:
             changes = [change for run in runs for change in run.result()]
             row, met = (speed_row if suite.endswith("speed") else trust_row)(case, changes)

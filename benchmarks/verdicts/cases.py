@@ -196,6 +196,31 @@ TRUST = [
     Case("60 s epochs", _jet(seconds=60), changes_a_run=7, share=0.4),
 ]
 
+# At 60% hits, 6,000 a second meet slots that index 1,200.
+_ABSENT_CENTRES = {
+    "link down": replace(BUILT_IN, slots=0),
+    "link fails at the move": replace(BUILT_IN, link_down_s=(-0.4, 0.2)),
+    "link fails after the move": replace(BUILT_IN, link_down_s=(0.1, 1.2)),
+    "link fails, expensive": replace(EXPENSIVE, link_down_s=(-0.4, 1.2)),
+    "overloaded fivefold": replace(EXPENSIVE, slots=960),
+    "overloaded fivefold at 2%": replace(EXPENSIVE, slots=32),
+}
+WITHOUT_CENTRE_SPEED = [
+    *(
+        Case(name, _USUAL, twofold_hits, centre, targets_s=(1.5, 1.5))
+        for name, centre in _ABSENT_CENTRES.items()
+    ),
+    *(
+        Case(f"{name}, {kind}", _USUAL, step, _ABSENT_CENTRES[name], hit_probs, targets_s=(1.5, 1.5))
+        for name in ("link down", "overloaded fivefold")
+        for kind, step, hit_probs in [
+            ("indexing rate alone", twofold_indexing, Case.hit_probs),
+            ("hits up, yield down", clumps, _BELOW_HALF),
+        ]
+    ),
+]
+WITHOUT_CENTRE_TRUST = [Case(name, _USUAL, no_effect, centre) for name, centre in _ABSENT_CENTRES.items()]
+
 OPEN = [
     Case("the move roughens the jet", _jet(), roughen, share=2),
     Case("the move roughens a slow jet", _jet(tau_s=3), roughen, share=2),

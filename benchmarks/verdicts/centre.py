@@ -15,6 +15,7 @@ class Indexer:
     ok_s: float  # Medians of log-normal costs.
     fail_s: float
     round_trip_s: float = 0.04
+    link_down_s: tuple[float, float] | None = None  # The link fails between these times after each move.
 
 
 BUILT_IN = Indexer(8, 0.0015, 0.004)

@@ -7,20 +7,24 @@ runs in longer ticks.
 
 import math
 from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 
 from beamloop.config.detector import DetectorConfig
+from beamloop.ledger.capture_clock import Place
+from beamloop.ledger.hutch_indexing import BUSY_SHARE
 from beamloop.ledger.reading import Reader
 from beamloop.ledger.tally import Tally
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, BatchId, Kind, Records, RowFlag, Status
+from beamloop.refine.hutch_review import HutchReview
 from beamloop.refine.review import Report, Review
 from beamloop.refine.scheduler import Scheduler
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
-from benchmarks.verdicts.centre import Centre, Indexer
+from benchmarks.verdicts.centre import BUILT_IN, Centre, Indexer
 from benchmarks.verdicts.jet import Frames, Jet, Setting
 
 TICK_S = 0.05
@@ -29,6 +33,8 @@ SETTLE_S = 0.1  # Settled frames that the transition takes in.
 EDGE_S = 0.1  # From the detector to the ledger, with two synced copies and the watermark.
 PUBLISH_S = 0.03
 FAILOVER_S = 0.8
+RESEND_S = 6.0
+HUTCH_ROUND_HITS = 12
 
 _GEOMETRY = tiled_geometry((256, 256), 0.4, 100.0, 9537.0)
 _CELL = Cell.from_space_group((79.1, 79.1, 38.0, 90.0, 90.0, 90.0), "P43212").text()
@@ -37,7 +43,7 @@ _RING_FRAMES = 1 << 23  # The truth is kept for this many of the newest frames.
 
 
 class Shift:
-    def __init__(self, indexer: Indexer, seed: int, rate_hz: float) -> None:
+    def __init__(self, indexer: Indexer, seed: int, rate_hz: float, at_hutch: bool = True) -> None:
         random = np.random.default_rng(seed)
         self.grid = Grid.at(rate_hz)
         self.jet, self.centre = Jet(random, rate_hz), Centre(indexer, random)
@@ -46,6 +52,9 @@ class Shift:
             Review(self.grid),
         )
         self.scheduler = Scheduler(self.review)
+        self.hutch = HutchReview(self.review) if at_hutch else None
+        self._hutch_spare_s = 0.0
+        self._link_down_s = (math.inf, math.inf)
         self.now_s = self._leaderless_until_s = 0.0
         self.indexable, self.resolution_a = np.zeros(_RING_FRAMES, bool), np.zeros(_RING_FRAMES, np.float32)
         self._epoch: Epoch | None = None
@@ -56,6 +65,11 @@ class Shift:
 
     def run(self, setting: Setting) -> Iterator[tuple[float, Report]]:
         """Move, then yield each published result with its time since the setting settled."""
+        if self.centre.indexer.link_down_s:
+            # It goes down at about the move, and is back in time for the next.
+            settles_s = self.now_s + setting.move_s
+            down_s = settles_s + self.jet.random.uniform(*self.centre.indexer.link_down_s)
+            self._link_down_s = down_s, settles_s + setting.seconds * 0.6
         if self._epoch:
             for _ in self._capture("transition", self.jet.frames(setting, setting.move_s + SETTLE_S)):
                 pass
@@ -70,7 +84,19 @@ class Shift:
             is_due = self._is_busy(elapsed_s) or elapsed_s > looked_s * (1 + LOOK_GROWTH)
             if is_due and self.now_s >= self._leaderless_until_s:
                 looked_s = elapsed_s
-                yield SETTLE_S + EDGE_S + elapsed_s + PUBLISH_S, self.review.report(self._epoch.number)
+                yield SETTLE_S + EDGE_S + elapsed_s + PUBLISH_S, self._report(self._epoch.number)
+
+    def _report(self, number: int) -> Report:
+        """As a viewer is shown it."""
+        report = self.review.report(number)
+        if self.hutch is None:
+            return report
+        verdict = self.hutch.own_verdict(number, report.verdict)
+        report = replace(report, verdict=verdict, jet_steps=self.hutch.jet_steps(number, report.jet_steps))
+        if verdict.indexer == "centre":
+            return report
+        own = self.hutch.findings(number).result
+        return replace(report, index_rate=own.index_rate, yield_=own.yield_, resolution_a=own.resolution_a)
 
     @property
     def first_frame(self) -> int:
@@ -83,15 +109,29 @@ class Shift:
         self.now_s += ticks * TICK_S
         # Outcomes take a tick to be saved twice and read back.
         self._save(self._answers)
-        self._answers = self.centre.answers(self.now_s)
+        linked = not self._link_down_s[0] <= self.now_s < self._link_down_s[1] and self.centre.indexer.slots
+        self._answers = self.centre.answers(self.now_s) if linked else self._answers[:0]
         self.tally.chart([], Watermark(1, self._captured, self._captured, 0.0, 0))
-        for number, changed in self.tally.fold().items():
+        self.tally.expire(Place(1, self._captured - round(RESEND_S * self.grid.rate_hz)))
+        for number, changed in (changes := self.tally.fold()).items():
             book = self.tally.books[number]
             self.review.update(book, changed)
             if book.epoch.end_frame is not None and book.totals["hits"] == book.totals["refined"]:
                 self.review.retire(number)
-        if self.now_s >= self._leaderless_until_s:
+        if self.hutch:
+            self.hutch.update((self.tally.books[number], changed) for number, changed in changes.items())
+            self._index_at_hutch(ticks)
+        if self.now_s >= self._leaderless_until_s and linked:
             self.dispatch(ticks)
+
+    def _index_at_hutch(self, ticks: int) -> None:
+        """Its outcomes are tallied at the next tick."""
+        self._hutch_spare_s = min(self._hutch_spare_s, 0.0) + BUSY_SHARE * ticks * TICK_S
+        while self._hutch_spare_s > 0 and (chosen := self.hutch.choose(HUTCH_ROUND_HITS)):
+            places = np.array(chosen[1]) % _RING_FRAMES
+            indexed = self.indexable[places]
+            self.hutch.note(*chosen, np.where(indexed, self.resolution_a[places], np.nan).tolist())
+            self._hutch_spare_s -= np.where(indexed, BUILT_IN.ok_s, BUILT_IN.fail_s).sum()
 
     def dispatch(self, ticks: int = 1) -> None:
         urgent, before = self.scheduler.urgent_epochs(), self._urgent
@@ -108,6 +148,11 @@ class Shift:
             self.review.restore(number, old.checkpoint(number))
         for sample in old.samples.values():
             self.review.update(sample.book, [])
+        if old_hutch := self.hutch:
+            self.hutch = HutchReview(self.review)
+            for number in range(old.newest + 1):
+                self.hutch.restore(number, old_hutch.checkpoint(number))
+            self.hutch.update((book, []) for book in self.tally.books)
         self.scheduler, self._answers = Scheduler(self.review), self._answers[:0]
         self.centre.forget()
         self._leaderless_until_s = self.now_s + FAILOVER_S

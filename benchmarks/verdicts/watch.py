@@ -39,9 +39,9 @@ class Change:
         return "better" if (ratio > 1) != (metric == "resolution") else "worse"
 
 
-def play(case: Case, run: int, seed: int) -> list[Change]:
+def play(case: Case, run: int, seed: int, at_hutch: bool = True) -> list[Change]:
     random = np.random.default_rng([seed, run, *case.name.encode()])
-    shift = Shift(case.indexer, int(random.integers(1 << 62)), case.rate_hz)
+    shift = Shift(case.indexer, int(random.integers(1 << 62)), case.rate_hz, at_hutch)
     setting = replace(case.start, hit_prob=case.hit_probs[run % len(case.hit_probs)])
     for _ in range(1 + run % (case.quiet_moves + 1)):
         for _ in shift.run(setting):

@@ -53,7 +53,10 @@ class Beamline:
             standby_counters=("standby:1",) * standby,
         )
         self.cluster = Cluster(
-            DetectorConfig("", RATE_HZ, resend_window_s=1.0), instrument, IndexingConfig(""), nodes
+            DetectorConfig("", RATE_HZ, resend_window_s=1.0),
+            instrument,
+            IndexingConfig("", at_hutch=False),
+            nodes,
         )
 
     def run(self, story):

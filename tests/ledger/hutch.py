@@ -81,12 +81,14 @@ def outcome_records(frames, run=1, **crystal):
 
 
 class Hutch:
-    def __init__(self, seed=0, edges=3, ledgers=2):
+    def __init__(self, seed=0, edges=3, ledgers=2, engine=None):
+        """With an `engine`, the ledgers index a sample themselves."""
         nodes = [Node("store0", "store", "store0:1")]
         nodes += [Node(f"edge{n}", "edge", f"edge{n}:1") for n in range(edges)]
         nodes += [Node(f"ledger{n}", "ledger", f"ledger{n}:1") for n in range(ledgers)]
         detector = DetectorConfig("", RATE_HZ, resend_window_s=1.0)
-        self.cluster = Cluster(detector, InstrumentConfig(""), IndexingConfig(""), tuple(nodes))
+        self.engine, indexing = engine, IndexingConfig("", at_hutch=engine is not None)
+        self.cluster = Cluster(detector, InstrumentConfig(""), indexing, tuple(nodes))
         self.world = World(seed)
         self.epochs = [Epoch(0, "steady", 1, 0, None, {"jet_um": 0.0})]
         self.captured = 0
@@ -180,7 +182,7 @@ class Hutch:
         programs = {
             "store": run_store,
             "edge": partial(edge.run, reducer=self),
-            "ledger": partial(ledger.run, geometry=GEOMETRY, cell=CELL),
+            "ledger": partial(ledger.run, geometry=GEOMETRY, cell=CELL, engine=self.engine),
         }
         for node in self.cluster.node:
             self.world.start(node.name, partial(programs[node.role], cluster=self.cluster, node=node))

@@ -14,3 +14,6 @@ class IndexingConfig(Section, frozen=True):
     )
     options: tuple[str, ...] = ()  # For the plug-in.
     timeout_s: Annotated[float, Meta(gt=0)] = 20.0  # A try at a hit that takes longer has hung.
+    at_hutch: bool = (
+        True  # Each ledger indexes a sample itself, so that yield has a verdict without the link.
+    )

@@ -33,7 +33,7 @@ class Accounts:
         reader.geometries = self.map.geometries
         self.clock = CaptureClock()
         self.tally = tally = Tally(Grid.at(cluster.detector.rate_hz), reader)
-        self.judge = Judge(tally, cluster.verdicts)
+        self.judge = Judge(tally, cluster.verdicts, at_hutch=cluster.indexing.at_hutch)
         self.reports = Reports(BatchSet())
         self.following = Following(host, cluster.nodes("edge"), self.reports, self._take, lambda: tally.full)
         self.unsaved: set[int] = set()  # Epochs that have changed since the last checkpoint.

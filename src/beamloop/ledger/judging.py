@@ -4,7 +4,7 @@ An epoch that can get no more work is retired from the review, and only its last
 brings it back.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -14,7 +14,8 @@ from beamloop.errors import Corrupt
 from beamloop.ledger.book import Book
 from beamloop.ledger.floor import coverage
 from beamloop.ledger.tally import Changes, Tally
-from beamloop.model.results import Interval, JetStep, RemoteResult, Verdict
+from beamloop.model.results import HutchResult, Interval, JetStep, RemoteResult, Result, Verdict
+from beamloop.refine.hutch_review import HutchReview
 from beamloop.refine.review import Review
 
 
@@ -25,9 +26,20 @@ class Assessment(NamedTuple):
     jet_steps: tuple[JetStep, ...] = ()
 
 
+class Shown(NamedTuple):
+    """An assessment, with the hutch's figures, and with the verdict of whichever indexer is to be shown."""
+
+    hit_rate: Interval | None
+    remote: RemoteResult
+    hutch: HutchResult | None
+    verdict: Verdict
+    jet_steps: tuple[JetStep, ...]
+
+
 class _Saved(msgspec.Struct, frozen=True):
     review: bytes
     retired: Assessment | None
+    hutch: bytes = b""
 
 
 def of_same_sample(books: Sequence[Book], book: Book) -> list[Book]:
@@ -39,8 +51,9 @@ def _sample_of(book: Book) -> tuple[object, str]:
 
 
 class Judge:
-    def __init__(self, tally: Tally, config: VerdictConfig) -> None:
+    def __init__(self, tally: Tally, config: VerdictConfig, *, at_hutch: bool = False) -> None:
         self.review = Review(tally.grid, config)
+        self.hutch = HutchReview(self.review, config) if at_hutch else None
         self.retired: dict[int, Assessment] = {}
         self._books = tally.books
         self._unread: set[int] = set()  # Epochs whose review is waiting for pages.
@@ -48,12 +61,15 @@ class Judge:
         self._best: tuple[object, int | None] = None, None
 
     def saved(self, number: int) -> bytes:
-        return msgspec.msgpack.encode(_Saved(self.review.checkpoint(number), self.retired.get(number)))
+        hutch = self.hutch.checkpoint(number) if self.hutch else b""
+        return msgspec.msgpack.encode(_Saved(self.review.checkpoint(number), self.retired.get(number), hutch))
 
     def restore(self, book: Book, judged: bytes) -> None:
         try:
             saved = msgspec.msgpack.decode(judged, type=_Saved)
             self.review.restore(book.epoch.number, saved.review)
+            if self.hutch:
+                self.hutch.restore(book.epoch.number, saved.hutch)
         except (msgspec.DecodeError, ValueError) as error:
             raise Corrupt(f"its verdicts were written by another release: {error}") from None
         if saved.retired:
@@ -80,6 +96,11 @@ class Judge:
                     affected.setdefault(self._newest_steady_like(book), [])
             if book.epoch.kind == "steady" and (later := self._steady_after(number)) is not None:
                 affected.setdefault(later, [])
+        if self.hutch:
+            for number in self.hutch.update((self._books[n], slices) for n, slices in changes.items()):
+                affected.setdefault(number, [])
+                if (later := self._steady_after(number)) is not None:
+                    affected.setdefault(later, [])
         return affected
 
     def dispatched(self) -> Changes:
@@ -87,7 +108,29 @@ class Judge:
         samples = self.review.samples
         return {n: [] for n, known in self._pending.items() if int(samples[n].pending.sum()) != known}
 
+    def show(self, book: Book) -> Shown:
+        number, (hit_rate, remote, verdict, steps) = book.epoch.number, self.assess(book)
+        if self.hutch is None or book.epoch.kind != "steady":
+            return Shown(hit_rate, remote, None, verdict, steps)
+        verdict, found = self.hutch.own_verdict(number, verdict), self.hutch.findings(number)
+        return Shown(
+            hit_rate, remote, found.result if found else None, verdict, self.hutch.jet_steps(number, steps)
+        )
+
+    def uphold(self, published: Result) -> None:
+        """Take over what another ledger published."""
+        self.review.uphold(published.epoch, published.verdict, published.jet_steps)
+        if self.hutch:
+            self.hutch.uphold(published.epoch, published.verdict)
+
+    def compare(self, number: int, against: int) -> Verdict:
+        return (self.hutch or self.review).verdict(number, against)
+
+    def best(self, among: Iterable[int]) -> int | None:
+        return (self.hutch or self.review).best(among)
+
     def assess(self, book: Book) -> Assessment:
+        """By the centre's outcomes."""
         number, totals = book.epoch.number, book.totals
         if kept := self.retired.get(number):
             return kept._replace(verdict=self.review.own_verdict(number))
@@ -115,7 +158,7 @@ class Judge:
         moment = number, book.slice_count // book.grid.window_slices, self.review.last_verdict(number).yield_
         if book.epoch.end_frame is not None or self._best[0] != moment:
             among = (each.epoch.number for each in of_same_sample(self._books[: number + 1], book))
-            self._best = moment, self.review.best(among)
+            self._best = moment, self.best(among)
         return self._best[1]
 
     def _newest_steady_like(self, book: Book) -> int:

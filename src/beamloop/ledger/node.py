@@ -7,7 +7,7 @@ is fitter. One whose checkpoint proves wrong starts again, from another ledger's
 import asyncio
 import gc
 import logging
-from contextlib import AsyncExitStack, aclosing, closing, suppress
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, closing, nullcontext, suppress
 from functools import cache
 from typing import NoReturn
 
@@ -26,6 +26,7 @@ from beamloop.ledger.backlog import Backlog
 from beamloop.ledger.desk import Desk
 from beamloop.ledger.expiry import keep_expiring
 from beamloop.ledger.floor import PROGRESS_KEY, Floor
+from beamloop.ledger.hutch_indexing import HutchIndexing, OpenEngine, builtin_in_a_child
 from beamloop.ledger.indexing_watch import IndexingWatch
 from beamloop.ledger.keeper import Keeper, Overtaken
 from beamloop.ledger.lending import Lending
@@ -42,8 +43,9 @@ from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records
 from beamloop.net.calls import Router
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
-from beamloop.refine import review
+from beamloop.refine import hutch_sample, review
 from beamloop.refine.dispatch import Dispatcher
+from beamloop.refine.engine import Engine
 from beamloop.refine.protocol import OfferSlots
 from beamloop.science.geometry import Geometry, tiled_geometry
 from beamloop.storage.client import LogClient
@@ -59,8 +61,17 @@ WATCH_INDEXING_EVERY_S = 0.5
 
 
 async def run(
-    host: Host, cluster: Cluster, node: Node, *, geometry: Geometry | None = None, cell: str | None = None
+    host: Host,
+    cluster: Cluster,
+    node: Node,
+    *,
+    geometry: Geometry | None = None,
+    cell: str | None = None,
+    engine: Engine | None = None,
 ) -> None:
+    def open_engine() -> AbstractAsyncContextManager[Engine]:
+        return nullcontext(engine) if engine else builtin_in_a_child(cluster)
+
     reader = reader_for(cluster, geometry, cell)
     await host.offload(_warm_up, reader, cluster.detector)
     shelf, floor = Shelf(host.disk, reader.meaning), Floor()
@@ -71,7 +82,9 @@ async def run(
     ):
         while True:
             try:
-                await Ledger(host, cluster, node, reader, store, edges, shelf, lending, floor).run()
+                await Ledger(
+                    host, cluster, node, reader, store, edges, shelf, lending, floor, open_engine
+                ).run()
             except* Overtaken:
                 shelf = Shelf(host.disk, reader.meaning)
             except* Corrupt as errors:
@@ -103,6 +116,7 @@ def _warm_up(reader: Reader, detector: DetectorConfig) -> None:
 @cache
 def _warm_up_once() -> None:
     review.warm_up()
+    hutch_sample.compile_kernels()
     # Loading the kernels leaves many objects, and each full collection would walk them for 20 ms.
     gc.freeze()
 
@@ -119,6 +133,7 @@ class Ledger:
         shelf: Shelf,
         lending: Lending,
         floor: Floor,
+        open_engine: OpenEngine,
     ) -> None:
         self._host = host
         self._address = node.address
@@ -130,6 +145,9 @@ class Ledger:
         self._survey = Survey(host, cluster.nodes("edge"), accounts)
         self._keeper = Keeper(host, shelf, lending, accounts)
         self._dispatcher = Dispatcher(host, accounts.judge.review, Backlog(accounts.tally, edge_log))
+        self._hutch = accounts.judge.hutch and HutchIndexing(
+            host, accounts.judge.hutch, Backlog(accounts.tally, edge_log), open_engine
+        )
         self._rivals = Rivals(host, _others(cluster, node), len(cluster.nodes("edge")), floor, self._fitness)
         self._tenure = tenure = Tenure(
             host, store, node.address, accounts, floor, self._rivals, self._dispatcher
@@ -163,6 +181,8 @@ class Ledger:
                 self._keep_watching_indexing(),
             ):
                 tasks.create_task(work)
+            if self._hutch:
+                tasks.create_task(self._hutch.run(lambda: self._ready))
             while not accounts.following.caught_up():
                 await asyncio.sleep(FOLD_EVERY_S)
             self._ready = True
@@ -219,6 +239,7 @@ class Ledger:
         dispatch, now = self._dispatcher.gauges(), self._host.now()
         alarms = (
             self._keeper.trouble,
+            self._hutch and self._hutch.trouble,
             self._tenure.active and self._indexing.alarm(dispatch, now),
             down and f"edge: no word from {', '.join(down)}.",
             conflicts
@@ -236,5 +257,7 @@ class Ledger:
             "resident_bytes": tally.pages.resident_bytes,
             "indexing_stalled_s": self._indexing.stalled_s(now),
         }
+        if self._hutch:
+            gauges |= {"hutch_hits_total": self._hutch.hits, "hutch_hit_cost_s": self._hutch.cost_s}
         raised = tuple(str(alarm) for alarm in alarms if alarm)
         return Health(self._ready, self._tenure.active, gauges | dispatch, raised)

@@ -60,7 +60,7 @@ class Publisher:
         self.note({book.epoch.number: [] for book in self._tally.books})
         for number, pages in self._due.items():
             if published := self._floor.result(number):
-                self._judge.review.uphold(number, published.verdict, published.jet_steps)
+                self._judge.uphold(published)
             pages.update(range(self._page_of(self._tally.books[number].slice_count - 1) + 1))
 
     def note(self, changes: Changes) -> None:
@@ -157,8 +157,10 @@ class Publisher:
         age_s = self._accounts.age_s(epoch.number)
         mark = self._accounts.map.watermark
         clock_time = partial(unix_time_of, epoch.frame_times, rate_hz=book.grid.rate_hz)
-        hit_rate, remote, verdict, jet_steps = self._judge.assess(book)
+        hit_rate, remote, hutch, verdict, jet_steps = self._judge.show(book)
         remote_age_s = self._remote_age.age_s(book, age_s, self._accounts.folded_at)
+        centre_stale = remote_age_s > REMOTE_STALE_AFTER_S
+        stands_in = centre_stale and not closed and hutch and hutch.yield_ and not hutch.stale
         return Result(
             version=0,
             epoch=epoch.number,
@@ -176,7 +178,9 @@ class Publisher:
                 totals["hits"],
                 hit_rate,
             ),
-            remote=replace(remote, age_s=remote_age_s, stale=remote_age_s > REMOTE_STALE_AFTER_S),
+            remote=replace(remote, age_s=remote_age_s, stale=centre_stale),
+            hutch=hutch,
+            indexer="hutch" if stands_in else verdict.indexer,
             verdict=verdict,
             jet_steps=tuple(replace(step, unix_s=clock_time(step.frame)) for step in jet_steps),
             best_epoch=self._judge.best_so_far(book),

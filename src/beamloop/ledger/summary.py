@@ -21,7 +21,8 @@ def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_inde
     left = max(0.0, target_indexed - indexed - expected)
     # Frames that are lost or go missing now will be in future too.
     usable_hz = rate_hz * totals["usable"] / max(1, totals["included"] + book.missing)
-    yield_ = judge.assess(book).remote.yield_
+    shown = judge.show(book)
+    yield_ = (shown.hutch if shown.hutch and shown.verdict.indexer == "hutch" else shown.remote).yield_
     needed_s = None if left else Interval(0.0, 0.0, 0.0)
     if left and yield_ and yield_.low * usable_hz > 0:
         needed_s = Interval(*(left / (usable_hz * each) for each in (yield_.value, yield_.high, yield_.low)))
@@ -33,7 +34,7 @@ def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_inde
         multi_lattice_share=totals["multiple"] / totals["indexed"] if totals["indexed"] else None,
         cell=plots.cell_of(drawn, plots.axes_of(tally.reader, book.epoch)) if knows_its_setting(book) else {},
         second_form_share=plots.second_form_share(drawn) if knows_its_setting(book) else 0.0,
-        best_epoch=judge.review.best(each.epoch.number for each in books),
+        best_epoch=judge.best(each.epoch.number for each in books),
         indexed_so_far=int(indexed),
         indexed_expected=round(indexed + expected),
         target_indexed=target_indexed,

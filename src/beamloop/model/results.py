@@ -7,6 +7,8 @@ import msgspec
 from beamloop.model.clock_time import FrameTimes
 
 Call = Literal["better", "worse", "same", "undecided"]
+# Whose outcomes a figure rests on: the built-in indexer at the hutch, or the compute centre's.
+Site = Literal["hutch", "centre"]
 
 STALE_AFTER_S = 1.0
 REMOTE_STALE_AFTER_S = 5.0
@@ -55,6 +57,17 @@ class RemoteResult(Snapshot, frozen=True):
     stale: bool = False
 
 
+class HutchResult(Snapshot, frozen=True):
+    """From the sample that is indexed at the hutch. Its hits count towards no coverage, and still go to the centre."""
+
+    hits_sampled: int
+    indexed: int
+    index_rate: Interval | None
+    yield_: Interval | None = msgspec.field(name="yield")
+    resolution_a: Interval | None
+    stale: bool = False  # The last seconds had hits, and none of them is in the sample.
+
+
 class Verdict(Snapshot, frozen=True):
     against: int | None = None
     hit_rate: Call = "undecided"
@@ -67,6 +80,7 @@ class Verdict(Snapshot, frozen=True):
     detail: str = ""  # What is known so far, or why waiting cannot help and what would.
     frames: int = 0  # The frames of this epoch that the verdict rests on.
     confidence: float = 0.95  # The least share of moves without effect that never get a direction.
+    indexer: Site = "centre"  # Both epochs' figures are this one's.
 
 
 class JetStep(Snapshot, frozen=True):
@@ -116,6 +130,18 @@ class Result(Snapshot, frozen=True):
     cell: UnitCell | None = None  # The one that its hits are indexed with.
     geometry: str = ""  # The name of the geometry's content. Empty if a release before 0.3 opened the epoch.
     leap: bool = False  # The detector's counter leapt, so most of its captured frames never existed.
+    hutch: HutchResult | None = None
+    indexer: Site = (
+        "centre"  # Whose figures to show: the verdict's, or the hutch's while the centre's are stale.
+    )
+
+    @property
+    def figures(self) -> HutchResult | RemoteResult:
+        """The indexing rate, yield and resolution that this result rests on."""
+        return self.figures_of(self.indexer)
+
+    def figures_of(self, indexer: Site) -> HutchResult | RemoteResult:
+        return self.remote if indexer == "centre" else self.hutch or HutchResult(0, 0, None, None, None)
 
     @property
     def exposed_frames(self) -> int:

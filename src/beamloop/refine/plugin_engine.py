@@ -72,7 +72,7 @@ class PluginEngine:
     def __init__(self, cluster: Cluster) -> None:
         self._config = cluster.indexing
         self._folder = cluster.path(".")
-        self._first_cell = read_cell(cluster.path(cluster.indexing.cell)).text()
+        self._cell_file = cluster.path(cluster.indexing.cell)
         self._children: list[_Child] = []
         self._idle: list[_Child] = []
         self._wanted: Counter[str] = Counter()  # By cell: the hits that wait for a child.
@@ -82,7 +82,7 @@ class PluginEngine:
         self._changed = asyncio.Event()
 
     async def prepare(self) -> None:
-        self._idle.append(await self._child_for(self._first_cell))
+        self._idle.append(await self._child_for(read_cell(self._cell_file).text()))
 
     async def index(self, hit: Hit) -> Table:
         """Raises `TimeoutError` once a child has spent `timeout_s` on the hit."""

@@ -117,6 +117,12 @@ class Hits(NamedTuple):
     n_peaks: list[int]
     q: npt.NDArray[np.float32]
 
+    def each(self) -> list[Hit]:
+        return [
+            Hit(self.run, frame, self.cell, self.q[end - count : end])
+            for frame, count, end in zip(self.frames, self.n_peaks, accumulate(self.n_peaks), strict=True)
+        ]
+
 
 class Answer(NamedTuple):
     frame: int
@@ -145,10 +151,7 @@ def unpack_work(work: Work, payload: Buffer) -> list[Hit]:
     ):
         raise Corrupt("The peak counts of some work do not match its vectors.")
     q = np.frombuffer(payload, "<f4").reshape(-1, 3).copy()
-    return [
-        Hit(work.run, frame, work.cell, q[end - count : end])
-        for frame, count, end in zip(work.frames, counts, accumulate(counts), strict=True)
-    ]
+    return Hits(work.run, work.cell, work.frames, counts, q).each()
 
 
 def pack_answers(run: int, answers: Sequence[Answer]) -> tuple[WorkDone, Buffer, Buffer]:

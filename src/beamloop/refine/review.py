@@ -5,7 +5,7 @@ be compared at once.
 """
 
 import dataclasses
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -60,7 +60,10 @@ class _Weighed(NamedTuple):
 class Review:
     """Keeps a sample for each unfinished epoch, and weighs its tallies when they are next asked for."""
 
-    def __init__(self, grid: Grid, config: VerdictConfig | None = None) -> None:
+    def __init__(
+        self, grid: Grid, config: VerdictConfig | None = None, new_sample: Callable[[Book], Sample] = Sample
+    ) -> None:
+        self._new_sample = new_sample
         self.grid = grid
         self.samples: dict[int, Sample] = {}
         self.newest = -1
@@ -74,7 +77,7 @@ class Review:
         number = book.epoch.number
         self._enter(number, self._span_of(book))
         if number not in self.samples:
-            self.samples[number], self._weighed[number] = Sample(book), _Weighed()
+            self.samples[number], self._weighed[number] = self._new_sample(book), _Weighed()
             known = self._restored.pop(number, None)
             self.samples[number].adopt(known.tallies if known else b"")
         sample, then = self.samples[number], self._weighed[number]
@@ -135,6 +138,9 @@ class Review:
     def best(self, among: Iterable[int]) -> int | None:
         self.evidence(self.newest)
         return self._history.best(among)
+
+    def is_steady(self, number: int) -> bool:
+        return self._history.is_steady(number)
 
     def steady_before(self, number: int) -> int | None:
         return self._history.steady_before(number)

@@ -99,6 +99,7 @@ class Nodes(Part, frozen=True):
     archive: Count = 2
     edge_disk_gib: Positive | None = None
     slots_per_remote: AtLeastOne = 1
+    hutch_indexing: bool = True
     edge_cores: AtLeastOne | None = None
     remote_cores: AtLeastOne | None = None
     source_nodes: Count = 0

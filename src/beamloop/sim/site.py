@@ -110,7 +110,7 @@ def write_site(
             readback_lag_s=instrument.readback_lag_s,
             counter_lag_s=instrument.counter_lag_s,
         ),
-        indexing=IndexingConfig(cell="sample.cell"),
+        indexing=IndexingConfig(cell="sample.cell", at_hutch=scenario.nodes.hutch_indexing),
         node=tuple(nodes),
         store=StoreConfig(kind=store),
         credentials=credentials,

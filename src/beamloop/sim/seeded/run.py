@@ -41,6 +41,7 @@ from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
 # From this seed on, whole roles are lost at once, frames may be very late, and a viewer watches past epochs.
 HARSH_FROM = 1_000_000
 RATE_HZ = 200.0
+HUTCH_INDEX_S = 0.005
 TROUBLE_S = 8.0  # Faults begin, and people steer, during this time.
 RECOVERY_S = 20.0  # After the last fault, results must be fresh again within this time.
 DRAIN_S = 120.0  # After the last frame, every epoch must be final and every record have two copies.
@@ -174,6 +175,7 @@ class _Run:
                 substitutes = {"load": partial(self._geometries.load, host.random)}
             case "ledger":
                 substitutes = {"geometry": self._geometries.files[FIRST_FILE], "cell": CELL.text()}
+                substitutes["engine"] = self._geometries.noting(ChancyIndexer(host.random, HUTCH_INDEX_S))
             case "worker":
                 substitutes = {"engine": self._geometries.noting(ChancyIndexer(host.random, self._index_s))}
         await run_stamped(self._world, run, host, self._cluster, node, **substitutes)

@@ -55,7 +55,8 @@ class Stranger:
         ours = random.choice(self._cluster.nodes(role))
         theirs = ours if random.random() < 0.5 else replace(ours, address=f"{NAME}:1")
         nodes = tuple(theirs if node == ours else node for node in self._cluster.node)
-        cluster = replace(self._cluster, data="last-night", node=nodes)
+        indexing = replace(self._cluster.indexing, at_hutch=False)
+        cluster = replace(self._cluster, data="last-night", node=nodes, indexing=indexing)
         run = reader_of(cluster, role) if role == "edge" else program_of(role)
         self._fill_disk()
         if role in REMOTE_ROLES:

@@ -1,0 +1,166 @@
+"""The few hits of each slice that are indexed at the hutch, and what became of them.
+
+A slice's sample is its first usable hits in hash order, so it is a function of the records, and every ledger arrives at
+the same one. A late hit that sorts before them displaces the last. The centre's outcomes play no part.
+"""
+
+from collections.abc import Iterable
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+import zstandard
+
+from beamloop.model.entries import ENTRY, SLICE, Grid, Mark
+from beamloop.model.records import Status, Table
+from beamloop.refine.hash_order import Integers, next_rows, sample_keys
+from beamloop.refine.sample import Book, Sample
+from beamloop.science.jit import kernel
+from beamloop.verdicts.tally import TALLY, count_slice
+
+# Hits of a slice: 400 a second while the verdict on a move is awaited, and 100 a second from then on.
+FIRST_HITS, FIRST_S, LATER_HITS = 20, 2.0, 5
+# A verdict rests mostly on this time on either side of a move. Other slices that the indexer did not get to stay out.
+NEAR_S = 5.0
+WAIT_SLICES = 2  # A slice that lacks frames is sampled once this many newer ones have begun.
+
+_HIT, _USABLE = Mark.HIT.value, Mark.USABLE.value
+_INDEXED, _FAILED = Status.INDEXED.value, Status.FAILED.value
+_WANTED = 255  # In place of a `Status`.
+_PICK = np.dtype([("row", "<i4"), ("status", "u1"), ("resolution_a", "<f4")])
+
+
+class HutchSample(Sample):
+    """Tallies an epoch like any sample, but with the hutch's outcomes. None of them is ever in `sent`."""
+
+    def __init__(self, book: Book, grid: Grid) -> None:
+        super().__init__(book)
+        self._grid = grid
+        self._picks = np.zeros((0, FIRST_HITS), _PICK)
+        self._counted = np.zeros(0, np.int64)  # The fingerprint that each slice had when it was tallied.
+        self._due: set[int] = set()  # Slices that may have hits to be indexed.
+
+    def saved_tallies(self) -> bytes:
+        tables = self.tallies, self._picks[: self._size], self._counted[: self._size]
+        return zstandard.compress(msgspec.msgpack.encode([table.tobytes() for table in tables]), -1)
+
+    def adopt(self, saved: bytes) -> None:
+        self._grow(len(self.book.slices))
+        if saved:
+            tables = self.tallies, self._picks[: self._size], self._counted[: self._size]
+            for table, data in zip(tables, msgspec.msgpack.decode(zstandard.decompress(saved)), strict=True):
+                known = np.frombuffer(data, table.dtype).reshape(-1, *table.shape[1:])[: len(table)]
+                table[: len(known)] = known
+        self._due.update(np.flatnonzero((self._picks["status"] == _WANTED).any(axis=1)).tolist())
+        self.refresh(range(self._size))
+
+    def refresh(self, changed: Iterable[int]) -> None:
+        self._grow(len(slices := self.book.slices))
+        if self.book.epoch.kind != "steady":
+            return
+        self._stale.update(_differing(slices, self._counted, np.fromiter(changed, np.int64)).tolist())
+        for index in sorted(self._stale):
+            if (entries := self.book.entries(index)) is not None:
+                self._count(index, entries)
+                self._counted[index] = _fingerprint(slices, index)
+                self._stale.remove(index)
+
+    def choose(self, room: int) -> list[int]:
+        """The next frames to index, from the newest slice backwards. Call it again only once they are noted."""
+        book, near, frames = self.book, round(NEAR_S / self._grid.slice_s), list[int]()
+        self._due = {index for index in self._due if not near <= index < self._size - near}
+        for index in sorted(self._due, reverse=True):
+            if len(frames) == room:
+                break
+            is_young = book.epoch.end_frame is None and index >= self._size - WAIT_SLICES
+            if is_young and book.slices["included"][index] < self._grid.slice_frames:
+                continue
+            picks, first_frame, left = self._picks[index], book.first_frame_of(index), room - len(frames)
+            places = np.flatnonzero(picks["status"] == _WANTED)
+            frames += [first_frame + row for row in picks["row"][places[:left]].tolist()]
+            if len(places) <= left:
+                self._due.remove(index)
+        return frames
+
+    def note(self, frames: list[int], resolutions_a: list[float]) -> None:
+        """NaN stands for a hit that was not indexed. The tallies take these in at the next `refresh`."""
+        for frame, resolution_a in zip(frames, resolutions_a, strict=True):
+            index = self.book.slice_of(frame)
+            _note(self._picks[index], frame - self.book.first_frame_of(index), resolution_a)
+            self._stale.add(index)
+
+    def _grow(self, size: int) -> None:
+        super()._grow(size)
+        if more := len(self._tallies) - len(self._counted):
+            self._picks = np.concatenate([self._picks, np.zeros((more, FIRST_HITS), _PICK)])
+            self._counted = np.concatenate([self._counted, np.zeros(more, np.int64)])
+
+    def _count(self, index: int, entries: Table) -> None:
+        first_frame = self.book.first_frame_of(index)
+        keys = sample_keys(self.book.epoch.run, first_frame, len(entries))
+        size = FIRST_HITS if index * self._grid.slice_s < FIRST_S else LATER_HITS
+        own, answered, picked = _pick(self._picks[index], entries, keys, size)
+        count_slice(self._tallies, index, first_frame, own, answered)
+        if picked > self._tallies["answered"][index]:
+            self._due.add(index)
+
+
+def compile_kernels() -> None:
+    picks, entries, slices = np.zeros(FIRST_HITS, _PICK), np.zeros(1, ENTRY), np.zeros(1, SLICE)
+    own, answered, _ = _pick(picks, entries, sample_keys(0, 0, 1), 1)
+    count_slice(np.zeros(1, TALLY), 0, 0, own, answered)
+    _note(picks, 0, 1.0)
+    _differing(slices, np.zeros(1, np.int64), np.zeros(1, np.int64))
+    _fingerprint(slices, 0)
+
+
+@kernel(nogil=False)
+def _fingerprint(slices: Table, index: int) -> int:
+    """It changes with a slice's frames, but not with the centre's outcomes."""
+    it, fingerprint = slices[index], 0
+    for count in (it["captured"], it["included"], it["usable"], it["usable_hits"]):
+        fingerprint = fingerprint * 32749 + count
+    return fingerprint
+
+
+@kernel(nogil=False)
+def _differing(slices: Table, counted: Integers, indices: Integers) -> Integers:
+    differs = np.zeros(len(indices), np.bool_)
+    for place in range(len(indices)):
+        differs[place] = _fingerprint(slices, indices[place]) != counted[indices[place]]
+    return indices[differs]
+
+
+@kernel(nogil=False)
+def _pick(
+    picks: Table, entries: Table, keys: Integers, size: int
+) -> tuple[Table, npt.NDArray[np.bool_], int]:
+    """Choose the slice's sample anew. Returns entries with its outcomes, which of them count, and its size."""
+    own, answered = entries.copy(), np.zeros(len(entries), np.bool_)
+    for entry in own:
+        entry["status"] = 0
+        if not entry["marks"] & _USABLE:
+            entry["marks"] &= ~_HIT
+    rows = next_rows(own, keys, np.zeros(len(own), np.int64), 1, size)
+    for pick in picks:
+        if 0 < pick["status"] < _WANTED:
+            own[pick["row"]]["status"], own[pick["row"]]["resolution_a"] = (
+                pick["status"],
+                pick["resolution_a"],
+            )
+        pick["row"], pick["status"] = 0, 0
+    for place in range(len(rows)):
+        row, pick = rows[place], picks[place]
+        answered[row] = own[row]["status"] != 0
+        pick["row"], pick["status"] = row, own[row]["status"] if answered[row] else _WANTED
+        pick["resolution_a"] = own[row]["resolution_a"] if answered[row] else 0
+    return own, answered, len(rows)
+
+
+@kernel(nogil=False)
+def _note(picks: Table, row: int, resolution_a: float) -> None:
+    for pick in picks:
+        if pick["row"] == row:
+            pick["status"] = _FAILED if np.isnan(resolution_a) else _INDEXED
+            pick["resolution_a"] = resolution_a
+            return
