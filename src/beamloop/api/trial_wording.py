@@ -31,7 +31,7 @@ def with_report(trial: Trial) -> Trial:
 
 def _metric(name: str, call: Call, ratio: Interval | None) -> str:
     if ratio is None:
-        return f"{name}: not measured at both settings."
+        return f"{name}: no pair of stays has been measured."
     ends = [
         f"{end - 1:+.1%}" if 1 / WIDEST_SHOWN < end < WIDEST_SHOWN else "" for end in (ratio.low, ratio.high)
     ]

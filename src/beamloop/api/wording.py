@@ -7,6 +7,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from beamloop.model.results import Interval, JetStep, Result, UnitCell
+from beamloop.model.trials import has_won
 
 Tone = Literal["better", "worse", "same", "mixed", "undecided", "moving"]
 
@@ -37,6 +38,10 @@ def headline(result: Result) -> Headline:
     verdict = result.verdict
     if result.kind == "transition":
         return Headline("moving", "Changing", "these frames are saved, but are part of no verdict")
+    if (
+        has_won(result.cause) and verdict.against == result.epoch - 2
+    ):  # That is only the trial's last short stay.
+        return Headline("better", "Won its trial", "the other setting was surely worse")
     if verdict.against is None:
         return Headline("undecided", "First setting", "change a knob to see whether it helps")
     tone: Tone = verdict.yield_

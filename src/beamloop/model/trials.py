@@ -77,6 +77,10 @@ def trial_behind(cause: str) -> str | None:
     return trial_id if is_trial and trial_id else None
 
 
+def has_won(cause: str) -> bool:
+    return trial_behind(cause) is not None and cause.endswith(f"-{TO_THE_WINNER}")
+
+
 def passing_epochs(causes: Mapping[int, str]) -> set[int]:
     """Those that one trial both opened and ended. The epoch at which a trial ends is an ordinary one."""
     trials = {number: trial_behind(it) for number, it in causes.items() if it.startswith(COMMAND_PREFIX)}
@@ -90,7 +94,7 @@ def never_best(epochs: Sequence[Epoch]) -> set[int]:
     losers = set()
     for epoch in reversed(epochs if passed_over else ()):
         trial_id = trial_behind(epoch.cause)
-        if trial_id and epoch.cause == command_id(trial_id, TO_THE_WINNER):
+        if has_won(epoch.cause):
             winners.setdefault(trial_id, epoch.setting)
         elif epoch.kind == "steady" and winners.get(trial_id, epoch.setting) != epoch.setting:
             losers.add(frozenset(epoch.setting.items()))

@@ -18,7 +18,7 @@ SHORTEST_STAY_S, LONGEST_STAY_S = 0.3, 10.0
 ENOUGH_INDEXED = 100  # A stay is lengthened until it is likely to have this many.
 FEWEST_STAYS = 50  # But not so far that fewer would fit in the time allowed.
 FEWEST_PAIRS = 6  # Fewer coins could all fall one way by chance.
-ENOUGH_SAMPLED = 200
+ENOUGH_SAMPLED = 100
 LEAST_USABLE_SHARE = 0.1  # A pair is left out if a stay has less beam and jet.
 NOTABLE_SHARE = 0.1
 COMPLETE_WITHIN_S = 2.0
@@ -69,7 +69,7 @@ class Alternation:
         if len(self._stays[False]) != len(self._stays[True]):
             return
         old, new = self._stays[False][-1], self._stays[True][-1]
-        if all(each.usable > LEAST_USABLE_SHARE * each.captured for each in (old, new)):
+        if _counts(old) and _counts(new):
             self._yields.add(yield_of(old), yield_of(new))
             if (before := resolution_of(old)) and (after := resolution_of(new)):
                 self._resolutions.add(before, after)
@@ -160,6 +160,11 @@ def is_ready(stay: Stay, age_s: float) -> bool:
     complete = stay.included == stay.captured and stay.sampled >= min(stay.hits, ENOUGH_SAMPLED)
     answered = stay.answered >= max(0.99 * stay.sampled, min(stay.hits, 1))
     return age_s >= READ_WITHIN_S or (answered and (complete or age_s >= COMPLETE_WITHIN_S))
+
+
+def _counts(stay: Stay) -> bool:
+    """Whether it had beam, jet and a turn at the indexer. None of these depends on what its hits would have given."""
+    return stay.usable > LEAST_USABLE_SHARE * stay.captured and stay.sampled >= min(stay.hits, 1)
 
 
 def _call(ratio: Interval | None, margin: float, directions: tuple[Call, Call]) -> Call:
