@@ -15,6 +15,7 @@ from beamloop.ledger.book import Book
 from beamloop.ledger.floor import coverage
 from beamloop.ledger.tally import Changes, Tally
 from beamloop.model.results import HutchResult, Interval, JetStep, RemoteResult, Result, Verdict
+from beamloop.model.trials import never_best
 from beamloop.refine.hutch_review import HutchReview
 from beamloop.refine.review import Review
 
@@ -127,7 +128,8 @@ class Judge:
         return (self.hutch or self.review).verdict(number, against)
 
     def best(self, among: Iterable[int]) -> int | None:
-        return (self.hutch or self.review).best(among)
+        passed_over = never_best([book.epoch for book in self._books])
+        return (self.hutch or self.review).best([n for n in among if n not in passed_over])
 
     def assess(self, book: Book) -> Assessment:
         """By the centre's outcomes."""
