@@ -138,8 +138,23 @@ def test_it_moves_nothing_after_anybody_s_command(demo, ana, command):
     assert (ana.current().cause == reply.id) == (reply.status == "accepted")
 
 
+def processes(demo, name):
+    return [pid for pid in children_of(demo) if name.encode() in Path(f"/proc/{pid}/cmdline").read_bytes()]
+
+
+def test_without_the_compute_centre_it_rests_on_the_hutch(demo, ana):
+    (broker,) = processes(demo, "broker0")
+    os.kill(broker, signal.SIGSTOP)
+    try:
+        wait_until(lambda: ana.current().indexer == "hutch" and ana.current().remote.stale)
+        trial = ana.try_setting(jet_um=12)
+    finally:
+        os.kill(broker, signal.SIGCONT)
+    assert (trial.verdict.indexer, trial.verdict.yield_, trial.kept) == ("hutch", "better", "new")
+
+
 def test_it_goes_back_when_the_process_that_runs_it_is_killed(demo, ana):
-    (api,) = [pid for pid in children_of(demo) if b"api0" in Path(f"/proc/{pid}/cmdline").read_bytes()]
+    (api,) = processes(demo, "api0")
     with terminal(demo, "jet_um=2.5") as process:
         wait_until(lambda: at_the_new_setting(ana))
         os.kill(api, signal.SIGKILL)

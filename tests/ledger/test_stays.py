@@ -2,11 +2,12 @@
 
 import numpy as np
 
-from beamloop.ledger.stays import stay_of
+from beamloop.ledger.stays import stay_of, with_outcomes
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.records import Status
 from beamloop.model.trials import Stay
 from beamloop.refine.hash_order import sample_keys
+from beamloop.verdicts.tally import TALLY
 
 
 def test_hits_that_were_sent_count_as_sampled_and_frames_without_a_jet_as_nothing():
@@ -20,6 +21,14 @@ def test_hits_that_were_sent_count_as_sampled_and_frames_without_a_jet_as_nothin
     assert entries["status"][lost_with_a_ledger] == Status.NONE
     stay = stay_of(1, {500: entries}, lambda frame: frame == 500 + pending)
     assert stay == Stay(100, 80, 0.0, 60, hits=10, sampled=4, answered=2, indexed=1, resolution_a=2.5)
+
+
+def test_the_hutch_s_outcomes_replace_all_of_the_centre_s():
+    tallies = np.zeros(2, TALLY)
+    tallies["answered"], tallies["indexed"], tallies["measured"] = 20, (10, 0), (10, 0)
+    stay = Stay(100, 100, 0.0, 100, hits=60, sampled=50, answered=30, indexed=30, resolution_a=2.5)
+    assert with_outcomes(stay, tallies) == Stay(100, 100, 0.0, 100, 60, 40, 40, 10, 1.0)
+    assert with_outcomes(stay, tallies[:0]) == Stay(100, 100, 0.0, 100, 60, 0, 0, 0, None)
 
 
 def test_frames_that_are_missing_one_by_one_are_told_from_a_block():

@@ -101,7 +101,7 @@ class TrialRunner:
             end_slice = first_slice + max(round(turn.stay_s / grid.slice_s), 1)
             while self._checked().edge.coverage.captured < end_slice * grid.slice_frames:
                 await self._services.feed.news(POLL_S)
-            query = StayQuery(self._here.epoch, first_slice, end_slice)
+            query = StayQuery(self._here.epoch, first_slice, end_slice, self._start.indexer)
             self._unread.append(_Unread(turn, query, self._host.now()))
         while self._unread and self._checked():
             await asyncio.sleep(POLL_S)
@@ -255,10 +255,9 @@ class TrialRunner:
                     if self._trial.ending or not is_ready(stay, self._host.now() - ended_s):
                         break
                     alternation.record(turn, stay)
+                    verdict = replace(alternation.verdict, indexer=query.indexer)
                     self._unread.popleft()
-                    self._trial = replace(
-                        self._trial, verdict=alternation.verdict, stays=2 * alternation.pairs
-                    )
+                    self._trial = replace(self._trial, verdict=verdict, stays=2 * alternation.pairs)
 
     async def _keep_saving(self) -> None:
         while True:

@@ -23,6 +23,7 @@ def with_report(trial: Trial) -> Trial:
         first,
         _metric("Yield", verdict.yield_, verdict.change.get("yield")),
         _metric("Resolution in Å", verdict.resolution, verdict.change.get("resolution")),
+        "Both rest on the sample that is indexed at the hutch." * (verdict.indexer == "hutch"),
         verdict.detail,
         last,
     ]

@@ -131,7 +131,7 @@ def planned(request: TrialRequest, current: Result, cluster: Cluster) -> Trial:
         old = rules.targets_of(Command("", 0, {k: current.setting[k] for k in new}), cluster, current.setting)
     except InputError as error:
         raise InputError(f"A trial could not go back to the present setting: {error}") from None
-    return Trial(request, old, new, verdict=Verdict(request.epoch))
+    return Trial(request, old, new, verdict=Verdict(request.epoch, indexer=current.indexer))
 
 
 def _busy(running: Trial) -> str:

@@ -29,7 +29,7 @@ from beamloop.ledger.queries import (
     SummaryQuery,
 )
 from beamloop.ledger.reading import distance_of
-from beamloop.ledger.stays import stay_of
+from beamloop.ledger.stays import stay_of, with_outcomes
 from beamloop.ledger.summary import summary_of
 from beamloop.ledger.tally import Tally
 from beamloop.model.entries import Mark
@@ -122,7 +122,10 @@ class Desk:
             while (entries := book.entries(index)) is None:
                 await _page(book, index // book.grid.window_slices)
             slices[book.first_frame_of(index)] = entries.copy()
-        return StayAnswer(stay_of(book.epoch.run, slices, partial(self._review.is_pending, query.epoch)))
+        stay = stay_of(book.epoch.run, slices, partial(self._review.is_pending, query.epoch))
+        if query.indexer == "hutch" and (hutch := self._judge.hutch):
+            stay = with_outcomes(stay, hutch.tallies(query.epoch)[query.first_slice : query.end_slice])
+        return StayAnswer(stay)
 
     async def _latest_hit(self, query: LatestHitQuery, _: memoryview) -> LatestHitAnswer:
         book = self._book(query.epoch)

@@ -3,7 +3,7 @@
 from typing import Literal
 
 from beamloop.model.insights import LatestHit, Plots, Summary
-from beamloop.model.results import FrameList, FrameStory, Verdict
+from beamloop.model.results import FrameList, FrameStory, Site, Verdict
 from beamloop.model.trials import Stay
 from beamloop.net.wire import Message
 
@@ -65,6 +65,7 @@ class StayQuery(Message, frozen=True):
     epoch: int
     first_slice: int
     end_slice: int
+    indexer: Site
 
 
 class StayAnswer(Message, frozen=True):

@@ -1,8 +1,10 @@
 """The counts of a few slices of one epoch, which a trial takes as one stay. Pure: the caller brings the entries."""
 
+import math
 from collections.abc import Callable, Mapping
 
 import numpy as np
+from msgspec.structs import replace
 
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.records import Status, Table
@@ -30,6 +32,16 @@ def stay_of(run: int, slices: Mapping[int, Table], is_pending: Callable[[int], b
         indexed=len(limits_a),
         resolution_a=float(np.median(measured_a)) if len(measured_a) else None,
     )
+
+
+def with_outcomes(stay: Stay, tallies: Table) -> Stay:
+    """The same frames, with only the outcomes in these tallies of its slices. Their resolution is a geometric mean."""
+    answered, measured = int(tallies["answered"].sum()), tallies["measured"]
+    resolution_a = (
+        math.exp(np.average(tallies["log_resolution"], weights=measured)) if measured.any() else None
+    )
+    indexed = int(tallies["indexed"].sum())
+    return replace(stay, sampled=answered, answered=answered, indexed=indexed, resolution_a=resolution_a)
 
 
 def _unanswered(run: int, first_frame: int, entries: Table, is_pending: Callable[[int], bool]) -> int:

@@ -15,10 +15,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
+from beamloop.model.records import Table
 from beamloop.model.results import HutchResult, JetStep, Verdict
 from beamloop.refine.hutch_sample import NEAR_S, HutchSample
 from beamloop.refine.review import SHOWN_STEPS, Review
 from beamloop.refine.sample import Book
+from beamloop.verdicts.tally import TALLY
 
 # The share of the hutch's sample that the centre must have answered to take over, and then to stay.
 TAKES_OVER, STAYS = 0.9, 0.75
@@ -105,6 +107,10 @@ class HutchReview:
         if frames and number in self._samples:
             self._samples[number].note(frames, resolutions_a)
             self._unsettled.add(number)
+
+    def tallies(self, number: int) -> Table:
+        """Of each slice of an epoch, for as long as it is sampled."""
+        return self._samples[number].tallies if number in self._samples else np.zeros(0, TALLY)
 
     def own_verdict(self, number: int, of_centre: Verdict) -> Verdict:
         """The verdict to publish for an epoch, given the centre's."""
