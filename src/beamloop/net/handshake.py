@@ -16,7 +16,7 @@ import msgspec
 from beamloop.errors import Unreachable
 from beamloop.net.credentials import Credentials
 from beamloop.net.experiment import Badge
-from beamloop.net.local_user import is_own_user
+from beamloop.net.local_user import is_held, is_own_user
 from beamloop.net.ranks import Rank
 
 _GREETINGS = {
@@ -56,7 +56,9 @@ async def admit(
     hello = await _read(sock, _GREETING_BYTES + _NONCE_BYTES)
     if (asked := _GREETINGS.get(hello[:_GREETING_BYTES])) is None:
         raise Stranger("it does not speak beamloop's protocol")
-    if credentials is None and not is_own_user(sock.getpeername(), sock.getsockname()):
+    if credentials is None and not is_own_user(*(ends := (sock.getpeername(), sock.getsockname()))):
+        if not is_held(*ends):
+            raise Unreachable("it closed the connection")
         raise Stranger("it belongs to another user, and the cluster has no credentials")
     _, rank = asked
     if rank < least or (credentials and rank not in credentials.secrets):

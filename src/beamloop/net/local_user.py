@@ -21,6 +21,11 @@ def is_own_user(peer: Endpoint, here: Endpoint) -> bool:
     return _user_of(peer, here) in _trusted_users() or not kernel_tells_users()
 
 
+def is_held(peer: Endpoint, here: Endpoint) -> bool:
+    """Whether the kernel names any user for it. It names none once the dialler has given up."""
+    return _user_of(peer, here) is not None
+
+
 @cache
 def kernel_tells_users() -> bool:
     """Some emulations of Linux do not."""
@@ -28,7 +33,7 @@ def kernel_tells_users() -> bool:
         socket.create_server(("127.0.0.1", 0)) as listener,
         socket.create_connection(listener.getsockname()) as own,
     ):
-        return _user_of(own.getsockname(), own.getpeername()) is not None
+        return is_held(own.getsockname(), own.getpeername())
 
 
 def _trusted_users() -> tuple[int, ...]:
