@@ -8,6 +8,8 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from beamloop.control.store import Update
 from beamloop.errors import BeamloopError
 from beamloop.ledger.floor import Floor
@@ -22,9 +24,12 @@ LOOK_EVERY_S = 0.1
 PATIENCE_S = 0.5
 LAGGING_S = 0.3  # About twice the usual age. A slow ledger is slow to hand over too, so it starts early.
 CLEARLY_FRESHER_S = 0.15
-# A standby has less to do, so on an overloaded machine it always looks fitter. After a handover,
-# a ledger therefore holds on for this long unless it is about to turn stale.
+LOOKS_TO_BE_SURE = 3  # After one long step, a ledger looks unfit until it has read what arrived meanwhile.
+HAND_OVER_AT_S = STALE_AFTER_S / 2
+# A standby has less to do, so on an overloaded machine it always looks fitter. For this long after a handover,
+# neither ledger therefore gives up the lease unless it is about to turn stale.
 PATIENT_FOR_S = 30.0
+PATIENT_HAND_OVER_AT_S = 0.8 * STALE_AFTER_S
 
 
 class AskFitness(Message, frozen=True):
@@ -34,6 +39,7 @@ class AskFitness(Message, frozen=True):
 class Fitness(Message, frozen=True):
     sight: int  # The edge nodes that it is reading. 0 until it has first caught up.
     age_s: float  # Of its newest counts.
+    stood_down: bool = False  # Within `PATIENT_FOR_S`.
 
 
 class AskFloor(Message, frozen=True):
@@ -62,7 +68,7 @@ class Rivals:
 
     def register(self, router: Router) -> None:
         async def fitness(_: AskFitness, __: memoryview) -> Fitness:
-            return self._fitness()
+            return self._own()
 
         async def floor(_: AskFloor, __: memoryview) -> FloorEntries:
             return FloorEntries(self._floor.entries())
@@ -79,28 +85,33 @@ class Rivals:
             self._floor.hear(Update(dict(answer.entries), whole=False))
 
     async def until_one_is_fitter(self) -> str:
-        """Returns the reason, once another ledger is fitter than this one: twice running, unless time is short."""
-        before = ""
+        """Returns the reason, once another ledger has been fitter for several looks running, and that matters."""
+        looks = 0
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
-            reason = await self._compare()
-            if reason and (before or self._fitness().age_s > 1.5 * LAGGING_S):
+            reason, matters = await self._compare()
+            looks = looks + 1 if reason else 0
+            if matters and looks >= LOOKS_TO_BE_SURE:
                 self._may_lag_until = self._host.now() + PATIENT_FOR_S
                 return reason
-            before = reason
 
-    async def _compare(self) -> str:
-        own = self._fitness()
-        patient = self._host.now() < self._may_lag_until
-        lagging = own.age_s > (STALE_AFTER_S - LAGGING_S if patient else LAGGING_S)
-        if own.sight == self._edge_nodes and not lagging:
-            return ""
-        others, own = await self._ask(AskFitness(), Fitness), self._fitness()
+    async def _compare(self) -> tuple[str, bool]:
+        """Why another ledger is fitter, if one is, and whether that is worth a handover."""
+        own = self._own()
+        if own.sight == self._edge_nodes and own.age_s <= LAGGING_S:
+            return "", False
+        others, own = await self._ask(AskFitness(), Fitness), self._own()
         if any(other.sight > own.sight and other.age_s < own.age_s + CLEARLY_FRESHER_S for other in others):
-            return "another ledger follows more edge nodes"
-        if lagging and any(o.sight >= own.sight and o.age_s < own.age_s - CLEARLY_FRESHER_S for o in others):
-            return "another ledger's counts are fresher"
-        return ""
+            return "another ledger follows more edge nodes", True
+        fresher = [it for it in others if it.sight >= own.sight and it.age_s < own.age_s - CLEARLY_FRESHER_S]
+        if own.age_s <= LAGGING_S or not fresher:
+            return "", False
+        patient = own.stood_down or all(other.stood_down for other in fresher)
+        limit_s = PATIENT_HAND_OVER_AT_S if patient else HAND_OVER_AT_S
+        return "another ledger's counts are fresher", own.age_s > limit_s
+
+    def _own(self) -> Fitness:
+        return replace(self._fitness(), stood_down=self._host.now() < self._may_lag_until)
 
     async def _ask(self, request: Message, reply: type[M]) -> list[M]:
         async def ask(caller: Caller) -> M | None:
