@@ -5,7 +5,6 @@ import asyncio
 import numpy as np
 import pytest
 
-from beamloop.errors import Unreachable
 from beamloop.ledger import vectors
 from beamloop.ledger.backlog import Backlog
 from tests.ledger.hutch import GEOMETRY, frame_records
@@ -16,11 +15,9 @@ class Edge:
     def __init__(self, batches, gone=()):
         self.batches, self.gone, self.fetched = batches, gone, []
 
-    async def fetch(self, batch):
-        self.fetched.append(batch.sequence)
-        if batch.sequence in self.gone:
-            raise Unreachable("no node gave it")
-        return self.batches[batch.sequence]
+    async def fetch_many(self, batches):
+        self.fetched += batches
+        yield [(batch, self.batches[batch.sequence]) for batch in batches if batch.sequence not in self.gone]
 
 
 def check(hits, frames, peaks=None):

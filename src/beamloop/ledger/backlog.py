@@ -1,36 +1,63 @@
-"""What the dispatcher needs from the ledger: the vectors of the hits that it chose, and a place for their outcomes."""
+"""What the dispatcher needs from the ledger: the vectors of the hits that it chose, and a place for their outcomes.
+
+Vectors that have left the ring are fetched in rounds, which every order shares. Nobody waits long for a round: what
+comes late is in the ring when it is next asked for.
+"""
 
 import asyncio
-from contextlib import suppress
+from contextlib import aclosing
+from dataclasses import dataclass, field
+from itertools import groupby
 
 import numpy as np
 
-from beamloop.errors import Unreachable
 from beamloop.ledger.book import Book
 from beamloop.ledger.kernels import Places
+from beamloop.ledger.pages import Key
 from beamloop.ledger.parcel import Parcel
 from beamloop.ledger.tally import Tally
 from beamloop.ledger.vectors import spans_of
 from beamloop.model.records import BatchId, Records
 from beamloop.refine.protocol import Hits
+from beamloop.storage.bulk_fetch import Found
 from beamloop.storage.client import LogClient
 
-MAX_FETCHES_AT_ONCE = 32
+# A round makes at most one call for each batch. The next begins this long after it, so that calls carry many.
+GATHER_S_A_BATCH, LONGEST_GATHER_S = 0.001, 0.06
+PATIENCE_S = 0.4  # From the start of a round. It allows for asking a second holder.
+MAX_FETCHING = 20_000  # Batches. Beyond it, no more are asked for.
+PEAKS_AT_ONCE = 50_000  # Their vectors take a few milliseconds.
+
+
+@dataclass(eq=False)
+class _Round:
+    starts_at: float
+    batches: list[BatchId] = field(default_factory=list)
+    pages: set[Key] = field(default_factory=set)  # Where the hits lie for which they are wanted.
+    task: asyncio.Task[None] = field(init=False)
 
 
 class Backlog:
+    """Finds the vectors of hits in the ring, and refills that from the edge nodes."""
+
     def __init__(self, tally: Tally, edge_log: LogClient) -> None:
         self._tally = tally
         self._edge_log = edge_log
-        self._room = asyncio.Semaphore(MAX_FETCHES_AT_ONCE)
+        self._fetching: dict[BatchId, _Round] = {}
+        self._gathering: _Round | None = None
+        self._next_round_at = 0.0
 
     async def vectors(self, epoch: int, frames: list[int], /) -> Hits:
         book = self._tally.books[epoch]
         offsets = np.array(frames) - book.epoch.first_frame
         hits, batches = self._recent(book, offsets)
-        if batches and (fetched := [it for it in await asyncio.gather(*map(self._fetch, batches)) if it]):
-            self._keep(book, np.unique(offsets // book.grid.window_frames), Parcel.of(fetched))
-            hits, _ = self._recent(book, offsets)
+        if rounds := self._ask_for(batches):
+            for each in rounds:
+                each.pages.update((epoch, it) for it in set((offsets // book.grid.window_frames).tolist()))
+            wait_s = max(it.starts_at for it in rounds) + PATIENCE_S - asyncio.get_running_loop().time()
+            if wait_s > 0:
+                await asyncio.wait([it.task for it in rounds], timeout=wait_s)
+                hits, _ = self._recent(book, offsets)
         return hits
 
     def _recent(self, book: Book, offsets: Places) -> tuple[Hits, list[BatchId]]:
@@ -53,24 +80,58 @@ class Backlog:
         hits = Hits(book.epoch.run, cell, frames.tolist(), counts[known].tolist(), q)
         return hits, [BatchId(*batch) for batch in sorted(batches)]
 
-    async def _fetch(self, batch: BatchId) -> tuple[BatchId, Records] | None:
-        async with self._room:
-            with suppress(Unreachable):
-                return batch, await self._edge_log.fetch(batch)
-        return None
+    def _ask_for(self, batches: list[BatchId]) -> list[_Round]:
+        """The rounds that will bring them."""
+        new = [batch for batch in batches if batch not in self._fetching]
+        if new and len(self._fetching) < MAX_FETCHING:
+            if self._gathering is None:
+                self._gathering = _Round(max(self._next_round_at, asyncio.get_running_loop().time()))
+                self._gathering.task = asyncio.create_task(self._fetch(self._gathering))
+            self._gathering.batches += new
+            self._fetching.update(dict.fromkeys(new, self._gathering))
+        return [it for it in dict.fromkeys(map(self._fetching.get, batches)) if it]
 
-    def _keep(self, book: Book, numbers: Places, parcel: Parcel) -> None:
+    async def _fetch(self, round_: _Round) -> None:
+        await asyncio.sleep(round_.starts_at - asyncio.get_running_loop().time())
+        self._gathering = None
+        self._next_round_at = round_.starts_at + min(len(round_.batches) * GATHER_S_A_BATCH, LONGEST_GATHER_S)
+        try:
+            async with aclosing(self._edge_log.fetch_many(round_.batches)) as lots:
+                async for found in lots:
+                    for part in _in_parts(found):
+                        await self._keep(Parcel.of(part), sorted(round_.pages))
+                        self._forget(round_, [batch for batch, _ in part])
+        finally:
+            self._forget(round_, round_.batches)
+
+    def _forget(self, round_: _Round, batches: list[BatchId]) -> None:
+        for batch in batches:
+            if self._fetching.get(batch) is round_:
+                del self._fetching[batch]
+
+    async def _keep(self, parcel: Parcel, pages: list[Key]) -> None:
         """All their hits in these pages, since the next order is likely to ask for the rest."""
-        tally = self._tally
-        pages, places = np.divmod(parcel.rows["frame"] - book.epoch.first_frame, book.grid.window_frames)
-        for number in numbers.tolist():
-            if (page := book.page(number)) is not None:
-                records = parcel.records(chosen := np.flatnonzero(pages == number))
-                q, origins = tally.reader.vectors(records, book.epoch), parcel.origins.take(chosen)
+        tally, frames = self._tally, parcel.rows["frame"][parcel.waiting]
+        for epoch, number in pages:
+            book = tally.books[epoch]
+            first_frame = book.first_frame_of_window(number)
+            low, high = np.searchsorted(frames, [first_frame, first_frame + book.grid.window_frames])
+            if low < high and book.epoch.run == parcel.run:
+                page, chosen = await book.loaded_page(number), parcel.waiting[low:high]
+                records, origins = parcel.records(chosen), parcel.origins.take(chosen)
+                q = tally.reader.vectors(records, book.epoch)
                 tally.vectors.keep(
-                    (book.epoch.number, number), page, places[chosen], origins, records.rows, q
+                    (epoch, number), page, frames[low:high] - first_frame, origins, records.rows, q
                 )
 
     async def save_outcomes(self, records: Records, /) -> None:
         """They are counted when the edge nodes report them, like any other record."""
         await self._edge_log.save(records)
+
+
+def _in_parts(found: Found) -> list[Found]:
+    """Neighbouring batches of one run, with about `PEAKS_AT_ONCE` peaks in each part."""
+    found = sorted(found, key=lambda it: (it[1].run, int(it[1].rows["frame"][0])))
+    steps = (np.cumsum([len(records.details) for _, records in found]) // PEAKS_AT_ONCE).tolist()
+    parts = groupby(zip(found, steps, strict=True), lambda it: (it[0][1].run, it[1]))
+    return [[batch for batch, _ in part] for _, part in parts]

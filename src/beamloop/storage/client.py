@@ -11,6 +11,7 @@ from beamloop.net.calls import Caller, expect, receive_within, session
 from beamloop.net.host import Host
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.bulk_fetch import CALL_TIMEOUT_S, BulkFetcher
 from beamloop.storage.hedge import first_success
 from beamloop.storage.protocol import (
     AskHoldings,
@@ -24,7 +25,6 @@ from beamloop.storage.protocol import (
 )
 
 SILENCE_S = 2.0
-CALL_TIMEOUT_S = 5.0
 HEDGE_AFTER_S = 0.3
 
 
@@ -67,6 +67,7 @@ class LogClient:
         self._savers = host.random.sample(
             list(self._callers), len(nodes)
         )  # The last that succeeded comes first.
+        self.fetch_many = BulkFetcher(host, self._callers, self.holdings).fetch
 
     async def save(self, records: Records, hedge_after_s: float = HEDGE_AFTER_S) -> BatchId:
         """Returns once two nodes have synced them. They may also be stored again under other ids.
