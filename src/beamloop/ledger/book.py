@@ -279,9 +279,9 @@ class Book:
             self._changed.update(indices.tolist())
 
     def wrote(self, number: int, places: kernels.Places) -> None:
-        """Note that these places of a page, which rise, were written."""
-        indices = places[[0, -1]] // self.grid.slice_frames + self._place_of(number) * self.grid.window_slices
-        self._written.update(range(indices[0], indices[1] + 1))
+        """Note that these places of a page were written."""
+        within = np.flatnonzero(np.bincount(places // self.grid.slice_frames))
+        self._written.update((within + self._place_of(number) * self.grid.window_slices).tolist())
         self._pages.wrote((self.epoch.number, number))
 
     def settle(self) -> list[int]:

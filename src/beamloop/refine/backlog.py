@@ -13,7 +13,7 @@ from beamloop.errors import Refused
 from beamloop.net.host import Connection
 from beamloop.refine.protocol import Hit, Priority, Rerank
 
-MAX_JOBS = 200_000
+MAX_JOBS = 800_000
 
 Key: TypeAlias = tuple[int, int]
 """Run and frame."""

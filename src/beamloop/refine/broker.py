@@ -5,6 +5,7 @@ ends all its leases. Losing a worker puts its hits back, and says nothing about 
 crashes fail a hit. Handing out a hit takes the same time however many workers there are.
 """
 
+import math
 from collections import OrderedDict, defaultdict
 from dataclasses import dataclass, field
 from itertools import groupby
@@ -27,8 +28,10 @@ MAX_TRIES = 3
 _HITS_A_PACKET = 8  # For a worker with that many slots. Packets, not hits, are what a broker pays for.
 # Work held beyond a round trip. It covers the scheduler's pace, and is all that a new hit can queue behind.
 HOLD_S = 0.15
+_VECTOR_BYTES_A_SLOT = 6000  # Hits that are in a slot are in no queue. This is 500 peaks.
 # A worker is slow, and a lease overdue, at this many times the usual cost of a hit, plus the slack.
 _SLOW_COSTS, _SLOW_SLACK_S, _OVERDUE_SLACK_S = 4, 0.05, 0.3
+_HEDGE_EVERY_COSTS = 0.2  # Each search for overdue leases reads them all, and slow hits come with many slots.
 
 
 @dataclass(eq=False)
@@ -51,8 +54,15 @@ class _Flight:
     holders: list[_Worker] = field(default_factory=list)
     mishaps: tuple[_Worker, ...] = ()  # Where it hung or crashed.
 
+    @property
+    def tries(self) -> int:
+        """Those that have failed, and those that still run."""
+        return len(self.mishaps) + len(self.holders)
+
 
 class Broker:
+    """The leases of one broker's workers."""
+
     def __init__(self) -> None:
         self.backlog = Backlog()
         self.outbox: list[
@@ -65,6 +75,8 @@ class Broker:
         self._flights: dict[Key, _Flight] = {}
         self._to_retry: dict[Key, _Flight] = {}
         self._usual_cost_s = 1.0
+        self._any_answered = False
+        self._hedged_at = -math.inf
         # The workers with room, in the order of their turns: for each priority, and the slow ones apart.
         self._with_room: list[OrderedDict[_Worker, None]] = [OrderedDict() for _ in Priority]
         self._slow_with_room: OrderedDict[_Worker, None] = OrderedDict()
@@ -75,7 +87,8 @@ class Broker:
         rate_hz = sum(credit.slots / credit.cost_s for credit in credits)
         hits = sum(credit.hits for credit in credits) + int(rate_hz * (round_trip_s + HOLD_S))
         cost_s = slots / rate_hz if slots else 1.0
-        return WorkCredit(slots, cost_s, min(hits, MAX_JOBS // 8), MAX_VECTOR_BYTES, now)
+        vector_bytes = MAX_VECTOR_BYTES + slots * _VECTOR_BYTES_A_SLOT
+        return WorkCredit(slots, cost_s, min(hits, MAX_JOBS // 8), vector_bytes, now)
 
     def worker_offered(self, connection: Connection, credit: WorkCredit) -> None:
         if (worker := self.workers.get(connection)) is None:
@@ -104,6 +117,7 @@ class Broker:
             key = run, answer.frame
             if answer.reason not in MISHAPS:
                 self.workers.move_to_end(connection)
+                self._any_answered = True
             elif (flight := self._flights.get(key)) is None or worker not in flight.holders:
                 continue
             else:
@@ -150,21 +164,24 @@ class Broker:
                     self._lease(worker, [queue.popitem(last=False)[1] for _ in range(share)], now)
 
     def hedge(self, now: float) -> None:
-        """Lease overdue hits to a further worker. Backfill only gets room that nothing else wants."""
+        """Lease overdue hits to a further worker. Backfill only gets room that nothing else wants.
+
+        So does every hit until one has been answered, since nothing says yet what is overdue.
+        """
         self._usual_cost_s = self.credit(0, now).cost_s
-        overdue_s = _SLOW_COSTS * self._usual_cost_s + _OVERDUE_SLACK_S
-        for flight in self._flights.values():
-            priority, held = flight.job.priority, len(flight.holders)
-            if (
-                not held
-                or now - flight.leased_at < held**2 * overdue_s
-                or held + len(flight.mishaps) >= MAX_TRIES
-            ):
+        if now < self._hedged_at + _HEDGE_EVERY_COSTS * self._usual_cost_s:
+            return
+        self._hedged_at, overdue_s = now, _SLOW_COSTS * self._usual_cost_s + _OVERDUE_SLACK_S
+        due_before, any_waiting = now - overdue_s, any(self.backlog.waiting)
+        for flight in [it for it in self._flights.values() if it.leased_at <= due_before]:
+            held = len(flight.holders)
+            if not held or now - flight.leased_at < held**2 * overdue_s or flight.tries >= MAX_TRIES:
                 continue
-            if priority != Priority.BACKFILL or not any(self.backlog.waiting):
+            level = flight.job.priority if self._any_answered else Priority.BACKFILL
+            if level != Priority.BACKFILL or not any_waiting:
                 tried = *flight.holders, *flight.mishaps
-                if worker := next((it for it in self._with_room[priority] if it not in tried), None):
-                    self._with_room[priority].move_to_end(worker)
+                if worker := next((it for it in self._with_room[level] if it not in tried), None):
+                    self._with_room[level].move_to_end(worker)
                     self._lease(worker, [flight.job], now)
                     self.hedges += 1
 

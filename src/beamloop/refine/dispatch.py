@@ -1,25 +1,26 @@
 """Carries out the scheduler's choices: fetches the vectors, sends them to brokers, and saves what comes back.
 
-Every hit that the scheduler has chosen is in exactly one place until its outcome is counted: outstanding at a broker
-(from the moment its vectors are asked for), waiting to be sent again, or answered and due to be checked. None of that
-is durable, and none needs to be: a successor finds the same hits without an outcome in its books.
+Every hit that the scheduler has chosen is in exactly one place until its outcome is counted: in a broker's account
+(first while its vectors are fetched, which is brief, and then outstanding), waiting to be sent again, or answered and
+due to be checked. None of that is durable, and none needs to be: a successor finds the same hits without an outcome in
+its books.
 """
 
 import asyncio
 import heapq
-import logging
+import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import NoReturn, Protocol
 
-import numpy as np
-
 from beamloop.errors import BeamloopError, Corrupt
-from beamloop.model.records import Kind, Records
+from beamloop.model.records import Records
 from beamloop.net.calls import receive_within
 from beamloop.net.host import Connection, Host
+from beamloop.refine.outcome_saver import SAVES_AT_ONCE, OutcomeSaver
+from beamloop.refine.pace import Pace
 from beamloop.refine.protocol import (
     SILENCE_S,
     VECTOR_BYTES,
@@ -36,15 +37,16 @@ from beamloop.refine.protocol import (
 from beamloop.refine.review import Review
 from beamloop.refine.scheduler import Order, Scheduler
 
-log = logging.getLogger(__name__)
-
 ROUND_S = 0.01  # Between two looks for room and work.
 RETRY_S = (
     0.25  # Before vectors that could not be had are asked for again, and longer when there are many such.
 )
 RETRIES_HZ = 2000
 CONFIRM_S = 15.0  # An outcome that is not in the books by then is taken for lost, and its hit is sent again.
-SAVES_AT_ONCE = 4  # So that one slow edge node does not hold up fresh outcomes.
+# Unless a verdict waits, a broker that holds this share of its credit gets more only so often, in larger orders.
+WELL_STOCKED, TOP_UP_EVERY_S = 0.75, 0.04
+# Likewise, an outcome may wait for its save for this share of what a hit costs.
+HOLD_COSTS, LONGEST_HOLD_S = 0.1, 0.5
 MAX_UNSAVED = 50_000  # Outcomes. Beyond it no more work is sent.
 MAX_ABSENT = (
     20_000  # Hits of one epoch whose vectors could not be had. Beyond it that epoch's backfill waits.
@@ -53,7 +55,7 @@ MAX_ABSENT = (
 
 class Backlog(Protocol):
     async def vectors(self, epoch: int, frames: list[int], /) -> Hits:
-        """In the order given, without those of which no holder answers now."""
+        """In the order given, without those that cannot be had within a fraction of a second."""
 
     async def save_outcomes(self, records: Records, /) -> object:
         """Returns once they are on two nodes."""
@@ -70,22 +72,26 @@ class _Lot:
 
 
 class _Broker:
+    """One broker's credit, and the hits that count against it."""
+
     def __init__(self, connection: Connection) -> None:
         self.connection = connection
         self.credit = WorkCredit(0, 0.0, 0, 0, 0.0)
         self.hits: defaultdict[int, dict[int, _Lot]] = defaultdict(dict)  # By run and frame.
         self.outstanding = dict.fromkeys(Priority, 0)
         self.vector_bytes = dict.fromkeys(Priority, 0)
+        self.fetching: set[_Lot] = set()  # They have room kept for them, and are not sent yet.
+        self.served_at = -math.inf
 
     @property
     def count(self) -> int:
         return sum(self.outstanding.values())
 
     def add(self, run: int, order: Order) -> _Lot:
-        self.release(run, sorted(self.hits[run].keys() & order.frames))
         added = dict.fromkeys(order.frames, lot := _Lot(order.epoch, order.priority, 0))
         self.hits[run].update(added)
         self._grow(lot, len(added))
+        self.fetching.add(lot)
         return lot
 
     def amend(self, lot: _Lot, priority: Priority, bytes_each: int) -> None:
@@ -119,6 +125,8 @@ class _Broker:
 
 
 class Dispatcher:
+    """Keeps every broker's credit filled, as far as the ledger has time for that."""
+
     def __init__(self, host: Host, review: Review, backlog: Backlog) -> None:
         self._host, self._review, self._backlog = host, review, backlog
         self._scheduler = Scheduler(review)
@@ -127,33 +135,32 @@ class Dispatcher:
         # A heap by time. Whichever of these hits are still pending then are sent again.
         self._later: list[tuple[float, Order, bool]] = []
         self._absent: Counter[int] = Counter()  # By epoch: how many of those are there for want of vectors.
-        self._unsaved: deque[Records] = deque()
-        self._n_unsaved = 0
-        self._has_unsaved = asyncio.Event()
+        self._saver = OutcomeSaver(backlog.save_outcomes)
+        self._pace = Pace()
         self._urgent: list[int] = []
 
     def gauges(self) -> dict[str, float]:
+        fetching = sum(lot.count for broker in self._brokers for lot in broker.fetching)
         return {
             "brokers": len(self._brokers),
             "slots": sum(broker.credit.slots for broker in self._brokers),
             "hit_cost_s": max((it.credit.cost_s for it in self._brokers if it.credit.slots), default=0.0),
-            "hits_outstanding": sum(broker.count for broker in self._brokers),
-            "outcomes_unsaved": self._n_unsaved,
+            "hits_outstanding": sum(broker.count for broker in self._brokers) - fetching,
+            "hits_fetching": fetching,
+            "hits_unfetchable": self._absent.total(),
+            "outcomes_unsaved": self._saver.unsaved,
         }
 
-    async def serve(self, offer: OfferSlots, connection: Connection) -> NoReturn:
-        """One broker's session. A standby keeps it open, so that work flows the moment it takes over."""
+    async def serve(self, offer: OfferSlots, connection: Connection) -> None:
+        """One broker's session. A standby keeps it open, so that work flows the moment it takes over.
+
+        It also saves the outcomes of what it gave out while it held the lease.
+        """
         self._brokers.append(broker := _Broker(connection))
         try:
-            while True:
-                message, payload, _ = await receive_within(connection, SILENCE_S)
-                if isinstance(message, WorkCredit):
-                    broker.credit = message
-                    connection.send(WorkCreditSeen(message.stamp))
-                elif isinstance(message, WorkDone):
-                    self._receive(broker, unpack_outcomes(message, bytes(payload)))
-                else:
-                    raise Corrupt(f"Broker {offer.name} sent {type(message).__name__}.")
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._saver.run())
+                await self._listen(offer.name, broker)
         finally:
             self._brokers.remove(broker)
             for run, hits in broker.hits.items():
@@ -163,30 +170,59 @@ class Dispatcher:
         """Give out work until cancelled. Only the ledger that holds the lease runs this."""
         async with asyncio.TaskGroup() as tasks:
             for _ in range(SAVES_AT_ONCE):
-                tasks.create_task(self._save())
+                tasks.create_task(self._saver.run())
             while True:
+                began = self._host.now()
                 self._demote_old_work()
                 self._take_back_due()
                 # The emptiest broker chooses first, so that a trickle of work is spread over all of them.
                 for broker in sorted(self._brokers, key=lambda each: each.count / max(each.credit.hits, 1)):
-                    for order in self._choose(broker):
-                        run = self._review.samples[order.epoch].book.epoch.run
-                        tasks.create_task(self._send(broker, run, order, broker.add(run, order)))
+                    for epoch, frames, priority in self._choose(broker, began):
+                        self._pace.allowed -= len(frames)
+                        run = self._review.samples[epoch].book.epoch.run
+                        if frames := self._not_outstanding(run, frames):
+                            order = Order(epoch, frames, priority)
+                            tasks.create_task(self._send(broker, run, order, broker.add(run, order)))
                 await asyncio.sleep(ROUND_S)
+                self._pace.begin_round(took_s := self._host.now() - began, took_s - ROUND_S)
 
-    def _choose(self, broker: _Broker) -> list[Order]:
-        if not broker.credit.slots or self._n_unsaved > MAX_UNSAVED:
+    async def _listen(self, name: str, broker: _Broker) -> NoReturn:
+        while True:
+            message, payload, _ = await receive_within(broker.connection, SILENCE_S)
+            if isinstance(message, WorkCredit):
+                broker.credit = message
+                broker.connection.send(WorkCreditSeen(message.stamp))
+            elif isinstance(message, WorkDone):
+                self._receive(broker, unpack_outcomes(message, bytes(payload)))
+            else:
+                raise Corrupt(f"Broker {name} sent {type(message).__name__}.")
+
+    def _choose(self, broker: _Broker, now: float) -> list[Order]:
+        credit, most = broker.credit, self._pace.allowed
+        if not credit.slots or most <= 0 or self._saver.unsaved > MAX_UNSAVED:
             return []
-        used, orders = broker.used(), []
+        stocked = broker.count > WELL_STOCKED * credit.hits and now < broker.served_at + TOP_UP_EVERY_S
+        if stocked and not self._urgent:
+            return []
+        used, orders, broker.served_at = broker.used(), [], now
         for _ in range(len(self._again)):
-            epoch, frames, priority = self._again.popleft()
-            if epoch in self._review.samples:
-                room = max(broker.credit.hits - sum(used[each] for each in Priority if each <= priority), 0)
-                used[priority] += len(frames[:room])
-                orders += [Order(epoch, frames[:room], priority)] if room else []
-                self._again += [Order(epoch, frames[room:], priority)] if frames[room:] else []
+            epoch, frames, priority = order = self._again.popleft()
+            room = min(credit.hits - sum(used[each] for each in Priority if each <= priority), most)
+            if epoch not in self._review.samples:
+                continue
+            if room <= 0:
+                self._again.append(order)
+                continue
+            orders.append(Order(epoch, taken := frames[:room], priority))
+            used[priority], most = used[priority] + len(taken), most - len(taken)
+            self._again += [Order(epoch, frames[room:], priority)] if len(frames) > room else []
         stalled = [epoch for epoch, count in self._absent.items() if count > MAX_ABSENT]
-        return orders + self._scheduler.choose(broker.credit.hits, used, stalled)
+        return orders + self._scheduler.choose(credit.hits, used, stalled, most)
+
+    def _not_outstanding(self, run: int, frames: list[int]) -> list[int]:
+        """A hit that is so slow that its sample has moved on is chosen again, while a broker still has it."""
+        held = set[int]().union(*(broker.hits[run].keys() & frames for broker in self._brokers))
+        return [frame for frame in frames if frame not in held] if held else frames
 
     def _put_off(self, order: Order, delay_s: float, absent: bool) -> None:
         heapq.heappush(self._later, (self._host.now() + delay_s, order, absent))
@@ -227,38 +263,15 @@ class Dispatcher:
                     broker.amend(lot, lot.priority, len(hits.q) * VECTOR_BYTES // len(sent))
                     broker.connection.send(*pack_hits(hits, lot.priority))
         finally:
+            broker.fetching.remove(lot)
             if len(sent) < len(order.frames):
                 # If the session has ended meanwhile, it has handed them on, and none is outstanding.
                 for absent in broker.release(run, sorted(set(order.frames).difference(sent))):
                     self._put_off(absent, RETRY_S + self._absent[order.epoch] / RETRIES_HZ, absent=True)
 
     def _receive(self, broker: _Broker, records: Records) -> None:
-        for order in broker.release(records.run, records.rows["frame"].tolist()):
+        answered = broker.release(records.run, records.rows["frame"].tolist())
+        for order in answered:
             self._put_off(order, CONFIRM_S, absent=False)
-        self._unsaved.append(records)
-        self._n_unsaved += len(records.rows)
-        self._has_unsaved.set()
-
-    async def _save(self) -> NoReturn:
-        while True:
-            while not self._unsaved:
-                self._has_unsaved.clear()
-                await self._has_unsaved.wait()
-            parts = [self._unsaved.popleft()]
-            while self._unsaved and self._unsaved[0].run == parts[0].run:
-                parts.append(self._unsaved.popleft())
-            rows = np.concatenate([part.rows for part in parts])
-            records = Records(
-                Kind.OUTCOMES, parts[0].run, rows, np.concatenate([part.details for part in parts])
-            )
-            saved = False
-            try:
-                await self._backlog.save_outcomes(records)
-                saved = True
-                self._n_unsaved -= len(rows)
-            except (BeamloopError, TimeoutError) as error:
-                log.debug("outcomes are not saved yet: %s", error)
-            finally:
-                if not saved:
-                    self._unsaved.appendleft(records)
-            await asyncio.sleep(SAVES_AT_ONCE * ROUND_S if saved else RETRY_S)
+        urgent = any(order.priority == Priority.URGENT for order in answered)
+        self._saver.add(records, 0.0 if urgent else min(HOLD_COSTS * broker.credit.cost_s, LONGEST_HOLD_S))

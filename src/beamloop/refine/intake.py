@@ -1,6 +1,6 @@
 """The side of `protocol` that takes work: a broker towards the ledgers, or a worker towards its broker.
 
-Answers wait `GATHER_S` at most, so that many share a packet. An answer whose giver has gone is dropped: the hit is then
+Answers wait a moment, so that many share a packet. An answer whose giver has gone is dropped: the hit is then
 still in the ledger's backlog, and will be sent again.
 """
 
@@ -28,7 +28,8 @@ from beamloop.refine.protocol import (
     unpack_work,
 )
 
-GATHER_S = 0.003
+# An answer waits for others for this share of the time that its hit took, within these limits.
+GATHER_COSTS, LEAST_GATHER_S, LONGEST_GATHER_S = 0.005, 0.003, 0.025
 _LONGEST_ROUND_TRIP_S = 0.5  # Credit does not grow beyond this, or a stall would breed a long queue.
 
 
@@ -66,7 +67,8 @@ class Intake:
 
     def answer(self, job: Job, answer: Answer) -> None:
         if not self._unsent:
-            asyncio.get_running_loop().call_later(GATHER_S, self._send_answers)
+            gather_s = min(max(GATHER_COSTS * answer.held_s, LEAST_GATHER_S), LONGEST_GATHER_S)
+            asyncio.get_running_loop().call_later(gather_s, self._send_answers)
         for giver in job.givers:
             self._unsent[giver, job.hit.run].append(answer)
 

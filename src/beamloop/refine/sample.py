@@ -23,7 +23,7 @@ from beamloop.science.jit import kernel
 from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.tally import TALLY, count_slice, resolution_code
 
-# Beyond this many tickets, the front moves past hits that are still unanswered. They are shed again.
+# Beyond this many tickets, most of them answered, the front moves past the others. Those then count as inherited.
 MAX_SENT = 100_000
 
 _INCLUDED, _HIT, _USABLE = Mark.INCLUDED.value, Mark.HIT.value, Mark.USABLE.value
@@ -179,13 +179,24 @@ class Sample:
 
     def _advance_front(self) -> None:
         unanswered = np.flatnonzero(self.sent["status"] == 0)
-        step = max(int(unanswered[0]) if len(unanswered) else self._n_sent, self._n_sent - MAX_SENT)
+        most = max(MAX_SENT, 2 * len(unanswered))
+        step = max(int(unanswered[0]) if len(unanswered) else self._n_sent, self._n_sent - most)
         if step:
             self._stale.update(self._sent["slice"][:step].tolist())
-            np.subtract.at(self._pending, self._sent["slice"][unanswered[unanswered < step]], 1)
+            passed = self._sent["slice"][unanswered[unanswered < step]]
+            np.subtract.at(self._pending, passed, 1)
+            for index in set(passed.tolist()):
+                self._inherit_up_to(index, self._front + step)
             self._sent[: self._n_sent - step] = self._sent[step : self._n_sent]
             self._front += step
             self._n_sent -= step
+
+    def _inherit_up_to(self, index: int, front: int) -> None:
+        """The slow hits that the front leaves behind must widen the intervals, and not drop out of them."""
+        tickets = self._tickets[index]
+        keys = sample_keys(self.book.epoch.run, self.book.first_frame_of(index), len(tickets))
+        highest = keys[(tickets > 0) & (tickets < front)].max()
+        self._reach["inherited"][index] = max(self._reach["inherited"][index], highest)
 
     def _count(self, index: int, entries: Table) -> None:
         first_frame = self.book.first_frame_of(index)

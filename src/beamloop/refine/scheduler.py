@@ -9,6 +9,7 @@ urgency:
 """
 
 import heapq
+import sys
 from collections.abc import Container, Mapping
 from typing import NamedTuple
 
@@ -39,28 +40,32 @@ class Scheduler:
         self._backfill_owed = dict.fromkeys(BACKFILL_FOR_ONE_HIT, 0.0)
 
     def choose(
-        self, credit: int, outstanding: Mapping[Priority, int], stalled: Container[int] = ()
+        self,
+        credit: int,
+        outstanding: Mapping[Priority, int],
+        stalled: Container[int] = (),
+        most: int = sys.maxsize,
     ) -> list[Order]:
-        """Fill one broker's credit. The hits count as pending from now on, so the caller must see them answered.
+        """Fill one broker's credit, with at `most` so many hits. The `stalled` epochs get no backfill.
 
-        The `stalled` epochs get no backfill.
+        The hits count as pending from now on, so the caller must see them answered.
         """
-        if not any(sample.waiting.any() for sample in self._review.samples.values()):
+        if most <= 0 or not any(sample.waiting.any() for sample in self._review.samples.values()):
             return []
         urgent, sampled, backfilled = (outstanding[priority] for priority in Priority)
-        orders = self._inherited(credit - urgent)
-        urgent += _size(orders)
-        focus = self.urgent_epochs()
+        room, focus = min(credit - urgent, most), self.urgent_epochs()
+        orders = self._inherited(room)
         for place, number in enumerate(focus):
             orders += self._sample(
-                number, (credit - urgent) // (len(focus) - place), Priority.URGENT, stalled
+                number, (room - _size(orders)) // (len(focus) - place), Priority.URGENT, stalled
             )
-            urgent = outstanding[Priority.URGENT] + _size(orders)
+        urgent += _size(orders)
         if (current := self._current()) is not None and current not in focus:
             room = min(credit - urgent, max(round(STEADY_SHARE * credit), 1)) - sampled
-            steady = self._sample(current, room, Priority.SAMPLE, stalled)
+            steady = self._sample(current, min(room, most - _size(orders)), Priority.SAMPLE, stalled)
             orders, sampled = orders + steady, sampled + _size(steady)
-        orders += self._backfill(credit - urgent - sampled - backfilled, Priority.BACKFILL, stalled)
+        room = min(credit - urgent - sampled - backfilled, most - _size(orders))
+        orders += self._backfill(room, Priority.BACKFILL, stalled)
         return [order for order in orders if order.frames]
 
     def urgent_epochs(self) -> list[int]:
