@@ -1,6 +1,7 @@
 """Time to verdict on real processes, sockets and disks: drills of twofold changes, with one in six of no effect.
 
-    python -m benchmarks.verdict_drill [--expensive] [--changes N] [--drills N] [--pool FILE] [--folder DIR] [--seed N]
+    python -m benchmarks.verdict_drill [--expensive] [--link-down] [--drifting] [--centre-only]
+        [--changes N] [--drills N] [--pool FILE] [--folder DIR] [--seed N]
 
 Each drill adds a line to the --pool file, and the figures are of all its lines. So files from several machines can be
 joined with `cat`, and read with `--drills 0`. A drill needs about 12 cores, and 1 GB in the folder for each change.
@@ -18,6 +19,7 @@ import msgspec
 import numpy as np
 import tomli_w
 import uvloop
+from msgspec.structs import replace
 
 from beamloop.sim.checks.expectations import Timing
 from beamloop.sim.checks.record import Record
@@ -29,6 +31,12 @@ from beamloop.sim.scenario import Scenario, parse_scenario
 FIRST_S, EVERY_S = 15.0, 7.0
 LADDERS = ((0.02, 0.04, 0.08, 0.16, 0.32), (0.0375, 0.075, 0.15, 0.3, 0.6))  # Of hit rates.
 COSTS = {"cost_ok_s": [0.4, 0.5], "cost_fail_s": [1.2, 0.5]}
+DRIFTING = {"wander_sigma": 0.0, "slow_sigma": 0.38, "slow_tau_s": 18.0}
+MODES = {
+    "link_down": "the link fails at about the first move, and stays down until the last frame",
+    "drifting": "a jet of 38%% over 18 s, and moves of 0.4 s. It is judged at p95",
+    "centre_only": "index nothing at the hutch",
+}
 
 
 class Drill(msgspec.Struct):
@@ -39,6 +47,7 @@ class Drill(msgspec.Struct):
     false: int
     remarks: list[str]  # Checks that failed, and what each late verdict waited for.
     promises_kept: bool
+    modes: tuple[str, ...] = ()
 
 
 def drill_options(description: str) -> argparse.ArgumentParser:
@@ -89,14 +98,26 @@ def twofold_changes(options: argparse.Namespace) -> Scenario:
         expect = {name: {"verdict": "none"} for name in ("hit", "index", "yield")}
         if step:
             call = "better" if step > 0 else "worse"
-            expect["hit"] = {"verdict": call, "by_s": 1.5}
-            expect["yield"] = {"verdict": call, "by_s": 4.0 if options.expensive else 2.0}
-        moves.append(move_to(number, FIRST_S + EVERY_S * (number - 1), ladder[level]) | {"expect": expect})
+            expect["hit"] = {"verdict": call, "by_s": 2.0 if options.drifting else 1.5}
+            expect["yield"] = {"verdict": call, "by_s": yield_deadline_s(options)}
+        move = move_to(number, FIRST_S + EVERY_S * (number - 1), ladder[level])
+        moves.append(move | {"expect": expect} | ({"move_s": 0.4} if options.drifting else {}))
     # The shares of late and of false verdicts are judged over the pool.
     checks = {"max_wrong_verdicts": 3 * options.changes, "min_on_time_share": 0.0}
-    return scenario_of(
-        options, ladder[first], moves, duration_s=FIRST_S + EVERY_S * options.changes, checks=checks
+    duration_s, down_s = FIRST_S + EVERY_S * options.changes, FIRST_S + random.uniform(-0.5, 1.0)
+    faults = [{"at_s": down_s, "kind": "link_down", "for_s": duration_s - down_s}] * options.link_down
+    scenario = scenario_of(options, ladder[first], moves, duration_s=duration_s, checks=checks, fault=faults)
+    return replace(
+        scenario,
+        nodes=replace(scenario.nodes, hutch_indexing=not options.centre_only),
+        sample=replace(scenario.sample, **DRIFTING) if options.drifting else scenario.sample,
     )
+
+
+def yield_deadline_s(options: argparse.Namespace) -> float:
+    if options.centre_only and options.expensive:
+        return 4.0
+    return 1.5 if (options.link_down or options.expensive) and not options.drifting else 2.0
 
 
 def run_one(options: argparse.Namespace) -> Drill:
@@ -122,8 +143,16 @@ def run_one(options: argparse.Namespace) -> Drill:
                 remarks.append(
                     f"{timing.setting} {timing.metric} took {seconds(timing):.2f} s. {state(held, timing)}"
                 )
+    modes = tuple(mode for mode in MODES if getattr(options, mode))
     return Drill(
-        options.seed, options.expensive, report.verdicts, options.changes // 6, false, remarks, report.passed
+        options.seed,
+        options.expensive,
+        report.verdicts,
+        options.changes // 6,
+        false,
+        remarks,
+        report.passed,
+        modes,
     )
 
 
@@ -134,7 +163,9 @@ def state(held: list[Seen], timing: Timing) -> str:
     edge, remote, verdict = held[-1].result.edge, held[-1].result.remote, held[-1].result.verdict
     return (
         f"At its deadline {edge.coverage.included:,} of {edge.coverage.captured:,} frames were in, {edge.age_s:.2f} s "
-        f"old, with {edge.hits:,} hits and {remote.hits_refined:,} outcomes; {verdict.change.get(timing.metric)}"
+        f"old, with {edge.hits:,} hits and {remote.hits_refined:,} outcomes, "
+        f"{held[-1].result.hutch.hits_sampled if held[-1].result.hutch else 0:,} at the hutch; "
+        f"by the {verdict.indexer}, {verdict.change.get(timing.metric)}"
     )
 
 
@@ -143,8 +174,11 @@ def seconds(timing: Timing) -> float:
 
 
 def summarise(drills: list[Drill]) -> bool:
-    """For drills with one indexer. Returns whether they met the targets."""
-    print(f"{len(drills)} drills with the {'expensive' if drills[0].expensive else 'built-in'} indexer")
+    """For drills of one kind. Returns whether they met the targets."""
+    modes = "".join(f", {mode.replace('_', ' ')}" for mode in drills[0].modes)
+    print(
+        f"{len(drills)} drills with the {'expensive' if drills[0].expensive else 'built-in'} indexer{modes}"
+    )
     for drill in drills:
         for remark in drill.remarks:
             print(f"  seed {drill.seed}: {remark}")
@@ -152,12 +186,12 @@ def summarise(drills: list[Drill]) -> bool:
     for metric in ("hit_rate", "yield"):
         timings = [timing for drill in drills for timing in drill.timings if timing.metric == metric]
         times_s, deadline_s = np.array([seconds(timing) for timing in timings]), timings[0].deadline_s
-        median, p99, worst = np.quantile(times_s, [0.5, 0.99, 1], method="higher")
+        median, p95, p99, worst = np.quantile(times_s, [0.5, 0.95, 0.99, 1], method="higher")
         print(
-            f"  {metric}: median {median:.2f}, p99 {p99:.2f}, worst {worst:.2f} s; "
+            f"  {metric}: median {median:.2f}, p95 {p95:.2f}, p99 {p99:.2f}, worst {worst:.2f} s; "
             f"{(times_s > deadline_s).sum()} of {len(times_s)} over {deadline_s:g} s"
         )
-        met &= p99 <= deadline_s
+        met &= (p95 if "drifting" in drills[0].modes else p99) <= deadline_s
     false, without_effect = (
         sum(drill.false for drill in drills),
         sum(drill.without_effect for drill in drills),
@@ -171,6 +205,8 @@ def main() -> int:
     parser.add_argument("--changes", type=int, default=18, help="in each drill")
     parser.add_argument("--drills", type=int, default=1)
     parser.add_argument("--pool", type=Path)
+    for mode, meaning in MODES.items():
+        parser.add_argument(f"--{mode.replace('_', '-')}", action="store_true", help=meaning)
     options = parser.parse_args()
     drills = []
     for _ in range(options.drills):
@@ -181,8 +217,8 @@ def main() -> int:
                 pool.write(msgspec.json.encode(drills[-1]) + b"\n")
     if options.pool:
         drills = msgspec.json.Decoder(Drill).decode_lines(options.pool.read_bytes())
-    kinds = sorted({drill.expensive for drill in drills})
-    met = [summarise([drill for drill in drills if drill.expensive == kind]) for kind in kinds]
+    kinds = sorted({(drill.expensive, drill.modes) for drill in drills})
+    met = [summarise([drill for drill in drills if (drill.expensive, drill.modes) == kind]) for kind in kinds]
     return 0 if met and all(met) else 1
 
 

@@ -29,7 +29,7 @@ _COUNTS = [
 ]
 _FIELDS = [
     *((name, "l") for name in ("version", "epoch", "run", "against", *_COUNTS, "indexed")),
-    *((name, "s") for name in ("kind", "state", "headline")),
+    *((name, "s") for name in ("kind", "state", "headline", "indexer")),
     *((name, _METRIC) for name in METRIC_NAMES),
     ("age_s", "d"),
     ("stale", "?"),
@@ -46,7 +46,7 @@ def fields_of(result: Result) -> dict[str, Any]:
     severity = _INVALID if edge.stale else _MINOR if result.warnings else 0
     seconds, nanoseconds = divmod(time.time_ns(), 10**9)
     return {
-        "value": remote.yield_.value if remote.yield_ else math.nan,
+        "value": result.figures.yield_.value if result.figures.yield_ else math.nan,
         "alarm": {"severity": severity, "message": "stale" if edge.stale else "; ".join(result.warnings)},
         "timeStamp": {"secondsPastEpoch": seconds, "nanoseconds": nanoseconds},
         **{name: result[name] for name in ("version", "epoch", "run", "kind", "state")},
@@ -56,6 +56,7 @@ def fields_of(result: Result) -> dict[str, Any]:
         "included": edge.coverage.included,
         "refined_frames": remote.coverage.included,
         "against": -1 if verdict.against is None else verdict.against,
+        "indexer": result.indexer,
         "headline": verdict.headline or words.title,
         **{name: _metric(interval, verdict[name]) for name, interval in intervals(result).items()},
         "knob_names": list(knobs),

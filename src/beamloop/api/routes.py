@@ -38,7 +38,7 @@ async def known_epoch(services: Services, number: int) -> Result:
 async def compared(services: Services, number: int, against: int) -> Result:
     result, _ = await known_epoch(services, number), await known_epoch(services, against)
     answer = await services.ask_ledger(queries.CompareQuery(number, against), queries.CompareAnswer)
-    return msgspec.structs.replace(result, verdict=answer.verdict)
+    return msgspec.structs.replace(result, verdict=answer.verdict, indexer=answer.verdict.indexer)
 
 
 def add_result_routes(routes: Routes, services: Services) -> None:

@@ -31,7 +31,7 @@ def timeline(
                 end_s,
                 seconds,
                 result.edge.hit_rate,
-                result.remote.yield_,
+                result.figures.yield_,
             )
         )
         end_s = start_s

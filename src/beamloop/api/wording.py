@@ -17,6 +17,7 @@ METRIC_NAMES = {
     "hit_rate": "hit rate",
     "index_rate": "indexing rate",
 }
+INDEXED_AT = {"hutch": "indexed at the hutch", "centre": "indexed at the compute centre"}
 SYMBOLS: dict[str, str] = {
     "better": "▲",
     "worse": "▼",
@@ -110,7 +111,8 @@ def step_news(result: Result) -> list[str]:
 
 
 def basis_text(result: Result) -> str:
-    return f"from {result.verdict.frames:,} frames, at {100 * result.verdict.confidence:.3g}% confidence"
+    verdict, where = result.verdict, INDEXED_AT[result.verdict.indexer]
+    return f"from {verdict.frames:,} frames, at {100 * verdict.confidence:.3g}% confidence, {where}"
 
 
 def change_text(before: Mapping[str, float | str], after: Mapping[str, float | str]) -> str:
@@ -160,8 +162,8 @@ class Metric(NamedTuple):
 
 def intervals(result: Result) -> dict[str, Interval | None]:
     """By each metric's name in a verdict."""
-    remote = result.remote
-    found = (remote.yield_, remote.resolution_a, result.edge.hit_rate, remote.index_rate)
+    figures = result.figures
+    found = (figures.yield_, figures.resolution_a, result.edge.hit_rate, figures.index_rate)
     return dict(zip(METRIC_NAMES, found, strict=True))
 
 

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Sequence
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 from rich import box
 from rich.cells import cell_len
 from rich.console import Console, ConsoleOptions, Group, RenderableType, RenderResult
@@ -65,6 +65,9 @@ def result_view(result: Result, against: Result | None) -> RenderableType:
     elif yield_is_stale(result):
         why = f"no hit of the last {result.remote.age_s:.0f} s has been indexed"
         parts.append(Text(f" YIELD IS STALE: {why} ", "bold black on yellow"))
+    elif centre_is_silent(result):
+        why = f"it has indexed no hit of the last {result.remote.age_s:.0f} s"
+        parts.append(Text(f" CENTRE SILENT: {why} ", "bold black on yellow"))
     parts.append(Text.assemble((f"{SYMBOLS[tone]} {title.upper()}", f"bold {COLOURS[tone]}"), "   ", detail))
     if result.verdict.detail:
         parts.append(plain(result.verdict.detail))
@@ -129,7 +132,7 @@ def _epoch_cells(result: Result, knobs: list[str]) -> list[str]:
         *(metric.value if result.kind == "steady" else "" for metric in metrics(result)),
         f"{result.edge.coverage.included:,}",
         f"{SYMBOLS[tone]} {title}",
-        "STALE" if is_stale(result) else result.state,
+        ("STALE" if is_stale(result) else result.state) + ", hutch" * (result.indexer == "hutch"),
     ]
 
 
@@ -144,6 +147,7 @@ def result_line(result: Result) -> Text:
         f"{stale}epoch {result.epoch} {SYMBOLS[tone]} {title}{detail and f' ({detail})'}",
         position_text(result),
         values or "no rates yet",
+        *["indexed at the hutch"] * (result.indexer == "hutch"),
         f"{coverage.included:,} of {coverage.captured:,} frames",
         *filter(None, [result.verdict.detail]),
         *(f"* {news}" for news in step_news(result)),
@@ -158,6 +162,10 @@ def is_stale(result: Result) -> bool:
 
 def yield_is_stale(result: Result) -> bool:
     """Frames are counted, but the figures that need indexing stand still."""
+    return centre_is_silent(result) and result.figures.stale
+
+
+def centre_is_silent(result: Result) -> bool:
     return result.remote.stale and not result.edge.stale and (result.state, result.kind) == ("open", "steady")
 
 
@@ -170,7 +178,7 @@ class _MetricTable:
         now = metrics(result)
         columns: list[tuple[Column, Sequence[RenderableType]]] = [(Column(), [it.name for it in now])]
         if against:
-            before = [it.value for it in metrics(against)]
+            before = [it.value for it in metrics(replace(against, indexer=result.indexer))]
             columns.append((Column(f"epoch {against.epoch}", justify="right"), before))
         columns.append(
             (Column(f"epoch {result.epoch}", justify="right", style="bold"), [it.value for it in now])
@@ -199,6 +207,11 @@ def _coverage_table(result: Result) -> Table:
         f"{remote.indexed:,} of {remote.hits_refined:,} hits indexed",
     )
     table.add_row(" to come", f"{remote.hits_pending:,} hits pending, {remote.hits_shed:,} shed")
+    if hutch := result.hutch:
+        shown = ", which the figures above rest on" * (result.indexer == "hutch")
+        table.add_row(
+            " at hutch", f"{hutch.hits_sampled:,} hits sampled", f"{hutch.indexed:,} indexed{shown}"
+        )
     return table
 
 

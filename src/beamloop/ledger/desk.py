@@ -81,7 +81,7 @@ class Desk:
                 raise InputError(
                     f"Epoch {book.epoch.number} is a transition, which has no one setting. Compare steady epochs."
                 )
-        return CompareAnswer(self._review.verdict(query.epoch, query.against))
+        return CompareAnswer(self._judge.compare(query.epoch, query.against))
 
     async def _list(self, query: FrameListQuery, _: memoryview) -> FrameListAnswer:
         book = self._book(query.epoch)

@@ -38,6 +38,7 @@ class HutchSample(Sample):
         self._grid = grid
         self._picks = np.zeros((0, FIRST_HITS), _PICK)
         self._counted = np.zeros(0, np.int64)  # The fingerprint that each slice had when it was tallied.
+        self._noted: set[int] = set()  # Slices with outcomes that are not tallied yet.
         self._due: set[int] = set()  # Slices that may have hits to be indexed.
 
     def saved_tallies(self) -> bytes:
@@ -59,6 +60,8 @@ class HutchSample(Sample):
         if self.book.epoch.kind != "steady":
             return
         self._stale.update(_differing(slices, self._counted, np.fromiter(changed, np.int64)).tolist())
+        self._stale |= self._noted
+        self._noted.clear()
         for index in sorted(self._stale):
             if (entries := self.book.entries(index)) is not None:
                 self._count(index, entries)
@@ -87,7 +90,7 @@ class HutchSample(Sample):
         for frame, resolution_a in zip(frames, resolutions_a, strict=True):
             index = self.book.slice_of(frame)
             _note(self._picks[index], frame - self.book.first_frame_of(index), resolution_a)
-            self._stale.add(index)
+            self._noted.add(index)
 
     def _grow(self, size: int) -> None:
         super()._grow(size)

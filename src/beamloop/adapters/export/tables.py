@@ -49,7 +49,7 @@ def _cells(result: Result, rate_hz: float, knobs: list[str]) -> list[tuple[str, 
         for suffix, part in (("", "value"), ("_low", "low"), ("_high", "high")):
             cells.append((name + suffix, round(interval[part], 6) if interval else None))
         cells.append((f"{metric}_verdict", result.verdict[metric]))
-    return [*cells, ("warnings", " | ".join(result.warnings))]
+    return [*cells, ("warnings", " | ".join(result.warnings)), ("indexer", result.indexer)]
 
 
 def _inert(value: object) -> object:
@@ -74,7 +74,7 @@ def write_report(results: Sequence[Result], rate_hz: float, path: Path) -> None:
         first, last = (wording.clock_time(unix_s, "%Y-%m-%d %H:%M %Z") for unix_s in (times[0], times[-1]))
         facts.append(f"The first epoch began at {first}, and the last at {last}.")
     facts += _best_settings(steady)
-    top = max((result.remote.yield_.high for result in steady if result.remote.yield_), default=0) or 1
+    top = max((result.figures.yield_.high for result in steady if result.figures.yield_), default=0) or 1
     titles = (
         "Epoch",
         "Began",
@@ -106,7 +106,7 @@ def _best_settings(steady: Sequence[Result]) -> Iterator[str]:
     by_number = {result.epoch: result for result in steady}
     named = {(r.setting.get("sample"), r.cell): r.best_epoch for r in steady if r.best_epoch is not None}
     for number in named.values():
-        if (best := by_number.get(number)) and (interval := best.remote.yield_):
+        if (best := by_number.get(number)) and (interval := best.figures.yield_):
             yield (
                 f"The best setting is that of epoch {number} ({wording.setting_text(best.setting)}), with a yield of "
                 f"{wording.percent(interval.value)}, and at least {wording.percent(interval.low)}."
@@ -115,7 +115,7 @@ def _best_settings(steady: Sequence[Result]) -> Iterator[str]:
 
 def _report_row(result: Result, top: float) -> str:
     headline, coverage, bar = wording.headline(result), result.edge.coverage, ""
-    if interval := result.remote.yield_:
+    if interval := result.figures.yield_:
         low, value, high = (100 * number / top for number in (interval.low, interval.value, interval.high))
         bar = (
             f'<svg><rect x="{low:.1f}%" width="{high - low:.1f}%" y="25%" height="50%"/>'

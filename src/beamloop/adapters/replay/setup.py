@@ -92,7 +92,7 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
             resend_window_s=RESEND_WINDOW_S,
         ),
         instrument=InstrumentConfig(counter=next(addresses)),
-        indexing=IndexingConfig("sample.cell"),
+        indexing=IndexingConfig("sample.cell", at_hutch=False),
         node=local_nodes(counts, addresses),
     )
     write_cluster(cluster, folder / "cluster.toml")

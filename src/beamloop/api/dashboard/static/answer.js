@@ -1,6 +1,6 @@
 // The first thing on the page: did the change help, how sure is that, and how complete and fresh is the answer?
 
-import { SYMBOLS, WITHOUT_A_MOVE, angstrom, byId, changeText, clockTime, count, duration, element, knobValue, newsText, percent, positionText, setText } from "./page.js";
+import { INDEXED_AT, SYMBOLS, WITHOUT_A_MOVE, angstrom, byId, changeText, clockTime, count, duration, element, figures, knobValue, newsText, percent, positionText, setText } from "./page.js";
 
 const STALE_AFTER_S = 1;
 export const STRIP_CELLS = 30;
@@ -8,10 +8,10 @@ const NEWS_SHOWN = 2;
 
 // `span` is the factor at either end of the bar that shows the change.
 export const METRICS = [
-  { key: "yield", name: "Yield", of: (result) => result.remote.yield, text: percent, span: 6 },
-  { key: "resolution", name: "Resolution", of: (result) => result.remote.resolution_a, text: angstrom, span: 1 / 1.6 },
+  { key: "yield", name: "Yield", of: (...which) => figures(...which).yield, text: percent, span: 6 },
+  { key: "resolution", name: "Resolution", of: (...which) => figures(...which).resolution_a, text: angstrom, span: 1 / 1.6 },
   { key: "hit_rate", name: "Hit rate", of: (result) => result.edge.hit_rate, text: percent, span: 6 },
-  { key: "index_rate", name: "Indexing rate", of: (result) => result.remote.index_rate, text: percent, span: 6 },
+  { key: "index_rate", name: "Indexing rate", of: (...which) => figures(...which).index_rate, text: percent, span: 6 },
 ];
 
 // `heldS` is how long the result has been on its way and on the page.
@@ -19,8 +19,10 @@ export function showFreshness(held, heldS, connected, trouble) {
   const { edge, remote, kind, state } = held?.result ?? {};
   const ageS = edge?.age_s + heldS;
   const stale = !held || edge.stale || ageS > STALE_AFTER_S;
-  const frozen = !stale && kind === "steady" && state === "open" && remote.stale;
+  const silent = !stale && kind === "steady" && state === "open" && remote.stale;
+  const frozen = silent && figures(held.result).stale;
   let words = held ? `● LIVE · ${ageS.toFixed(1)} s old` : `NO RESULTS: ${trouble}`;
+  if (silent) words += ` · ⚠ CENTRE SILENT for ${duration(remote.age_s + heldS)}`;
   if (frozen) words = `⚠ YIELD STALE: nothing indexed for ${duration(remote.age_s + heldS)}`;
   if (held && stale) {
     const why = edge.coverage.included ? `newest data is ${duration(ageS)} old` : "no frames have arrived";
@@ -44,7 +46,8 @@ export function showAnswer({ result, headline }, against, news) {
   setText("known", verdict.detail);
   setText("change", steady && against ? changeText(against, result) : whereText(result));
   const basis = [
-    steady && verdict.against !== null && verdict.frames > 0 && `Against epoch ${verdict.against}, from ${count(verdict.frames)} frames, at ${+(100 * verdict.confidence).toFixed(1)}% confidence`,
+    steady && verdict.against !== null && verdict.frames > 0 && `Against epoch ${verdict.against}, from ${count(verdict.frames)} frames, at ${+(100 * verdict.confidence).toFixed(1)}% confidence, ${INDEXED_AT[verdict.indexer]}`,
+    steady && result.indexer === "hutch" && result.hutch && `Figures from a sample of ${count(result.hutch.hits_sampled)} hits ${INDEXED_AT.hutch}`,
     cell && `Cell ${cell.lattice_type} ${cell.centering}, ${[cell.a, cell.b, cell.c].map(knobValue).join(" ")} Å, ${[cell.alpha, cell.beta, cell.gamma].map(knobValue).join(" ")}°`,
   ];
   setText("basis", basis.filter(Boolean).join(" · "));
@@ -72,7 +75,7 @@ function whereText(result) {
 export function metricTiles(result, against) {
   const steady = result.kind === "steady";
   return METRICS.map(({ key, name, of, text, span }) => {
-    const [interval, before] = [steady && of(result), against && of(against)];
+    const [interval, before] = [steady && of(result), against && of(against, result.indexer)];
     const [call, change] = [result.verdict[key], result.verdict.change[key]];
     const factor = change && `×${change.value.toFixed(2)} (${change.low.toFixed(2)} to ${change.high.toFixed(2)})`;
     return element(

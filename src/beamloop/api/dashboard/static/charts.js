@@ -1,6 +1,6 @@
 // What all plots share, and yield against each knob.
 
-import { byId, element, knobValue } from "./page.js";
+import { INDEXED_AT, byId, element, figures, knobValue } from "./page.js";
 
 export const BLUE = "#7cb8ff";
 const QUIET = "#a3afbf";
@@ -34,9 +34,12 @@ export function showEmpty(target, why) {
 
 export function drawKnobs(cards, knobs, current) {
   const charts = byId("knob-charts");
-  const results = cards.map(({ result }) => result).filter(({ remote }) => remote.yield);
+  // All points are one indexer's: the hutch's only while it has a yield for more finished settings than the centre.
+  const known = (indexer) => cards.filter(({ result }) => result.state !== "open" && figures(result, indexer).yield).length;
+  const indexer = known("hutch") > known("centre") || (!known("centre") && current.indexer === "hutch") ? "hutch" : "centre";
+  const results = cards.map(({ result }) => ({ ...result, indexer })).filter((result) => figures(result).yield);
   // The interval of one brief epoch must not flatten all the points.
-  const highest = (part) => Math.max(0.001, ...results.map(({ remote }) => remote.yield[part]));
+  const highest = (part) => Math.max(0.001, ...results.map((result) => figures(result).yield[part]));
   const top = Math.min(1.05 * highest("high"), 1.6 * highest("value"));
   knobs.forEach((knob, place) => {
     if (!charts.children[place]) charts.append(element("div", { className: "chart" }));
@@ -52,12 +55,12 @@ export function drawKnobs(cards, knobs, current) {
 }
 
 function knobTrace(knob, results, symbol, color) {
-  const yields = results.map(({ remote }) => remote.yield);
+  const yields = results.map((result) => figures(result).yield);
   return {
     x: results.map(({ setting }) => (typeof setting[knob] === "string" ? plain(setting[knob]) : setting[knob])),
     y: yields.map(({ value }) => value),
     error_y: { array: yields.map(({ value, high }) => high - value), arrayminus: yields.map(({ value, low }) => value - low), color },
-    text: results.map(({ epoch }) => `epoch ${epoch}`),
+    text: results.map(({ epoch, indexer }) => `epoch ${epoch}, ${INDEXED_AT[indexer]}`),
     name: "",
     mode: "markers",
     marker: { symbol, color, size: 0.6 * rem() },

@@ -1,7 +1,7 @@
 // Every steady epoch so far: the table, the lists to choose from, and the best of them.
 
 import { METRICS } from "./answer.js";
-import { SYMBOLS, addOption, byId, clockTime, count, duration, element, knobValue, newsText, setText, settingText, suggest } from "./page.js";
+import { INDEXED_AT, SYMBOLS, addOption, byId, clockTime, count, duration, element, knobValue, newsText, setText, settingText, suggest } from "./page.js";
 import { propose } from "./steering.js";
 
 const LISTS = ["compare-from", "compare-to", "detector-epoch"];
@@ -79,9 +79,9 @@ function cells({ result, headline, ended_unix_s, news }, knobs, isBest) {
     element("td", { title: clockTime(result.began_unix_s, { day: true }) }, clockTime(result.began_unix_s)),
     cell(ended_unix_s === null ? "–" : duration(ended_unix_s - result.began_unix_s)),
     ...knobs.map((knob) => cell(knobValue(result.setting[knob]))),
-    ...METRICS.map(({ of, text }) => {
-      const interval = of(result);
-      return interval ? element("td", { title: `${text(interval.low)} to ${text(interval.high)}` }, text(interval.value)) : cell("–");
+    ...METRICS.map(({ key, of, text }) => {
+      const [interval, atHutch] = [of(result), key !== "hit_rate" && result.indexer === "hutch"];
+      return interval ? element("td", { title: `${text(interval.low)} to ${text(interval.high)}${atHutch ? `, ${INDEXED_AT.hutch}` : ""}` }, `${text(interval.value)}${atHutch ? " (h)" : ""}`) : cell("–");
     }),
     element("td", { className: `toned ${headline.tone}`, title: notes.join("\n") }, `${SYMBOLS[headline.tone]} ${headline.title}${news.length ? " ⚡" : ""}`),
     cell(count(result.edge.coverage.included)),

@@ -76,3 +76,8 @@ export function changeText(before, after) {
     .map(([knob, from, to]) => `${knob} ${from} → ${to}`);
   return changes.join(" · ") || `the same knobs as in epoch ${before.epoch}`;
 }
+
+export const INDEXED_AT = { hutch: "indexed at the hutch", centre: "indexed at the compute centre" };
+
+// The indexing rate, yield and resolution by one indexer. Figures that stand side by side must share it.
+export const figures = (result, indexer = result.indexer) => (indexer === "hutch" ? (result.hutch ?? {}) : result.remote);

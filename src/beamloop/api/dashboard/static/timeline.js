@@ -1,12 +1,12 @@
 // Hit rate and yield by the clock, over any part of the shift, with each change and each step of the jet named.
 
 import { BLUE, axis, draw, plain, rem, showEmpty } from "./charts.js";
-import { SYMBOLS, byId, changeText, clockTime, knobValue, newsText } from "./page.js";
+import { SYMBOLS, byId, changeText, clockTime, figures, knobValue, newsText } from "./page.js";
 import { get, now } from "./server.js";
 
 const SERIES = [
   { key: "hit_rate", name: "hit rate", of: (result) => result.edge.hit_rate, colour: "#d9a7ff", symbol: "diamond-open" },
-  { key: "yield", name: "yield", of: (result) => result.remote.yield, colour: BLUE, symbol: "circle" },
+  { key: "yield", name: "yield", of: (result) => figures(result).yield, colour: BLUE, symbol: "circle" },
 ];
 const TONES = { better: "#3ddc97", worse: "#ff7a59", same: BLUE, mixed: "#ffd24a", undecided: "#a3afbf" };
 const TICKS_S = [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21600, 43200, 86400];
