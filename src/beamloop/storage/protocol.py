@@ -56,6 +56,21 @@ class Followed(Message, frozen=True):
     caught_up: bool
 
 
+class AskRange(Message, frozen=True):
+    """Which batches of frames or outcomes have a row of this run, from `first_frame` up to `end_frame`?"""
+
+    run: int
+    first_frame: int
+    end_frame: int
+
+
+class InRange(Message, frozen=True):
+    """All such batches that the node holds, and some of their neighbours."""
+
+    batches: BatchSet
+    unindexed: int  # So many are included only because the node has yet to read them. It does that at once.
+
+
 class AskSizes(Message, frozen=True):
     batches: BatchSet
 

@@ -1,0 +1,104 @@
+"""Reads the rows and details of a range of frames from many nodes at once, however long their logs are."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from itertools import islice
+
+from beamloop.config.cluster import Node
+from beamloop.errors import BeamloopError
+from beamloop.net.calls import Caller, expect
+from beamloop.net.host import Host
+from beamloop.storage.batch import Batch, parse_all
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.protocol import MAX_BATCHES_A_FETCH, AskRange, FetchBatches, Fetched, InRange, Probe
+
+CALL_TIMEOUT_S = 30.0
+PROBE_TIMEOUT_S = 2.0
+CALLS_A_NODE = 2
+UNINDEXED_ACCEPTED = (
+    4096  # With more, each range would read much of the log, so the node gets time to index them.
+)
+
+
+class RangeReader:
+    """A node that fails is left out from then on, and others that hold its batches are asked instead."""
+
+    def __init__(self, host: Host, nodes: Sequence[Node]) -> None:
+        self.silent: set[str] = set()
+        self._host = host
+        self._callers = {node.name: Caller(host, node.address) for node in nodes}
+
+    async def locate(self, request: AskRange) -> dict[str, BatchSet]:
+        """By node: the batches that may have rows in the range."""
+
+        async def ask(name: str) -> BatchSet:
+            try:
+                # A node may be slow to answer while many read from it, but one that is there answers a probe.
+                await self._callers[name].exchange(Probe(), timeout_s=PROBE_TIMEOUT_S)
+                while True:
+                    found = await self._callers[name].call(request, InRange, timeout_s=CALL_TIMEOUT_S)
+                    if found.unindexed <= UNINDEXED_ACCEPTED:
+                        return found.batches
+                    await asyncio.sleep(0.5)
+            except BeamloopError:
+                self.silent.add(name)
+                return BatchSet()
+
+        names = [name for name in self._callers if name not in self.silent]
+        return dict(zip(names, await asyncio.gather(*map(ask, names)), strict=True))
+
+    async def read(self, held: dict[str, BatchSet], take: Callable[[list[Batch]], None]) -> BatchSet:
+        """One checked copy of each batch in `held`, without pixels. Returns those that came.
+
+        What was asked of a node is taken out of `held`, so another call reads each batch from another node.
+        """
+        came = BatchSet()
+
+        async def drain(name: str, share: BatchSet) -> None:
+            ids = iter(share)
+
+            async def fetch_lots() -> None:
+                while wanted := set(islice(ids, MAX_BATCHES_A_FETCH)):
+                    while wanted and (batches := await self._fetch(name, FetchBatches(sorted(wanted)))):
+                        for batch in batches:
+                            came.add(batch_id := batch.header.id)
+                            wanted.discard(batch_id)
+                        take(batches)
+
+            await asyncio.gather(*(fetch_lots() for _ in range(CALLS_A_NODE)))
+
+        while shares := self._share_out(held, came):
+            for name, share in shares.items():
+                held[name] -= share
+            await asyncio.gather(*(drain(name, share) for name, share in shares.items()))
+        return came
+
+    def close(self) -> None:
+        for caller in self._callers.values():
+            caller.close()
+
+    def _share_out(self, held: dict[str, BatchSet], came: BatchSet) -> dict[str, BatchSet]:
+        """The holders of each stream are tried in a random order, which spreads many readers over the nodes."""
+        holders, shares = defaultdict[int, list[str]](list), defaultdict[str, BatchSet](BatchSet)
+        for name, batches in held.items():
+            for stream in batches.bounds if name not in self.silent else ():
+                holders[stream].append(name)
+        taken = came.copy()
+        for stream, names in holders.items():
+            for name in self._host.random.sample(names, len(names)):
+                if share := BatchSet({stream: held[name].bounds[stream]}) - taken:
+                    shares[name].update(share)
+                    taken.update(share)
+        return shares
+
+    async def _fetch(self, name: str, request: FetchBatches) -> list[Batch]:
+        if name in self.silent:
+            return []
+        try:
+            packet = await self._callers[name].exchange(request, timeout_s=CALL_TIMEOUT_S)
+            expect(packet, Fetched)
+            return list(parse_all(packet.payload))
+        except BeamloopError:
+            self.silent.add(name)
+            return []
