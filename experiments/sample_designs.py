@@ -23,10 +23,12 @@ _best_lengths = outcomes._best_lengths
 DESIGNS = {
     "ours": {},
     "whatever has finished": {
-        (review, "weigh"): lambda tallies, sent, *rest: weigh(tallies, sent[sent["status"] != 0], *rest)
+        (review, "weigh"): lambda tallies, sent, *rest, **named: weigh(
+            tallies, sent[sent["status"] != 0], *rest, **named
+        )
     },
     "only the unbroken finished prefix": {
-        (review, "weigh"): lambda tallies, sent, *rest: weigh(tallies, sent[:0], *rest)
+        (review, "weigh"): lambda tallies, sent, *rest, **named: weigh(tallies, sent[:0], *rest, **named)
     },
     "limits over all that was sent": {(outcomes, "_best_lengths"): lambda sent, *_: (len(sent),) * 3},
     "one prefix for both limits": {
