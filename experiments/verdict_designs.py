@@ -126,7 +126,7 @@ def observe(case: Case, run: int, seed: int) -> list[float]:
     jet, scores, old = case.start, [], None
     # The model's drift has a correlation time of its own, so its size is scaled to walk as fast as this jet's.
     drift = jet.slow_sigma * math.sqrt(wander.DRIFT_TIME_S / jet.slow_tau_s)
-    size = math.sqrt(math.expm1(jet.sigma**2) * min(2 * jet.tau_s / TICK_S, 1))
+    size = math.sqrt(math.expm1(jet.sigma**2))
     model = wander.WanderModel({size: 1}, {jet.tau_s: 1}, {drift: 1}, 0.0)
 
     def level(tallies):

@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from beamloop.config.verdicts import VerdictConfig
+from beamloop.model.entries import SLICE_S
 from beamloop.model.results import Call, Interval, Verdict
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import Evidence
@@ -32,11 +33,9 @@ PRIOR_STEPS, PRIOR_WATCHED_S = 0.1, 120.0
 # spends almost none of its allowance of false verdicts, so from this time on the hit rate takes this further risk.
 DEADLINE_S, DEADLINE_RISK = 1.5, 0.018
 YIELD_RISK = 1.5  # Times that, once one of its factors has been called.
-NOISY_VARIANCES = (
-    0.012,
-    0.04,
-)  # That such a jet leaves in the level at a move of `USUAL_GAP_S`, by the deadline.
-USUAL_GAP_S = 0.5
+# A jet is noisy if, by the deadline, it leaves this variance in the level at a move of the usual length.
+NOISY_VARIANCE, USUAL_GAP_S = 0.012, 0.5
+HOPELESS_VARIANCE = 0.045  # Of a ratio. With more, the risk would buy few true calls.
 WIDEST_SHOWN = (
     1000.0  # A ratio whose limits are further apart than this factor says nothing, and is left out.
 )
@@ -111,16 +110,15 @@ def judge(pair: Pair, moves: Sequence[Pair], terms: Terms, config: VerdictConfig
 
 def _risk_at_deadline(pair: Pair) -> float:
     """It depends on the jet before the move, so that a move that roughens a calm jet is held to the usual test."""
-    if pair.later.start.seconds < DEADLINE_S:
+    if pair.later.start.seconds < DEADLINE_S or jump(pair)["hit_rate"].variance > HOPELESS_VARIANCE:
         return 0.0
     return DEADLINE_RISK * float(pair.earlier.lessons.jet.belief @ _is_noisy()) ** 2
 
 
 @cache
 def _is_noisy() -> Floats:
-    slice_s = 0.05
-    variances = JET.variances_at_move(np.ones(round(DEADLINE_S / slice_s)), slice_s) + JET.walk * USUAL_GAP_S
-    return np.asarray((NOISY_VARIANCES[0] < variances) & (variances < NOISY_VARIANCES[1]), np.float64)
+    variances = JET.variances_at_move(np.ones(round(DEADLINE_S / SLICE_S)), SLICE_S) + JET.walk * USUAL_GAP_S
+    return np.asarray(variances > NOISY_VARIANCE, np.float64)
 
 
 def _says_something(ratio: Interval) -> bool:

@@ -106,8 +106,9 @@ class WanderModel:
 
     def log_likelihood(self, series: Series, jumps: Floats, slice_s: float) -> Floats:
         """Of each grid point. `jumps` is the variance of a step just before each slice, and is mostly zero."""
-        decay = np.exp(-slice_s / self.time_s)
-        return _log_likelihoods(*series, jumps, self.size**2, decay, self.drift**2, slice_s)
+        decay, (gain, white) = np.exp(-slice_s / self.time_s), _slice_average(self.time_s, slice_s)
+        white = self.size**2 * white - self.walk * slice_s / 6
+        return _log_likelihoods(*series, jumps, self.size**2 * gain, decay, self.drift**2, white, slice_s)
 
     def fading(self, belief: Floats, trials: Floats, noise: float, slice_s: float) -> tuple[Floats, float]:
         """The factors by which slices should count towards the level at a move, and the least variance within reach.
@@ -131,11 +132,12 @@ class WanderModel:
         """For each grid point: how far wander takes a mean from the epoch's own mean level. Gaps only lower that."""
         n, decay = max(n_slices, 1), np.exp(-slice_s / self._times_s)
         shares = (1 + decay) / (n * (1 - decay)) - 2 * decay * (1 - decay**n) / (n * (1 - decay)) ** 2
-        return np.asarray(self.size**2 * shares[self._time_index])
+        gain, white = _slice_average(self._times_s, slice_s)
+        return np.asarray(self.size**2 * (gain * shares + white / n)[self._time_index])
 
 
 JET = WanderModel(
-    sizes=dict.fromkeys([0.004, 0.02, 0.045, 0.07, 0.1, 0.14, 0.2, 0.3, 0.42, 0.6, 0.85], 1),
+    sizes=dict.fromkeys([0.004, 0.02, 0.045, 0.07, 0.1, 0.14, 0.2, 0.3, 0.42, 0.6, 0.95], 1),
     times_s=dict.fromkeys([0.02, 0.06, 0.2, 0.5, 1.0, 2.0, 4.0], 1),
     drifts={0.0: 4, 0.05: 1, 0.1: 1, 0.16: 1, 0.23: 1, 0.33: 1, 0.46: 1, 0.7: 0.5},
     fresh_start=0.005,
@@ -160,6 +162,18 @@ def _add(first: Floats, second: Floats, sum_rungs: Rungs) -> Floats:
 
 
 @kernel(nogil=False)
+def _slice_average(times_s: Floats, slice_s: float) -> tuple[Floats, Floats]:
+    """A slice averages the wander over its length, and so varies less from its neighbour than an instant does.
+
+    The averages are like instants of wander with `gain` times the variance, plus white noise of the negative variance
+    `white`. At high hit rates a filter that ignores this takes the wander for slower than it is, or for drift.
+    """
+    x = np.minimum(slice_s / times_s, 10.0)
+    gain = (np.sinh(x / 2) / (x / 2)) ** 2
+    return gain, 2 * (x + np.expm1(-x)) / x**2 - gain
+
+
+@kernel(nogil=False)
 def _noise_shares(weights: Floats, times_s: Floats, slice_s: float) -> tuple[Floats, float]:
     """What an average keeps of wander of each correlation time, and of a random walk, in seconds of it."""
     decay, nearer, shares = np.exp(-slice_s / times_s), np.zeros(len(times_s)), np.zeros(len(times_s))
@@ -170,7 +184,8 @@ def _noise_shares(weights: Floats, times_s: Floats, slice_s: float) -> tuple[Flo
             nearer[k] = decay[k] * (nearer[k] + weight)
         walked_s += (beyond - weight / 2) ** 2 * slice_s
         beyond -= weight
-    return shares, walked_s
+    gain, white = _slice_average(times_s, slice_s)
+    return gain * shares + white * np.sum(weights * weights), walked_s
 
 
 @kernel(nogil=False)
@@ -195,7 +210,14 @@ def _best_bandwidth(
 
 @kernel(fastmath={"contract", "reassoc", "arcp"})
 def _log_likelihoods(
-    values: Floats, noise: Floats, jumps: Floats, wander: Floats, decay: Floats, drift: Floats, slice_s: float
+    values: Floats,
+    noise: Floats,
+    jumps: Floats,
+    wander: Floats,
+    decay: Floats,
+    drift: Floats,
+    white: Floats,
+    slice_s: float,
 ) -> Floats:
     """One Kalman filter for each grid point. Its state is the constant c, the drift d and the wander w."""
     size, slow = len(wander), np.exp(-slice_s / DRIFT_TIME_S)
@@ -210,7 +232,7 @@ def _log_likelihoods(
                 cd[g] + dd[g] + dw[g],
                 cw[g] + dw[g] + ww[g],
             )
-            inverse = 1.0 / (with_c + with_d + with_w + counting)
+            inverse = 1.0 / (with_c + with_d + with_w + counting + white[g])
             surprise = value - c[g] - d[g] - w[g]
             gain_c, gain_d, gain_w = with_c * inverse, with_d * inverse, with_w * inverse
             misfit[g] += surprise * surprise * inverse
