@@ -31,6 +31,7 @@ from beamloop.sim.seeded.clients import Clients
 from beamloop.sim.seeded.faults import Faults, Focus
 from beamloop.sim.seeded.geometries import FIRST_FILE, FOLDER, Geometries
 from beamloop.sim.seeded.history import Historian
+from beamloop.sim.seeded.indexers import BlunterIndexer, mixtures
 from beamloop.sim.seeded.sources import BadSources
 from beamloop.sim.seeded.standins import CELL, ChancyIndexer
 from beamloop.sim.seeded.strangers import Stranger, run_stamped
@@ -41,7 +42,6 @@ from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
 # From this seed on, whole roles are lost at once, frames may be very late, and a viewer watches past epochs.
 HARSH_FROM = 1_000_000
 RATE_HZ = 200.0
-HUTCH_INDEX_S = 0.005
 TROUBLE_S = 8.0  # Faults begin, and people steer, during this time.
 RECOVERY_S = 20.0  # After the last fault, results must be fresh again within this time.
 DRAIN_S = 120.0  # After the last frame, every epoch must be final and every record have two copies.
@@ -160,6 +160,9 @@ class _Run:
             breaches(
                 "Experiments never mix", self._stranger.breaches([it["result"] for it in record.results])
             ),
+            breaches(
+                "No result mixes two indexers", mixtures([*(it["result"] for it in record.results), *final])
+            ),
             breaches("The cluster recovers by itself", self._stuck),
         ]
         return judge(script, record, more), record
@@ -175,7 +178,7 @@ class _Run:
                 substitutes = {"load": partial(self._geometries.load, host.random)}
             case "ledger":
                 substitutes = {"geometry": self._geometries.files[FIRST_FILE], "cell": CELL.text()}
-                substitutes["engine"] = self._geometries.noting(ChancyIndexer(host.random, HUTCH_INDEX_S))
+                substitutes["engine"] = self._geometries.noting(BlunterIndexer(host.random))
             case "worker":
                 substitutes = {"engine": self._geometries.noting(ChancyIndexer(host.random, self._index_s))}
         await run_stamped(self._world, run, host, self._cluster, node, **substitutes)
