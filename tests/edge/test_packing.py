@@ -9,7 +9,6 @@ from hypothesis import strategies as st
 from beamloop.edge.packing import pack, unpack
 from beamloop.edge.protocol import CompressedFrame, FrameBlock
 from beamloop.errors import InputError
-from beamloop.net.wire import summed
 from tests.storage.site import info_for
 
 FRAMES = np.arange(3 * 8 * 16, dtype=np.uint16).reshape(3, 8, 16) // 50
@@ -61,9 +60,3 @@ def test_any_payload_is_frames_of_the_declared_shape_or_an_input_error(count, sh
         except InputError:
             continue
         assert frames.shape == (len(info), *shape)
-
-
-def test_a_frame_that_was_hashed_beforehand_is_packed_with_its_checksums():
-    frame = summed(np.ones((1024, 1024), np.uint16))
-    _, payload = pack(0, 1, info_for(0, 2), [frame, np.ones_like(frame)])
-    assert [part.sums for part in payload[:2]] == [frame.sums, b""]

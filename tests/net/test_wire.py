@@ -1,14 +1,11 @@
-import socket
-from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
-import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from beamloop.errors import Corrupt
-from beamloop.net import pumps, wire
+from beamloop.net import wire
 from beamloop.net.calls import Refusal
 from beamloop.net.stream import StreamConnection
 
@@ -63,46 +60,3 @@ def test_a_damaged_body_with_a_good_checksum_is_a_message_or_corrupt(position, n
 def test_an_oversized_packet_is_refused_from_its_header_alone():
     with pytest.raises(Corrupt, match="over the limit"):
         wire.bytes_after(wire._FIELDS.pack(b"BL", wire.VERSION, 0, 10, wire.MAX_PAYLOAD_BYTES + 1))
-
-
-def frames_and_rows(first_bytes):
-    first, second = (np.random.default_rng(n).integers(0, 256, n, np.uint8) for n in (first_bytes, 2 << 20))
-    return first, wire.summed(second), b"rows"
-
-
-def read_with_the_pump(data):
-    near, far = socket.socketpair()
-    with near, far, ThreadPoolExecutor() as threads:
-        header = np.frombuffer(data, np.uint8, wire.HEADER_BYTES).copy()
-        rest = np.empty(wire.bytes_after(header), np.uint8)
-        threads.submit(far.sendall, data[wire.HEADER_BYTES :])
-        whole, checksum = pumps.receive(
-            near.fileno(), header[: wire.FIELD_BYTES], rest, wire.bytes_in_pieces(header)
-        )
-    assert whole
-    return wire.decode(header.data, rest.data, checksum)
-
-
-@pytest.mark.parametrize("read", [unpacked, read_with_the_pump])
-@pytest.mark.parametrize(("first_bytes", "version"), [(wire.PIECE_BYTES, 2), (wire.PIECE_BYTES + 8, 1)])
-def test_a_payload_that_was_hashed_beforehand_is_checked_throughout(read, first_bytes, version):
-    parts = frames_and_rows(first_bytes)
-    good = b"".join(wire.encode(Refusal("why"), parts, 7))
-    assert good[2] == version
-    assert read(good) == (Refusal("why"), b"".join(map(bytes, parts)), 7)
-    for place in (4, 16, 30, 100, wire.PIECE_BYTES + 100, len(good) - 5, len(good) - 1):
-        bad = bytearray(good)
-        bad[place] ^= 4
-        with pytest.raises(Corrupt, match="checksum"):
-            read(bytes(bad))
-    start, piece = len(good) - 4 - 2 * wire.PIECE_BYTES, wire.PIECE_BYTES
-    with pytest.raises(Corrupt, match="checksum"):
-        read(good[:start] + good[start + piece : -4] + good[start : start + piece] + good[-4:])
-
-
-def test_only_the_array_that_was_hashed_carries_its_checksums():
-    frame = wire.summed(np.zeros((1024, 1024), np.uint16))
-    assert len(frame.sums) == 16
-    assert [other.sums for other in (frame + 1, frame[:512], frame.T, frame.astype(">u2"))] == [b""] * 4
-    with pytest.raises(ValueError, match="read-only"):
-        frame[0, 0] = 1

@@ -1,7 +1,7 @@
 """How many connections a lane keeps to each node. No I/O.
 
-A node reduces each connection's frames on a thread of its own, so connections are not free. Home gets one for each of
-its threads. A few healthy stand-ins get one each, and the full number only while they are given frames.
+One is enough for records. A node reduces each connection's raw frames on a thread of its own, so for those home gets
+one for each of its threads. A few healthy stand-ins get one each, and the full number only while they are given frames.
 """
 
 import math
@@ -20,7 +20,9 @@ class Dialling:
         self._needed_at = [-math.inf] * len(threads)
         self._used_at = [-math.inf] * len(threads)
 
-    def wanted(self, healthy: Collection[int], in_use: Collection[int], now: float) -> list[int]:
+    def wanted(
+        self, healthy: Collection[int], in_use: Collection[int], now: float, *, raw: bool
+    ) -> list[int]:
         """Beyond the first few, each call adds one node at most, so that those just dialled have time to answer."""
         counts, healthy_before, added = [], 0, False
         for node, threads in enumerate(self._threads):
@@ -29,6 +31,7 @@ class Dialling:
                 self._needed_at[node], added, kept = now, added or not kept, True
             if node in in_use:
                 self._used_at[node] = now
-            counts.append(threads if node == HOME or now < self._used_at[node] + LINGER_S else int(kept))
+            busy = node == HOME or now < self._used_at[node] + LINGER_S
+            counts.append((threads if raw else 1) if busy else int(kept))
             healthy_before += node in healthy
         return counts

@@ -1,23 +1,16 @@
-"""From a lane's packet to reduced records. It runs on the connection's own thread, while the pixels are in
-cache.
-"""
+"""From a lane's packet to records, on the connection's own thread. Raw frames are reduced here."""
 
+import threading
 import traceback
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any
 
-import numpy.typing as npt
-
-from beamloop.edge.packing import unpack
-from beamloop.edge.protocol import REDUCER_FAILED, FrameBlock
+from beamloop.edge.packing import unpack, unpack_records
+from beamloop.edge.protocol import REDUCER_FAILED, FrameBlock, LaneState, RecordBlock
+from beamloop.edge.reduction import LiveReducer
 from beamloop.errors import BeamloopError, Corrupt, InputError
-from beamloop.model.records import Records, Table
 from beamloop.net.wire import Message, Packet
 from beamloop.storage.batch import MAX_BATCH_BYTES
-
-
-class Reduces(Protocol):
-    def reduce(self, run: int, frames: npt.NDArray[Any], info: Table) -> Records: ...
 
 
 class ReducedBlock(Message, frozen=True):
@@ -30,12 +23,19 @@ class ReducedBlock(Message, frozen=True):
     overloaded: bool = False
 
 
-def reduce_packet(reducer: Reduces, packet: Packet) -> Packet:
+def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packet) -> Packet:
+    """`threads` bounds how many blocks are reduced at once, however many connections there are."""
     block = packet.message
-    if not isinstance(block, FrameBlock):
+    if isinstance(block, LaneState):
+        return Packet(block)
+    if not isinstance(block, FrameBlock | RecordBlock):
         raise Corrupt(f"This port takes only frames, not {type(block).__name__}. Use the port before it.")
     try:
-        records = reducer.reduce(block.run, *unpack(block, packet.payload))
+        if isinstance(block, RecordBlock):
+            live.give_version(records := unpack_records(block, packet.payload), block.digest)
+        else:
+            with threads:
+                records = live.reduce(block.run, *unpack(block, packet.payload))
         if len(records.bulk) > MAX_BATCH_BYTES:
             raise InputError("These frames are too large to store together. Send fewer at a time.")
     except Exception as error:
@@ -47,7 +47,7 @@ def reduce_packet(reducer: Reduces, packet: Packet) -> Packet:
     return Packet(ReducedBlock(block.ticket, len(packet.payload), records, overloaded=block.overloaded))
 
 
-def _reason_for(error: Exception, block: FrameBlock) -> str:
+def _reason_for(error: Exception, block: FrameBlock | RecordBlock) -> str:
     if isinstance(error, BeamloopError):
         return str(error)
     *_, place = traceback.extract_tb(error.__traceback__)

@@ -4,12 +4,14 @@
         lane.offer(run, info, pixels)
         await lane.flush()
 
-Every block that is offered ends in exactly one call of `on_saved` or `on_lost`.
+It reduces frames where they lie, on threads of its own, and sends only their records. Until it has the edge nodes'
+reducer it sends raw frames. Every block that is offered ends in exactly one call of `on_saved` or `on_lost`.
 """
 
 import asyncio
 import itertools
 import logging
+import math
 from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack, closing
 from functools import partial
@@ -18,10 +20,13 @@ from typing import Any, NoReturn, Self
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
+from beamloop.edge import setup_transfer
+from beamloop.edge.blocks import fingerprint, reduce_block
 from beamloop.edge.dialling import Dialling
+from beamloop.edge.lane_reducer import Build, LaneReducer
 from beamloop.edge.outbox import Block, Channel, Outbox
-from beamloop.edge.packing import Pixels, pack
-from beamloop.edge.protocol import MAX_FRAMES_A_BLOCK, BlockAnswers
+from beamloop.edge.packing import Packed, Pixels, pack, pack_records
+from beamloop.edge.protocol import MAX_FRAMES_A_BLOCK, BlockAnswers, LaneState
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.calls import expect, keep_trying, receive_within
@@ -32,6 +37,15 @@ log = logging.getLogger(__name__)
 
 TICK_S = 0.025
 SILENCE_S = 2.0
+REDUCER_WITHIN_S = 10.0  # How long `ready` waits for it. The first use on a machine compiles it.
+ALARMS_EVERY_S = 1.0
+_OVERWRITTEN = (
+    "Their pixels were changed while the lane was using them. Leave them alone until they are settled."
+)
+
+
+class _Overwritten(Exception):
+    pass
 
 
 def _log_loss(run: int, info: Table, reason: str) -> None:
@@ -51,11 +65,14 @@ class Lane:
         window_s: float = 5.0,
         *,
         max_bytes: int = 4 << 30,
+        threads: int | None = None,
         on_saved: Callable[[int, Table], None] = lambda run, info: None,
         on_lost: Callable[[int, Table, str], None] = _log_loss,
+        build: Build = setup_transfer.build,
     ) -> None:
-        """Lane `number` prefers the edge node at that place. It keeps blocks for `window_s`, up to
-        `max_bytes`.
+        """Lane `number` prefers the edge node at that place. It keeps pixels for `window_s`, and pixels and
+        records up to `max_bytes`. It reduces on `threads`, by default as many as that node has; with 0 it sends raw
+        frames. `build` stands in for what makes the real reducer.
         """
         if not edge_nodes:
             raise InputError("A lane needs edge nodes to send to. Add at least two to the cluster file.")
@@ -65,6 +82,12 @@ class Lane:
         self._number = number % (1 << 16)
         self._on_saved, self._on_lost = on_saved, on_lost
         self._outbox = Outbox(window_s, max_bytes)
+        self._threads = home.threads if threads is None else threads
+        self._reducer = LaneReducer(host, self._nodes, build, self._follow)
+        self._offered = asyncio.Event()
+        self._connections: dict[Channel, Connection] = {}
+        self._alarms: tuple[str, ...] = ()
+        self._alarms_read_at = -math.inf
         self._dialling = Dialling([node.threads for node in self._nodes])
         self._conversations: list[list[asyncio.Task[NoReturn]]] = [[] for _ in self._nodes]
         self._used: set[int] = set()  # The nodes that were given a block since the last tick.
@@ -87,23 +110,30 @@ class Lane:
         lost.
 
         `info` is a `FRAME_INFO` row for each frame. Neither it nor the pixels may change until the block is
-        settled. A function in place of pixels is called on another thread, each time that the block is sent.
+        settled. A function in place of pixels is called on another thread, each time that they are needed.
         """
         if info.dtype != FRAME_INFO or not 1 <= len(info) <= MAX_FRAMES_A_BLOCK:
             raise InputError(
                 f"`info` must be an array of 1 to {MAX_FRAMES_A_BLOCK} FRAME_INFO rows, one a frame."
             )
         ticket = next(self._tickets)
-        size_bytes = 0
+        block = Block(ticket, run, info, pixels, 0, self._host.now())
         if not callable(pixels):
-            size_bytes = sum(part.nbytes for part in pack(ticket, run, info, pixels)[1])
-        self._outbox.add(Block(ticket, run, info, pixels, size_bytes, self._host.now()))
+            block.size_bytes, block.fingerprint = (
+                pack(ticket, run, info, pixels).size_bytes,
+                fingerprint(pixels),
+            )
+        self._outbox.add(block)
         self._age_out()
+        self._offered.set()
         self._hand_out()
 
     async def ready(self) -> None:
-        """Wait until some edge node takes frames."""
+        """Wait until some edge node takes frames, and then a little for the lane's reducer."""
         while not self._outbox.healthy_nodes(self._host.now()):
+            await asyncio.sleep(TICK_S)
+        deadline = self._host.now() + REDUCER_WITHIN_S
+        while not self._reducer.reducer and self._reducer.loading and self._host.now() < deadline:
             await asyncio.sleep(TICK_S)
 
     async def flush(self, unsettled_blocks: int = 0) -> None:
@@ -118,14 +148,19 @@ class Lane:
         """Send until cancelled. `async with` does this in the background."""
         try:
             async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._reducer.run())
+                for _ in range(self._threads):
+                    tasks.create_task(self._reduce_forever())
                 while True:
                     self._dial(tasks)
                     await asyncio.sleep(TICK_S)
+                    self._read_alarms()
                     self._outbox.find_overdue(self._host.now())
                     self._age_out()
                     self._hand_out()
         finally:
-            for block in self._outbox.age_out(float("inf")):
+            for block in list(self._outbox.blocks.values()):
+                self._outbox.remove(block.ticket)
                 self._lose(block, "The lane was closed first.")
 
     async def __aenter__(self) -> Self:
@@ -136,10 +171,48 @@ class Lane:
     async def __aexit__(self, *_: Any) -> None:
         await self._stack.aclose()
 
+    async def _reduce_forever(self) -> NoReturn:
+        while True:
+            while not (block := self._outbox.take_to_reduce(self._host.now())):
+                self._offered.clear()
+                await self._offered.wait()
+            try:
+                records = await self._host.offload(_reduced, self._reducer.reducer, block)
+            except _Overwritten:
+                self._give_up(block, _OVERWRITTEN)
+                continue
+            except Exception as error:
+                log.debug("sending a block raw, after %r", error)
+                records = None
+            self._age_out()  # Pixels are to be trusted only within the window.
+            self._outbox.reduced(block, records, self._host.now())
+            self._hand_out()
+
+    def _follow(self) -> None:
+        """Act on the edge nodes' news, and tell them so once nothing is left to load."""
+        self._outbox.set_reducing(self._reducer.reducer is not None, self._host.now())
+        self._offered.set()
+        if not self._threads:
+            return
+        waiting = self._reducer.reducer and self._reducer.loading
+        nearest = min(self._connections, key=lambda channel: channel.node, default=None)
+        for channel, connection in self._connections.items():
+            followed = channel.state.followed if waiting else channel.news_serial
+            state = LaneState(followed, self._alarms if channel is nearest else ())
+            if state != channel.state:
+                channel.state = state
+                connection.send(state)
+
+    def _read_alarms(self) -> None:
+        if self._host.now() >= self._alarms_read_at + ALARMS_EVERY_S:
+            self._alarms, self._alarms_read_at = tuple(self._reducer.alarms()), self._host.now()
+            self._follow()
+
     def _dial(self, tasks: asyncio.TaskGroup) -> None:
         now, in_use = self._host.now(), self._outbox.nodes_in_use() | self._used
         self._used.clear()
-        for place, count in enumerate(self._dialling.wanted(self._outbox.healthy_nodes(now), in_use, now)):
+        healthy, raw = self._outbox.healthy_nodes(now), self._reducer.reducer is None
+        for place, count in enumerate(self._dialling.wanted(healthy, in_use, now, raw=raw)):
             running = self._conversations[place]
             while len(running) < count:
                 running.append(
@@ -153,6 +226,7 @@ class Lane:
             connection = await self._host.connect(node.second_address, threaded=True)
         channel = Channel(place)
         self._outbox.channels.append(channel)
+        self._connections[channel] = connection
         try:
             with closing(connection):
                 async with asyncio.TaskGroup() as tasks:
@@ -162,6 +236,10 @@ class Lane:
         finally:
             self._idle.pop(channel, None)
             self._outbox.closed(channel)
+            del self._connections[channel]
+            if all(other.node != place for other in self._connections):
+                self._reducer.hear(place, None)
+            self._follow()
             self._hand_out()
 
     async def _send(self, channel: Channel, connection: Connection) -> None:
@@ -170,17 +248,29 @@ class Lane:
             self._idle[channel] = waiting = asyncio.get_running_loop().create_future()
             self._hand_out()
             block = await waiting
-            pixels = await self._host.offload(block.pixels) if callable(block.pixels) else block.pixels
-            try:
-                message, payload = pack(block.ticket, block.run, block.info, pixels)
-            except InputError as error:
-                self._reject(channel, block.ticket, str(error))
-                continue
-            self._outbox.sent(channel, sum(part.nbytes for part in payload))
-            message = replace(
-                message, overloaded=self._outbox.overloaded(self._host.now()), lane=self._number
-            )
-            connection.send(message, *payload)
+            if packed := await self._packed(channel, block):
+                self._outbox.sent(channel, packed.size_bytes)
+                overloaded = self._outbox.overloaded(self._host.now())
+                connection.send(
+                    replace(packed.message, overloaded=overloaded, lane=self._number), *packed.payload
+                )
+
+    async def _packed(self, channel: Channel, block: Block) -> Packed | None:
+        """None if it must not be sent. Once raw pixels are sent, a change to them fails the packet's checksum."""
+        if isinstance(content := block.content, Packed):
+            return content
+        pixels = await self._host.offload(content) if callable(content) else content
+        self._age_out()
+        if block.fingerprint and fingerprint(pixels) != block.fingerprint:
+            self._give_up(block, _OVERWRITTEN)
+        if block.ticket not in self._outbox.blocks:
+            channel.forget(block.ticket)
+            return None
+        try:
+            return pack(block.ticket, block.run, block.info, pixels)
+        except InputError as error:
+            self._reject(channel, block.ticket, str(error))
+            return None
 
     def _hand_out(self) -> None:
         idle = (channel for channel, waiting in self._idle.items() if not waiting.done())
@@ -192,6 +282,10 @@ class Lane:
         now = self._host.now()
         channel.credit_bytes, channel.troubled = answers.credit_bytes, bool(answers.trouble)
         self._trouble = answers.trouble or ("" if answers.saved else self._trouble)
+        if self._threads and answers.news.serial != channel.news_serial:
+            channel.news_serial = answers.news.serial
+            self._reducer.hear(channel.node, answers.news)
+            self._follow()
         for ticket in answers.saved:
             if block := self._outbox.saved(channel, ticket, now):
                 self._on_saved(block.run, block.info)
@@ -210,8 +304,30 @@ class Lane:
 
     def _age_out(self) -> None:
         for block in self._outbox.age_out(self._host.now()):
-            self._lose(block, f"No edge node acknowledged them in time. {self._trouble}".strip())
+            if self._reducer.reducer and not isinstance(block.content, Packed) and not block.irreducible:
+                self._lose(
+                    block, "They were not reduced in time. Give the lane more threads, or use more lanes."
+                )
+            else:
+                self._lose(block, f"No edge node acknowledged them in time. {self._trouble}".strip())
+
+    def _give_up(self, block: Block, reason: str) -> None:
+        if self._outbox.remove(block.ticket):
+            self._lose(block, reason)
 
     def _lose(self, block: Block, reason: str) -> None:
         self._on_lost(block.run, block.info, reason)
         self._settled.set()
+
+
+def _reduced(reducer: Any, block: Block) -> Packed:
+    """Runs on another thread."""
+    pixels: Any = block.content() if callable(block.content) else block.content
+    before = block.fingerprint
+    if not before:
+        pack(block.ticket, block.run, block.info, pixels)  # Only for its checks.
+        before = fingerprint(pixels)
+    pieces = reduce_block(reducer, block.run, block.info, pixels)
+    if fingerprint(pixels) != before:
+        raise _Overwritten
+    return pack_records(block.ticket, reducer.digest, pieces)

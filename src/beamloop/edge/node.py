@@ -1,5 +1,5 @@
-"""The edge node: it reduces frames, gathers them into batches, and acknowledges a block only once its batch
-is synced on two nodes.
+"""The edge node: it gathers the lanes' records into batches, and acknowledges a block only once its batch is
+synced on two nodes. It reduces the frames of a lane that does not do so itself.
 
 Reduced blocks wait in memory only within the credit that their connections were given. When nothing can be
 saved, the node says so and lanes go elsewhere.
@@ -7,6 +7,7 @@ saved, the node says so and lanes go elsewhere.
 
 import asyncio
 import logging
+import threading
 from dataclasses import dataclass
 from functools import partial
 from typing import NoReturn
@@ -14,9 +15,12 @@ from typing import NoReturn
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.keeping import Keeper
 from beamloop.control.reduction import LoadReduction, StoreSetup
-from beamloop.edge.intake import ReducedBlock, Reduces, reduce_packet
-from beamloop.edge.protocol import HEARTBEAT_S, LARGE_BLOCK_BYTES, LARGE_BLOCK_FRAMES, BlockAnswers
+from beamloop.edge.blocks import Reduces
+from beamloop.edge.intake import ReducedBlock, reduce_packet
+from beamloop.edge.lane_following import Followers
+from beamloop.edge.protocol import HEARTBEAT_S, AskSetup, AskSetupFile, BlockAnswers, LaneState
 from beamloop.edge.reduction import LiveReducer, Load
+from beamloop.edge.setup_transfer import SetupServer
 from beamloop.edge.setups import SetupSaver, require_storable
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.net.calls import expect
@@ -28,7 +32,7 @@ log = logging.getLogger(__name__)
 
 BATCH_PERIOD_S = 0.015  # The least time between two batches. A block that finds the node idle does not wait.
 BATCH_BYTES = 2 << 20  # Of pixels; the block that passes this ends a batch. It crosses the link in one piece.
-WINDOW_BYTES = 1 << 30  # Raw bytes that one connection may have unanswered. Reduced, they take far less.
+WINDOW_BYTES = 1 << 30  # Payload bytes that one connection may have unanswered.
 # Reduced, over all connections. Beyond it the node is in trouble and takes no more.
 MAX_UNSAVED_BYTES = 1 << 30
 ALARM_S = 30.0
@@ -47,8 +51,10 @@ _Waiting = tuple[_Sender, ReducedBlock]
 
 
 class Edge:
-    def __init__(self, host: Host, storage: Storage) -> None:
+    def __init__(self, host: Host, storage: Storage, followers: Followers) -> None:
         self._host = host
+        self._followers = followers
+        followers.tell = self._answer_all
         self._storage = storage
         self._senders: list[_Sender] = []
         self._waiting: list[_Waiting] = []
@@ -72,7 +78,11 @@ class Edge:
         self._answer(sender)
         try:
             while True:
-                block = expect(await connection.receive(), ReducedBlock)
+                packet = await connection.receive()
+                if isinstance(packet.message, LaneState):
+                    self._followers.hear(sender, packet.message)
+                    continue
+                block = expect(packet, ReducedBlock)
                 if sender.received_bytes >= sender.answered_bytes + WINDOW_BYTES:
                     raise Corrupt("A lane sent beyond its credit.")
                 sender.received_bytes += block.raw_bytes
@@ -86,6 +96,7 @@ class Edge:
                     self._arrived.set()
         finally:
             self._senders.remove(sender)
+            self._followers.hear(sender, None)
 
     async def save_forever(self) -> NoReturn:
         async with asyncio.TaskGroup() as saves:
@@ -104,8 +115,7 @@ class Edge:
             await asyncio.sleep(HEARTBEAT_S / 5)
             if self.trouble != told or self._host.now() >= told_at + HEARTBEAT_S:
                 told, told_at = self.trouble, self._host.now()
-                for sender in self._senders:
-                    self._answer(sender)
+                self._answer_all()
 
     def health(self, reducer_alarms: list[str]) -> Health:
         reason, rejected_at = self._rejection
@@ -147,6 +157,10 @@ class Edge:
         sender.answered_bytes += block.raw_bytes
         self._answer(sender, rejected=((block.ticket, block.reason),))
 
+    def _answer_all(self) -> None:
+        for sender in self._senders:
+            self._answer(sender)
+
     def _answer(
         self,
         sender: _Sender,
@@ -155,7 +169,9 @@ class Edge:
         rejected: tuple[tuple[int, str], ...] = (),
     ) -> None:
         credit_bytes = sender.answered_bytes + WINDOW_BYTES
-        sender.connection.send(BlockAnswers(credit_bytes, saved, refused, rejected, self.trouble))
+        sender.connection.send(
+            BlockAnswers(credit_bytes, saved, refused, rejected, self.trouble, self._followers.news)
+        )
 
 
 def _gather(waiting: list[_Waiting]) -> list[list[_Waiting]]:
@@ -179,32 +195,32 @@ async def run(
     if len(nodes) < 2:
         raise InputError("Every frame is saved on two edge nodes, but the cluster file has one. Add another.")
     storage = Storage(host, node, nodes)
-    load = load or partial(_load_reducer, node)
+    load = load or _load_reducer
     live = LiveReducer(host, cluster, load if reducer is None else lambda _: reducer)
-    edge = Edge(host, storage)
+    edge = Edge(host, storage, live.followers)
     answer_health(storage.router, lambda: edge.health(live.alarms()))
     storage.router.call(LoadReduction, live.answer)
     storage.router.call(StoreSetup, SetupSaver(host, live, storage.writer).answer)
+    setups = SetupServer(host, live.with_digest)
+    storage.router.call(AskSetup, setups.answer_setup)
+    storage.router.call(AskSetupFile, setups.answer_file)
+    digest = partial(reduce_packet, live, threading.Semaphore(node.threads))
     Keeper(host, storage.router)
     async with asyncio.TaskGroup() as tasks:
         # It serves its log, and takes second copies, while the reducer is still being prepared.
         tasks.create_task(storage.run())
         tasks.create_task(live.run())
         await live.started.wait()
-        async with host.listen(node.second_address, edge.serve, digest=partial(reduce_packet, live)):
+        async with host.listen(node.second_address, edge.serve, digest=digest):
             edge.listening = True
             tasks.create_task(edge.beat_forever())
             await edge.save_forever()
 
 
-def _load_reducer(node: Node, cluster: Cluster) -> Reduces:
+def _load_reducer(cluster: Cluster) -> Reduces:
     # Importing numba takes a while, and the log need not wait for it.
-    from beamloop.net.digesting import reserve_buffers
     from beamloop.science.reducer import reducer_for
 
     reducer = reducer_for(cluster)
     require_storable(reducer.geometry)
-    rows, columns = reducer.geometry.shape
-    # For its own lane and for a neighbour's, in blocks of a few 16-bit frames.
-    reserve_buffers(2 * node.threads, min(LARGE_BLOCK_FRAMES * 2 * rows * columns, LARGE_BLOCK_BYTES))
     return reducer

@@ -1,7 +1,8 @@
 """A lane's decisions: which block goes to which node, and when it goes again. No I/O.
 
-A block stays here until it is acknowledged, rejected or too old. It is on its way to each node at most once at a
-time, and one that is late gets nothing that another could take. So slow nodes cannot cause a storm of copies,
+A block stays here until it is acknowledged, rejected or too old. If the lane has a reducer, the block first waits for
+that, and then holds records in place of pixels, which are kept much longer. It is on its way to each node at most once
+at a time, and one that is late gets nothing that another could take. So slow nodes cannot cause a storm of copies,
 and an acknowledgement that comes late still counts.
 """
 
@@ -12,7 +13,8 @@ from dataclasses import dataclass, field
 from operator import attrgetter
 
 from beamloop.edge.backlog import Backlog
-from beamloop.edge.packing import Pixels
+from beamloop.edge.packing import Packed, Pixels
+from beamloop.edge.protocol import LaneState
 from beamloop.model.records import Table
 
 HOME = 0  # The first in the lane's order of preference.
@@ -25,6 +27,8 @@ LEAST_PATIENCE_S = 0.2
 MOST_PATIENCE_S = 1.0
 SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice may go to any healthy node.
 PAUSE_AFTER_REFUSAL_S = 0.2
+RECORDS_KEPT_S = 60.0  # Or for the window, if that is longer.
+_BLOCK_BYTES = 1024  # What a reduced block takes besides its payload.
 TRIES_BEFORE_REJECTION = 3  # A block that was cut short on its way looks like one of the wrong size.
 
 
@@ -33,10 +37,13 @@ class Block:
     ticket: int
     run: int
     info: Table
-    pixels: Pixels | Callable[[], Pixels]
+    content: Pixels | Callable[[], Pixels] | Packed  # `Packed` once it is reduced.
     size_bytes: int  # Held in memory: 0 for pixels that are made on demand.
     offered_at: float
+    fingerprint: bytes = b""  # Of the pixels when they were offered.
+    queued_at: float = 0.0  # Since when it could have been sent.
     rejections: int = 0
+    irreducible: bool = False  # The lane's reducer failed on it. A node tries too, and says what is wrong.
 
 
 @dataclass(eq=False, slots=True)
@@ -50,9 +57,15 @@ class Channel:
     troubled: bool = True  # Until the node says otherwise.
     unanswered: dict[int, float] = field(default_factory=dict)  # Ticket to the time of sending, oldest first.
     overdue: set[int] = field(default_factory=set)  # Unanswered too, and already queued again.
+    news_serial: int = 0  # Of the latest news from the node.
+    state: LaneState = field(default_factory=lambda: LaneState(0))  # As the node was last told.
 
     def open(self, now: float) -> bool:
         return not self.troubled and now >= self.paused_until
+
+    def forget(self, ticket: int) -> None:
+        self.unanswered.pop(ticket, None)
+        self.overdue.discard(ticket)
 
 
 class AwayWindow:
@@ -64,7 +77,8 @@ class AwayWindow:
     """
 
     def __init__(self) -> None:
-        self.block_bytes = LEAST_AWAY_BYTES  # Of the newest block.
+        self.block_bytes = LEAST_AWAY_BYTES  # The mean of the latest blocks.
+        self._sent = 0
         self._size_bytes = LEAST_AWAY_BYTES
         self._limited = False
         self._saved_at_home: deque[float] = deque(maxlen=FUTILE_RATIO)  # When the newest few were.
@@ -74,6 +88,10 @@ class AwayWindow:
         self._limited = unanswered_blocks >= max(1, self._size_bytes // self.block_bytes)
         resting = now < self._rest_until and now - self._saved_at_home[-1] < MOST_PATIENCE_S
         return not (self._limited or resting)
+
+    def sent(self, size_bytes: int) -> None:
+        self._sent = min(self._sent + 1, 32)
+        self.block_bytes += (size_bytes - self.block_bytes) // self._sent
 
     def saved_at_home(self, now: float) -> None:
         self._saved_at_home.append(now)
@@ -101,12 +119,17 @@ class Outbox:
         self.resent_blocks = 0
         self._window_s = window_s
         self._max_bytes = max_bytes
-        self._held_bytes = 0
+        self._records_kept_s = max(window_s, RECORDS_KEPT_S)
+        self._held_bytes = self._raw_bytes = 0
+        self._reducing = False
+        self._raw: OrderedDict[int, Block] = OrderedDict()  # All that still need their pixels, oldest first.
+        self._to_reduce: OrderedDict[int, Block] = OrderedDict()
         self._fresh: OrderedDict[int, Block] = OrderedDict()  # Never sent.
         self._again: OrderedDict[int, Block] = OrderedDict()  # To be sent again. These go first.
         self._latency_s = 0.0
         self._away = AwayWindow()
-        self._backlog = Backlog(window_s)
+        self._backlog = Backlog(window_s)  # Of the blocks to be sent.
+        self._reducer_backlog = Backlog(window_s)
 
     @property
     def patience_s(self) -> float:
@@ -116,9 +139,42 @@ class Outbox:
         return min(max(3 * self._latency_s, LEAST_PATIENCE_S), MOST_PATIENCE_S)
 
     def add(self, block: Block) -> None:
-        self.blocks[block.ticket] = block
+        self.blocks[block.ticket] = self._raw[block.ticket] = block
         self._held_bytes += block.size_bytes
-        self._fresh[block.ticket] = block
+        self._raw_bytes += block.size_bytes
+        self._queue(block, block.offered_at)
+
+    def set_reducing(self, reducing: bool, now: float) -> None:
+        """Whether raw blocks that have not been sent wait for the lane's reducer."""
+        if reducing == self._reducing:
+            return
+        self._reducing = reducing
+        self._backlog = Backlog(self._records_kept_s if reducing else self._window_s)
+        waiting = sorted([*self._to_reduce.values(), *self._fresh.values()], key=attrgetter("ticket"))
+        self._to_reduce.clear()
+        self._fresh.clear()
+        for block in waiting:
+            self._queue(block, now)
+
+    def take_to_reduce(self, now: float) -> Block | None:
+        """Hand it back with `reduced`."""
+        return _take_from(self._to_reduce, self._reducer_backlog, now) if self._to_reduce else None
+
+    def reduced(self, block: Block, records: Packed | None, now: float) -> None:
+        """None: it must be sent raw. Records of a block that was given up meanwhile are dropped, because its owner
+        may have used the buffer again.
+        """
+        if block.ticket not in self.blocks:
+            return
+        self._reducer_backlog.saved(now)
+        if records is None:
+            block.irreducible = True
+        else:
+            self._release_pixels(block)
+            size_bytes = records.size_bytes + _BLOCK_BYTES
+            self._held_bytes += size_bytes - block.size_bytes
+            block.content, block.size_bytes = records, size_bytes
+        self._queue(block, now)
 
     def assign(self, idle: Iterable[Channel], now: float) -> list[tuple[Channel, Block]]:
         """A block for each of these channels that should send one now. From here on those count as sent."""
@@ -150,7 +206,7 @@ class Outbox:
 
     def sent(self, channel: Channel, size_bytes: int) -> None:
         channel.sent_bytes += size_bytes
-        self._away.block_bytes = size_bytes
+        self._away.sent(size_bytes)
 
     def saved(self, channel: Channel, ticket: int, now: float) -> Block | None:
         """The block, the first time that it is acknowledged."""
@@ -164,7 +220,7 @@ class Outbox:
             self._latency_s += 0.05 * (waited_s - self._latency_s)
         channel.overdue.discard(ticket)
         self._backlog.saved(now)
-        return self._remove(ticket)
+        return self.remove(ticket)
 
     def refused(self, channel: Channel, ticket: int, now: float) -> None:
         channel.paused_until = now + PAUSE_AFTER_REFUSAL_S
@@ -176,7 +232,7 @@ class Outbox:
         if block := self.blocks.get(ticket):
             block.rejections += 1
             if block.rejections >= TRIES_BEFORE_REJECTION:
-                return self._remove(ticket)
+                return self.remove(ticket)
         return None
 
     def closed(self, channel: Channel) -> None:
@@ -195,13 +251,11 @@ class Outbox:
     def age_out(self, now: float) -> list[Block]:
         """Drop the oldest blocks, until the rest fit the window and the memory bound."""
         dropped = []
-        while self.blocks:
-            oldest = next(iter(self.blocks.values()))
-            if now - oldest.offered_at <= self._window_s and self._held_bytes <= self._max_bytes:
-                break
-            self._remove(oldest.ticket)
-            self._backlog.aged_out(now)
-            dropped.append(oldest)
+        while block := self._first_to_drop(now):
+            sendable = block.ticket not in self._raw or not self._reducing
+            (self._backlog if sendable else self._reducer_backlog).aged_out(now)
+            self.remove(block.ticket)
+            dropped.append(block)
         return dropped
 
     def overloaded(self, now: float) -> bool:
@@ -214,20 +268,43 @@ class Outbox:
     def nodes_in_use(self) -> set[int]:
         return {channel.node for channel in self.channels if channel.unanswered or channel.overdue}
 
+    def remove(self, ticket: int) -> Block | None:
+        if block := self.blocks.pop(ticket, None):
+            self._held_bytes -= block.size_bytes
+            self._release_pixels(block)
+            for queue in (self._to_reduce, self._fresh, self._again):
+                queue.pop(ticket, None)
+        return block
+
+    def _queue(self, block: Block, now: float) -> None:
+        block.queued_at = now
+        reducible = self._reducing and block.ticket in self._raw and not block.irreducible
+        (self._to_reduce if reducible else self._fresh)[block.ticket] = block
+
+    def _release_pixels(self, block: Block) -> None:
+        if self._raw.pop(block.ticket, None):
+            self._raw_bytes -= block.size_bytes
+
+    def _first_to_drop(self, now: float) -> Block | None:
+        """Raw blocks may not push out records beyond half of the memory, since records hold far more frames."""
+        full = self._held_bytes > self._max_bytes
+        if self._raw:
+            oldest = next(iter(self._raw.values()))
+            if now - oldest.offered_at > self._window_s or (full and 2 * self._raw_bytes > self._max_bytes):
+                return oldest
+        if self.blocks:
+            oldest = next(iter(self.blocks.values()))
+            if full or now - oldest.offered_at > self._records_kept_s:
+                return oldest
+        return None
+
     def _take(self, queue: OrderedDict[int, Block], least_wait_s: float, now: float) -> Block | None:
-        if not queue:
+        if not queue or now - next(iter(queue.values())).queued_at < least_wait_s:
             return None
-        oldest_s = now - next(iter(queue.values())).offered_at
-        newest_s = now - next(reversed(queue.values())).offered_at
-        if oldest_s < least_wait_s:
-            return None
-        return queue.popitem(
-            last=queue is self._fresh and self._backlog.newest_first(oldest_s, newest_s, now)
-        )[1]
+        return _take_from(queue, self._backlog, now) if queue is self._fresh else queue.popitem(last=False)[1]
 
     def _try_again(self, channel: Channel, ticket: int) -> None:
-        channel.unanswered.pop(ticket, None)
-        channel.overdue.discard(ticket)
+        channel.forget(ticket)
         self._enqueue(ticket)
 
     def _enqueue(self, ticket: int) -> None:
@@ -235,9 +312,8 @@ class Outbox:
             self._again[ticket] = self.blocks[ticket]
             self.resent_blocks += 1
 
-    def _remove(self, ticket: int) -> Block | None:
-        if block := self.blocks.pop(ticket, None):
-            self._held_bytes -= block.size_bytes
-            self._fresh.pop(ticket, None)
-            self._again.pop(ticket, None)
-        return block
+
+def _take_from(queue: OrderedDict[int, Block], backlog: Backlog, now: float) -> Block:
+    oldest_s = now - next(iter(queue.values())).offered_at
+    newest_s = now - next(reversed(queue.values())).offered_at
+    return queue.popitem(last=backlog.newest_first(oldest_s, newest_s, now))[1]

@@ -5,21 +5,38 @@ import operator
 from collections.abc import Sequence
 from functools import cache
 from itertools import accumulate, pairwise
-from typing import Any, TypeAlias, cast, get_args
+from typing import Any, NamedTuple, TypeAlias, cast, get_args
 
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.edge.protocol import MAX_BLOCK_BYTES, MAX_RUN, CompressedFrame, Encoding, FrameBlock, PixelType
+from beamloop.edge.protocol import (
+    MAX_BLOCK_BYTES,
+    MAX_RUN,
+    CompressedFrame,
+    Encoding,
+    FrameBlock,
+    PixelType,
+    RecordBlock,
+)
 from beamloop.errors import InputError
-from beamloop.model.records import FRAME_INFO, Table
+from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, Table, reduction_version
 from beamloop.net.wire import Buffer, as_bytes
 
 Pixels: TypeAlias = npt.NDArray[Any] | Sequence[npt.NDArray[Any]] | Sequence[CompressedFrame]
 """Frames as one (n, rows, columns) array, as n arrays of (rows, columns), or as n compressed frames."""
 
 
-def pack(ticket: int, run: int, info: Table, pixels: Pixels) -> tuple[FrameBlock, list[Buffer]]:
+class Packed(NamedTuple):
+    message: FrameBlock | RecordBlock
+    payload: list[Buffer]
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(part.nbytes for part in self.payload)
+
+
+def pack(ticket: int, run: int, info: Table, pixels: Pixels) -> Packed:
     """The payload points into `pixels` if they are contiguous and little-endian."""
     if len(pixels) != len(info) or len(pixels[0].shape) != 2:
         raise InputError(f"There must be {len(info)} frames of rows x columns, one for each row of `info`.")
@@ -49,7 +66,7 @@ def pack(ticket: int, run: int, info: Table, pixels: Pixels) -> tuple[FrameBlock
         saturation=float(saturation) if saturation < math.inf else None,
     )
     _check(block)
-    return block, [*parts, np.ascontiguousarray(info)]
+    return Packed(block, [*parts, np.ascontiguousarray(info)])
 
 
 def unpack(block: FrameBlock, payload: memoryview) -> tuple[npt.NDArray[Any], Table]:
@@ -62,15 +79,51 @@ def unpack(block: FrameBlock, payload: memoryview) -> tuple[npt.NDArray[Any], Ta
             f"but {len(payload)} came. Check the shape and type that the sender declares."
         )
     info = np.frombuffer(bytes(payload[pixel_bytes:]), FRAME_INFO)
-    if (lowest := min(info["frame"].tolist())) < 0:
-        raise InputError(f"Frame number {lowest} is negative. Send the detector's own numbers.")
+    _check_numbers(info)
     if block.encoding is None:
         return np.ndarray((block.count, *block.shape), block.dtype, payload), info
     return _expand(block.encoding, block, payload), info
 
 
+def pack_records(ticket: int, digest: int, pieces: Sequence[Records]) -> Packed:
+    """The pieces of one block, in order. Their pixels are not copied."""
+    rows = b"".join([piece.rows.tobytes() for piece in pieces])
+    table = rows + b"".join([piece.details.tobytes() for piece in pieces])
+    block = RecordBlock(ticket, operator.index(pieces[0].run), len(rows) // ROW.itemsize, digest)
+    return Packed(block, [memoryview(table), *(as_bytes(it.bulk) for it in pieces if len(it.bulk))])
+
+
+def unpack_records(block: RecordBlock, payload: memoryview) -> Records:
+    """They do not point into `payload`."""
+    _check_run(block.run)
+    data, peaks_start = np.frombuffer(payload, np.uint8).copy(), block.count * ROW.itemsize
+    if len(data) < peaks_start:
+        raise InputError(f"{len(data)} bytes cannot hold the rows of {block.count} frames.")
+    rows = np.frombuffer(data, ROW, block.count)
+    pixels_start = peaks_start + sum(rows["n_peaks"].tolist()) * PEAK.itemsize
+    if len(data) != (expected := pixels_start + sum(rows["pixel_bytes"].tolist())):
+        raise InputError(f"The rows of {block.count} frames describe {expected} bytes, but {len(data)} came.")
+    if set(rows["reduction"].tolist()) != {reduction_version(block.digest)}:
+        raise InputError("These rows were not made by the reducer that their block names.")
+    _check_numbers(rows)
+    details = np.frombuffer(data[peaks_start:pixels_start], PEAK)
+    return Records(Kind.FRAMES, block.run, rows, details, data[pixels_start:].data)
+
+
+def _check_numbers(rows: Table) -> None:
+    if (lowest := min(rows["frame"].tolist())) < 0:
+        raise InputError(f"Frame number {lowest} is negative. Send the detector's own numbers.")
+
+
+def _check_run(run: int) -> None:
+    if not 0 <= run <= MAX_RUN:
+        raise InputError(
+            f"Run number {run} is not between 0 and {MAX_RUN}. Send the run that the agent assigned."
+        )
+
+
 def _expand(encoding: Encoding, block: FrameBlock, payload: memoryview) -> npt.NDArray[Any]:
-    # A lane imports this module too, and has no use for numba.
+    # Importing numba takes a while, and a lane that sends raw frames has no use for it.
     from beamloop.science.chunks import expand
 
     if len(block.chunk_bytes) != block.count:
@@ -88,10 +141,7 @@ def _expanded_bytes(block: FrameBlock) -> int:
 
 
 def _check(block: FrameBlock) -> None:
-    if not 0 <= block.run <= MAX_RUN:
-        raise InputError(
-            f"Run number {block.run} is not between 0 and {MAX_RUN}. Send the run that the agent assigned."
-        )
+    _check_run(block.run)
     if 0 in block.shape:
         raise InputError(f"A frame of {block.shape[0]} x {block.shape[1]} has no pixels. Check the sender.")
     if max(_expanded_bytes(block), sum(block.chunk_bytes)) > MAX_BLOCK_BYTES:

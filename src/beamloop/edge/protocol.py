@@ -6,6 +6,7 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 import numpy.typing as npt
 
+from beamloop.model.setups import Setup
 from beamloop.net.wire import Buffer, Message
 
 HEARTBEAT_S = 0.25
@@ -13,16 +14,15 @@ MAX_FRAMES_A_BLOCK = 4096
 MAX_RUN = (1 << 31) - 1
 REDUCER_FAILED = "The reducer failed"  # Begins the reason for a block that may have only one bad frame.
 MAX_BLOCK_BYTES = 128 << 20  # Of pixels, once expanded.
-# A good block of large frames. An edge node has buffers of this size ready.
-LARGE_BLOCK_FRAMES, LARGE_BLOCK_BYTES = 4, 32 << 20
 
 Count = Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)]
+LaneNumber = Annotated[int, msgspec.Meta(ge=0, lt=1 << 16)]
 PixelType = Literal["uint8", "uint16", "uint32", "uint64", "int8", "int16", "int32", "int64", "float32"]
 Encoding = Literal["bslz4", "lz4"]
 
 
 class CompressedFrame(NamedTuple):
-    """A frame as a DECTRIS detector compressed it. It is expanded on the edge node."""
+    """A frame as a DECTRIS detector compressed it. It is expanded where it is reduced."""
 
     encoding: Encoding
     shape: tuple[int, int]
@@ -43,7 +43,34 @@ class FrameBlock(Message, frozen=True, omit_defaults=True):
     chunk_bytes: tuple[Count, ...] = ()
     overloaded: bool = False  # The lane is losing frames, because the edge is too slow for all of them.
     saturation: float | None = None  # Of compressed frames.
-    lane: Annotated[int, msgspec.Meta(ge=0, lt=1 << 16)] = 0  # For rows that leave their own `lane` at 0.
+    lane: LaneNumber = 0  # For rows that leave their own `lane` at 0.
+
+
+class RecordBlock(Message, frozen=True, omit_defaults=True):
+    """Frames that the lane has reduced. The payload is their rows, then their peaks, then their stored pixels."""
+
+    ticket: int
+    run: int
+    count: Annotated[int, msgspec.Meta(ge=1, le=MAX_FRAMES_A_BLOCK)]
+    digest: int  # Of the reducer that made them.
+    overloaded: bool = False
+    lane: LaneNumber = 0
+
+
+class SetupNews(msgspec.Struct, frozen=True, array_like=True):
+    """The reducers that a node has, by their digests. 0: none that a lane could build."""
+
+    serial: int = 0  # Rises with each change.
+    order: int = 0  # Of the command behind the one in use.
+    digest: int = 0  # In use.
+    next: int = 0  # Loaded, and may come into use at any moment.
+
+
+class LaneState(Message, frozen=True):
+    """Sent whenever it changes, by a lane that can reduce frames."""
+
+    followed: int  # The `serial` of the latest news that it has acted on.
+    alarms: tuple[str, ...] = ()
 
 
 class BlockAnswers(Message, frozen=True, omit_defaults=True):
@@ -56,3 +83,24 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     refused: tuple[int, ...] = ()  # Not known to be saved. Send them again, to any node.
     rejected: tuple[tuple[int, str], ...] = ()  # Wrong in themselves, and why.
     trouble: str = ""  # Why the node takes nothing for now.
+    news: SetupNews = SetupNews()
+
+
+class AskSetup(Message, frozen=True):
+    """This request and the next go to the node's first port."""
+
+    digest: int
+
+
+class SetupDescribed(Message, frozen=True):
+    setup: Setup
+    geometry: str  # Its text.
+    file_bytes: dict[str, Count]  # By name.
+
+
+class AskSetupFile(Message, frozen=True):
+    """The payload of the answer is the piece of the file that begins at `start`."""
+
+    digest: int
+    name: str
+    start: Count

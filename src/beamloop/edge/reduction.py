@@ -18,7 +18,8 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Cluster
 from beamloop.control.reduction import KEY, LoadReduction, Reduction, ReductionLoading, changed_detector
 from beamloop.control.store import open_store
-from beamloop.edge.intake import Reduces
+from beamloop.edge.blocks import Reduces
+from beamloop.edge.lane_following import Followers
 from beamloop.errors import InputError, Unreachable
 from beamloop.model.records import Records, Table, reduction_version
 from beamloop.net.host import Host
@@ -44,31 +45,32 @@ class _Loaded(NamedTuple):
 class LiveReducer:
     def __init__(self, host: Host, cluster: Cluster, load: Load) -> None:
         self.started = asyncio.Event()
+        self.followers = Followers(host)
         self._trouble = ""
         self._host = host
         self._cluster = cluster
         self._load = load
         self._using: _Loaded | None = None
         self._told = Reduction()  # The newest that it has heard of.
-        # The reducer in use, and the bits to flip in its version. One value, since other threads read it.
-        self._reducing: tuple[Reduces, int] | None = None
         # The latest load, and what it was begun for.
         self._loading: tuple[object, asyncio.Future[_Loaded | InputError]] | None = None
 
     def reduce(self, run: int, frames: npt.NDArray[Any], info: Table) -> Records:
-        if self._reducing is None:
+        if (using := self._using) is None:
             raise RuntimeError("Frames were taken before the reducer had started.")
-        reducer, shift = self._reducing
-        records = reducer.reduce(run, frames, info)
-        if shift:
+        self.give_version(records := using.reducer.reduce(run, frames, info), using.digest)
+        return records
+
+    def give_version(self, records: Records, digest: int) -> None:
+        """Give rows of the reducer with this digest, here or in a lane, the version that epochs know it by."""
+        if shift := self._told.version_of(digest) ^ reduction_version(digest):
             # The checksum must still tell this row from one that differs only in its version.
             records.rows["reduction"] ^= shift
             records.rows["checksum"] ^= shift
-        return records
 
     def alarms(self) -> list[str]:
         own: Callable[[], list[str]] = getattr(self._using and self._using.reducer, "alarms", list)
-        return [*filter(None, [self._trouble]), *own()]
+        return [*filter(None, [self._trouble]), *own(), *self.followers.alarms()]
 
     async def run(self) -> None:
         """Start with what was last steered, or failing that with the cluster file. The agent tells it the rest."""
@@ -85,6 +87,8 @@ class LiveReducer:
             async with asyncio.timeout(ANSWER_WITHIN_S):
                 await self.started.wait()
                 loaded = await (self._follow if request.use else self._loaded)(request.reduction)
+                self._announce(0 if request.use else loaded.digest)
+                await self.followers.followed()
                 return ReductionLoading(loaded.digest)
         return ReductionLoading(None)
 
@@ -121,8 +125,14 @@ class LiveReducer:
 
     def _adopt(self, told: Reduction, using: _Loaded | None) -> None:
         self._told, self._using = told, using
-        if using is not None:
-            self._reducing = using.reducer, told.version_of(using.digest) ^ reduction_version(using.digest)
+        self._announce()
+
+    def _announce(self, loaded: int = 0) -> None:
+        """`loaded` is the digest of a reducer that has just been made ready."""
+        if using := self._using:
+            coming = loaded or self.followers.news.next
+            usable = coming != using.digest and self.with_digest(coming) is not None
+            self.followers.announce(using.order, using.digest, coming if usable else 0)
 
     def _note(self, cause: str) -> None:
         trouble = cause and f"reduction: This node's frames stay out of verdicts. {cause}"

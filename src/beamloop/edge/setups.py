@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING, Any
 from beamloop.control.epoch_map import geometry_writes
 from beamloop.control.reduction import SetupAnswer, StoredSetup, StoreSetup
 from beamloop.edge.reduction import ANSWER_WITHIN_S, LiveReducer
+from beamloop.edge.setup_transfer import describe
 from beamloop.errors import BeamloopError, Refused
-from beamloop.model.setups import Setup, content_name
 from beamloop.net.host import Host
 from beamloop.storage.files import save_file
 from beamloop.storage.writer import Writer
@@ -51,7 +51,7 @@ class SetupSaver:
         return SetupAnswer(stored)
 
     async def _save(self, reducer: "Reducer", stored_files: list[str]) -> StoredSetup | BeamloopError:
-        setup, geometry, contents = await self._host.offload(_describe, reducer)
+        setup, geometry, contents = await self._host.offload(describe, reducer)
         batches = {}
         try:
             for name, content in contents.items():
@@ -60,24 +60,3 @@ class SetupSaver:
         except BeamloopError as error:
             return error
         return StoredSetup(setup, geometry, batches)
-
-
-def _describe(reducer: "Reducer") -> tuple[Setup, str, dict[str, bytes]]:
-    """Also the geometry's text, and the content of each file by its name."""
-    # Importing numba takes a while, and the log need not wait for it.
-    from beamloop.science.setups import files_of
-
-    geometry, thresholds, files = (
-        reducer.geometry.without_maps().text(),
-        reducer.thresholds,
-        files_of(reducer),
-    )
-    names = {purpose: content_name(content) for purpose, content in files.items()}
-    setup = Setup(
-        content_name(geometry.encode()),
-        thresholds.min_peaks,
-        thresholds.false_peaks,
-        thresholds.lone_pixels,
-        names,
-    )
-    return setup, geometry, {names[purpose]: content for purpose, content in files.items()}

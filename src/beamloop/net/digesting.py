@@ -12,9 +12,10 @@ from contextlib import contextmanager, suppress
 
 import numpy as np
 import numpy.typing as npt
+import xxhash
 
 from beamloop.errors import BeamloopError
-from beamloop.net import pumps, wire
+from beamloop.net import wire
 from beamloop.net.corruption import note_corruption
 from beamloop.net.host import Digest
 from beamloop.net.inbox import Inbox
@@ -22,6 +23,7 @@ from beamloop.net.inbox import Inbox
 log = logging.getLogger(__name__)
 
 MAX_WAITING_PACKETS = 256  # Beyond this, the socket is not read.
+CHUNK_BYTES = 512 << 10  # It is hashed while it is still in the core's own cache.
 
 # The buffers that no connection is using, latest last. Fresh memory is slow, and most connections are idle.
 _spare: list[npt.NDArray[np.uint8]] = []
@@ -60,7 +62,8 @@ class DigestingConnection:
     def _read(self) -> None:
         with suppress(RuntimeError):  # The loop has ended.
             try:
-                self._read_packets()
+                with suppress(OSError, EOFError):
+                    self._read_packets()
             except BeamloopError as error:
                 log.warning("%s: %s", self._peer, error)
                 self._loop.call_soon_threadsafe(note_corruption, error)
@@ -69,25 +72,22 @@ class DigestingConnection:
                 self._loop.call_soon_threadsafe(self._socket.close)
 
     def _read_packets(self) -> None:
-        header = np.empty(wire.HEADER_BYTES, np.uint8)
-        fields, descriptor = header[: wire.FIELD_BYTES], self._socket.fileno()
+        header = memoryview(bytearray(wire.HEADER_BYTES))
         while self._room.acquire() and not self._inbox.ended:
-            if not pumps.receive(descriptor, fields[:0], header, 0)[0]:
-                return
-            with _buffer(wire.bytes_after(header)) as rest:
-                whole, checksum = pumps.receive(descriptor, fields, rest, wire.bytes_in_pieces(header))
-                if not whole:
-                    return
-                digested = self._digest(wire.decode(header.data, rest.data, checksum))
+            self._fill(header)
+            with _buffer(wire.bytes_after(header)) as buffer:
+                rest, checksum = buffer.data, xxhash.xxh3_64(header[: wire.FIELD_BYTES])
+                for start in range(0, len(rest), CHUNK_BYTES):
+                    self._fill(chunk := rest[start : start + CHUNK_BYTES])
+                    checksum.update(chunk)
+                digested = self._digest(wire.decode(header, rest, checksum.intdigest()))
             self._loop.call_soon_threadsafe(self._inbox.put, digested)
 
-
-def reserve_buffers(count: int, size_bytes: int) -> None:
-    """Fault their pages in now. Under load that makes a backlog, and the backlog needs still more buffers."""
-    for _ in range(count - len(_spare)):
-        buffer = _new_buffer(size_bytes)
-        buffer[:size_bytes] = 0
-        _spare.append(buffer)
+    def _fill(self, left: memoryview) -> None:
+        while left:
+            if not (count := self._socket.recv_into(left, 0, socket.MSG_WAITALL)):
+                raise EOFError
+            left = left[count:]
 
 
 def _new_buffer(size_bytes: int) -> npt.NDArray[np.uint8]:

@@ -18,6 +18,7 @@ from beamloop.model.addresses import split_address
 from beamloop.net import handshake
 from beamloop.net.corruption import note_corruption
 from beamloop.net.credentials import Credentials
+from beamloop.net.digesting import DigestingConnection
 from beamloop.net.disk import FolderDisk
 from beamloop.net.experiment import Membership, OtherExperiment
 from beamloop.net.host import Connection, Digest, Disk, Handler
@@ -121,7 +122,6 @@ class RealHost:
                 )
             if digest is not None:
                 tune_for_frames(listener)
-                await self.offload(import_module, "beamloop.net.digesting")  # It takes a while.
             accepting = asyncio.create_task(self._accept(listener, handler, digest))
             accepting.add_done_callback(_report_bug)
             try:
@@ -162,8 +162,6 @@ class RealHost:
         wants_tls, rank, badge = await handshake.admit(sock, self.credentials, least, self.membership.badge)
         self.membership.meet(peer, badge, self.now())
         if digest is not None:
-            from beamloop.net.digesting import DigestingConnection
-
             return DigestingConnection(sock.dup(), peer, digest)
         tls = self.credentials.listening_tls if self.credentials and wants_tls else None
         connection = StreamConnection(peer)

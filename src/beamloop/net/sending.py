@@ -1,8 +1,8 @@
 """A `Connection` that sends gigabytes a second, from a thread of its own. The event loop reads the answers.
 
 Large packets are not copied: their pages are lent to the socket. The kernel reads them after the call has returned, so
-each is kept alive until it must have left the sockets. One that its owner changes before then fails its checksum, like
-one that is changed while it is queued.
+each is kept alive until it must have left the sockets. One that its owner changes before then fails its checksum,
+which is taken before `send` returns.
 """
 
 import asyncio
@@ -32,9 +32,7 @@ class SendingConnection(StreamConnection):
         super().__init__(peer)
         self._socket = sock.dup()
         self._loop = asyncio.get_running_loop()
-        self._outbox: queue.SimpleQueue[tuple[wire.Message, tuple[wire.Buffer, ...], int, int] | None] = (
-            queue.SimpleQueue()
-        )
+        self._outbox: queue.SimpleQueue[list[memoryview] | None] = queue.SimpleQueue()
         self._unsent_bytes = 0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -45,9 +43,9 @@ class SendingConnection(StreamConnection):
         if self._unsent_bytes > wire.MAX_UNSENT_BYTES:
             self.close()
         if not self._inbox.ended:
-            size = wire.HEADER_BYTES + sum(memoryview(part).nbytes for part in payload)
-            self._count_unsent(size)
-            self._outbox.put((message, payload, call, size))
+            pieces = wire.encode(message, payload, call)
+            self._count_unsent(sum(map(len, pieces)))
+            self._outbox.put(pieces)
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
@@ -68,8 +66,8 @@ class SendingConnection(StreamConnection):
     def _write(self) -> None:
         with suppress(RuntimeError), closing(_Lender(self._socket)) as lender:  # The loop may have ended.
             try:
-                while (item := self._outbox.get()) and lender.send(wire.encode(*item[:3])):
-                    self._loop.call_soon_threadsafe(self._count_unsent, -item[3])
+                while (pieces := self._outbox.get()) and lender.send(pieces):
+                    self._loop.call_soon_threadsafe(self._count_unsent, -sum(map(len, pieces)))
             finally:
                 self._shut_down()
                 self._loop.call_soon_threadsafe(self._socket.close)

@@ -9,15 +9,11 @@ from collections.abc import Iterable
 from typing import Any, NamedTuple, TypeAlias
 
 import msgspec
-import numpy as np
-import numpy.typing as npt
 import xxhash
 
 from beamloop.errors import Corrupt
 
 VERSION = 1
-# The same but for the checksum, which takes the XXH3 of each piece of the payload in place of its bytes.
-IN_PIECES, PIECE_BYTES = 2, 1 << 20
 MAX_BODY_BYTES = 16 << 20
 MAX_PAYLOAD_BYTES = 256 << 20
 MAX_UNSENT_BYTES = 512 << 20
@@ -50,23 +46,9 @@ class Packet(NamedTuple):
     call: int = 0  # Pairs a reply with its request. 0 outside calls.
 
 
-class Summed(np.ndarray[Any, np.dtype[Any]]):
-    """An array that carries the checksums of its pieces. One that is derived from it has none."""
-
-    sums = b""
-
-
 def as_bytes(part: Buffer) -> memoryview:
     view = memoryview(part)
     return view.cast("B") if view.nbytes else memoryview(b"")
-
-
-def summed(array: npt.NDArray[Any]) -> Summed:
-    """A read-only view that is hashed now, and not each time that it is sent. `array` must not change."""
-    view = np.ascontiguousarray(array).view(Summed)
-    view.flags.writeable = False
-    view.sums = _piece_sums(as_bytes(view))
-    return view
 
 
 def encode(message: Message, payload: tuple[Buffer, ...], call: int) -> list[memoryview]:
@@ -78,15 +60,10 @@ def encode(message: Message, payload: tuple[Buffer, ...], call: int) -> list[mem
         raise ValueError(
             f"{type(message).__name__} is too large to send: {len(body)} + {payload_bytes} bytes"
         )
-    known = [part.sums if isinstance(part, Summed) else b"" for part in payload]
-    in_pieces = any(known) and not any(len(part) % PIECE_BYTES for part in parts[:-1])
-    fields = _FIELDS.pack(_MAGIC, IN_PIECES if in_pieces else VERSION, call, len(body), payload_bytes)
+    fields = _FIELDS.pack(_MAGIC, VERSION, call, len(body), payload_bytes)
     # The payload starts on a multiple of 8 bytes, so that arrays in it are aligned.
     body += bytes(-len(body) % 8)
-    hashed = (
-        [sums or _piece_sums(part) for part, sums in zip(parts, known, strict=True)] if in_pieces else parts
-    )
-    checksum = checksum_of([fields + body, *hashed]).to_bytes(8, "big")
+    checksum = checksum_of([fields + body, *parts]).to_bytes(8, "big")
     return [memoryview(fields + checksum + body), *filter(len, parts)]
 
 
@@ -106,19 +83,13 @@ def bytes_after(header: Buffer) -> int:
     magic, version, _, body_bytes, payload_bytes = _FIELDS.unpack_from(header)
     if magic != _MAGIC:
         raise Corrupt("The peer does not speak beamloop's protocol. Check the address.")
-    if version not in (VERSION, IN_PIECES):
+    if version != VERSION:
         raise Corrupt(
-            f"The peer speaks wire version {version} and this node {IN_PIECES}. Upgrade the older one."
+            f"The peer speaks wire version {version} and this node {VERSION}. Install the same release on both."
         )
     if body_bytes > MAX_BODY_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
         raise Corrupt(f"A packet of {body_bytes} + {payload_bytes} bytes is over the limit.")
     return int(body_bytes + -body_bytes % 8 + payload_bytes)
-
-
-def bytes_in_pieces(header: Buffer) -> int:
-    """How many bytes at the end of the packet enter its checksum piece by piece."""
-    _, version, _, _, payload_bytes = _FIELDS.unpack_from(header)
-    return int(payload_bytes) if version == IN_PIECES else 0
 
 
 def decode(header: Buffer, rest: memoryview, checksum: int | None = None) -> Packet:
@@ -126,9 +97,7 @@ def decode(header: Buffer, rest: memoryview, checksum: int | None = None) -> Pac
     _, _, call, body_bytes, _ = _FIELDS.unpack_from(header)
     if checksum is None:
         running = xxhash.xxh3_64(header[:FIELD_BYTES])
-        split = len(rest) - bytes_in_pieces(header)
-        running.update(rest[:split])
-        running.update(_piece_sums(rest[split:]))
+        running.update(rest)
         checksum = running.intdigest()
     if checksum != int.from_bytes(header[FIELD_BYTES:HEADER_BYTES]):
         raise Corrupt("A packet failed its checksum.")
@@ -140,8 +109,3 @@ def decode(header: Buffer, rest: memoryview, checksum: int | None = None) -> Pac
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise Corrupt(f"A message is malformed: {error}") from None
     return Packet(message, rest[body_bytes + -body_bytes % 8 :], call)
-
-
-def _piece_sums(data: memoryview) -> bytes:
-    pieces = (data[start : start + PIECE_BYTES] for start in range(0, len(data), PIECE_BYTES))
-    return b"".join(xxhash.xxh3_64_intdigest(piece).to_bytes(8, "little") for piece in pieces)

@@ -1,5 +1,6 @@
 """What turns a detector's words into photons: photons = (word - pedestal) / (gain x photon energy in keV)."""
 
+import io
 import zipfile
 from pathlib import Path
 from typing import BinaryIO
@@ -68,10 +69,13 @@ class Jungfrau(Calibration):
                 pedestal_of_stage -= gain_bits
 
 
-def read_calibration(path: str | Path) -> Calibration:
-    """Read an .npz that holds `pedestal`, `gain` and `photon_energy_ev`."""
+def read_calibration(path: str | Path, content: bytes | None = None) -> Calibration:
+    """Read an .npz that holds `pedestal`, `gain` and `photon_energy_ev`. With `content`, `path` only names it."""
     try:
-        with Path(path).open("rb") as source, np.lib.npyio.NpzFile(source) as file:
+        with (
+            Path(path).open("rb") if content is None else io.BytesIO(content) as source,
+            np.lib.npyio.NpzFile(source) as file,
+        ):
             version = file["version"].item() if "version" in file else 1
             if version == VERSION:
                 pedestal = file["pedestal"]

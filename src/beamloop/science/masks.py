@@ -57,14 +57,14 @@ class ValueLimits:
     panels or pixels takes a pass of its own, in `flagged`.
     """
 
-    def __init__(self, geometry: Geometry) -> None:
+    def __init__(self, geometry: Geometry, saturation: npt.NDArray[np.float32] | None = None) -> None:
         panels = [panel for panel in geometry.panels if not panel.ignored] or geometry.panels
         self.lowest = min(panel.lowest_value for panel in panels)
         self.highest = max(panel.highest_value for panel in panels)
         self.bad_values = set.intersection(*(set(panel.bad_values) for panel in panels))
         shared = self.lowest, self.highest, self.bad_values
         self._stricter = [p for p in panels if (p.lowest_value, p.highest_value, set(p.bad_values)) != shared]
-        self.saturation: npt.NDArray[np.float32] | None = None
+        self.saturation = saturation
         for source in {p.saturation for p in panels if p.saturation and p.saturation.file}:
             if self.saturation is None:
                 self.saturation = np.full(geometry.shape, np.inf, np.float32)

@@ -62,8 +62,10 @@ def as_raw(frames: Array) -> Raw:
 class Converter:
     """The constants of one detector, mask and calibration."""
 
-    def __init__(self, geometry: Geometry, calibration: Calibration | None, bad: Array) -> None:
-        self.limits = ValueLimits(geometry)
+    def __init__(
+        self, geometry: Geometry, calibration: Calibration | None, bad: Array, saturation: Array | None = None
+    ) -> None:
+        self.limits = ValueLimits(geometry, saturation)
         if calibration is None:
             self.pedestal = np.empty((0, bad.size), np.float32)
             self.scale = np.ones((1, bad.size), np.float32)

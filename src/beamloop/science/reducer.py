@@ -43,15 +43,19 @@ class Reducer:
         calibration: Calibration | None = None,
         mask: npt.ArrayLike | None = None,
         thresholds: Thresholds | None = None,
+        saturation: Array | None = None,
     ) -> None:
-        """`calibration` None: pixels are photon counts. `mask` is true for bad pixels, besides the geometry's."""
+        """`calibration` None: pixels are photon counts. `mask` is true for bad pixels, besides the geometry's.
+
+        `saturation` is each pixel's highest value, for a geometry that names no saturation map.
+        """
         self.geometry, self.thresholds = geometry, thresholds or Thresholds()
         bad = geometry_mask(geometry)
         if mask is not None:
             if np.shape(mask) != geometry.shape:
                 raise InputError(f"The mask has shape {np.shape(mask)}, but frames have {geometry.shape}.")
             bad |= np.asarray(mask, bool)
-        self._converter = Converter(geometry, calibration, bad)
+        self._converter = Converter(geometry, calibration, bad, saturation)
         self.calibration, self.bad_pixels, self.saturation = (
             calibration,
             bad,

@@ -1,6 +1,6 @@
 """One simulated detector lane. It offers each frame at its time, whatever became of the earlier ones.
 
-It keeps no pixels: a frame that has to be sent again is made again from its tick. Its clock follows the instrument's
+It keeps no pixels: a frame is made from its tick when the lane needs it. Its clock follows the instrument's
 and is never ahead of it, so no frame arrives before the counter shows it.
 """
 
@@ -14,7 +14,7 @@ import numpy as np
 
 from beamloop.config.cluster import Cluster
 from beamloop.edge.lane import Lane
-from beamloop.edge.protocol import LARGE_BLOCK_BYTES, LARGE_BLOCK_FRAMES, MAX_FRAMES_A_BLOCK
+from beamloop.edge.protocol import MAX_FRAMES_A_BLOCK
 from beamloop.model.records import Table
 from beamloop.net.calls import Caller, keep_trying
 from beamloop.net.host import Host
@@ -28,6 +28,7 @@ Render: TypeAlias = Callable[[Table], Image | list[Image]]
 # Each block costs both ends about a millisecond, whatever its size. An edge node saves only every 15 ms anyway.
 TICK_S = 0.012
 BLOCK_BYTES = 8 << 20
+LARGE_BLOCK_FRAMES, LARGE_BLOCK_BYTES = 4, 32 << 20
 _ASKS_A_LOOKAHEAD = 6
 
 

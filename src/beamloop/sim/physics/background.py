@@ -9,7 +9,6 @@ from typing import NamedTuple
 import numpy as np
 from scipy.special import pdtr
 
-from beamloop.net.wire import summed
 from beamloop.science.jit import kernel
 from beamloop.sim.physics.chance import Chance
 from beamloop.sim.physics.sensor import Image, Sensor
@@ -31,7 +30,6 @@ class Pool:
         self._sensor, self._chance, self._look = sensor, chance, look
         self._words = np.empty((size, *sensor.shape), sensor.dtype)
         self._drawn = np.zeros(size, bool)
-        self._to_send: dict[int, Image] = {}
         angle = np.arctan2(sensor.geometry.radius_mm(), look.distance_mm)
         q = 2 / sensor.detector.wavelength_a * np.sin(angle / 2)
         ring = np.exp(-0.5 * ((q - RING_Q) / RING_WIDTH_Q) ** 2)
@@ -52,12 +50,6 @@ class Pool:
                 )
                 self._drawn[entry] = True
         return self._words
-
-    def to_send(self, entry: int) -> Image:
-        """One raw frame, with checksums that are taken only once."""
-        if entry not in self._to_send:
-            self._to_send[entry] = summed(self.words(np.array([entry]))[entry])
-        return self._to_send[entry]
 
     def photons(self, entry: int) -> Image:
         photons = np.empty(self._sensor.shape, np.int32)

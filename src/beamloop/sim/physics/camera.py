@@ -70,12 +70,12 @@ class Camera:
         return words
 
     def render_to_send(self, frames: Table) -> Image | list[Image]:
-        """Like `render`, but large frames come as a list, in which the blank ones are not copied or hashed again."""
+        """Like `render`, but large frames come as a list, in which the blank ones are not copied."""
         if self.sensor.mask.size < _LARGE_PIXELS:
             return self.render(frames)
         images: list[Image] = []
         for _, pool, entries in self._backgrounds(frames):
-            images += map(pool.to_send, entries.tolist())
+            images += map(pool.words(entries).__getitem__, entries.tolist())
         for place in {*self._marks(frames), *np.flatnonzero(frames["crystals"]).tolist()}:
             images[place] = self.render(frames[place : place + 1])[0]
         return images

@@ -4,6 +4,7 @@ import asyncio
 import bisect
 import math
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -15,7 +16,7 @@ from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.calls import Router
 from beamloop.sim import scenario
 from beamloop.sim.checks.record import Json
-from beamloop.sim.seeded.standins import pixels_for
+from beamloop.sim.seeded.standins import pixels_for, reducer_for_lane
 from beamloop.sim.virtual import World
 
 TICK_S = 0.025
@@ -130,8 +131,18 @@ class Detector:
         self._armings = [_Arming()]
         self._rows: dict[tuple[int, int], list[float]] = {}
         edges, window_s = cluster.nodes("edge"), cluster.detector.resend_window_s
+        build = partial(reducer_for_lane, self._host.random)
         self._lanes = [
-            Lane(self._host, edges, number, window_s, on_saved=self._saved, on_lost=lambda *_: None)
+            Lane(
+                self._host,
+                edges,
+                number,
+                window_s,
+                threads=number % 3,  # The first lane sends raw frames.
+                on_saved=self._saved,
+                on_lost=lambda *_: None,
+                build=build,
+            )
             for number in range(len(edges))
         ]
 

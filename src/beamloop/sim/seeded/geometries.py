@@ -6,51 +6,25 @@ from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import replace
 from random import Random
-from typing import Any
 
 import numpy as np
-import numpy.typing as npt
 
 from beamloop.config.cluster import Cluster
-from beamloop.config.detector import Thresholds
 from beamloop.control import epoch_map
 from beamloop.control.store import open_store
-from beamloop.model.records import Records, Table, reduction_version
+from beamloop.model.records import Table, reduction_version
 from beamloop.model.setups import content_name
 from beamloop.refine.engine import Engine
 from beamloop.refine.protocol import Hit
-from beamloop.science.geometry import Geometry
 from beamloop.sim.seeded.clients import Clients
 from beamloop.sim.seeded.faults import Faults
-from beamloop.sim.seeded.standins import GEOMETRY, PEAKS, OnePixelReducer
+from beamloop.sim.seeded.standins import GEOMETRY, PEAKS, GeometryReducer, digest_of
 from beamloop.sim.virtual import World
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
 
 FOLDER = os.devnull  # No real file lies below it, so none can change the course of a seed.
 FIRST_FILE = "detector.geom"
-
-
-class _Reducer(OnePixelReducer):
-    """Has what an edge node stores of a real reducer. Each geometry comes with a mask of its own."""
-
-    calibration = saturation = None
-    thresholds = Thresholds()
-
-    def __init__(self, random: Random, geometry: Geometry) -> None:
-        super().__init__(random)
-        self.geometry, self.digest = geometry, _digest(geometry)
-        self.bad_pixels = np.unpackbits(np.array([self.digest], np.uint64).view(np.uint8)).astype(bool)
-
-    def reduce(self, run: int, frames: npt.NDArray[Any], info: Table) -> Records:
-        records = super().reduce(run, frames, info)
-        records.rows["reduction"] = reduction_version(self.digest)
-        return records
-
-
-def _digest(geometry: Geometry) -> int:
-    """Its low bits are the shift of the panel, so that no two versions collide."""
-    return 1 << 32 | round(geometry.panels[0].corner[0] - GEOMETRY.panels[0].corner[0])
 
 
 class _NotingEngine:
@@ -76,8 +50,8 @@ class Geometries:
         self._hits: list[Hit] = []
         self._map = epoch_map.EpochMap()
 
-    def load(self, random: Random, cluster: Cluster) -> _Reducer:
-        return _Reducer(random, self.files[cluster.detector.geometry])
+    def load(self, random: Random, cluster: Cluster) -> GeometryReducer:
+        return GeometryReducer(random, self.files[cluster.detector.geometry])
 
     def noting(self, engine: Engine) -> Engine:
         return _NotingEngine(engine, self._hits)
@@ -115,7 +89,7 @@ class Geometries:
     def breaches(self) -> Iterator[str]:
         """Call it after `stored_twice`."""
         known = self._map
-        by_version = {reduction_version(_digest(geometry)): geometry for geometry in self._written}
+        by_version = {reduction_version(digest_of(geometry)): geometry for geometry in self._written}
         for epoch in known.epochs:
             text = by_version[epoch.reduction].text()
             if epoch.setup is None or epoch.setup.geometry != content_name(text.encode()):

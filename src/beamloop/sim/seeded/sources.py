@@ -71,7 +71,7 @@ class BadSources:
     async def _send_strays(self, wait_s: float) -> None:
         await asyncio.sleep(wait_s)
         host, edges = self._world.host("stray"), self._cluster.nodes("edge")
-        lane = Lane(host, edges, STRAY_LANE, on_saved=self._saved, on_lost=lambda *_: None)
+        lane = Lane(host, edges, STRAY_LANE, threads=0, on_saved=self._saved, on_lost=lambda *_: None)
         host.spawn(lane.run())
         for block in range(self._stray_blocks):
             info = np.zeros(_BLOCK_FRAMES, FRAME_INFO)

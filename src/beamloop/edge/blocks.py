@@ -1,0 +1,67 @@
+"""A block of frames is reduced where it lies in the sender's memory. These functions run on a lane's threads."""
+
+from collections.abc import Iterator, Sequence
+from typing import Any, Protocol
+
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.edge.packing import Pixels
+from beamloop.edge.protocol import CompressedFrame
+from beamloop.model.records import Records, Table
+from beamloop.net.wire import as_bytes
+
+_LARGE_FRAME_BYTES = 1 << 20  # A copy of a smaller frame costs less than a call of the reducer.
+_SAMPLES = 31
+
+
+class Reduces(Protocol):
+    def reduce(self, run: int, frames: npt.NDArray[Any], info: Table) -> Records: ...
+
+
+def reduce_block(reducer: Reduces, run: int, info: Table, pixels: Pixels) -> list[Records]:
+    """The records of these frames in order, in one piece or several. They do not point into `pixels`."""
+    pieces, first = [], 0
+    for frames in _stacks(pixels):
+        pieces.append(reducer.reduce(run, frames, info[first : first + len(frames)]))
+        first += len(frames)
+    return pieces
+
+
+def fingerprint(pixels: Pixels) -> bytes:
+    """The first values of each frame and a few from all over it. They show that its buffer has been written to."""
+    if isinstance(pixels, np.ndarray):
+        rows, columns = pixels.shape[1:]
+        spread = pixels[:, :: rows // 4 + 1, :: columns // 4 + 1]
+        return pixels[:, 0, :_SAMPLES].tobytes() + spread.tobytes()
+    parts: list[bytes] = []
+    for frame in pixels:
+        values = as_bytes(frame.data) if isinstance(frame, CompressedFrame) else frame.diagonal()
+        head = values if isinstance(frame, CompressedFrame) else frame[0]
+        parts += head[:_SAMPLES].tobytes(), values[:: len(values) // _SAMPLES + 1].tobytes()
+    return b"".join(parts)
+
+
+def _stacks(pixels: Pixels) -> Iterator[npt.NDArray[Any]]:
+    if isinstance(pixels, np.ndarray):
+        yield _native(pixels)
+        return
+    frames: Sequence[Any] = pixels
+    rows, columns = frames[0].shape
+    images = (_expanded(it) if isinstance(it, CompressedFrame) else it for it in frames)
+    if rows * columns * np.dtype(frames[0].dtype).itemsize < _LARGE_FRAME_BYTES:
+        yield _native(np.stack(list(images)))
+    else:
+        yield from (_native(image)[np.newaxis] for image in images)
+
+
+def _native(frames: npt.NDArray[Any]) -> npt.NDArray[Any]:
+    return frames if frames.dtype.isnative else frames.astype(frames.dtype.newbyteorder("="))
+
+
+def _expanded(frame: CompressedFrame) -> npt.NDArray[Any]:
+    # Importing numba takes a while, and a lane that sends raw frames has no use for it.
+    from beamloop.science.chunks import expand
+
+    dtype = np.dtype(frame.dtype).name
+    return expand(frame.encoding, as_bytes(frame.data), frame.shape, dtype, frame.saturation)

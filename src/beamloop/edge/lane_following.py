@@ -1,0 +1,57 @@
+"""An edge node's view of the lanes that reduce their own frames.
+
+A change is loaded, or in force, only once they too have loaded it, or use it. A lane that stays silent is not waited
+for long: its rows carry the version that really made them, so they stay out of verdicts.
+"""
+
+import asyncio
+from collections.abc import Callable, Hashable
+from contextlib import suppress
+
+from beamloop.edge.protocol import LaneState, SetupNews
+from beamloop.net.host import Host
+
+LOAD_WITHIN_S = 10.0
+SWITCH_WITHIN_S = 0.5
+
+
+class Followers:
+    """`tell` sends `news` to every lane."""
+
+    def __init__(self, host: Host) -> None:
+        self.news = SetupNews()
+        self.tell: Callable[[], None] = lambda: None
+        self._host = host
+        self._states: dict[Hashable, LaneState] = {}
+        self._patient_until = 0.0
+        self._heard = asyncio.Event()
+
+    def announce(self, order: int, digest: int, next_digest: int) -> None:
+        old = self.news
+        if (order, digest, next_digest) == (old.order, old.digest, old.next):
+            return
+        self.news = SetupNews(old.serial + 1, order, digest, next_digest)
+        to_load = {digest, next_digest} - {0, old.digest, old.next}
+        self._patient_until = self._host.now() + (LOAD_WITHIN_S if to_load else SWITCH_WITHIN_S)
+        self.tell()
+
+    def hear(self, connection: Hashable, state: LaneState | None) -> None:
+        """None: the connection has closed."""
+        if state is None:
+            self._states.pop(connection, None)
+        else:
+            self._states[connection] = state
+        self._heard.set()
+
+    async def followed(self) -> None:
+        """Wait until every lane has acted on the news, or has had its time."""
+        while any(state.followed < self.news.serial for state in self._states.values()):
+            if (left_s := self._patient_until - self._host.now()) <= 0:
+                return
+            self._heard.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(left_s + 0.001):
+                    await self._heard.wait()
+
+    def alarms(self) -> list[str]:
+        return sorted({alarm for state in self._states.values() for alarm in state.alarms})
