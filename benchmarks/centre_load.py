@@ -1,11 +1,11 @@
 """A surge on a centre of any size, in virtual time: how busy the slots are, and what that costs the ledger.
 
     python -m benchmarks.centre_load --slots 25600 --cost-s 5
-    python -m benchmarks.centre_load --slots 1000 --cost-s 0.03 --edges 64 --fault edge
+    python -m benchmarks.centre_load --slots 1000 --cost-s 0.02 --edges 64 --shed-s 60 --fault edge --fault-s 2 --settle-s 1 --measure-s 6
 
 The store, ledgers, brokers and workers are real, and the link takes 40 ms. Frames come at 10 kHz with 60% hits, in
 batches of about three hits, and the setting changes every `--epoch-s`. The workers start once `--shed-s` of hits have
-been shed, which is more than a ledger keeps the vectors of. A fault comes 5 s later, and lasts. Ledgers and brokers are
+been shed, which is more than a ledger keeps the vectors of. A fault comes `--fault-s` later, and lasts. Ledgers and brokers are
 held up for as long as their work really takes, times `--slowdown`. Figures are for the last `--measure-s`.
 """
 
@@ -36,7 +36,6 @@ from benchmarks.centre_rig import CpuClock, EdgeLogs, SleepingIndexer, batches_o
 from benchmarks.ledger_rig import CELL, Truth, Watcher
 
 RATE_HZ, HIT_SHARE, BATCH_FRAMES, BEAT_S = 10_000, 0.6, 5, 0.05
-FAULT_AFTER_S = 5.0
 GEOMETRY = tiled_geometry((256, 256), 0.4, 100.0, 9537.0)
 
 
@@ -53,8 +52,8 @@ class Surge:
         self.world.link.remote = {node.name for node in nodes if node.role in ("broker", "worker")}
         self.truth = Truth(options.seed, HIT_SHARE, RATE_HZ)
         self.logs = EdgeLogs(self.world, self.cluster.nodes("edge"))
-        frames = int((options.shed_s + options.settle_s + options.measure_s + 1) * RATE_HZ)
-        self.indexer = SleepingIndexer(self.truth, options.cost_s, frames, options.seed)
+        self.frames = int((options.shed_s + options.settle_s + options.measure_s + 1) * RATE_HZ)
+        self.indexer = SleepingIndexer(self.truth, options.cost_s, self.frames, options.seed)
         charged = [node.name for node in nodes if node.role in ("ledger", "broker")]
         self.cpu = CpuClock(self.world, charged, options.slowdown)
         self.watcher, self.heads, self.silent = Watcher(), [], set()
@@ -96,14 +95,15 @@ class Surge:
     def counts(self):
         remote = [result.remote for result in self.watcher.results.values()]
         refined = sum(it.hits_refined for it in remote)
-        return np.array([refined, self.indexer.tries, self.logs.fetch_calls])
+        return np.array([refined, self.indexer.tries, self.logs.fetch_calls, self.logs.fetched_hits])
 
     async def play(self):
         options, world = self.options, self.world
         self.start("store", run_store)
         for place, node in enumerate(self.cluster.nodes("edge")):
             world.start(node.name, partial(self.logs.serve, place=place))
-        self.start("ledger", ledger.run, geometry=GEOMETRY, cell=CELL)
+        at_hutch = SleepingIndexer(self.truth, 0.001, self.frames, options.seed)
+        self.start("ledger", ledger.run, geometry=GEOMETRY, cell=CELL, engine=at_hutch)
         await asyncio.sleep(2)
         with self.cpu.charging():
             host = world.host("detector")
@@ -114,7 +114,7 @@ class Surge:
             self.heads.clear()
             self.start("broker", broker_node.run)
             self.start("worker", worker_node.run, engine=self.indexer)
-            world.loop.call_later(FAULT_AFTER_S, self.cause_fault)
+            world.loop.call_later(options.fault_s, self.cause_fault)
             await asyncio.sleep(options.settle_s)
             await self.measure()
 
@@ -130,7 +130,7 @@ class Surge:
             await asyncio.sleep(0.1)
             if any(result.remote.hits_shed > 1000 for result in self.watcher.results.values()):
                 busy.append(min(self.indexer.busy / slots, 1.0))
-        refined, tries, calls = (self.counts() - before) / options.measure_s
+        refined, tries, calls, fetched = (self.counts() - before) / options.measure_s
         ledger_cores = cpu.cpu_s[self.leader()] / options.measure_s
         broker_cores = max(s for name, s in cpu.cpu_s.items() if "broker" in name) / options.measure_s
         times, ages = np.array([(at, head.current.edge.age_s) for at, head in self.heads]).T
@@ -140,7 +140,8 @@ class Surge:
         print(
             f"{options.slots:,} slots, {options.cost_s:g} s a hit, {options.edges} edge nodes, fault {options.fault}: "
             f"{np.mean(busy or [np.nan]):.1%} of the slots busy in the {len(busy) / 10:g} s with hits shed; "
-            f"{refined:,.0f} outcomes/s from {tries:,.0f} tries/s and {calls:,.0f} fetches/s. "
+            f"{refined:,.0f} outcomes/s from {tries:,.0f} tries/s; "
+            f"{fetched:,.0f} hits/s fetched in {calls:,.0f} calls/s. "
             f"Ledger {ledger_cores:.2f} cores, longest step {cpu.longest_s[self.leader()] * 1000:.0f} ms; "
             f"busiest broker {broker_cores:.2f} cores. Oldest result {oldest_s:.2f} s, {changes} changes of leader."
         )
@@ -159,6 +160,7 @@ def main():
         "settle-s": 15.0,
         "measure-s": 15.0,
         "epoch-s": 30.0,
+        "fault-s": 5.0,
         "slowdown": 1.0,
     }
     for name, default in (whole | times).items():

@@ -26,9 +26,9 @@ class EdgeLogs:
     """Each node keeps its own batches and those of the node before it, in memory."""
 
     def __init__(self, world, nodes):
-        self.fetch_calls = 0
+        self.fetch_calls = self.fetched_hits = 0
         self._nodes = nodes
-        self._stored = {}
+        self._stored, self._hits = {}, {}
         self._held = [BatchSet() for _ in nodes]
         self._order = [[] for _ in nodes]
         self._streams = [
@@ -41,6 +41,7 @@ class EdgeLogs:
         name = BatchId(stream, self._written[stream])
         self._written[stream] += 1
         self._stored[name] = b"".join(Batch.of(name, [records]).parts())
+        self._hits[name] = np.count_nonzero(records.rows["n_peaks"]) if records.kind == Kind.FRAMES else 0
         for holder in (place, (place + 1) % len(self._nodes)):
             self._held[holder].add(name)
             self._order[holder].append(name)
@@ -55,9 +56,10 @@ class EdgeLogs:
 
         async def fetch(request, _):
             self.fetch_calls += 1
-            if found := [self._stored[name] for name in request.batches if name in held]:
+            if found := [name for name in request.batches if name in held]:
                 await asyncio.sleep(READ_S)
-            return protocol.Fetched(), found
+            self.fetched_hits += sum(self._hits[name] for name in found)
+            return protocol.Fetched(), [self._stored[name] for name in found]
 
         async def holdings(*_):
             return protocol.Holdings(held, held, BatchSet(), True)

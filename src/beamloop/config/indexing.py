@@ -13,7 +13,7 @@ class IndexingConfig(Section, frozen=True):
         "builtin"  # Or a plug-in: the name of a `beamloop.indexers` entry point, or "module:function".
     )
     options: tuple[str, ...] = ()  # For the plug-in.
-    timeout_s: Annotated[float, Meta(gt=0)] = 20.0  # A try at a hit that takes longer has hung.
+    timeout_s: Annotated[float, Meta(gt=0)] = 20.0  # The least time that a try at a hit is given.
     at_hutch: bool = (
         True  # Each ledger indexes a sample itself, so that yield has a verdict without the link.
     )

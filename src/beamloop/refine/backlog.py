@@ -24,6 +24,7 @@ class Job:
     key: Key
     hit: Hit
     priority: Priority
+    last_try: bool = False
     givers: list[Connection] = field(default_factory=list)  # Only compared here, never used.
 
 
@@ -34,13 +35,15 @@ class Backlog:
             OrderedDict() for _ in Priority
         ]  # Those not yet started.
 
-    def add(self, giver: Connection, hits: Iterable[Hit], priority: Priority) -> None:
+    def add(
+        self, giver: Connection, hits: Iterable[Hit], priority: Priority, *, last_try: bool = False
+    ) -> None:
         if len(self.jobs) >= MAX_JOBS:
             raise Refused(f"{len(self.jobs)} hits are outstanding, which is far beyond the credit.")
         for hit in hits:
             key = hit.run, hit.frame
             if (job := self.jobs.get(key)) is None:
-                job = self.jobs[key] = self.waiting[priority][key] = Job(key, hit, priority)
+                job = self.jobs[key] = self.waiting[priority][key] = Job(key, hit, priority, last_try)
             elif priority < job.priority:
                 self._move(job, priority)
             if giver not in job.givers:

@@ -39,6 +39,8 @@ class _Worker:
     connection: Connection  # Only handed back in `outbox`.
     credit: WorkCredit
     tried: bool = False  # Until it has had a hit, its cost is a guess.
+    answered: bool = False
+    timed: bool = False  # Its credit has come since a real answer, so the cost in it was measured.
     leases: list[dict[Key, Job]] = field(default_factory=lambda: [{} for _ in Priority])
 
     def room(self, priority: Priority) -> int:
@@ -75,7 +77,6 @@ class Broker:
         self._flights: dict[Key, _Flight] = {}
         self._to_retry: dict[Key, _Flight] = {}
         self._usual_cost_s = 1.0
-        self._any_answered = False
         self._hedged_at = -math.inf
         # The workers with room, in the order of their turns: for each priority, and the slow ones apart.
         self._with_room: list[OrderedDict[_Worker, None]] = [OrderedDict() for _ in Priority]
@@ -83,10 +84,8 @@ class Broker:
 
     def credit(self, round_trip_s: float, now: float) -> WorkCredit:
         credits = [worker.credit for worker in self.workers.values()]
-        slots = sum(credit.slots for credit in credits)
-        rate_hz = sum(credit.slots / credit.cost_s for credit in credits)
-        hits = sum(credit.hits for credit in credits) + int(rate_hz * (round_trip_s + HOLD_S))
-        cost_s = slots / rate_hz if slots else 1.0
+        slots, cost_s = sum(credit.slots for credit in credits), _mean_cost_s(credits)
+        hits = sum(credit.hits for credit in credits) + int(slots / cost_s * (round_trip_s + HOLD_S))
         vector_bytes = MAX_VECTOR_BYTES + slots * _VECTOR_BYTES_A_SLOT
         return WorkCredit(slots, cost_s, min(hits, MAX_JOBS // 8), vector_bytes, now)
 
@@ -94,7 +93,7 @@ class Broker:
         if (worker := self.workers.get(connection)) is None:
             worker = self.workers[connection] = _Worker(connection, credit)
             self.workers.move_to_end(connection, last=False)
-        worker.credit = credit
+        worker.credit, worker.timed = credit, worker.answered
         self._review(worker)
 
     def worker_lost(self, connection: Connection) -> None:
@@ -117,7 +116,7 @@ class Broker:
             key = run, answer.frame
             if answer.reason not in MISHAPS:
                 self.workers.move_to_end(connection)
-                self._any_answered = True
+                worker.answered = True
             elif (flight := self._flights.get(key)) is None or worker not in flight.holders:
                 continue
             else:
@@ -166,10 +165,11 @@ class Broker:
     def hedge(self, now: float) -> None:
         """Lease overdue hits to a further worker. Backfill only gets room that nothing else wants.
 
-        So does every hit until one has been answered, since nothing says yet what is overdue.
+        Nothing is overdue until some worker has timed a hit.
         """
-        self._usual_cost_s = self.credit(0, now).cost_s
-        if now < self._hedged_at + _HEDGE_EVERY_COSTS * self._usual_cost_s:
+        timed = [worker.credit for worker in self.workers.values() if worker.timed]
+        self._usual_cost_s = _mean_cost_s(timed or [worker.credit for worker in self.workers.values()])
+        if not timed or now < self._hedged_at + _HEDGE_EVERY_COSTS * self._usual_cost_s:
             return
         self._hedged_at, overdue_s = now, _SLOW_COSTS * self._usual_cost_s + _OVERDUE_SLACK_S
         due_before, any_waiting = now - overdue_s, any(self.backlog.waiting)
@@ -177,16 +177,15 @@ class Broker:
             held = len(flight.holders)
             if not held or now - flight.leased_at < held**2 * overdue_s or flight.tries >= MAX_TRIES:
                 continue
-            level = flight.job.priority if self._any_answered else Priority.BACKFILL
-            if level != Priority.BACKFILL or not any_waiting:
+            if (priority := flight.job.priority) != Priority.BACKFILL or not any_waiting:
                 tried = *flight.holders, *flight.mishaps
-                if worker := next((it for it in self._with_room[level] if it not in tried), None):
-                    self._with_room[level].move_to_end(worker)
+                if worker := next((it for it in self._with_room[priority] if it not in tried), None):
+                    self._with_room[priority].move_to_end(worker)
                     self._lease(worker, [flight.job], now)
                     self.hedges += 1
 
     def _lease(self, worker: _Worker, jobs: list[Job], now: float) -> None:
-        """The jobs share one priority."""
+        """The jobs share one priority. A hit that has been tried before comes alone."""
         priority, worker.tried = jobs[0].priority, True
         for job in jobs:
             worker.leases[priority][job.key] = job
@@ -194,8 +193,9 @@ class Broker:
                 flight = self._flights[job.key] = _Flight(job, now)
             flight.leased_at = now
             flight.holders.append(worker)
+        last_try = self._flights[jobs[0].key].tries >= MAX_TRIES
         for _, hits in groupby((job.hit for job in jobs), lambda hit: (hit.run, hit.cell)):
-            self.outbox.append((worker.connection, pack_work(list(hits), priority)))
+            self.outbox.append((worker.connection, pack_work(list(hits), priority, last_try=last_try)))
         self._review(worker)
 
     def _end_lease(self, flight: _Flight, worker: _Worker) -> None:
@@ -233,6 +233,11 @@ class Broker:
             room -= len(leases)
             _keep_in(turns, worker, room > 0 and not slow)
         _keep_in(self._slow_with_room, worker, room > 0 and slow)
+
+
+def _mean_cost_s(credits: list[WorkCredit]) -> float:
+    rate_hz = sum(credit.slots / credit.cost_s for credit in credits)
+    return sum(credit.slots for credit in credits) / rate_hz if rate_hz else 1.0
 
 
 def _keep_in(turns: OrderedDict[_Worker, None], worker: _Worker, wanted: bool) -> None:

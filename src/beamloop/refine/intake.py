@@ -98,7 +98,9 @@ class Intake:
                     self._round_trips_s[giver] += (sample_s - self._round_trips_s[giver]) / 4
                     continue
                 case Work():
-                    backlog.add(giver, unpack_work(message, payload), message.priority)
+                    backlog.add(
+                        giver, unpack_work(message, payload), message.priority, last_try=message.last_try
+                    )
                 case Rerank():
                     self._taker.rerank(message)
                 case Abandon(run, frames):

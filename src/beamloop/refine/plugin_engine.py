@@ -20,6 +20,7 @@ from beamloop.errors import BeamloopError, InputError
 from beamloop.model.records import CRYSTAL, Table
 from beamloop.refine.plugin import HEADER, TIDY_UP_S, Frame
 from beamloop.refine.protocol import Hit
+from beamloop.refine.time_limit import within
 from beamloop.science.cell import read_cell
 
 START_S = 600.0  # The longest that a plug-in may take to load a cell.
@@ -84,11 +85,11 @@ class PluginEngine:
     async def prepare(self) -> None:
         self._idle.append(await self._child_for(read_cell(self._cell_file).text()))
 
-    async def index(self, hit: Hit) -> Table:
-        """Raises `TimeoutError` once a child has spent `timeout_s` on the hit."""
+    async def index(self, hit: Hit, limit_s: Callable[[], float] | None = None) -> Table:
+        """Raises `TimeoutError` once a child has spent that long on the hit, by default `timeout_s`."""
         child = await self._child_for(hit.cell)
         try:
-            async with asyncio.timeout(self._config.timeout_s):
+            async with within(limit_s or (lambda: self._config.timeout_s)):
                 crystals = np.frombuffer(await child.ask(Frame.PEAKS, hit.q.tobytes()), CRYSTAL)
             self._idle.append(child)
         finally:

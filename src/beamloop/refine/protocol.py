@@ -73,6 +73,7 @@ class Work(Message, frozen=True):
     priority: Priority
     frames: list[int]
     n_peaks: list[int]
+    last_try: bool = False  # Broker to worker: unless this try ends in time, the hit fails.
 
 
 class Rerank(Message, frozen=True):
@@ -131,15 +132,15 @@ class Answer(NamedTuple):
     held_s: float
 
 
-def pack_work(hits: Sequence[Hit], priority: Priority) -> tuple[Work, Buffer]:
+def pack_work(hits: Sequence[Hit], priority: Priority, *, last_try: bool = False) -> tuple[Work, Buffer]:
     """The hits share one run and one cell. Use as `connection.send(*pack_work(...))`."""
     frames, counts = [hit.frame for hit in hits], [len(hit.q) for hit in hits]
     q = np.concatenate([hit.q for hit in hits], dtype="<f4")
-    return pack_hits(Hits(hits[0].run, hits[0].cell, frames, counts, q), priority)
+    return pack_hits(Hits(hits[0].run, hits[0].cell, frames, counts, q), priority, last_try=last_try)
 
 
-def pack_hits(hits: Hits, priority: Priority) -> tuple[Work, Buffer]:
-    return Work(hits.run, hits.cell, priority, hits.frames, hits.n_peaks), hits.q
+def pack_hits(hits: Hits, priority: Priority, *, last_try: bool = False) -> tuple[Work, Buffer]:
+    return Work(hits.run, hits.cell, priority, hits.frames, hits.n_peaks, last_try), hits.q
 
 
 def unpack_work(work: Work, payload: Buffer) -> list[Hit]:

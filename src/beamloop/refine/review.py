@@ -24,9 +24,9 @@ from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.ratios import STANDARDS
 
 # An epoch is weighed again once its frames or its outcomes have grown by this share. Less than that changes little, so
-# it may wait for this many updates, or in a long epoch for one update for every so many of its slices.
+# it may wait for this many updates, or for one update for every so many slices and sent hits that must be read.
 WORTH_WEIGHING = 0.02
-UPDATES_PUT_OFF, SLICES_AN_UPDATE = 5, 2000
+UPDATES_PUT_OFF, SLICES_AN_UPDATE, SENT_AN_UPDATE = 5, 2000, 2000
 SHOWN_STEPS = 8
 
 
@@ -85,7 +85,8 @@ class Review:
         sample.refresh(changed)
         self._weighed[number] = then._replace(updates_since=then.updates_since + 1)
         grown = any(abs(a - b) > WORTH_WEIGHING * b for a, b in zip(_counts(book), then.counts, strict=True))
-        overdue = then.updates_since + 1 >= max(UPDATES_PUT_OFF, len(book.slices) / SLICES_AN_UPDATE)
+        size = len(book.slices) / SLICES_AN_UPDATE + len(sample.sent) / SENT_AN_UPDATE
+        overdue = then.updates_since + 1 >= max(UPDATES_PUT_OFF, size)
         if grown or overdue or not self._history.has_evidence(number):
             self._outdated.add(number)
 

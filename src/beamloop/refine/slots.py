@@ -17,35 +17,40 @@ _OVERRUN_COSTS, _LEAST_OVERRUN_S = 8, 0.15
 
 
 class Slots:
-    def __init__(self, backlog: Backlog, count: int) -> None:
+    """The tries that run, and what a hit has lately cost."""
+
+    def __init__(self, backlog: Backlog, count: int, first_overrun_s: float) -> None:
+        """Until a hit has been timed, a try overruns after `first_overrun_s`."""
+        self._first_overrun_s = first_overrun_s
         self._backlog = backlog
         self._count = count
         self._running: dict[Key, tuple[Job, float]] = {}  # With their starting times, oldest first.
         self._aside: dict[Key, float] = {}
-        self._cost_s = 1.0  # Until it is known, nothing is held beyond the slots.
+        self.cost_s = 1.0  # Until it is known, nothing is held beyond the slots.
         self._timed = 0
 
     def credit(self, round_trip_s: float, now: float) -> WorkCredit:
-        spare = min(int(self._count * (round_trip_s + _SPARE_S) / self._cost_s), _MAX_SPARE_HITS)
+        spare = min(int(self._count * (round_trip_s + _SPARE_S) / self.cost_s), _MAX_SPARE_HITS)
         return WorkCredit(
-            self._count, self._cost_s, self._count + len(self._aside) + spare, MAX_VECTOR_BYTES, now
+            self._count, self.cost_s, self._count + len(self._aside) + spare, MAX_VECTOR_BYTES, now
         )
 
     def take_back(self) -> list[Key]:
         """The tries to stop, newest first since they lose least. Their hits wait again."""
-        may_wait = int(_URGENT_WAIT_S * self._count / self._cost_s) + self._count - len(self._running)
+        may_wait = int(_URGENT_WAIT_S * self._count / self.cost_s) + self._count - len(self._running)
         stopped: list[Key] = []
         for key, (job, _) in reversed(self._running.items()):
             if len(self._backlog.waiting[Priority.URGENT]) - len(stopped) <= may_wait:
                 break
-            if job.priority != Priority.URGENT and self._cost_s > _URGENT_WAIT_S:
+            if job.priority != Priority.URGENT and self.cost_s > _URGENT_WAIT_S:
                 self._backlog.put_back(job)
                 stopped.append(key)
         return stopped
 
     def fill(self, now: float) -> list[Job]:
         """The tries to start."""
-        overrun_before = now - max(_OVERRUN_COSTS * self._cost_s, _LEAST_OVERRUN_S)
+        overrun_s = max(_OVERRUN_COSTS * self.cost_s, _LEAST_OVERRUN_S)
+        overrun_before = now - (overrun_s if self._timed else max(overrun_s, self._first_overrun_s))
         while self._running and len(self._aside) < max(self._count, 8):
             key, (_, began) = next(iter(self._running.items()))
             if began > overrun_before:
@@ -67,7 +72,7 @@ class Slots:
     def stopped(self, key: Key, now: float) -> None:
         """On a machine that has turned slow, every try is overtaken by a hedge. So a long one counts as it is."""
         held_s = now - self._vacate(key)
-        if held_s > _OVERTAKEN_COSTS * self._cost_s:
+        if held_s > _OVERTAKEN_COSTS * self.cost_s:
             self._learn(held_s, memory=self._count)
 
     def _vacate(self, key: Key) -> float:
@@ -75,5 +80,5 @@ class Slots:
 
     def _learn(self, held_s: float, memory: int = _COST_MEMORY_HITS) -> None:
         self._timed = min(self._timed + 1, memory)
-        self._cost_s += (max(held_s, 1e-5) - self._cost_s) / self._timed
+        self.cost_s += (max(held_s, 1e-5) - self.cost_s) / self._timed
         self._timed -= memory < _COST_MEMORY_HITS  # The next whole try outweighs such a guess.

@@ -9,7 +9,7 @@ import logging
 import numpy as np
 
 from beamloop.config.cluster import Cluster, Node
-from beamloop.model.records import CRYSTAL, Reason
+from beamloop.model.records import CRYSTAL, Reason, Table
 from beamloop.net.host import Host
 from beamloop.refine.backlog import Backlog, Job, Key
 from beamloop.refine.engine import Engine, IndexerCrashed, OtherLattice, engine_for
@@ -18,6 +18,7 @@ from beamloop.refine.intake import Intake
 from beamloop.refine.plugin_engine import PluginEngine
 from beamloop.refine.protocol import MISHAPS, Answer, Rerank, WorkCredit
 from beamloop.refine.slots import Slots
+from beamloop.refine.time_limit import TimeLimit, within
 
 log = logging.getLogger(__name__)
 
@@ -41,10 +42,10 @@ class _Worker:
     ) -> None:
         self.backlog = Backlog()
         self.intake = Intake(host, self, self.fill_slots)
-        self._slots = Slots(self.backlog, slots)
+        self._slots = Slots(self.backlog, slots, timeout_s)
         self._host = host
         self._engine = engine
-        self._timeout_s = timeout_s
+        self._limit = TimeLimit(timeout_s)
         self._tasks = tasks
         self._tries: dict[Key, asyncio.Task[None]] = {}
 
@@ -67,17 +68,26 @@ class _Worker:
         for job in self._slots.fill(now):
             self._tries[job.key] = self._tasks.create_task(self._try(job))
 
+    async def _index(self, job: Job) -> Table:
+        def limit_s() -> float:
+            return self._limit.of_try(self._slots.cost_s, last=job.last_try)
+
+        # Only a plug-in's engine knows when its wait for a child has ended, so it keeps the time itself.
+        if isinstance(self._engine, PluginEngine):
+            return await self._engine.index(job.hit, limit_s)
+        async with within(limit_s):
+            return await self._engine.index(job.hit)
+
     async def _try(self, job: Job) -> None:
         began, crystals = self._host.now(), np.empty(0, CRYSTAL)
         try:
-            # Only a plug-in's engine knows when its wait for a child has ended, so it keeps the time itself.
-            async with asyncio.timeout(None if isinstance(self._engine, PluginEngine) else self._timeout_s):
-                crystals = await self._engine.index(job.hit)
+            crystals = await self._index(job)
             reason = Reason.NONE if len(crystals) else Reason.NO_LATTICE
         except OtherLattice:
             reason = Reason.OTHER_LATTICE
         except TimeoutError:
-            log.warning("run %d, frame %d: the indexer gave no answer in %g s", *job.key, self._timeout_s)
+            waited_s = self._host.now() - began
+            log.warning("run %d, frame %d: the indexer gave no answer in %.0f s", *job.key, waited_s)
             reason = Reason.HUNG
         except IndexerCrashed as error:
             log.warning("run %d, frame %d: %s", *job.key, error)
@@ -85,6 +95,8 @@ class _Worker:
         held_s = self._host.now() - began
         del self._tries[job.key]
         self._slots.finished(job.key, self._host.now(), reason not in MISHAPS)
+        if reason not in MISHAPS:
+            self._limit.completed(held_s, self._host.now())
         self.backlog.finish(job.key)
         self.intake.answer(job, Answer(job.hit.frame, reason, crystals, held_s))
         self.fill_slots()
