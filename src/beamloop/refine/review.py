@@ -209,7 +209,7 @@ class Review:
         return Span(
             epoch.kind == "steady",
             epoch.first_frame,
-            book.captured / rate_hz,
+            (book.included if book.sparse else book.captured) / rate_hz,
             epoch.end_frame is None,
             None if first is None or last is None else (first, last),
             epoch.resolution_doubt,

@@ -49,6 +49,13 @@ class Book(Protocol):
     def captured(self) -> int: ...
 
     @property
+    def included(self) -> int: ...
+
+    @property
+    def sparse(self) -> bool:
+        """It holds a leap of the counter, so `captured` says nothing about its length in time."""
+
+    @property
     def totals(self) -> Mapping[str, int]:
         """The sum of each field of the slices."""
 
