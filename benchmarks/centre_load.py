@@ -1,12 +1,12 @@
 """A surge on a centre of any size, in virtual time: how busy the slots are, and what that costs the ledger.
 
     python -m benchmarks.centre_load --slots 25600 --cost-s 5
-    python -m benchmarks.centre_load --slots 1000 --cost-s 0.02 --edges 64 --shed-s 60 --fault edge --fault-s 2 --settle-s 1 --measure-s 6
+    python -m benchmarks.centre_load --slots 1000 --cost-s 0.02 --edges 64 --fault edge
 
 The store, ledgers, brokers and workers are real, and the link takes 40 ms. Frames come at 10 kHz with 60% hits, in
 batches of about three hits, and the setting changes every `--epoch-s`. The workers start once `--shed-s` of hits have
-been shed, which is more than a ledger keeps the vectors of. A fault comes `--fault-s` later, and lasts. Ledgers and brokers are
-held up for as long as their work really takes, times `--slowdown`. Figures are for the last `--measure-s`.
+been shed, which is more than a ledger keeps the vectors of. A fault comes `--fault-s` later. Ledgers and brokers are
+held up for as long as their work really takes, times `--slowdown`. Figures are for `--measure-s`, after `--settle-s`.
 """
 
 import argparse
