@@ -14,8 +14,8 @@ from typing import Any, TypeAlias
 
 import numpy as np
 import numpy.typing as npt
-from llvmlite import ir
-from numba import types
+from llvmlite import binding, ir
+from numba import config, types
 from numba.core import cgutils
 from numba.core.typing.templates import AbstractTemplate, infer_global
 from numba.extending import lower_builtin, models, register_model, type_callable
@@ -151,11 +151,17 @@ def _address(context: Any, builder: Any, signature: Any, values: Any) -> tuple[A
 def _as_floats(builder: Any, stored: Any, dtype: Any) -> Any:
     if dtype == types.float32:
         return stored
-    return (builder.sitofp if dtype.signed else builder.uitofp)(stored, _vector_of(ir.FloatType()))
+    floats = (builder.sitofp if dtype.signed else builder.uitofp)(stored, _LAYOUTS[_FLOATS])
+    return _fenced(builder, floats)
 
 
 def _as_words(builder: Any, stored: Any) -> Any:
-    return builder.zext(stored, _LAYOUTS[_WORDS]) if stored.type.element == _I8 else stored
+    return _fenced(builder, builder.zext(stored, _LAYOUTS[_WORDS])) if stored.type.element == _I8 else stored
+
+
+def _fenced(builder: Any, lanes: Any) -> Any:
+    floats = builder.bitcast(lanes, _LAYOUTS[_FLOATS])
+    return builder.bitcast(_call(builder, f"arithmetic.fence.v{WIDTH}f32", floats.type, floats), lanes.type)
 
 
 def _read(count: int, context: Any, builder: Any, signature: Any, values: Any) -> Any:
@@ -224,10 +230,29 @@ def filled_words(*call: Any) -> Any:
     return _lanes(*call)[0]
 
 
+@_operation(_WORDS)
+def fenced(_: Any, builder: Any, __: Any, values: Any) -> Any:
+    """The same words, but the compiler forgets where they came from.
+
+    Without AVX-512 it packs truth values into bytes when it narrows a comparison or moves one past a branch, and
+    unpacking them costs more than the work itself.
+    """
+    return _fenced(builder, values[0])
+
+
 @_operation(_WORD_TRUTHS)
 def above(*call: Any) -> Any:
     """`above(one, other)`, with both taken as unsigned."""
     return call[1].icmp_unsigned(">", *_lanes(*call))
+
+
+@_operation(_WORD_TRUTHS)
+def outside(*call: Any) -> Any:
+    """`outside(words, lowest, span)`: not within `lowest` to `lowest + span`, all taken as unsigned."""
+    builder, (words, lowest, span) = call[1], _lanes(*call)
+    # AVX2 compares only signed words, so the range is moved to begin at the lowest of those.
+    lowest, span = (_fenced(builder, builder.xor(it, it.type(-(2**15)))) for it in (lowest, span))
+    return builder.icmp_signed(">", builder.sub(words, lowest), span)
 
 
 @_operation(_WORDS)
@@ -257,13 +282,29 @@ store_bit_pairs, store_nibbles = _store_narrow(2), _store_narrow(4)
 @_operation(_FLOATS)
 def look_up(_: Any, builder: Any, __: Any, values: Any) -> Any:
     """`look_up(table, places)`, both lanes. A place outside 0 to 15 gives an arbitrary lane of the table."""
-    table, found = values[0], values[0]
     indices = builder.fptosi(values[1], _vector_of(_I32))
-    indices = builder.and_(indices, ir.Constant(_vector_of(_I32), WIDTH - 1))
-    for place in map(_I32, range(WIDTH)):
+    if _has_wide_registers():
+        return _permuted(builder, values[0], indices)
+    # A table that fills two registers would be read through memory, lane by lane.
+    halves = range(WIDTH // 2), range(WIDTH // 2, WIDTH)
+    tables, parts = ([_pick(builder, it, it, half) for half in halves] for it in (values[0], indices))
+    found = ([_permuted(builder, table, part) for part in parts] for table in tables)
+    low, high = (_pick(builder, first, second, range(WIDTH)) for first, second in found)
+    in_low = builder.icmp_signed("==", builder.and_(indices, indices.type(WIDTH // 2)), indices.type(0))
+    return builder.select(in_low, low, high)
+
+
+def _permuted(builder: Any, table: Any, indices: Any) -> Any:
+    found, indices = table, builder.and_(indices, indices.type(table.type.count - 1))
+    for place in map(_I32, range(table.type.count)):
         entry = builder.extract_element(table, builder.extract_element(indices, place))
         found = builder.insert_element(found, entry, place)
     return found
+
+
+def _has_wide_registers() -> bool:
+    named = config.CPU_FEATURES
+    return "+avx512f" in (binding.get_host_cpu_features().flatten() if named is None else named)
 
 
 @_operation(types.none)
@@ -271,7 +312,11 @@ def store(context: Any, builder: Any, signature: Any, values: Any) -> Any:
     """`store(array, index, lanes)`. Into an array of integers, the values must be whole and in range."""
     dtype, lanes = signature.args[0].dtype, values[2]
     if dtype != types.float32:
-        whole = builder.fptosi(lanes, _vector_of(_I32)) if signature.args[2] == _FLOATS else lanes
+        whole = (
+            builder.fptosi(_fenced(builder, lanes), _vector_of(_I32))
+            if signature.args[2] == _FLOATS
+            else lanes
+        )
         lanes = builder.trunc(whole, _vector_of(context.get_data_type(dtype), lanes.type.count))
     return _write(context, builder, signature, values, lanes)
 
@@ -321,11 +366,16 @@ def multiply_add(*call: Any) -> Any:
     return _call(call[1], f"fmuladd.v{WIDTH}f32", _vector_of(ir.FloatType()), *_lanes(*call))
 
 
-@_operation(None)
-def shifted(_: Any, builder: Any, __: Any, values: Any) -> Any:
-    """`shifted(before, lanes)`: the last lane of `before`, then all but the last of `lanes`."""
-    count = values[0].type.count
-    return _pick(builder, values[0], values[1], range(count - 1, 2 * count - 1))
+def _shifted_by(steps: int) -> Any:
+    def shifted(_: Any, builder: Any, __: Any, values: Any) -> Any:
+        """`(before, lanes)`: the last `steps` lanes of `before`, then all but those of `lanes`."""
+        count = values[0].type.count
+        return _pick(builder, values[0], values[1], range(count - steps, 2 * count - steps))
+
+    return _operation(None)(shifted)
+
+
+shifted, shifted_twice = _shifted_by(1), _shifted_by(2)
 
 
 @_operation(types.float32)

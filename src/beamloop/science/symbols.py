@@ -20,6 +20,7 @@ from beamloop.science.simd import (
     load_words,
     lowest_bit,
     multiply_high,
+    outside,
     places,
     prefetch,
     rounded,
@@ -83,7 +84,7 @@ def pack(
             adu = value - origin - pedestal * step
             photons = multiply_high(adu << rough.shift, gain * rough.gain_step + rough.gain_origin) + lift
             codes = photons >> FRACTION_BITS
-            unsure = above(value - lowest, span) | above(codes, most) | ((photons & one - 1) < 2 * doubt)
+            unsure = outside(value, lowest, span) | above(codes, most) | ((photons & one - 1) < 2 * doubt)
             sure = not bits((unsure & (pedestal != 0)) | (gain == 0))
             codes = where(pedestal != 0, codes, masked)
         if not sure:
@@ -114,9 +115,9 @@ def _exact(
     prefetch_constants(conversion, pixel + _EXACT_AHEAD)
     counts = rounded(to_photons(raw_lanes(frame, pixel), conversion, pixel) - offset)
     counts = where(places() < conversion.scale.shape[1] - pixel, counts, 0)
-    outside = (counts < 0) | (counts >= masked)
-    left = bits(outside)
+    escaped = (counts < 0) | (counts >= masked)
+    left = bits(escaped)
     while left:
         escapes[n_escapes] = min(max(lane(counts, lowest_bit(left)), -(2.0**30)), 2.0**30)
         n_escapes, left = n_escapes + 1, left & (left - 1)
-    return where(outside, masked + 1, where(counts == counts, counts, masked)), n_escapes
+    return where(escaped, masked + 1, where(counts == counts, counts, masked)), n_escapes

@@ -24,8 +24,8 @@ from beamloop.science.peaks.local_measure import Surroundings, measure_locally, 
 from beamloop.science.peaks.local_scan import Boxes, find_local_candidates, new_boxes
 from beamloop.science.peaks.measure import Patch, Shape, measure, new_patch
 from beamloop.science.peaks.plan import Plan, make_plan
-from beamloop.science.peaks.scan import ROW_SHIFT, Scan, find_candidates, new_scan
-from beamloop.science.peaks.sieve import Sieve
+from beamloop.science.peaks.scan import ROW_SHIFT, Scan, find_candidates, new_scan, saturated_noise
+from beamloop.science.peaks.sieve import Sieve, units_a_photon
 from beamloop.science.photons import Array, Conversion, Converter, Raw, frame_of
 from beamloop.science.rough import Rough
 
@@ -114,9 +114,20 @@ def _find(
         signal["solvent"] = solvent_height(background)
         signal["n_dark_modules"] = count_dark_panels(frame, conversion, plan, background)
         noise = uneven_noise(plan.bin_share, neighbours, background)
-        if noise:
+        # A background that is radial but very bright is scanned locally, and still measured against its rings.
+        scan_noise = noise or saturated_noise(
+            plan.bin_share, background, units_a_photon(frame, conversion, rough)
+        )
+        if scan_noise:
             n_candidates = find_local_candidates(
-                frame, conversion, plan.bins.shape[0], plan.bins.shape[1], noise, scan_sigmas, scan, boxes
+                frame,
+                conversion,
+                plan.bins.shape[0],
+                plan.bins.shape[1],
+                scan_noise,
+                scan_sigmas,
+                scan,
+                boxes,
             )
         else:
             n_candidates = find_candidates(

@@ -8,16 +8,18 @@ from typing import NamedTuple
 import numpy as np
 
 from beamloop.science.jit import step
-from beamloop.science.peaks.background import Background
+from beamloop.science.peaks.background import LEAST_VARIANCE, Background
 from beamloop.science.peaks.plan import CELL_COLUMNS, GAIN_ROWS, Plan
 from beamloop.science.peaks.sieve import HIGHEST_LIMIT, Sieve, new_sieve, sift_band, units_a_photon
 from beamloop.science.photons import Array, Conversion, Raw, raw_lanes, to_photons
 from beamloop.science.rough import Rough
-from beamloop.science.simd import WIDTH, WORDS, filled, lowest_bit, shifted, store, where
+from beamloop.science.simd import WIDTH, WORDS, filled, larger, load, lowest_bit, shifted, store, total, where
 
 ROW_SHIFT = 32  # A candidate's place is its row, shifted by this, plus its column.
 
 APART = 2  # A candidate is the highest within this many pixels.
+
+_MOST_SATURATED = 0.25  # Of the detector. Beyond it, the local scan is quicker than adding up each sum again.
 
 
 class Scan(NamedTuple):
@@ -47,6 +49,17 @@ def new_scan(plan: Plan) -> tuple[Scan, Sieve]:
 
 
 @step()
+def saturated_noise(share: Array, background: Background, units: float) -> float:
+    """Zero if the sieve will do. If the background saturates it, a pixel's variance as a multiple of photon noise."""
+    saturated = inverse = filled(0)
+    for first in range(0, len(share), WIDTH):
+        mean, weight = larger(load(background.mean, first), LEAST_VARIANCE), load(share, first)
+        saturated += where(9 * units * mean > HIGHEST_LIMIT, weight, 0)
+        inverse += weight * mean / larger(load(background.variance, first), mean)
+    return float(1 / total(inverse)) if total(saturated) > _MOST_SATURATED else 0.0
+
+
+@step()
 def find_candidates(
     frame: Raw,
     conversion: Conversion,
@@ -58,7 +71,7 @@ def find_candidates(
     sieve: Sieve,
 ) -> int:
     """How many candidates are now in `scan`. Where there are too many to hold, the threshold rises."""
-    units = np.float32(units_a_photon(frame, rough))
+    units = np.float32(units_a_photon(frame, conversion, rough))
     while True:
         _set_thresholds(background, sigmas, scan.thresholds)
         count = 0

@@ -19,6 +19,7 @@ from beamloop.science.simd import (
     above,
     aligned_zeros,
     bits,
+    fenced,
     filled,
     filled_words,
     larger,
@@ -27,9 +28,11 @@ from beamloop.science.simd import (
     load_words,
     lowest_bit,
     multiply_add,
+    outside,
     prefetch,
     rounded,
     shifted,
+    shifted_twice,
     store,
     where,
 )
@@ -39,6 +42,7 @@ HIGHEST_LIMIT = 28000  # A saturated sum stays over this, though its other pixel
 _SATURATED = 2**15 - 1
 _LOWEST = (HIGHEST_LIMIT - _SATURATED) // 8 + 1
 _UNITS = 8  # For a photon, where the pixels are not words.
+_NO_COUNT = 0xFFFF
 _AHEAD = 4096  # Pixels.
 
 
@@ -47,8 +51,9 @@ class Sieve(NamedTuple):
     sums: Array  # 32 for each mark.
     units: Array  # (3, columns): the last three rows.
     limits: Array  # For each column of the band.
-    cells: Array  # The same memory, a cell to an element.
-    last_row: Array  # A copy of the words, where whole vectors would reach past the frame.
+    cells: Array  # The same memory, two columns to an element.
+    thresholds: Array  # For each cell of the band.
+    words: Array  # A row that had to be copied: of wider counts, or where whole vectors would reach past the frame.
 
 
 def new_sieve(plan: Plan) -> Sieve:
@@ -59,15 +64,25 @@ def new_sieve(plan: Plan) -> Sieve:
         sums=np.zeros(plan.band_rows * columns, np.int16),
         units=rows[:3],
         limits=rows[3],
-        cells=rows[3].view(np.uint64),
-        last_row=np.zeros(columns, np.uint16),
+        cells=rows[3].view(np.uint32),
+        thresholds=np.zeros(plan.cell_run.shape[1], np.float32),
+        words=np.zeros(columns, np.uint16),
     )
 
 
-@step()
-def units_a_photon(frame: Raw, rough: Rough) -> float:
-    in_words = len(frame.words) and rough.whole
-    return 1 / (rough.photons_per_adu * (1 << rough.unit_shift)) if in_words else _UNITS
+@step(forceinline=True)
+def units_a_photon(frame: Raw, conversion: Conversion, rough: Rough) -> float:
+    return (
+        1 / (rough.photons_per_adu * (1 << rough.unit_shift))
+        if _in_words(frame, conversion, rough)
+        else _UNITS
+    )
+
+
+@step(forceinline=True)
+def _in_words(frame: Raw, conversion: Conversion, rough: Rough) -> bool:
+    """A photon counter's 32 bits are narrowed, since nearly all of its counts fit."""
+    return rough.whole and (len(frame.words) > 0 or (len(frame.wide) > 0 and len(conversion.pedestal) == 0))
 
 
 @step(forceinline=True)
@@ -75,15 +90,15 @@ def sift_band(
     frame: Raw, conversion: Conversion, rough: Rough, plan: Plan, thresholds: Array, band: int, sieve: Sieve
 ) -> int:
     """How many marks are now in `sieve`. Reading a row ends the sums that are centred on the one before."""
-    units = units_a_photon(frame, rough)
-    _set_limits(plan, thresholds, band, np.float32(units), sieve.cells)
+    units = units_a_photon(frame, conversion, rough)
+    _set_limits(plan, thresholds, band, np.float32(units), sieve)
     rows, columns = plan.bins.shape
-    count, in_words = 0, len(frame.words) > 0 and rough.whole
+    count, in_words = 0, _in_words(frame, conversion, rough)
     # Values over this have switched gain, or are too high for 15 bits.
     ceiling = min(float(conversion.highest), rough.pedestal_origin + HIGHEST_LIMIT if in_words else np.inf)
     for row in range(band * plan.band_rows, min((band + 1) * plan.band_rows, rows)):
         if in_words:
-            marked, top = _sift_words(frame.words, conversion, rough, plan, row, sieve, count)
+            marked, top = _sift_words(frame, conversion, rough, plan, row, sieve, count)
             beyond = bits(above(top, int(ceiling)))
         else:
             highest = _read_any(frame, conversion, rough, row * columns, sieve.units[row % 3])
@@ -98,12 +113,16 @@ def sift_band(
 
 
 @step(forceinline=True)
-def _set_limits(plan: Plan, thresholds: Array, band: int, units: np.float32, cells: Array) -> None:
+def _set_limits(plan: Plan, thresholds: Array, band: int, units: np.float32, sieve: Sieve) -> None:
     runs, gains = plan.cell_run[band], plan.cell_gain[band * plan.band_rows // GAIN_ROWS]
     highest = np.float32(HIGHEST_LIMIT)
+    for cell in range(len(runs)):  # On its own, since it would keep the next loop from being vectorised.
+        sieve.thresholds[cell] = thresholds[runs[cell]]
     for cell in range(len(runs)):
-        limit = min(max(thresholds[runs[cell]] * gains[cell] * units, -highest), highest)
-        cells[cell] = np.uint64(np.uint16(np.int32(limit))) * np.uint64(0x0001_0001_0001_0001)
+        limit = min(max(sieve.thresholds[cell] * gains[cell] * units, -highest), highest)
+        sieve.cells[2 * cell] = sieve.cells[2 * cell + 1] = np.uint16(np.int32(limit)) * np.uint32(
+            0x0001_0001
+        )
 
 
 @step(forceinline=True)
@@ -113,29 +132,47 @@ def _highest_count(conversion: Conversion) -> float:
 
 @step(forceinline=True)
 def _sift_words(
-    words: Array, conversion: Conversion, rough: Rough, plan: Plan, row: int, sieve: Sieve, count: int
+    frame: Raw, conversion: Conversion, rough: Rough, plan: Plan, row: int, sieve: Sieve, count: int
 ) -> tuple[int, Lanes]:
     """Read and mark a row in one loop, with no rare path. Returns the new count of marks, and the highest words."""
-    values, codes = words[row * plan.bins.shape[1] :], rough.pedestal[row * plan.bins.shape[1] :]
-    if len(values) < len(sieve.limits):
+    start, lowest = row * plan.bins.shape[1], int(conversion.lowest)
+    values, codes, span = (
+        frame.words[start:],
+        rough.pedestal[start:],
+        int(_highest_count(conversion)) - lowest,
+    )
+    if len(frame.wide):
+        _narrow(
+            frame.wide[start : start + len(sieve.words)], conversion.lowest, conversion.highest, sieve.words
+        )
+        values, lowest, span = sieve.words, 0, _NO_COUNT - 1
+    elif len(values) < len(sieve.words):
         for column in range(len(values)):
-            sieve.last_row[column] = values[column]
-        values = sieve.last_row
-    shift, step, lowest = rough.unit_shift, int(rough.pedestal_step), int(conversion.lowest)
+            sieve.words[column] = values[column]
+        values = sieve.words
+    shift, step = rough.unit_shift, int(rough.pedestal_step)
     origin = int(rough.pedestal_origin) - (1 << shift >> 1)  # So that the shift rounds.
-    span, top = int(_highest_count(conversion)) - lowest, filled_words(0)
-    before = pairs = filled_words(0)
+    before = top = filled_words(0)
     for column in range(0, len(sieve.limits), WORDS):
         prefetch(values, column + _AHEAD)
         prefetch(codes, column + _AHEAD)
         value, code = load_words(values, column), load_words(codes, column)
-        unknown = (code == 0) | above(value - lowest, span)
+        unknown = (code == 0) | outside(value, lowest, span)
+        value = fenced(where(unknown, 0, value))
         units = where(unknown, 0, (value - origin - code * step) >> shift)
         store(sieve.units[row % 3], column, units)
-        value = where(unknown, 0, value)
         top = where(above(value, top), value, top)
-        before, pairs, count = _mark(units, before, pairs, row, column, plan, sieve, count)
+        before, count = _mark(units, before, row, column, plan, sieve, count)
     return count, top
+
+
+@step()
+def _narrow(counts: Array, lowest: np.float32, highest: np.float32, words: Array) -> None:
+    for column in range(0, len(counts), WIDTH):
+        prefetch(counts, column + _AHEAD)
+        count = load_clipped(counts, column)
+        fitting = where(count < _NO_COUNT - 1, count, _NO_COUNT - 1)
+        store(words, column, where((count >= lowest) & (count <= highest), fitting, _NO_COUNT))
 
 
 @step(forceinline=True)
@@ -158,10 +195,10 @@ def _read_any(frame: Raw, conversion: Conversion, rough: Rough, start: int, unit
 
 @step(forceinline=True)
 def _mark_row(plan: Plan, row: int, sieve: Sieve, count: int) -> int:
-    before = pairs = filled_words(0)
+    before = filled_words(0)
     for column in range(0, len(sieve.limits), WORDS):
         units = load_words(sieve.units[row % 3], column)
-        before, pairs, count = _mark(units, before, pairs, row, column, plan, sieve, count)
+        before, count = _mark(units, before, row, column, plan, sieve, count)
     return count
 
 
@@ -169,18 +206,16 @@ def _mark_row(plan: Plan, row: int, sieve: Sieve, count: int) -> int:
 def _mark(
     units: Lanes,
     before: Lanes,
-    pairs_before: Lanes,
     row: int,
     column: int,
     plan: Plan,
     sieve: Sieve,
     count: int,
-) -> tuple[Lanes, Lanes, int]:
+) -> tuple[Lanes, int]:
     """Note the sums that end in these pixels and are over their limits. Also returns what the next pixels need."""
     first, second = sieve.units[(row + 1) % 3], sieve.units[(row + 2) % 3]
     down = load_words(first, column) + load_words(second, column) + units
-    pairs = down + shifted(before, down)
-    sums = down + shifted(pairs_before, pairs)
+    sums = down + (shifted(before, down) + shifted_twice(before, down))
     over = bits(sums > load_words(sieve.limits, column))
     if over:
         prefetch(plan.bins, (row - 1) * plan.bins.shape[1] + column + lowest_bit(over))
@@ -188,7 +223,7 @@ def _mark(
         mark[0], mark[1], mark[2] = row - 1, column - 1, over
         store(sieve.sums, count * WORDS, sums)
         count += 1
-    return down, pairs, count
+    return down, count
 
 
 @step()
