@@ -45,7 +45,7 @@ def read_node(folder, patterns):
 
 def _intact_frames(folder):
     """Those that can be read without the parity."""
-    for path in folder.glob(f"*{SEGMENT_SUFFIX}"):
+    for path in folder.rglob(f"*{SEGMENT_SUFFIX}"):
         for _, batch in intact_batches(path.read_bytes()):
             if (records := batch.records()).kind == Kind.FRAMES:
                 yield from ((records.run, frame) for frame in records.rows["frame"].tolist())

@@ -126,7 +126,7 @@ class Archive:
             return
         gone = known - BatchSet.union(one.batches for one in answers)
         while batches := await self.storage.log.read(gone, pixels=False, max_bytes=RESTORE_BYTES):
-            parts = [part for batch in batches for part in batch.parts()]
+            parts = [part for batch in batches for part in batch.trimmed().parts()]
             await takers[0].pixels.call(CopyFromArchive(), Done, *parts, timeout_s=FETCH_TIMEOUT_S)
             gone -= BatchSet.of(batch.header.id for batch in batches)
 

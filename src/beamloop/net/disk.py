@@ -24,13 +24,22 @@ class FolderDisk:
         self._prepared, self._preparing = False, threading.Lock()
         folder.mkdir(parents=True, exist_ok=True)
 
-    def sizes(self) -> dict[str, int]:
-        found = {}
-        for entry in sorted(os.scandir(self.folder), key=lambda entry: entry.name):
+    def sizes(self, folder: str = "") -> dict[str, int]:
+        found: dict[str, int] = {}
+        if folder and not (self.folder / folder).exists():
+            return found
+        for entry in sorted(os.scandir(self.folder / folder), key=lambda entry: entry.name):
             with suppress(FileNotFoundError):
                 if entry.is_file() and not entry.name.endswith(_PARTIAL):
-                    found[entry.name] = entry.stat().st_size
+                    found[f"{folder}/{entry.name}" if folder else entry.name] = entry.stat().st_size
         return found
+
+    def folders(self) -> list[str]:
+        return sorted(entry.name for entry in os.scandir(self.folder) if entry.is_dir())
+
+    def stamp(self, folder: str) -> str:
+        status = (self.folder / folder).stat()
+        return f"{status.st_ino} {status.st_ctime_ns}"
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         with (self.folder / name).open("rb", buffering=0) as file:
@@ -47,6 +56,8 @@ class FolderDisk:
     def append(self, name: str, *parts: Buffer) -> None:
         self._prepare()
         if name not in self._unsynced:
+            if name not in self._named:
+                self._make_folder_of(name)
             # If somebody has deleted the file, a new one would hold these bytes in the wrong place.
             flags = os.O_WRONLY | os.O_APPEND | os.O_CREAT * (name not in self._named)
             self._unsynced[name] = os.open(self._path(name), flags, 0o666)
@@ -66,12 +77,13 @@ class FolderDisk:
         else:
             _sync(self.folder / name)
         if name not in self._named:
-            _sync(self.folder)
+            _sync((self.folder / name).parent)
             self._named.add(name)
 
     def replace(self, name: str, *parts: Buffer) -> None:
         self._prepare()
-        partial = self.folder / (name + _PARTIAL)
+        self._make_folder_of(name)
+        partial = self.folder / (name.replace("/", "-") + _PARTIAL)  # Where the next start looks for it.
         try:
             with partial.open("wb", buffering=0) as file:
                 _write(file.fileno(), parts)
@@ -81,7 +93,7 @@ class FolderDisk:
             partial.unlink(missing_ok=True)  # Or a disk that is nearly full would be filled by the tries.
             raise
         self._close(name)
-        _sync(self.folder)
+        _sync((self.folder / name).parent)
 
     def remove(self, name: str) -> None:
         self._close(name)
@@ -93,6 +105,11 @@ class FolderDisk:
 
     def _path(self, name: str) -> str:
         return f"{self.folder}/{name}"
+
+    def _make_folder_of(self, name: str) -> None:
+        if "/" in name:
+            (self.folder / name).parent.mkdir(exist_ok=True)
+            _sync(self.folder)
 
     def _close(self, name: str) -> None:
         if (descriptor := self._unsynced.pop(name, None)) is not None:

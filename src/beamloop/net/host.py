@@ -37,9 +37,18 @@ class Connection(Protocol):
 
 
 class Disk(Protocol):
-    """One flat folder. Every call blocks, so it belongs in `Host.offload`, and any may raise `OSError`."""
+    """One folder. A name such as `inner/file` lies in a folder within it, which is made when it is first written to.
 
-    def sizes(self) -> dict[str, int]: ...
+    Every call blocks, so it belongs in `Host.offload`, and any may raise `OSError`.
+    """
+
+    def sizes(self, folder: str = "") -> dict[str, int]:
+        """Of the files that lie directly in the disk's folder, or in this one within it."""
+
+    def folders(self) -> list[str]: ...
+
+    def stamp(self, folder: str) -> str:
+        """It changes when a file there is made, replaced or removed, and differs in a copy of the folder."""
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         """Short only at the end of the file."""

@@ -27,7 +27,7 @@ _DETAIL_COUNT = {Kind.FRAMES: "n_peaks", Kind.OUTCOMES: "n_crystals"}
 
 class Header(NamedTuple):
     kind: Kind
-    whole: bool  # False: the batch has pixels, and this copy leaves them out.
+    whole: bool  # False: this copy leaves out whatever pixels the batch has.
     stream: int
     sequence: int
     run: int
@@ -112,7 +112,21 @@ class Batch(NamedTuple):
 
     def without_pixels(self) -> "Batch":
         """The table is copied, so that it does not keep a large buffer alive."""
-        header = self.header._replace(whole=False, pixel_bytes=0) if self.header.pixel_bytes else self.header
+        return self._with(
+            self.header._replace(whole=False, pixel_bytes=0) if self.header.pixel_bytes else self.header
+        )
+
+    def trimmed(self) -> "Batch":
+        """The copy to keep of one that the archive holds twice.
+
+        Frames are then not whole even if they never had pixels. At a low hit rate most have none, and the set of whole
+        ones would otherwise gain a range for every hit.
+        """
+        if self.header.kind != Kind.FRAMES:
+            return self.without_pixels()
+        return self._with(self.header._replace(whole=False, pixel_bytes=0))
+
+    def _with(self, header: Header) -> "Batch":
         stored = header.pack() + self.table
         return Batch(header, memoryview(stored)[HEADER_BYTES:], (), (stored,))
 

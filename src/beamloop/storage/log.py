@@ -10,7 +10,6 @@ import asyncio
 import logging
 from collections import OrderedDict
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from typing import NoReturn
 
 import numpy as np
@@ -21,8 +20,9 @@ from beamloop.net.host import Host
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.segment import ENTRY, SEGMENT_SUFFIX, Segment
+from beamloop.storage.segment import ENTRY, Segment
 from beamloop.storage.space import Space
+from beamloop.storage.volumes import Volumes
 
 log = logging.getLogger(__name__)
 
@@ -33,14 +33,13 @@ CACHED_INDEXES = 32
 
 
 class Log:
+    """Appends and reads. `volumes` knows which file holds what."""
+
     def __init__(self, host: Host, quota_bytes: int | None = None) -> None:
         self.host = host
-        self.space = Space(quota_bytes)
-        self.segments: list[Segment] = []  # Oldest first.
-        self.open_segment: Segment | None = None
-        self.unreadable: list[str] = []  # Files that nothing is vouched for in, until `load` succeeds.
-        self.batches = BatchSet()
-        self.whole = BatchSet()
+        self.volumes = Volumes(host)
+        self.segments = self.volumes.catalog
+        self.space = Space(quota_bytes, self.segments)
         self.listeners: list[Callable[[list[Batch]], None]] = []  # Told of new batches, without their pixels.
         self.disk_error = ""  # While it is set, appends are refused. `upkeep` clears it.
         self.mended_batches = 0
@@ -50,7 +49,14 @@ class Log:
         self._waiting_bytes = 0
         self._arrived = asyncio.Event()
         self._indexes: OrderedDict[str, Table] = OrderedDict()
-        self._next_place = 0
+
+    @property
+    def batches(self) -> BatchSet:
+        return self.segments.root.batches
+
+    @property
+    def whole(self) -> BatchSet:
+        return self.segments.root.whole
 
     @property
     def trouble(self) -> str:
@@ -58,20 +64,8 @@ class Log:
         return self.disk_error or self.space.trouble
 
     async def open(self) -> None:
-        sizes = await self.host.offload(self.host.disk.sizes)
-        with suppress(OSError):
-            for name in files.orphans(list(sizes)):
-                await self.host.offload(self.host.disk.remove, name)
-        self.unreadable = sorted(name for name in sizes if name.endswith(SEGMENT_SUFFIX))
-        self._next_place = max(map(files.place_of, self.unreadable), default=-1) + 1
         self.space.free_bytes = await self.host.offload(self.host.disk.free_bytes)
-        await self.load()
-
-    async def load(self) -> None:
-        names = list(self.unreadable)
-        loaded, failed = await self.host.offload(self._load, names)
-        self.unreadable = [name for name in self.unreadable if name in failed or name not in names]
-        self.exchange([], loaded)
+        await self.volumes.open()
 
     async def append(self, batches: Sequence[Batch]) -> None:
         """Returns once they are durable. Raises `Refused` if that is not known. Those already held are
@@ -96,8 +90,8 @@ class Log:
         while True:
             await self._arrived.wait()
             self._arrived.clear()
-            if self.open_segment and self.open_segment.damaged:
-                self.open_segment = None
+            if (segment := self.volumes.open_segment) and segment.damaged:
+                self.volumes.open_segment = None
             if not self._waiting:
                 continue
             group, self._waiting = self._waiting, []
@@ -128,9 +122,12 @@ class Log:
     async def choose(
         self, wanted: BatchSet, *, pixels: bool, max_bytes: int, oldest_first: bool = False
     ) -> tuple[Segment, Table]:
-        """The first few of `wanted` in the newest segment that has any. There must be one."""
-        order = self.segments if oldest_first else reversed(self.segments)
-        segment = next(one for one in order if (one.whole if pixels else one.batches).overlaps(wanted))
+        """The first few of `wanted` in the newest segment that has any. None, if they prove to be gone."""
+        segment = await self.volumes.find(
+            lambda part: wanted.overlaps(part.whole if pixels else part.batches), oldest_first=oldest_first
+        )
+        if segment is None:
+            return Segment(""), np.empty(0, ENTRY)
         return segment, await self.choose_in(segment, wanted, pixels=pixels, max_bytes=max_bytes)
 
     async def choose_in(self, segment: Segment, wanted: BatchSet, *, pixels: bool, max_bytes: int) -> Table:
@@ -142,6 +139,8 @@ class Log:
 
     async def read_entries(self, segment: Segment, entries: Table, *, pixels: bool) -> list[Batch]:
         """What can be neither read nor mended is left out, and no longer vouched for."""
+        if not len(entries):
+            return []
         try:
             batches, n_mended, certain = await self.host.offload(
                 files.read_entries, self.host.disk, segment, entries, pixels
@@ -158,7 +157,7 @@ class Log:
 
     async def sizes(self, wanted: BatchSet) -> list[tuple[BatchId, int]]:
         """Of those that lie whole in the oldest segment that has any."""
-        segment = next((one for one in self.segments if one.whole.overlaps(wanted)), None)
+        segment = await self.volumes.find(lambda part: part.whole.overlaps(wanted), oldest_first=True)
         if segment is None:
             return []
         entries = await self.entries(segment)
@@ -187,60 +186,33 @@ class Log:
         if len(self._indexes) > CACHED_INDEXES:
             self._indexes.popitem(last=False)
 
-    def exchange(self, old: Sequence[Segment], new: Sequence[Segment]) -> None:
-        """Stop using some segments and start using others, in one step."""
-        self.segments = sorted(
-            [*(one for one in self.segments if one not in old), *new], key=lambda one: one.name
-        )
-        if self.open_segment in old:
-            self.open_segment = None
-        self.space.used_bytes = sum(one.stored_bytes for one in self.segments)
-        self._recount(BatchSet.union(one.batches for one in old))
-        for one in new:
-            self.batches.update(one.batches)
-            self.whole.update(one.whole)
-
     def new_name(self, place: int) -> str:
         return files.segment_name(place, self.host.random.getrandbits(64))
-
-    def _recount(self, doubtful: BatchSet) -> None:
-        """Some segment no longer holds these, but another may."""
-        self.batches -= doubtful
-        self.whole -= doubtful
-        for one in self.segments:
-            if one.batches.overlaps(doubtful):
-                self.batches.update(one.batches)
-                self.whole.update(one.whole)
 
     def _holds(self, batch: Batch) -> bool:
         return batch.header.id in (self.whole if batch.header.whole else self.batches)
 
     async def _commit(self, batches: list[Batch]) -> str:
-        segment = self.open_segment
-        if segment is None:
-            segment = self.open_segment = Segment.empty(self.new_name(self._next_place))
-            self.segments.append(segment)
-            self.space.grow(segment.stored_bytes)
-            self._next_place += 1
+        volumes = self.volumes
+        if (segment := volumes.open_segment) is None:
+            segment = volumes.open_segment = Segment.empty(self.new_name(volumes.next_place))
+            volumes.exchange([], [segment])
+            volumes.next_place += 1
         began, stored_bytes = self.host.now(), segment.stored_bytes
         try:
             await self.host.offload(self._write, segment, batches)
         except OSError as error:
             self.disk_error = f"The disk failed a write ({error.strerror or error}). Check or replace it."
             log.warning("%s: %s", self.host.name, self.disk_error)
-            self.open_segment = None
+            self.volumes.open_segment = None
             return self.disk_error
-        if segment is not self.open_segment:
+        if segment is not self.volumes.open_segment:
             return "The disk failed a read of the file that was being written."
         self.sync_s += 0.1 * (self.host.now() - began - self.sync_s)
-        for batch in batches:
-            segment.grow(header := batch.header)
-            self.batches.add(header.id)
-            if header.whole:
-                self.whole.add(header.id)
-        self.space.grow(segment.stored_bytes - stored_bytes)
+        self.segments.grow(segment, [batch.header for batch in batches])
+        self.space.free_bytes -= segment.stored_bytes - stored_bytes
         if segment.size_bytes >= self.space.segment_bytes:
-            self.open_segment = None
+            self.volumes.open_segment = None
         tables = [batch.without_pixels() for batch in batches] if self.listeners else []
         for listener in self.listeners:
             listener(tables)
@@ -253,21 +225,12 @@ class Log:
         if segment.parity:
             segment.parity.add(parts)
 
-    def _load(self, names: list[str]) -> tuple[list[Segment], set[str]]:
-        loaded, failed = [], set()
-        sizes = self.host.disk.sizes()
-        for name in filter(sizes.__contains__, names):
-            try:
-                loaded.append(files.load(self.host.disk, name, sizes[name]))
-            except OSError as error:
-                log.warning("%s: cannot vouch for %s: %s", self.host.name, name, error)
-                failed.add(name)
-        return loaded, failed
-
     def _note_damage(self, segment: Segment, n_mended: int) -> None:
         if not segment.damaged:
             log.warning("%s: %s is damaged, and will be written anew", self.host.name, segment.name)
         segment.damaged = True
+        if segment in self.segments:
+            self.volumes.note_change(segment)
         self.mended_batches += n_mended
         self._arrived.set()  # To close it, if it is open.
 
@@ -286,13 +249,12 @@ class Log:
             segment.withheld |= ids
         segment.batches, segment.whole, segment.pixel_bytes = BatchSet(), BatchSet(), 0
         segment.include(entries[~files.among(entries, segment.withheld)])
-        self._recount(ids)
+        self.segments.shrunk(segment, ids)
+        self.volumes.note_change(segment)
 
     def _set_aside(self, segment: Segment, error: Exception) -> None:
         if segment in self.segments:
-            log.warning("%s: cannot vouch for %s: %s", self.host.name, segment.name, error)
-            self.exchange([segment], [])
-            self.unreadable.append(segment.name)
+            self.volumes.set_aside(segment, error)
             self._indexes.pop(segment.name, None)
             if isinstance(error, OSError) and not isinstance(error, FileNotFoundError):
                 self.disk_error = f"The disk failed a read ({error.strerror}). Check or replace it."

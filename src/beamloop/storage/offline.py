@@ -8,13 +8,20 @@ from beamloop.errors import InputError
 from beamloop.model.records import BatchId, Kind, Records
 from beamloop.net.disk import FolderDisk
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.segment import SEGMENT_SUFFIX, Segment, intact_batches, mended
+from beamloop.storage.segment import SEGMENT_SUFFIX, Segment, intact_batches, is_volume, mended
 
 
 class Stored(NamedTuple):
     id: BatchId
     records: Records
     whole: bool  # False: this copy's pixels were trimmed, and `records.bulk` is empty.
+
+
+def segment_names(folder: Path) -> list[str]:
+    """The paths of a node's segments within its folder, oldest first."""
+    folders = [folder, *(path for path in folder.iterdir() if is_volume(path.name))]
+    paths = (path for one in folders for path in one.glob(f"*{SEGMENT_SUFFIX}"))
+    return [str(path.relative_to(folder)) for path in sorted(paths, key=lambda path: path.name)]
 
 
 def read_folder(folder: Path, kinds: Sequence[Kind] = tuple(Kind)) -> Iterator[Stored]:
@@ -27,16 +34,16 @@ def read_folder(folder: Path, kinds: Sequence[Kind] = tuple(Kind)) -> Iterator[S
     if not folder.is_dir():
         raise InputError(f"{folder} is not a folder. Give the data folder of an edge or archive node.")
     disk = FolderDisk(folder)
-    seen, seen_whole, done = BatchSet(), BatchSet(), set[Path]()
+    seen, seen_whole, done = BatchSet(), BatchSet(), set[str]()
     # A running node replaces segments. It writes the new one first, so a second listing finds what the first
     # missed.
     vanished = True
     while vanished:
         vanished = False
-        for path in sorted(set(folder.glob(f"*{SEGMENT_SUFFIX}")) - done):
-            done.add(path)
+        for name in [name for name in segment_names(folder) if name not in done]:
+            done.add(name)
             try:
-                data, _ = mended(disk, Segment(path.name, path.stat().st_size))
+                data, _ = mended(disk, Segment(name, (folder / name).stat().st_size))
             except FileNotFoundError:
                 vanished = True
                 continue

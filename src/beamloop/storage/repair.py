@@ -102,7 +102,7 @@ class Repair:
                     began = self._host.now()
                     batches = await self._log.read(wanted, pixels=False, max_bytes=ARCHIVED_CHUNK_BYTES)
                     read_s = self._host.now() - began
-                    await self._send(batches, peer, caller)
+                    await self._send([batch.trimmed() for batch in batches], peer, caller)
                     next_at = began + min(read_s / ARCHIVED_SHARE, read_s + LONGEST_REST_S)
                     await asyncio.sleep(max(next_at - self._host.now(), 0))
 

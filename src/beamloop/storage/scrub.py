@@ -29,13 +29,17 @@ class Scrub:
     async def run(self) -> NoReturn:
         while True:
             await asyncio.sleep(REST_S)
-            segments = self._log.segments
-            # A sweep of a large archive takes weeks. If each began at one end, restarts could starve the other.
-            first = self._host.random.randrange(len(segments) + 1)
-            for segment in segments[first:] + segments[:first]:
-                await self._read(segment, segment.whole.copy(), pixels=True)
-                await self._read(segment, segment.batches - segment.whole, pixels=False)
-                await self._paced(self._check_parity(segment))
+            for number in self._from_anywhere(sorted(self._log.segments.volumes)):
+                async with self._log.volumes.using(number) as segments:
+                    for segment in self._from_anywhere(segments):
+                        await self._read(segment, segment.whole.copy(), pixels=True)
+                        await self._read(segment, segment.batches - segment.whole, pixels=False)
+                        await self._paced(self._check_parity(segment))
+
+    def _from_anywhere(self, items: list[T]) -> list[T]:
+        """A sweep of a large archive takes weeks. If each began at one end, restarts could starve the other."""
+        first = self._host.random.randrange(len(items) + 1)
+        return items[first:] + items[:first]
 
     async def _read(self, segment: Segment, unread: BatchSet, *, pixels: bool) -> None:
         log = self._log
@@ -57,6 +61,8 @@ class Scrub:
                 segment.parity = await self._host.offload(
                     files.renew_parity, self._host.disk, segment, entries
                 )
+            if segment.parity and segment in self._log.segments:
+                self._log.volumes.note_change(segment)
 
     async def _paced(self, work: Awaitable[T]) -> T:
         began = self._host.now()

@@ -27,6 +27,7 @@ from beamloop.storage.parity import PAGE_BYTES, Parity, covers, mend, parity_byt
 SEGMENT_SUFFIX = ".segment"
 INDEX_SUFFIX = ".index"
 PARITY_SUFFIX = ".parity"
+VOLUME_PLACES = 1024
 
 ENTRY = np.dtype(
     [
@@ -81,6 +82,13 @@ class Segment:
     def stored_bytes(self) -> int:
         return self.size_bytes + parity_bytes(self.size_bytes)
 
+    @property
+    def settled(self) -> bool:
+        """Its files are complete and sound, and say all that is known of it."""
+        return not (
+            self.unindexed is not None or self.parity or self.recovered or self.damaged or self.withheld
+        )
+
     def grow(self, header: Header) -> None:
         """This batch now lies at the end of the file."""
         if self.unindexed is None:
@@ -99,12 +107,25 @@ class Segment:
 
 
 def segment_name(place: int, unique: int) -> str:
-    """Names sort by age. The random part keeps a disk that was rolled back from using a name twice."""
-    return f"{place:010d}-{unique:016x}{SEGMENT_SUFFIX}"
+    """Places rise with age. The random part keeps a disk that was rolled back from using a name twice."""
+    name = f"{place:010d}-{unique:016x}{SEGMENT_SUFFIX}"
+    return f"{folder_of(place // VOLUME_PLACES)}/{name}" if place >= VOLUME_PLACES else name
 
 
 def place_of(name: str) -> int:
-    return int(name[:10])
+    return int(name.rpartition("/")[2][:10])
+
+
+def volume_of(name: str) -> int:
+    return place_of(name) // VOLUME_PLACES
+
+
+def folder_of(volume: int) -> str:
+    return f"{volume:07d}"
+
+
+def is_volume(name: str) -> bool:
+    return len(name) == len(folder_of(0)) and name.isdecimal()
 
 
 def index_name(name: str) -> str:

@@ -1,6 +1,7 @@
 """A node that keeps a two-copy log: all that edge and archive nodes have in common."""
 
 import asyncio
+import gc
 from collections.abc import Sequence
 
 from beamloop.config.cluster import Node
@@ -30,6 +31,7 @@ from beamloop.storage.protocol import (
 from beamloop.storage.repair import Repair
 from beamloop.storage.scrub import ARCHIVE_SHARE, EDGE_SHARE, Scrub
 from beamloop.storage.upkeep import Upkeep
+from beamloop.storage.volumes import LOADED_VOLUMES
 from beamloop.storage.writer import Writer
 
 TIME_LEFT_ALARM_S = 900.0
@@ -62,6 +64,8 @@ class Storage:
     async def run(self) -> None:
         """Nothing is answered until the disk has been read."""
         await self.log.open()
+        if len(self.log.segments.volumes) > LOADED_VOLUMES:
+            gc.freeze()  # Or each full collection would walk the whole catalog, and stall the loop.
         self.opened.set()
         async with self._host.listen(self._node.address, self.router), asyncio.TaskGroup() as tasks:
             tasks.create_task(self.log.commit_forever())
@@ -90,9 +94,9 @@ class Storage:
     def alarms(self) -> list[str]:
         alarms = [f"disk: {self.writer.trouble}"] if self.writer.trouble else []
         alarms += self._upkeep.alarms()
-        if self.log.unreadable:
+        if self.log.volumes.unreadable:
             alarms.append(
-                f"disk: {len(self.log.unreadable)} files cannot be read. Check or replace the disk."
+                f"disk: {len(self.log.volumes.unreadable)} files cannot be read. Check or replace the disk."
             )
         if 0 < (left_s := self.log.space.time_left_s) < TIME_LEFT_ALARM_S:
             alarms.append(

@@ -6,20 +6,26 @@ and blanks alike. The reserve above that level is for batches already under way,
 
 from collections import deque
 
+from beamloop.storage.catalog import Catalog
+
 MAX_SEGMENT_BYTES = 64 << 20
 MAX_RESERVE_BYTES = 512 << 20
-MAX_UNTRIMMED_BYTES = 64 << 30  # It bounds the number of segments, and so memory and the time to start.
+MAX_UNTRIMMED_BYTES = 64 << 30  # Of pixels that the archive holds twice.
 TREND_S = 10.0
 MOST_TIME_LEFT_S = 30 * 86400.0
 
 
 class Space:
-    def __init__(self, quota_bytes: int | None) -> None:
+    def __init__(self, quota_bytes: int | None, catalog: Catalog) -> None:
         self.quota_bytes = quota_bytes
-        self.used_bytes = 0
+        self._catalog = catalog
         self.free_bytes = 0  # Of the file system, less what was written since it was asked.
         self.segment_bytes = min(MAX_SEGMENT_BYTES, (quota_bytes or 1 << 62) // 32)
         self._pinned: deque[tuple[float, float]] = deque()  # (time, bytes that trimming cannot free)
+
+    @property
+    def used_bytes(self) -> int:
+        return self._catalog.root.stored_bytes
 
     @property
     def room_bytes(self) -> int:
@@ -62,10 +68,6 @@ class Space:
     def refusal(self, size_bytes: int, *, frames: bool) -> str:
         floor_bytes = max(size_bytes, self.reserve_bytes // 2 if frames else 0)
         return self._full() if self.room_bytes < floor_bytes else ""
-
-    def grow(self, size_bytes: int) -> None:
-        self.used_bytes += size_bytes
-        self.free_bytes -= size_bytes
 
     def _full(self) -> str:
         return "The disk is full. Restore the link to the archive, free some space or raise `disk_gib`."

@@ -31,7 +31,8 @@ PROBE_NAME = "probe"
 class Upkeep:
     def __init__(self, log: Log) -> None:
         self._log = log
-        self._host = log.host
+        self._host, self._volumes = log.host, log.volumes
+        self._trim_from = 0  # A place.
         self.archived = BatchSet()  # The newest word from the archive. Forgetting it only delays trimming.
         self.trimmed_bytes = 0
         self._failures: dict[str, tuple[int, str]] = {}  # By chore: how many in a row, and the newest reason.
@@ -53,6 +54,8 @@ class Upkeep:
             "Trimming archived pixels": self._trim,
             "Rewriting damaged segments": self._renew,
             "Merging small segments": self._merge,
+            "Summarising volumes": self._volumes.summarise,
+            "Checking volumes": self._volumes.check_one,
         }
         while True:
             for name, chore in chores.items():
@@ -72,9 +75,9 @@ class Upkeep:
     async def _check_disk(self) -> None:
         log, disk = self._log, self._host.disk
         log.space.free_bytes = await self._host.offload(disk.free_bytes)
-        log.space.observe(pinned_bytes(log.segments, log.whole - self.archived), self._host.now())
-        if log.unreadable:
-            await log.load()
+        log.space.observe(pinned_bytes(log.segments.root, log.whole - self.archived), self._host.now())
+        if self._volumes.unreadable:
+            await self._volumes.retry()
         if log.disk_error:
             await self._host.offload(disk.replace, PROBE_NAME, bytes(4096))
             await self._host.offload(disk.read, PROBE_NAME)
@@ -90,10 +93,12 @@ class Upkeep:
                 if segment.unindexed is entries:
                     segment.unindexed = None
                     self._log.cache_index(segment, np.frombuffer(entries, files.ENTRY))
+            if segment.settled:
+                self._volumes.unsettled.pop(segment, None)
 
     async def _guard_open(self) -> None:
         """Until then its parity is only in memory, and would end with this process."""
-        segment, now = self._log.open_segment, self._host.now()
+        segment, now = self._volumes.open_segment, self._host.now()
         name, size_bytes, since = self._open_parity
         if segment is None or segment.parity is None:
             return
@@ -105,8 +110,19 @@ class Upkeep:
             self._open_parity = name, size_bytes, now
 
     async def _trim(self) -> None:
-        while group := to_trim(self._readable(), self.archived, self._log.space.excess_bytes):
-            if not await self._rewrite(group, pixels=False):
+        log = self._log
+        while True:
+            parts, self._trim_from = to_trim(
+                log.segments.root,
+                self._volumes.open_segment,
+                self._trim_from,
+                self.archived,
+                log.space.excess_bytes,
+            )
+            group = [part for part in parts if isinstance(part, Segment)]
+            if parts and not group:
+                await self._volumes.load(self._trim_from // files.VOLUME_PLACES)
+            if not group or not await self._rewrite(group, pixels=False):
                 return
             self.trimmed_bytes += sum(segment.pixel_bytes for segment in group)
             await self._check_disk()
@@ -123,21 +139,28 @@ class Upkeep:
         for segment in segments:
             if (segment.recovered or segment.damaged) and segment.stored_bytes < self._log.space.free_bytes:
                 # An earlier try may have got as far as writing the new file.
-                sound = (other for other in self._log.segments if not (other.recovered or other.damaged))
-                renewed = BatchSet.union(
-                    other.whole for other in sound if other.whole.overlaps(segment.batches)
+                await self._rewrite(
+                    [segment], pixels=True, leaving_out=self._held_in_sound_files(segment.batches)
                 )
-                await self._rewrite([segment], pixels=True, leaving_out=renewed)
+
+    def _held_in_sound_files(self, batches: BatchSet) -> BatchSet:
+        parts = self._log.segments.root.search(lambda part: part.whole.overlaps(batches))
+        return BatchSet.union(
+            one.whole for one in parts if isinstance(one, Segment) and not (one.recovered or one.damaged)
+        )
 
     async def _merge(self) -> None:
-        if group := to_merge(self._readable()):
-            await self._rewrite(group, pixels=False)
+        for volume in self._volumes.changed():
+            if group := to_merge(one for one in volume if one is not self._volumes.open_segment):
+                await self._rewrite(group, pixels=False)
 
     async def _rewrite(
         self, old: Sequence[Segment], *, pixels: bool, leaving_out: BatchSet | None = None
     ) -> bool:
         """False if a batch could not be read, and this node has no other copy. Nothing is removed then."""
         log, disk, batches = self._log, self._host.disk, []
+        for segment in filter(log.segments.__contains__, old):
+            self._volumes.note_change(segment)  # So that it stays loaded.
         for segment in old:
             entries = await log.entries(segment)
             entries = entries[~files.among(entries, leaving_out or BatchSet())]
@@ -145,8 +168,11 @@ class Upkeep:
         kept = log.batches | BatchSet.of(batch.header.id for batch in batches)
         if not all(segment in log.segments and segment.withheld <= kept for segment in old):
             return False
+        if not pixels:
+            batches = [batch.trimmed() if batch.header.id in self.archived else batch for batch in batches]
         name = log.new_name(files.place_of(old[0].name))
-        log.exchange(old, [await self._host.offload(files.write, disk, name, batches)] if batches else [])
+        new = [await self._host.offload(files.write, disk, name, batches)] if batches else []
+        self._volumes.exchange([segment for segment in old if segment in log.segments], new)
         for segment in old:
             await self._host.offload(files.remove, disk, segment.name)
         return True
@@ -155,4 +181,5 @@ class Upkeep:
         return [segment for segment in self._closed() if not segment.withheld]
 
     def _closed(self) -> list[Segment]:
-        return [segment for segment in self._log.segments if segment is not self._log.open_segment]
+        """Of those that are not settled."""
+        return [segment for segment in self._volumes.unsettled if segment is not self._volumes.open_segment]

@@ -2,6 +2,7 @@
 
 import errno
 import os
+from collections import Counter
 from collections.abc import Sequence
 from random import Random
 
@@ -17,11 +18,18 @@ class VirtualDisk:
         self.failing = False  # Writes and syncs fail.
         self.sync_s = 0.001  # The mean time that a sync takes.
         self.busy_s = 0.0  # Time owed by the blocking call that is now running.
+        self._restores, self._changes = 0, Counter[str]()
         self._synced: dict[str, int] = {}
         self._undo: list[tuple[str, int | None]] = []
 
-    def sizes(self) -> dict[str, int]:
-        return {name: len(self.files[name]) for name in sorted(self.files)}
+    def sizes(self, folder: str = "") -> dict[str, int]:
+        return {name: len(self.files[name]) for name in sorted(self.files) if _folder_of(name) == folder}
+
+    def folders(self) -> list[str]:
+        return sorted(set(filter(None, map(_folder_of, self.files))))
+
+    def stamp(self, folder: str) -> str:
+        return f"{self._restores} {self._changes[folder]} {len(self.sizes(folder))}"
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         return bytes(self._file(name)[offset : None if size is None else offset + size])
@@ -53,8 +61,10 @@ class VirtualDisk:
             raise _error(errno.ENOSPC)
         self.busy_s += 2 * self.sync_s
         self.files[name], self._synced[name] = data, len(data)
+        self._changes[_folder_of(name)] += 1
 
     def remove(self, name: str) -> None:
+        self._changes[_folder_of(name)] += 1
         self.files.pop(name, None)
         self._synced.pop(name, None)
 
@@ -100,7 +110,8 @@ class VirtualDisk:
 
     def restore(self, snapshot: Snapshot) -> None:
         self.files = {name: bytearray(data) for name, data in snapshot.items()}
-        self._synced = self.sizes()
+        self._synced = {name: len(file) for name, file in self.files.items()}
+        self._restores += 1
 
     def flip_bits(self, random: Random, flips: int) -> None:
         files = [file for file in self.files.values() if file]
@@ -115,6 +126,10 @@ class VirtualDisk:
     def _check(self) -> None:
         if self.failing:
             raise _error(errno.EIO)
+
+
+def _folder_of(name: str) -> str:
+    return name.rpartition("/")[0]
 
 
 def _error(number: int) -> OSError:
