@@ -81,7 +81,9 @@ def volume_holding(number: int, segments: Iterable[Segment]) -> Group:
     """A volume that is in no catalog yet, so that any thread may build it."""
     volume = Group(number * files.VOLUME_PLACES)
     for segment in segments:
-        _insert(_path([volume], place_of(segment), _spans()[-1:], create=True), segment)
+        _insert(_path([volume], place_of(segment), _spans()[-1:], create=True)[1:], segment)
+    for group in _children(volume):
+        volume.include(group)
     return volume
 
 

@@ -16,7 +16,7 @@ from beamloop.net.host import Disk
 from beamloop.storage import segment as files
 from beamloop.storage.batch import VERSION
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.catalog import Group, volume_holding
+from beamloop.storage.catalog import Group, Part, volume_holding
 from beamloop.storage.segment import Segment
 
 SUMMARY_SUFFIX = ".summary"
@@ -24,14 +24,29 @@ SUMMARY_SUFFIX = ".summary"
 _START = struct.pack("<4sH2x", b"BSUM", VERSION)
 _PIECE = struct.Struct("<8sQQ")  # Then the length and the checksum of what follows.
 _FIRST_READ_BYTES = 4096
-_SEGMENTS_A_PIECE = 32  # A piece is packed or unpacked without giving up the GIL.
 
 
 class _Totals(msgspec.Struct, array_like=True):
+    """Of a segment or a group. The sets are the bounds of a `BatchSet`."""
+
     size_bytes: int
     pixel_bytes: int
-    batches: BatchSet
-    whole: BatchSet | None  # None: all of `batches`.
+    stored_bytes: int
+    batches: dict[int, list[int]]
+    whole: dict[int, list[int]] | None  # None: all of `batches`.
+
+    def sets(self, *, shared: bool) -> tuple[BatchSet, BatchSet]:
+        """Where they are never changed in place, the two may be `shared`."""
+        batches, whole = BatchSet(), BatchSet()
+        batches.bounds = self.batches
+        if self.whole is None:
+            return batches, batches if shared else batches.copy()
+        whole.bounds = self.whole
+        return batches, whole
+
+    def group(self, first: int, children: list[Part] | None) -> Group:
+        sets = self.sets(shared=children is None)
+        return Group(first, children, *sets, self.size_bytes, self.pixel_bytes, self.stored_bytes)
 
 
 class Head(msgspec.Struct, array_like=True):
@@ -39,16 +54,19 @@ class Head(msgspec.Struct, array_like=True):
 
     stamp: str
     listing: int  # The checksum of the names and sizes of the segments.
-    n_segments: int
-    stored_bytes: int
+    n_groups: int
     totals: _Totals
 
-    def volume(self, number: int) -> Group:
-        """Not loaded. It never changes, so its two sets may be one."""
-        it = self.totals
-        whole = it.batches if it.whole is None else it.whole
-        first = number * files.VOLUME_PLACES
-        return Group(first, None, it.batches, whole, it.size_bytes, it.pixel_bytes, self.stored_bytes)
+    def volume(self, number: int, children: list[Part] | None = None) -> Group:
+        return self.totals.group(number * files.VOLUME_PLACES, children)
+
+
+class _Piece(msgspec.Struct, array_like=True):
+    """One group of the volume. It is small, since it is packed and unpacked without giving up the GIL."""
+
+    first: int
+    totals: _Totals
+    segments: list[tuple[str, _Totals]]
 
 
 def segment_sizes(disk: Disk, number: int) -> dict[str, int]:
@@ -60,15 +78,14 @@ def write_summary(
     disk: Disk, number: int, stamp: str, sizes: dict[str, int], segments: Sequence[Segment]
 ) -> None:
     """`stamp` was taken before `sizes` was listed."""
-    total = Group(0)
-    for segment in segments:
-        total.include(segment)
-    pieces: list[object] = [
-        Head(stamp, _checksum_of(sizes), len(segments), total.stored_bytes, _totals(total))
+    volume = volume_holding(number, segments)
+    pieces = [
+        _Piece(group.first, _totals(group), [(one.name, _totals(one)) for one in group])
+        for group in volume.children or ()
+        if isinstance(group, Group)
     ]
-    for start in range(0, len(segments), _SEGMENTS_A_PIECE):
-        pieces.append([(one.name, _totals(one)) for one in segments[start : start + _SEGMENTS_A_PIECE]])
-    disk.replace(_name(number), *map(_pack, pieces))
+    head = Head(stamp, _checksum_of(sizes), len(pieces), _totals(volume))
+    disk.replace(_name(number), _pack(head), *map(_pack, pieces))
 
 
 def read_head(disk: Disk, number: int) -> Head | None:
@@ -85,19 +102,22 @@ def read_head(disk: Disk, number: int) -> Head | None:
 
 def read_volume(disk: Disk, number: int) -> Group | None:
     """Loaded. None if there is no summary that counts."""
-    segments: list[Segment] = []
+    groups: list[Part] = []
     if (head := read_head(disk, number)) is None:
         return None
     try:
         _, rest = _unpack(memoryview(disk.read(_name(number))))
-        while len(segments) < head.n_segments:
-            piece, rest = _unpack(rest)
-            for name, it in msgspec.msgpack.decode(piece, type=list[tuple[str, _Totals]]):
-                whole = it.batches if it.whole is None else it.whole
-                segments.append(Segment(name, it.size_bytes, it.pixel_bytes, it.batches, whole))
+        while len(groups) < head.n_groups:
+            packed, rest = _unpack(rest)
+            piece = msgspec.msgpack.decode(packed, type=_Piece)
+            segments: list[Part] = [
+                Segment(name, it.size_bytes, it.pixel_bytes, *it.sets(shared=True))
+                for name, it in piece.segments
+            ]
+            groups.append(piece.totals.group(piece.first, segments))
     except (OSError, Corrupt):
         return None
-    return volume_holding(number, segments)
+    return head.volume(number, groups)
 
 
 def still_true(disk: Disk, number: int) -> bool:
@@ -113,9 +133,9 @@ def _name(number: int) -> str:
     return files.folder_of(number) + SUMMARY_SUFFIX
 
 
-def _totals(part: Segment | Group) -> _Totals:
-    whole = None if part.whole == part.batches else part.whole
-    return _Totals(part.size_bytes, part.pixel_bytes, part.batches, whole)
+def _totals(part: Part) -> _Totals:
+    whole = None if part.whole == part.batches else part.whole.bounds
+    return _Totals(part.size_bytes, part.pixel_bytes, part.stored_bytes, part.batches.bounds, whole)
 
 
 def _checksum_of(sizes: dict[str, int]) -> int:
