@@ -41,7 +41,7 @@ def engine_for(host: Host, cluster: Cluster, node: Node) -> Engine:
 
 
 class BuiltinEngine:
-    """Runs on threads of the worker: its work for a hit is bounded, and mostly done without the GIL."""
+    """Its work for a hit is bounded, and done without the GIL. So several slots are threads, and one needs none."""
 
     def __init__(self, host: Host, cluster: Cluster, slots: int) -> None:
         # Imported here, so that a process with another engine never loads numba.
@@ -49,7 +49,8 @@ class BuiltinEngine:
         from beamloop.science.indexing import Indexer
 
         self._host = host
-        self._cores = asyncio.Semaphore(min(slots, len(os.sched_getaffinity(0))))
+        self._threads = min(slots, len(os.sched_getaffinity(0)))
+        self._cores = asyncio.Semaphore(self._threads)
         self._first = Indexer(read_cell(cluster.path(cluster.indexing.cell)))
         self._indexer_for = lru_cache(8)(lambda text: Indexer(parse_cell(text)))
 
@@ -57,6 +58,8 @@ class BuiltinEngine:
         await self._host.offload(self._first.warm_up)
 
     async def index(self, hit: Hit) -> Table:
+        if self._threads == 1:
+            return self._index(hit)  # Waking a thread, and being woken by it, would take half as long again.
         async with self._cores:
             return await self._host.offload(self._index, hit)
 

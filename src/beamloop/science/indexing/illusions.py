@@ -22,15 +22,24 @@ _STEPS = np.array(
 )
 
 
+@kernel(fastmath=True)
 def is_part_of_another_lattice(left_over: Floats, basis: Floats) -> bool:
     """Whether two vectors of this lattice also fit the peaks that no crystal explains.
 
     Spurious peaks and other crystals know nothing of them. So all the peaks are one crystal's, which has another cell.
     """
-    turns = left_over @ (_STEPS @ basis).T
-    telling = abs(turns) > 0.5  # A streak fits every vector that lies across it.
-    counts, sums = telling.sum(axis=0), (np.cos(2 * np.pi * turns) * telling).sum(axis=0)
-    return bool(((sums > 0.5 * counts) & (sums > 3.5 * np.sqrt(counts / 2))).sum() >= 2)
+    n_fitting, vector = 0, np.empty(3)
+    for step in _STEPS:
+        for i in range(3):
+            vector[i] = step[0] * basis[0, i] + step[1] * basis[1, i] + step[2] * basis[2, i]
+        count, total = 0, 0.0
+        for peak in range(len(left_over)):
+            turns = dot(left_over[peak], vector)
+            if abs(turns) > 0.5:  # A streak fits every vector that lies across it.
+                count += 1
+                total += math.cos(2 * math.pi * (turns - np.rint(turns)))
+        n_fitting += total > 0.5 * count and total > 3.5 * math.sqrt(count / 2)
+    return n_fitting >= 2
 
 
 @kernel()

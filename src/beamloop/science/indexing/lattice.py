@@ -30,27 +30,38 @@ class Route(NamedTuple):
     to_reduced: Floats  # Times the three vectors, it gives the reduced basis.
 
 
+class Tables(NamedTuple):
+    """A lattice, as kernels take it."""
+
+    reduced: Floats
+    to_conventional: Floats
+    strain_modes: Floats
+    shapes: Floats  # Of each route.
+    to_reduced: Floats  # Of each route.
+    # Times a basis, each gives another that nearly has the given shape, as when two edges are almost equal.
+    relabellings: Floats
+
+
 class Lattice:
     def __init__(self, cell: Cell) -> None:
         primitive = cell.to_primitive @ cell.basis
         self.reduced = _reduce(primitive)
-        self.to_conventional = cell.basis @ np.linalg.inv(self.reduced)
-        self.rotations = _near_symmetries(self.reduced, 1e-3)
-        self._relabellings = _without_equivalents(
-            _near_symmetries(self.reduced, 3 * TOLERANCE), self.rotations
-        )
-        symmetric = _symmetric_strains(self.reduced, self.rotations)
-        self.strain_modes = np.concatenate(
-            [[_SCALE_SIGMA * np.eye(3)], _SYMMETRIC_SIGMA * symmetric, _ASYMMETRIC_SIGMA * _all_strains()]
-        )
+        rotations = _near_symmetries(self.reduced, 1e-3)
+        symmetric = _symmetric_strains(self.reduced, rotations)
         strained = self.reduced @ (np.eye(3) + _draw_strains(symmetric))
-        self.routes = [_route(order, strained) for order in _orders(self.reduced, self.rotations)]
+        routes = [_route(order, strained) for order in _orders(self.reduced, rotations)]
+        self.tables = Tables(
+            self.reduced,
+            cell.basis @ np.linalg.inv(self.reduced),
+            np.concatenate(
+                [[_SCALE_SIGMA * np.eye(3)], _SYMMETRIC_SIGMA * symmetric, _ASYMMETRIC_SIGMA * _all_strains()]
+            ),
+            np.array([route.shapes for route in routes]),
+            np.array([route.to_reduced for route in routes]),
+            _without_equivalents(_near_symmetries(self.reduced, 3 * TOLERANCE), rotations)[1:],
+        )
         steps = np.array([step for step in itertools.product((-1, 0, 1), repeat=3) if any(step)])
         self.spacing = float(np.linalg.norm(steps @ np.linalg.inv(self.reduced).T, axis=1).min())
-
-    def relabelled(self, basis: Floats) -> list[Floats]:
-        """Other bases of this lattice that nearly have the given shape, as when two edges are almost equal."""
-        return list(self._relabellings[1:] @ basis) if len(self._relabellings) > 1 else []
 
 
 def _reduce(basis: Floats) -> Floats:
