@@ -11,12 +11,13 @@ from beamloop.edge.protocol import CompressedFrame
 from beamloop.model.records import Records, Table
 from beamloop.net.wire import as_bytes
 
-_LARGE_FRAME_BYTES = 1 << 20  # A copy of a smaller frame costs less than a call of the reducer.
+_LARGE_FRAME_BYTES = 1 << 20  # Smaller frames are stacked, which costs less than finding each.
 _SAMPLES = 31
 
 
 class Reduces(Protocol):
-    def reduce(self, run: int, frames: npt.NDArray[Any], info: Table) -> Records: ...
+    def reduce(self, run: int, frames: Any, info: Table) -> Records:
+        """`frames` is an (n, rows, columns) array, or a list of large frames."""
 
 
 def reduce_block(reducer: Reduces, run: int, info: Table, pixels: Pixels) -> list[Records]:
@@ -42,17 +43,20 @@ def fingerprint(pixels: Pixels) -> bytes:
     return b"".join(parts)
 
 
-def _stacks(pixels: Pixels) -> Iterator[npt.NDArray[Any]]:
+def _stacks(pixels: Pixels) -> Iterator[npt.NDArray[Any] | list[npt.NDArray[Any]]]:
+    """What the reducer takes in each call. A large frame is reduced as soon as it is expanded, while in cache."""
     if isinstance(pixels, np.ndarray):
         yield _native(pixels)
         return
     frames: Sequence[Any] = pixels
-    rows, columns = frames[0].shape
-    images = (_expanded(it) if isinstance(it, CompressedFrame) else it for it in frames)
+    (rows, columns), compressed = frames[0].shape, isinstance(frames[0], CompressedFrame)
+    images = map(_expanded if compressed else _native, frames)
     if rows * columns * np.dtype(frames[0].dtype).itemsize < _LARGE_FRAME_BYTES:
-        yield _native(np.stack(list(images)))
+        yield np.stack(list(images))
+    elif compressed:
+        yield from (image[np.newaxis] for image in images)
     else:
-        yield from (_native(image)[np.newaxis] for image in images)
+        yield list(images)
 
 
 def _native(frames: npt.NDArray[Any]) -> npt.NDArray[Any]:

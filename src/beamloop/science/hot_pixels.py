@@ -41,7 +41,7 @@ class HotPixels:
     ) -> npt.NDArray[np.bool_]:
         """Learn from the whole of a batch's FOUND, and then say which of them are hot."""
         hot, new = np.zeros(len(found), bool), np.zeros(len(found), bool)
-        if _score(found, len(frames.words), self._clock, min_peaks, self._cells, new):
+        if _score(found, len(frames.offsets), self._clock, min_peaks, self._cells, new):
             for fs, ss in found[new][["fs", "ss"]].tolist():
                 self._listed.append(_cell(fs, ss))
         recurring = np.empty(len(found), SIGHTING)

@@ -73,9 +73,13 @@ class ValueLimits:
                 if panel.saturation == source:
                     self.saturation[panel.area] = values[panel.area]
 
+    @property
+    def uneven(self) -> bool:
+        return self.saturation is not None or bool(self._stricter)
+
     def flagged(self, frames: npt.NDArray[Any]) -> npt.NDArray[Any]:
         """(n, rows, columns), with a value that is never a count where a pixel is beyond limits of its own."""
-        if self.saturation is None and not self._stricter:
+        if not self.uneven:
             return frames
         bad = np.zeros(frames.shape, bool) if self.saturation is None else frames > self.saturation
         for panel in self._stricter:

@@ -4,10 +4,13 @@ A masked pixel, or a word that is a flag and not a count, never yields a number 
 through one compiled kernel, so a change of bit depth never waits for the compiler.
 """
 
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 import numpy.typing as npt
+from numba.core import cgutils
+from numba.extending import intrinsic
 
 from beamloop.errors import InputError
 from beamloop.science.calibration import Calibration
@@ -20,14 +23,16 @@ from beamloop.science.simd import Lanes, bits, load_clipped, prefetch, where
 Array = npt.NDArray[Any]
 
 _SATURATED_G0 = 0x3FFF
+_READ_IN_PLACE = frozenset(map(np.dtype, (np.uint16, np.int32, np.uint32, np.float32)))
 
 
 class Raw(NamedTuple):
-    """Flattened frames in one of three types. The other two arrays have no pixels."""
+    """Flattened frames in one of three types. The other two arrays have no pixels. Read them with `frame_of`."""
 
     words: Array  # uint16
     wide: Array  # int32
     real: Array  # float32
+    offsets: Array  # Bytes from the first frame to each, so that they need not lie together.
 
 
 class Conversion(NamedTuple):
@@ -56,7 +61,8 @@ def as_raw(frames: Array) -> Raw:
     )
     for array in arrays:
         array.setflags(write=False)  # Writable arrays would be another type to the compiler.
-    return Raw(*arrays)
+    words, wide, real = arrays
+    return Raw(words, wide, real, np.arange(len(frames)) * arrays[place].shape[1] * arrays[place].itemsize)
 
 
 class Converter:
@@ -89,7 +95,14 @@ class Converter:
         # Far below a real pedestal, a zero is what receivers write for a lost packet.
         self._zero_is_flag = calibration is not None and np.mean(self.pedestal[0, ::97] > 100) > 0.5
 
-    def raw(self, frames: Array) -> Raw:
+    def raw(self, frames: Array | Sequence[Array]) -> Raw:
+        """Separate frames have one shape and type. They are read where they lie, so keep them meanwhile."""
+        if not isinstance(frames, np.ndarray):
+            plain = frames[0].dtype in _READ_IN_PLACE and not (len(self.scale) == 1 and self.limits.uneven)
+            if plain and all(frame.flags.aligned and frame.flags.c_contiguous for frame in frames):
+                addresses = np.array([frame.ctypes.data for frame in frames], np.int64)
+                return as_raw(frames[0][np.newaxis])._replace(offsets=addresses - addresses[0])
+            frames = np.stack(frames)
         return as_raw(self.limits.flagged(frames) if len(self.scale) == 1 else frames)
 
     def conversion(self, dtype: np.dtype[Any]) -> Conversion:
@@ -119,9 +132,23 @@ class Converter:
         return Conversion(self.pedestal, self.scale, flags, np.float32(lowest), np.float32(highest))
 
 
+@intrinsic  # type: ignore[untyped-decorator]
+def _moved(_: Any, array: Any, offset: Any) -> Any:
+    """An array like this one, `offset` bytes further on."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        moved = context.make_array(array)(context, builder, arguments[0])
+        moved.data = cgutils.pointer_add(builder, moved.data, arguments[1])
+        return moved._getvalue()
+
+    return array(array, offset), generate
+
+
 @step()
 def frame_of(frames: Raw, number: int) -> Raw:
-    return Raw(frames.words[number], frames.wide[number], frames.real[number])
+    offset = frames.offsets[number]
+    words, wide, real = frames.words[0], frames.wide[0], frames.real[0]
+    return Raw(_moved(words, offset), _moved(wide, offset), _moved(real, offset), frames.offsets)
 
 
 @step(forceinline=True)

@@ -5,7 +5,9 @@ looks at each frame alone; `reduce` also learns from earlier frames (see `histor
 """
 
 import threading
+from copy import copy
 from dataclasses import replace
+from typing import Any
 
 import numpy as np
 import numpy.typing as npt
@@ -99,17 +101,22 @@ class Reducer:
         )
 
     def reduce(self, run: int, frames: npt.ArrayLike, info: Table) -> Records:
-        """One row for each frame and its FRAME_INFO. Hits keep peaks and pixels, and a few blanks their pixels."""
-        frames = self._checked(frames)
-        if len(frames) != len(info):
-            raise InputError(f"{len(frames)} frames came with {len(info)} frame numbers.")
-        rows = np.zeros(len(frames), ROW)
+        """One row for each frame and its FRAME_INFO. Hits keep peaks and pixels, and a few blanks their pixels.
+
+        A list of separate frames is not copied.
+        """
+        separate = isinstance(frames, list) and self._alike(frames)
+        images: Any = copy(frames) if separate else self._checked(frames)
+        if len(images) != len(info):
+            raise InputError(f"{len(images)} frames came with {len(info)} frame numbers.")
+        rows = np.zeros(len(images), ROW)
         if not len(rows):
             return Records(Kind.FRAMES, run, rows, np.empty(0, PEAK))
         rows.view(_ROW_HEAD)["info"] = info
         rows["reduction"] = reduction_version(self.digest)
-        raw, conversion = self._converter.raw(frames), self._finder.conversion(frames.dtype)
-        details, kept = self._judge(run, self._finder.find(raw, frames.dtype, rows), raw, conversion, rows)
+        dtype = images[0].dtype
+        conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
+        details, kept = self._judge(run, self._finder.find(raw, dtype, rows), raw, conversion, rows)
         pixels = self._compressor().compress(raw, conversion, rows, kept)
         _seal(rows, details)
         return Records(Kind.FRAMES, run, rows, details, pixels)
@@ -134,6 +141,10 @@ class Reducer:
             self._thread.compressor = Compressor(self._converter.usable.size, self._converter.rough)
         compressor: Compressor = self._thread.compressor
         return compressor
+
+    def _alike(self, frames: list[Any]) -> bool:
+        forms = {(it.shape, it.dtype) if isinstance(it, np.ndarray) else None for it in frames}
+        return len(forms) == 1 and None not in forms and frames[0].shape == self.geometry.shape
 
     def _checked(self, frames: npt.ArrayLike) -> Array:
         frames = np.asarray(frames)

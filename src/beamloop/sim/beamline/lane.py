@@ -28,7 +28,7 @@ Render: TypeAlias = Callable[[Table], Image | list[Image]]
 # Each block costs both ends about a millisecond, whatever its size. An edge node saves only every 15 ms anyway.
 TICK_S = 0.012
 BLOCK_BYTES = 8 << 20
-LARGE_BLOCK_FRAMES, LARGE_BLOCK_BYTES = 4, 32 << 20
+LARGE_BLOCK_FRAMES, LARGE_BLOCK_BYTES = 8, 64 << 20
 _ASKS_A_LOOKAHEAD = 6
 
 
