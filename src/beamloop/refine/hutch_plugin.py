@@ -16,7 +16,9 @@ NICENESS = 5  # On a busy machine, reducing and counting frames go first.
 
 @contextmanager
 def builtin(cell: Cell, _options: Sequence[str]) -> Iterator[FindBases]:
-    os.nice(max(NICENESS - os.nice(0), 0))
     indexer = Indexer(cell)
     indexer.warm_up()
+    os.nice(
+        max(NICENESS - os.nice(0), 0)
+    )  # Only now, since workers on this machine may wait for the same kernels.
     yield lambda q: [crystal.basis for crystal in indexer.index(q)]
