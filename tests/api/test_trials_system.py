@@ -97,7 +97,7 @@ def test_it_stays_at_the_winner_and_its_stays_neither_win_nor_fill_the_list(demo
     listed = [line.split()[0] for line in subprocess.check_output(command, text=True).splitlines()[-3:-1]]
     assert listed == [str(trial.request.epoch), str(trial.epoch)]
 
-    back = ana.try_setting(step={"jet_um": -12})
+    back = ana.try_setting(step={"jet_um": -10})
     assert (back.ending, back.verdict.yield_, back.kept) == ("sure", "worse", "old")
     assert back.setting == trial.setting
 

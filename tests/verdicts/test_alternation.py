@@ -8,6 +8,7 @@ import pytest
 from beamloop.api.trial_wording import with_report
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.epochs import Epoch
+from beamloop.model.results import Verdict
 from beamloop.model.trials import Stay, Trial, TrialRequest, never_best
 from beamloop.verdicts.alternation import FEWEST_PAIRS, Alternation, is_ready, winner_of
 from beamloop.verdicts.randomisation import RatioTest, Reading
@@ -94,6 +95,12 @@ def test_a_setting_without_a_jet_is_undecided_within_the_limits_and_the_report_s
     report = " ".join(with_report(ended).report)
     assert report.startswith("Undecided")
     assert "At the new setting, 100% of the frames had no beam or jet" in report
+
+
+def test_an_ended_trial_never_says_that_it_is_too_early():
+    verdict = Verdict(0, resolution="same", headline="Too early to tell")
+    ended = Trial(TrialRequest("t", 0), {"x": 1}, {"x": 2}, "ended", verdict=verdict, kept="old")
+    assert with_report(ended).report[0] == "Undecided (x=2 against x=1)"
 
 
 def test_nothing_is_moved_for_an_answer_that_cannot_come_in_time():

@@ -11,8 +11,9 @@ the steering one to steer. Tokens travel in a header and never in a cookie, so n
 
 import asyncio
 import secrets
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
+import msgspec
 from starlette.datastructures import Headers
 from starlette.exceptions import HTTPException
 from starlette.requests import Request
@@ -22,6 +23,8 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 from beamloop.api.schema import problem
 from beamloop.config.api import names_loopback
 from beamloop.net.local_user import is_own_user
+
+T = TypeVar("T")
 
 MAX_BODY_BYTES = 64 << 10
 BODY_WITHIN_S = 10.0
@@ -75,6 +78,13 @@ class Guard:
         ):
             return problem(415, "Send the command as JSON, with the header Content-Type: application/json.")
         return None
+
+
+async def decoded_body(request: Request, kind: type[T], name: str, example: str) -> T:
+    try:
+        return msgspec.json.decode(await bounded_body(request), type=kind)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise HTTPException(400, f"This is not a {name}: {error}. One looks like {example}.") from None
 
 
 async def bounded_body(request: Request) -> bytes:

@@ -7,7 +7,7 @@ import msgspec
 from fastapi import HTTPException, Path, Query, Request, Response
 
 from beamloop.api.documents import NodeReport
-from beamloop.api.guard import bounded_body
+from beamloop.api.guard import decoded_body
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
 from beamloop.api.workers import summarised
@@ -103,11 +103,8 @@ def add_command_routes(routes: Routes, services: Services) -> None:
     @routes.post("/commands", Command, dict.fromkeys(STATUS_OF_REPLY.values(), Reply))
     async def steer(request: Request) -> Response:
         """Submit a command. If the reply is `unknown`, or none comes, send the same command again."""
-        try:
-            command = msgspec.json.decode(await bounded_body(request), type=Command)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            example = '{"id": "c1", "epoch": 6, "set": {"distance_mm": 120}}'
-            raise HTTPException(400, f"This is not a command: {error}. One looks like {example}.") from None
+        example = '{"id": "c1", "epoch": 6, "set": {"distance_mm": 120}}'
+        command = await decoded_body(request, Command, "command", example)
         sender = request.client.host if request.client else ""
         if command.experiment and not command.stop and command.experiment != services.feed.experiment:
             reply = Reply("rejected", command.id, reason=ANOTHER_EXPERIMENT)

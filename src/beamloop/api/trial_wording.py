@@ -13,7 +13,7 @@ def with_report(trial: Trial) -> Trial:
     verdict, request = trial.verdict, trial.request
     question = f"{setting_text(trial.new)} against {setting_text(trial.old)}"
     spent = f"{trial.seconds:.0f} of {request.max_seconds:g} s and {trial.moves} of {request.max_moves} moves"
-    called = {verdict.yield_, verdict.resolution} != {"undecided"}
+    called = verdict.yield_ != "undecided" or verdict.resolution in ("better", "worse")
     if trial.state == "running":
         first, last = f"Trying {question}", f"{trial.reason} It has used {spent}.".lstrip()
     else:

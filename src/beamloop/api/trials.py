@@ -5,11 +5,10 @@ import logging
 from contextlib import suppress
 from typing import Annotated, NoReturn
 
-import msgspec
 from fastapi import HTTPException, Path, Request, Response
 from msgspec.structs import replace
 
-from beamloop.api.guard import bounded_body
+from beamloop.api.guard import decoded_body
 from beamloop.api.routes import ANOTHER_EXPERIMENT
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
@@ -150,11 +149,8 @@ def add_trial_routes(routes: Routes, services: Services, trials: Trials) -> None
     @routes.post("/trials", TrialRequest, {200: Trial})
     async def start(request: Request) -> Response:
         """Start a trial. It goes back to the old setting and ends unless it is held at least every 3 s."""
-        try:
-            asked = msgspec.json.decode(await bounded_body(request), type=TrialRequest)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            example = '{"id": "t1", "epoch": 6, "set": {"jet_um": 12}}'
-            raise HTTPException(400, f"This is not a trial: {error}. One looks like {example}.") from None
+        example = '{"id": "t1", "epoch": 6, "set": {"jet_um": 12}}'
+        asked = await decoded_body(request, TrialRequest, "trial", example)
         log.info("%s asked for %.1000r", request.client.host if request.client else "", asked)
         return as_json(await trials.start(asked))
 

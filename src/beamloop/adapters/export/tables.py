@@ -7,6 +7,7 @@ from pathlib import Path
 
 from beamloop.api import wording
 from beamloop.model.results import Result
+from beamloop.model.trials import passing_epochs
 
 _STYLE = """
 body { font: 15px/1.45 system-ui, sans-serif; margin: 2em auto; max-width: 78em; padding: 0 1em; color: #1b1f24 }
@@ -62,6 +63,8 @@ def write_report(results: Sequence[Result], rate_hz: float, path: Path) -> None:
     steady = [result for result in results if result.kind == "steady" and result.edge.coverage.captured]
     captured = sum(result.exposed_frames for result in results)
     moving = captured - sum(result.exposed_frames for result in steady)
+    passing = passing_epochs({result.epoch: result.cause for result in results})
+    steady = [result for result in steady if result.epoch not in passing]
     hits, refined = sum(r.edge.hits for r in results), sum(r.remote.hits_refined for r in results)
     facts = [
         f"{captured:,} frames in {captured / rate_hz / 60:.1f} minutes of beam, at {len(steady)} settings.",

@@ -1,0 +1,64 @@
+# Trials: order, statistic and who runs them
+
+## The problem
+
+One move cannot separate a change of 20% from a jet that drifts by 16% or 38%, and a first move that leaves the jet rough and slow gave
+22% false verdicts. Alternation in a random order needs no model of the jet. The targets were at most 5% false on every jet, the rough and slow one
+included, and a median of 20 s for a 20% change on the 16% jet.
+
+## Designs
+
+All of them bet on a coin with an odd, bounded function of the data, and stop by Ville's inequality. `python -m experiments.trial_designs --seed 20270105`,
+1,000 trials a row in virtual time:
+
+| | Pairs (kept) | A coin for every stay | Pairs, no allowance for roughness | Pairs, no wait without a move |
+|---|---|---|---|---|
+| False: 10% over 0.5 s against 30% over 3 s | 3.4% | 5.3% | 21.1% | 5.2% |
+| False: 10% against 30%, both over 3 s | 2.2% | 3.8% | 17.4% | 3.5% |
+| 20% on the 16% jet: median, p95 | 16.5, 61 s | 19.3, 82 s | 12.9, 42 s | 14.1, 51 s |
+| The same at 2% hits: median | 36 s | 47 s | 28 s | 33 s |
+| The same with 10% over 0.5 s on top | 27 s | 34 s | 20 s | 22 s |
+| Twofold on the 38% jet: median, moves | 12.5 s, 10 | 11.8 s, 6 | 11.2 s, 10 | 10.5 s, 10 |
+
+- **A coin for every stay** was the first guess, since each stay can give a whole bit and needs half a move. It wins on large changes, and on moves. But it
+  bets against a forecast, whose error costs more than the bits gain when a change is small. A pair is its own forecast.
+- **Not waiting** when the coin asks for no move saves 15%. But then a stay's time depends on its coin, and the argument for validity no longer
+  holds for every jet. No such failure showed; its higher false rate above probably comes from packing more pairs into one swing.
+- **Logs** of the ratio were used in the first pair design. A 30% jet has a mean log 4.5% below that of a smooth one with the same mean, so the bet is on a
+  difference. That change was not measured by itself.
+
+## The coins alone are not enough
+
+The premise "valid for any jet" holds for settings that are alike in every way. A setting that triples the same swings is not alike: while the jet is up, it is
+really better, for seconds on end, and the test rightly finds that, in 21% of trials. Only the long-run means are equal, and no randomisation speaks of those.
+So the interval is widened by the difference of the two settings' relative scatter, which is the least by which their ratio can swing, times
+the root of a constant over the number of pairs. It can only remove calls, so the exact guarantee stays.
+
+| Allowance (200 or 400 trials, seed 1) | False, rough and slow | Median for 20% |
+|---|---|---|
+| Root of the difference of variances, 40 stays | 8.0% | 18.2 s |
+| Difference of deviations, 100 stays | 12.8% | 17.0 s |
+| The same, 250 stays | 4.2% | 17.0 s |
+| Shorter stays and the wait, 250 pairs | 5.2% | 14.7 s |
+| The same, 500 pairs (kept; 1,000 trials) | 3.6% | 16.5 s |
+
+The constant was chosen on seed 1 and on swings of 3 s, and the first table is from another seed. Slower swings would need a larger one.
+
+## Who runs it
+
+A client that is killed cannot go back, so an API process runs the trial and the client only says that it is still there. That also gives the
+terminal, Python and the page one implementation. The state lies in the control store. The first run on real processes showed why: a
+numpy number in the report ended the API process in mid-trial, and its successor went back to the old setting and said so.
+
+Half of a trial is spent in transitions and every epoch is outdated within a second, so a colleague's command would mostly be rejected.
+Therefore even a rejected command ends a trial. Stop was refused between two moves, because nothing was moving; it is now accepted there.
+
+Stays are ranges of slices, not epochs, so two in a row at one setting need no command. The first system test starred a stay of a fraction of a second as the best setting.
+Such stays are now no candidates. Nor is the loser, which the ledger learns from the id of a last command that is sent even if nothing need move.
+
+## On real processes
+
+In the demo on 8 cores of a busy AMD EPYC machine (steal under 0.1%), at 4 kHz, 20% changes took 21, 26, 36 and 75 s. The model of that jet has a median of 20 s and 90% within 39 s, so
+real processes may be slower than it; four trials cannot say. Two trials between equal settings ended undecided at their limit.
+While a browser starved the workers of a three-core demo, no stay was read for 8 s. A pair whose hits never reach the indexer is now left out, not bet
+against, and a trial uses the hutch's sample when the current result does.
