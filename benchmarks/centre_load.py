@@ -51,7 +51,7 @@ class Surge:
         )
         self.world.link.remote = {node.name for node in nodes if node.role in ("broker", "worker")}
         self.truth = Truth(options.seed, HIT_SHARE, RATE_HZ)
-        self.logs = EdgeLogs(self.world, self.cluster.nodes("edge"))
+        self.logs = EdgeLogs(self.world, self.cluster.nodes("edge"), options.read_s)
         self.frames = int((options.shed_s + options.settle_s + options.measure_s + 1) * RATE_HZ)
         self.indexer = SleepingIndexer(self.truth, options.cost_s, self.frames, options.seed)
         charged = [node.name for node in nodes if node.role in ("ledger", "broker")]
@@ -161,6 +161,7 @@ def main():
         "measure-s": 15.0,
         "epoch-s": 30.0,
         "fault-s": 5.0,
+        "read-s": 0.002,
         "slowdown": 1.0,
     }
     for name, default in (whole | times).items():

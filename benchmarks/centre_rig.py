@@ -17,7 +17,7 @@ from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.streams import new_stream
 
-READ_S = 0.002  # For a fetch from an edge node's disk.
+SAVE_S = 0.002
 DELIVER_EVERY_S = 0.02
 CHARGE_FROM_S = 0.0005
 
@@ -25,7 +25,8 @@ CHARGE_FROM_S = 0.0005
 class EdgeLogs:
     """Each node keeps its own batches and those of the node before it, in memory."""
 
-    def __init__(self, world, nodes):
+    def __init__(self, world, nodes, read_s):
+        self._read_s = read_s
         self.fetch_calls = self.fetched_hits = 0
         self._nodes = nodes
         self._stored, self._hits = {}, {}
@@ -51,13 +52,13 @@ class EdgeLogs:
         held, order = self._held[place], self._order[place]
 
         async def save(_, payload):
-            await asyncio.sleep(READ_S)
+            await asyncio.sleep(SAVE_S)
             return protocol.BatchSaved(self.save(place, Batch.parse(payload).records()))
 
         async def fetch(request, _):
             self.fetch_calls += 1
             if found := [name for name in request.batches if name in held]:
-                await asyncio.sleep(READ_S)
+                await asyncio.sleep(self._read_s)
             self.fetched_hits += sum(self._hits[name] for name in found)
             return protocol.Fetched(), [self._stored[name] for name in found]
 

@@ -69,6 +69,20 @@ def test_many_orders_share_a_call_to_each_node(calls, silent):
     hutch.run(story)
 
 
+def test_the_page_after_the_one_that_backfill_has_reached_is_at_hand(calls):
+    hutch = Hutch(edges=EDGES, ledgers=1)
+
+    async def story():
+        backlog = await shed_hits(hutch)
+        backlog.read_ahead(0, 0)
+        await asyncio.sleep(0.1)
+        calls.clear()
+        check(await backlog.vectors(0, frames := list(range(RATE_HZ, HITS))), frames)
+        assert not calls[FetchBatches]
+
+    hutch.run(story)
+
+
 def test_an_order_does_not_wait_for_batches_whose_holders_are_both_silent():
     hutch = Hutch(edges=EDGES, ledgers=1)
 

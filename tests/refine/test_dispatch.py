@@ -39,6 +39,9 @@ class Scene:
         found = [frame for frame in frames if self.edge_is_up and frame not in self.gone]
         return protocol.Hits(1, "cell", found, [20] * len(found), np.zeros((20 * len(found), 3), np.float32))
 
+    def read_ahead(self, epoch, frame):
+        pass
+
     async def save_outcomes(self, records):
         await asyncio.sleep(0.01)
         if not self.log_is_up:

@@ -1,10 +1,11 @@
 """What the dispatcher needs from the ledger: the vectors of the hits that it chose, and a place for their outcomes.
 
 Vectors that have left the ring are fetched in rounds, which every order shares. Nobody waits long for a round: what
-comes late is in the ring when it is next asked for.
+comes late is in the ring when it is next asked for. Backfill goes in order, so its pages are read ahead.
 """
 
 import asyncio
+from collections import deque
 from contextlib import aclosing
 from dataclasses import dataclass, field
 from itertools import groupby
@@ -17,7 +18,8 @@ from beamloop.ledger.pages import Key
 from beamloop.ledger.parcel import Parcel
 from beamloop.ledger.tally import Tally
 from beamloop.ledger.vectors import spans_of
-from beamloop.model.records import BatchId, Records
+from beamloop.model.entries import Mark
+from beamloop.model.records import BatchId, Records, Table
 from beamloop.refine.protocol import Hits
 from beamloop.storage.bulk_fetch import Found
 from beamloop.storage.client import LogClient
@@ -26,6 +28,8 @@ from beamloop.storage.client import LogClient
 GATHER_S_A_BATCH, LONGEST_GATHER_S = 0.001, 0.06
 PATIENCE_S = 0.4  # From the start of a round. It allows for asking a second holder.
 MAX_FETCHING = 20_000  # Batches. Beyond it, no more are asked for.
+# Reading ahead ends with the page that passes one of these.
+AHEAD_PAGES, AHEAD_HITS, AHEAD_PEAKS = 16, 10_000, 1 << 20
 PEAKS_AT_ONCE = 50_000  # Their vectors take a few milliseconds.
 
 
@@ -46,6 +50,8 @@ class Backlog:
         self._fetching: dict[BatchId, _Round] = {}
         self._gathering: _Round | None = None
         self._next_round_at = 0.0
+        self._read_ahead_of: Key | None = None
+        self._pages_asked: deque[Key] = deque(maxlen=4 * AHEAD_PAGES)
 
     async def vectors(self, epoch: int, frames: list[int], /) -> Hits:
         book = self._tally.books[epoch]
@@ -60,11 +66,31 @@ class Backlog:
                 hits, _ = self._recent(book, offsets)
         return hits
 
+    def read_ahead(self, epoch: int, frame: int, /) -> None:
+        book = self._tally.books[epoch]
+        place = book.slice_of(frame) // book.grid.window_slices
+        if self._read_ahead_of == (epoch, place):
+            return
+        hits = peaks = 0
+        for number in book.windows[place + 1 : place + 1 + AHEAD_PAGES]:
+            if hits >= AHEAD_HITS or peaks >= AHEAD_PEAKS:
+                break
+            if (page := book.page(number)) is None:
+                return
+            places = np.flatnonzero((page["marks"] & Mark.HIT.value != 0) & (page["status"] == 0))
+            hits, peaks = hits + len(places), peaks + int(page["n_peaks"][places].sum())
+            if (key := (epoch, number)) not in self._pages_asked:
+                self._pages_asked.append(key)
+                absent = places[~self._tally.vectors.get(key, page, places)[0]]
+                for each in self._ask_for(_batches_of(page, absent)):
+                    each.pages.add(key)
+        self._read_ahead_of = epoch, place
+
     def _recent(self, book: Book, offsets: Places) -> tuple[Hits, list[BatchId]]:
         """The hits whose vectors are at hand, in the order given, and the batches of the others."""
         numbers, places = np.divmod(offsets, book.grid.window_frames)
         known, counts = np.zeros(len(offsets), bool), np.zeros(len(offsets), np.int64)
-        starts, pieces, batches = counts.copy(), [np.zeros((0, 3), np.float32)], set()
+        starts, pieces, batches = counts.copy(), [np.zeros((0, 3), np.float32)], []
         for number in sorted(set(numbers.tolist())):
             if (page := book.page(number)) is None:
                 continue
@@ -74,11 +100,11 @@ class Backlog:
             starts[here] = sum(map(len, pieces)) + np.cumsum(counts[here]) - counts[here]
             pieces.append(q)
             if not found.all():
-                batches.update(page[places[here[~found]]][["stream", "sequence"]].tolist())
+                batches += _batches_of(page, places[here[~found]])
         q = pieces[-1] if len(pieces) <= 2 else spans_of(np.concatenate(pieces), starts, counts)
         frames, cell = offsets[known] + book.epoch.first_frame, self._tally.reader.cell_of(book.epoch)
         hits = Hits(book.epoch.run, cell, frames.tolist(), counts[known].tolist(), q)
-        return hits, [BatchId(*batch) for batch in sorted(batches)]
+        return hits, list(dict.fromkeys(batches))
 
     def _ask_for(self, batches: list[BatchId]) -> list[_Round]:
         """The rounds that will bring them."""
@@ -127,6 +153,11 @@ class Backlog:
     async def save_outcomes(self, records: Records, /) -> None:
         """They are counted when the edge nodes report them, like any other record."""
         await self._edge_log.save(records)
+
+
+def _batches_of(page: Table, places: Places) -> list[BatchId]:
+    names = zip(page["stream"][places].tolist(), page["sequence"][places].tolist(), strict=True)
+    return [BatchId(*name) for name in dict.fromkeys(names)]
 
 
 def _in_parts(found: Found) -> list[Found]:

@@ -57,6 +57,9 @@ class Backlog(Protocol):
     async def vectors(self, epoch: int, frames: list[int], /) -> Hits:
         """In the order given, without those that cannot be had within a fraction of a second."""
 
+    def read_ahead(self, epoch: int, frame: int, /) -> None:
+        """Backfill has reached this frame, and will soon want the hits that follow it."""
+
     async def save_outcomes(self, records: Records, /) -> object:
         """Returns once they are on two nodes."""
 
@@ -183,6 +186,8 @@ class Dispatcher:
                         if frames := self._not_outstanding(run, frames):
                             order = Order(epoch, frames, priority)
                             tasks.create_task(self._send(broker, run, order, broker.add(run, order)))
+                if self._scheduler.backfill_at:
+                    self._backlog.read_ahead(*self._scheduler.backfill_at)
                 await asyncio.sleep(ROUND_S)
                 self._pace.begin_round(took_s := self._host.now() - began, took_s - ROUND_S)
 

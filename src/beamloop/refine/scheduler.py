@@ -35,7 +35,10 @@ class Order(NamedTuple):
 
 
 class Scheduler:
+    """Chooses hits from the review's samples, and keeps count of the backfill that each priority owes."""
+
     def __init__(self, review: Review) -> None:
+        self.backfill_at: tuple[int, int] | None = None  # The epoch and a frame of the last backfill chosen.
         self._review = review
         self._backfill_owed = dict.fromkeys(BACKFILL_FOR_ONE_HIT, 0.0)
 
@@ -123,6 +126,8 @@ class Scheduler:
                     break
                 frames += sample.take(index, room - len(frames))
                 slices_left -= 1
+            if frames:
+                self.backfill_at = number, frames[-1]
             orders.append(Order(number, frames, priority))
             room -= len(frames)
         return orders

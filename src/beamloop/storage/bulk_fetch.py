@@ -22,6 +22,7 @@ from beamloop.storage.protocol import MAX_BATCHES_A_FETCH, FetchBatches, Fetched
 
 CALL_TIMEOUT_S = 5.0
 LATE_AFTER_S = 0.15
+WAITS_WHEN_ALL_ARE_LATE = 6
 PASS_OVER_S = 10.0
 SURVEY_EVERY_S = 1.0  # The nodes are asked what they hold no more often than this.
 
@@ -57,7 +58,7 @@ class BulkFetcher:
                 }
                 calls |= started
                 if started:
-                    await asyncio.wait(started, timeout=LATE_AFTER_S)
+                    await _wait_for_most(started)
                 elif calls:
                     await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
                 elif surveyed:
@@ -116,3 +117,11 @@ class BulkFetcher:
                 for stream, bounds in holdings.batches.bounds.items():
                     # A writer keeps its partner, so whoever holds a stream is likely to get its later batches too.
                     self._holders[stream][name] = BatchSet({stream: [*bounds[:-1], 1 << 62]})
+
+
+async def _wait_for_most(calls: Mapping[asyncio.Task[Found], str]) -> None:
+    """When most nodes are late they are all busy, and asking their partners too would only make that last."""
+    for _ in range(WAITS_WHEN_ALL_ARE_LATE):
+        _done, late = await asyncio.wait(calls, timeout=LATE_AFTER_S)
+        if len({calls[call] for call in late}) <= max(2, len(set(calls.values())) // 2):
+            return
