@@ -26,6 +26,9 @@ class RecentVectors:
         self._head = RING_PEAKS + 1
         self._starts: OrderedDict[Key, Places] = OrderedDict()
 
+    def __contains__(self, key: Key) -> bool:
+        return key in self._starts
+
     def keep(self, key: Key, page: Table, places: Places, origins: Table, rows: Table, q: Vectors) -> None:
         """`q` holds the peaks of the rows. Those of a record that is not its entry's winner are left out."""
         if not len(q):
