@@ -27,15 +27,27 @@ class RangeReader:
     def __init__(self, host: Host, nodes: Sequence[Node]) -> None:
         self.silent: set[str] = set()
         self._host = host
+        self._archives = {node.name for node in nodes if node.role == "archive"}
         self._callers = {node.name: Caller(host, node.address) for node in nodes}
+
+    async def probe(self) -> None:
+        """Find out anew which nodes are silent. A busy node may be slow to read, but it answers this at once."""
+
+        async def answers(caller: Caller) -> bool:
+            try:
+                await caller.exchange(Probe(), timeout_s=PROBE_TIMEOUT_S)
+            except BeamloopError:
+                return False
+            return True
+
+        answered = await asyncio.gather(*map(answers, self._callers.values()))
+        self.silent = {name for name, answer in zip(self._callers, answered, strict=True) if not answer}
 
     async def locate(self, request: AskRange) -> dict[str, BatchSet]:
         """By node: the batches that may have rows in the range."""
 
         async def ask(name: str) -> BatchSet:
             try:
-                # A node may be slow to answer while many read from it, but one that is there answers a probe.
-                await self._callers[name].exchange(Probe(), timeout_s=PROBE_TIMEOUT_S)
                 while True:
                     found = await self._callers[name].call(request, InRange, timeout_s=CALL_TIMEOUT_S)
                     if found.unindexed <= UNINDEXED_ACCEPTED:
@@ -79,14 +91,14 @@ class RangeReader:
             caller.close()
 
     def _share_out(self, held: dict[str, BatchSet], came: BatchSet) -> dict[str, BatchSet]:
-        """The holders of each stream are tried in a random order, which spreads many readers over the nodes."""
+        """Edge nodes come first, since trimming packs their rows together. Chance spreads many readers over them."""
         holders, shares = defaultdict[int, list[str]](list), defaultdict[str, BatchSet](BatchSet)
         for name, batches in held.items():
             for stream in batches.bounds if name not in self.silent else ():
                 holders[stream].append(name)
         taken = came.copy()
         for stream, names in holders.items():
-            for name in self._host.random.sample(names, len(names)):
+            for name in sorted(self._host.random.sample(names, len(names)), key=self._archives.__contains__):
                 if share := BatchSet({stream: held[name].bounds[stream]}) - taken:
                     shares[name].update(share)
                     taken.update(share)

@@ -24,6 +24,12 @@ def segment_names(folder: Path) -> list[str]:
     return [str(path.relative_to(folder)) for path in sorted(paths, key=lambda path: path.name)]
 
 
+def read_segment(folder: Path, name: str) -> Iterator[Stored]:
+    """Each intact batch of one of `segment_names`, with every checksum verified."""
+    data, _ = mended(FolderDisk(folder), Segment(name, (folder / name).stat().st_size))
+    return (Stored(batch.header.id, batch.records(), batch.header.whole) for _, batch in intact_batches(data))
+
+
 def read_folder(folder: Path, kinds: Sequence[Kind] = tuple(Kind)) -> Iterator[Stored]:
     """Each intact batch of an edge or archive node, oldest first, with every checksum verified.
 
@@ -33,7 +39,6 @@ def read_folder(folder: Path, kinds: Sequence[Kind] = tuple(Kind)) -> Iterator[S
     """
     if not folder.is_dir():
         raise InputError(f"{folder} is not a folder. Give the data folder of an edge or archive node.")
-    disk = FolderDisk(folder)
     seen, seen_whole, done = BatchSet(), BatchSet(), set[str]()
     # A running node replaces segments. It writes the new one first, so a second listing finds what the first
     # missed.
@@ -43,14 +48,13 @@ def read_folder(folder: Path, kinds: Sequence[Kind] = tuple(Kind)) -> Iterator[S
         for name in [name for name in segment_names(folder) if name not in done]:
             done.add(name)
             try:
-                data, _ = mended(disk, Segment(name, (folder / name).stat().st_size))
+                batches = read_segment(folder, name)
             except FileNotFoundError:
                 vanished = True
                 continue
-            for _, batch in intact_batches(data):
-                header = batch.header
-                if header.kind in kinds and header.id not in (seen_whole if header.whole else seen):
-                    seen.add(header.id)
-                    if header.whole:
-                        seen_whole.add(header.id)
-                    yield Stored(header.id, batch.records(), header.whole)
+            for stored in batches:
+                if stored.records.kind in kinds and stored.id not in (seen_whole if stored.whole else seen):
+                    seen.add(stored.id)
+                    if stored.whole:
+                        seen_whole.add(stored.id)
+                    yield stored

@@ -12,10 +12,12 @@ from beamloop.storage.batch import MAX_BATCH_BYTES, Batch, parse_all, select_row
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.endorsing import Endorser
 from beamloop.storage.feed import Feed
+from beamloop.storage.frame_index import FrameIndex
 from beamloop.storage.log import Log
 from beamloop.storage.peers import Peers
 from beamloop.storage.protocol import (
     AskHoldings,
+    AskRange,
     AskSizes,
     BatchSaved,
     BatchSizes,
@@ -49,9 +51,11 @@ class Storage:
         self._upkeep = Upkeep(self.log)
         self.repair = Repair(self.log, self.peers, self._upkeep, self.writer)
         self._endorser = None if node.role == "archive" else Endorser(self.log, self.writer)
+        self._frame_index = FrameIndex(self.log)
         self.pulling = False
         self.opened = asyncio.Event()
         self.router = Router()
+        self.router.call(AskRange, self._frame_index.answer)
         self.router.call(AskSizes, self._sizes)
         self.router.call(Probe, self._probe)
         self.router.call(SaveBatch, self._save)
@@ -72,6 +76,7 @@ class Storage:
             tasks.create_task(self.peers.run())
             tasks.create_task(self._upkeep.run())
             tasks.create_task(self.repair.run())
+            tasks.create_task(self._frame_index.run())
             if self._endorser:
                 tasks.create_task(self._endorser.endorse())
             share = ARCHIVE_SHARE if self._node.role == "archive" else EDGE_SHARE
