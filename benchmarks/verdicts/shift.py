@@ -2,7 +2,7 @@
 
 Only the wires are modelled, by the delays below. For the first seconds of a setting, and after a step of the jet, every
 result is looked at: 20 a second. At other times each look waits until the epoch has grown by `LOOK_GROWTH`, and time
-runs in longer ticks.
+runs in longer ticks. While nobody is `watching`, they are longer still.
 """
 
 import math
@@ -28,7 +28,8 @@ from benchmarks.verdicts.centre import BUILT_IN, Centre, Indexer
 from benchmarks.verdicts.jet import Frames, Jet, Setting
 
 TICK_S = 0.05
-BUSY_S, LOOK_GROWTH, LONG_TICKS = 4.0, 0.08, 4
+BUSY_S, LOOK_GROWTH = 3.2, 0.15
+LONG_TICKS, UNWATCHED_TICKS = 5, 20
 SETTLE_S = 0.1  # Settled frames that the transition takes in.
 EDGE_S = 0.1  # From the detector to the ledger, with two synced copies and the watermark.
 PUBLISH_S = 0.03
@@ -62,6 +63,7 @@ class Shift:
         self._urgent: list[int] = []
         self._answers = np.zeros(0, np.int64)
         self.steps: list[tuple[float, float]] = []  # Of the jet, in the current setting.
+        self.watching = True
 
     def run(self, setting: Setting) -> Iterator[tuple[float, Report]]:
         """Move, then yield each published result with its time since the setting settled."""
@@ -82,7 +84,7 @@ class Shift:
                 dies_s = math.inf
                 self._fail_over()
             is_due = self._is_busy(elapsed_s) or elapsed_s > looked_s * (1 + LOOK_GROWTH)
-            if is_due and self.now_s >= self._leaderless_until_s:
+            if is_due and self.watching and self.now_s >= self._leaderless_until_s:
                 looked_s = elapsed_s
                 yield SETTLE_S + EDGE_S + elapsed_s + PUBLISH_S, self._report(self._epoch.number)
 
@@ -183,10 +185,12 @@ class Shift:
         ends = np.searchsorted(ready_s, TICK_S * np.arange(ticks + 1) - 1e-9)
         tick = 0
         while (last := tick) < ticks:
-            is_calm = last + 3 * LONG_TICKS < ticks and not any(
+            is_busy = self.watching and any(
                 self._is_busy((last + ahead) * TICK_S) for ahead in (0, LONG_TICKS)
             )
-            tick += LONG_TICKS if is_calm else 1
+            stride = 1 if is_busy else LONG_TICKS if self.watching else UNWATCHED_TICKS
+            # The last ticks before a move are short, so that the centre is as it would be.
+            tick += max(min(stride, ticks - last - 2 * LONG_TICKS), 1)
             self._take(Records(Kind.FRAMES, 1, rows[ends[last] : ends[tick]], _NO_PEAKS))
             newest = rows["frame"][ends[tick] - 1] + 1 if ends[tick] else first
             self._captured = max(self._captured, first + count * tick // ticks, int(newest))

@@ -1,4 +1,7 @@
-"""Plays one run of a case, and notes what a viewer who never looks away would have seen."""
+"""Plays one run of a case, and notes what a viewer who never looks away would have seen.
+
+After a real change the viewer does look away, once every verdict that is due has stood for `WATCHED_ON_S`.
+"""
 
 import math
 from dataclasses import dataclass, field, replace
@@ -10,6 +13,7 @@ from benchmarks.verdicts.jet import Setting, true_hit_rate
 from benchmarks.verdicts.shift import BUSY_S, SETTLE_S, Shift
 
 METRICS = ("hit_rate", "index_rate", "yield_", "resolution")
+WATCHED_ON_S = 1.0
 STEP_MATCH_S = 2.0  # A report of a step is true if the jet stepped this near to the time that it gives.
 
 
@@ -43,6 +47,7 @@ def play(case: Case, run: int, seed: int, at_hutch: bool = True) -> list[Change]
     random = np.random.default_rng([seed, run, *case.name.encode()])
     shift = Shift(case.indexer, int(random.integers(1 << 62)), case.rate_hz, at_hutch)
     setting = replace(case.start, hit_prob=case.hit_probs[run % len(case.hit_probs)])
+    shift.watching = False
     for _ in range(1 + run % (case.quiet_moves + 1)):
         for _ in shift.run(setting):
             pass
@@ -57,6 +62,7 @@ def watch(shift: Shift, change: Change) -> None:
     due = {metric: change.due(metric) for metric in METRICS}
     truths = _metrics(true_hit_rate(change.after), change.after)
     reported: dict[int, float] = {}
+    shift.watching = True
     for time_s, report in shift.run(change.after):
         change.seconds = time_s
         for step in report.jet_steps:
@@ -71,6 +77,9 @@ def watch(shift: Shift, change: Change) -> None:
                 change.wrong_s = min(change.wrong_s, time_s)
             if interval and not interval.low <= truths[metric] <= interval.high:
                 change.uncovered.add(metric)
+        # A move that leaves the yield alone is watched throughout.
+        called_s = [change.time_s(metric) for metric in METRICS if due[metric]]
+        shift.watching = not due["yield_"] or time_s < max(called_s) + WATCHED_ON_S
     news = {(frame - shift.first_frame) / shift.grid.rate_hz: time_s for frame, time_s in reported.items()}
     change.false_steps = sum(
         all(abs(at_s - true_s) > STEP_MATCH_S for true_s, _ in shift.steps) for at_s in news
