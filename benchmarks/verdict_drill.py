@@ -136,7 +136,7 @@ def run_one(options: argparse.Namespace) -> Drill:
             for name in ("hit_rate", "index_rate", "yield", "resolution")
         }
         false += setting.expect.hit.verdict == "none" and bool(calls & {"better", "worse"})
-        settled_t = record.truth["t"][record.truth["setting"] == place].min()
+        settled_t = record.truth["t"][record.truth["setting"] == place].min(initial=math.inf)
         for timing in report.verdicts:
             if timing.setting == setting.id and seconds(timing) > timing.deadline_s:
                 held = [seen for seen in own if seen.t <= settled_t + timing.deadline_s]

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from beamloop.model.results import Verdict
 from beamloop.refine.hutch_review import HutchReview
 from beamloop.refine.hutch_sample import FIRST_HITS, LATER_HITS
 from beamloop.refine.review import Review
@@ -91,6 +92,20 @@ def test_the_centre_is_shown_if_the_hutch_indexes_nothing_or_fails_on_everything
             frames = scene.hands[-1].sample.take(0, 100) + scene.hands[-1].sample.take(59, 100)
             scene.hands[-1].answer(frames, share_of(share)(frames))
         assert scene.verdict().indexer == "centre"
+
+
+def test_a_few_hits_of_a_starved_hutch_do_not_displace_the_centres_many():
+    scene = Scene()
+    for share in (0.6, 0.2):
+        scene.run(0.2, at_hutch=None, at_centre=share)
+        scene.hutch.uphold(len(scene.hands) - 1, Verdict())
+        number = len(scene.hands) - 1
+        scene.hands[number].capture(flags(0.2, 0.1))
+        scene.update(number)
+        scene.hutch.note(*scene.hutch.choose(3), [2.0] * 3)
+        scene.update(number)
+    assert scene.hutch.verdict(1, 0).indexer == "centre"
+    assert scene.hutch.verdict(1, 0).yield_ == "worse"
 
 
 def test_the_sample_is_small_and_leaves_every_hit_to_the_centre():

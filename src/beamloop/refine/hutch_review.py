@@ -24,7 +24,9 @@ from beamloop.verdicts.tally import TALLY
 
 # The share of the hutch's sample that the centre must have answered to take over, and then to stay.
 TAKES_OVER, STAYS = 0.9, 0.75
-ENOUGH_HITS = 100  # With so many answered at the hutch and none at the centre, the centre is not just late.
+ENOUGH_HITS = (
+    100  # A smaller sample of the hutch's is not worth preferring to what the centre has, or soon will.
+)
 
 
 class ExpiringBook(Book, Protocol):
@@ -237,7 +239,10 @@ class HutchReview:
         ends = self._ends(number)
         own = np.frombuffer(ends.last if at_end else ends.first, np.uint8)
         theirs = sample.tallies["answered"][(ends.slices - len(own)) * at_end :][: len(own)]
-        return float(np.minimum(own[: len(theirs)], theirs).sum() / own.sum()) if own.any() else 1.0
+        # On a starved machine the hutch has a few hits, perhaps just those that the centre has not reached.
+        if (size := int(own.sum())) < ENOUGH_HITS and theirs.sum() >= 2 * size:
+            return 1.0
+        return float(np.minimum(own[: len(theirs)], theirs).sum() / size)
 
     def _centre_leads(self, later: int, earlier: int | None) -> bool:
         last = self._shown.get(later)
