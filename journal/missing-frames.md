@@ -65,6 +65,25 @@ the rule, and one of the rule's own:
 | The number of frames dealt to the dead lanes is known only to 0.3% after a second, and 2% hits hide in that | 33% of 168, at 2% and 4% hits | 1.5 deviations stay suspect. With one it was 5.4% |
 | At 60% hits, lost hits often fall four in a row, and were taken for a block | Certain, in a test that loses nearly all | The short gaps say how many long ones are chance |
 
+## The missing frames may be the richer ones
+
+The factor of 1.25 was a guess, and a drill showed it wrong. One pulse in three was three times as rich, frames were dealt to three
+lanes in turn, and the rich lane went dark at a move without effect. The rate fell by 40%, and the move was called worse.
+
+| Option | Why not, or why |
+|---|---|
+| A larger factor | Any factor is wrong for some beamline, and one of 3 hides every twofold change while a lane is dark |
+| Compare only the strata that both epochs have | Needs the other epoch's slices, which may be gone, and throws away the seconds before the lane went dark |
+| **Learn each stratum's richness, and correct for the mix** | A few hundred numbers an epoch. Each slice also gets an exposure, so that the lane's going is not taken for a step of the jet |
+
+The first two rows are reasoning, not runs. Frames are sorted three ways: by lane, by place in the train and by frame number modulo 12.
+Richness is fitted together with each half second's level, or a jet that fell while the lane was dark would be blamed on the other lanes. Hit rate and
+indexing rate are corrected. Resolution is not kept by stratum, so its limits widen by the share of crystals that have no counterpart.
+
+With six of sixteen lanes 2.5 times as rich as the rest and going dark at each move, 0.1% of 1,008 moves got a false verdict. With two of them going dark
+at a twofold change, its p99 was 1.33 s. Dropping the fixed factor cost nothing in the cases where hits go missing: at most 0.6% were false.
+A tally grew from about 170 to 600 bytes.
+
 ## What it does not cover
 
 A sender that drops whole blocks *because* they hold hits is taken for a dark lane. And if all lanes lose single frames,

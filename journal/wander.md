@@ -6,6 +6,9 @@ A hit rate is not a coin. The jet wanders, so neighbouring frames are alike, and
 second. We need at most 5% false verdicts, and a twofold change called within 1.5 s, in an epoch far too short to show its
 own noise.
 
+[judging-the-move.md](judging-the-move.md) has what came of real jets: estimates near the move, in place of the whole means below.
+The figures here are of release 0.2.2, and of `experiments/verdict_designs.py` as it was then.
+
 ## The options
 
 `python -m experiments.verdict_designs` plays 1,000 changes of each kind at 10 kHz and 2% to 60% hits, for the hit rate

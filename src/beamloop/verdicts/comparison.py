@@ -31,7 +31,7 @@ UNSEEN_WALK, UNSEEN_VARIANCE = 0.005**2, 0.3**2
 PRIOR_STEPS, PRIOR_WATCHED_S = 0.1, 120.0
 # On a noisy jet a twofold change lies only four or five deviations out, and waiting adds little. The usual test then
 # spends almost none of its allowance of false verdicts, so from this time on the hit rate takes this further risk.
-DEADLINE_S, DEADLINE_RISK = 1.5, 0.018
+DEADLINE_S, DEADLINE_RISK = 1.5, 0.013
 YIELD_RISK = 1.5  # Times that, once one of its factors has been called.
 # A jet is noisy if, by the deadline, it leaves this variance in the level at a move of the usual length.
 NOISY_VARIANCE, USUAL_GAP_S = 0.012, 0.5
