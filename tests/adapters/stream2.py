@@ -6,7 +6,7 @@ from cbor2 import CBORTag
 from tests.science.test_chunks import compressed
 
 _TYPE_TAGS = {"uint8": 64, "uint16": 69, "uint32": 70}
-_TICKS_HZ = 50_000_000
+TICKS_HZ = 50_000_000
 
 
 def _message(kind, series, **fields):
@@ -30,5 +30,5 @@ def image(number, frame, time_s=0.0, series=1, encoding=None):
             56500, [encoding, frame.itemsize * (encoding == "bslz4"), compressed(frame, encoding)]
         )
     array = CBORTag(40, [frame.shape, CBORTag(_TYPE_TAGS[frame.dtype.name], content)])
-    start_time = [round(time_s * _TICKS_HZ), _TICKS_HZ]
+    start_time = [round(time_s * TICKS_HZ), TICKS_HZ]
     return _message("image", series, image_id=number, start_time=start_time, data={"threshold_1": array})

@@ -26,7 +26,8 @@ pytestmark = pytest.mark.system
 IMAGES = 900  # Fewer than ZeroMQ queues for one peer, and far more than fit in the sockets.
 
 
-def test_every_queued_image_is_saved_before_the_cluster_stops(tmp_path):
+@pytest.mark.parametrize("options", ["--receivers 1", "--receivers 2 --cores 4"])
+def test_every_queued_image_is_saved_before_the_cluster_stops(tmp_path, options):
     addresses, blank = free_addresses(), np.zeros((256, 256), np.uint16)
     (tmp_path / "a.geom").write_text(tiled_geometry(blank.shape, 0.4, 100.0, 9500.0).text())
     (tmp_path / "a.cell").write_text(CELL.text())
@@ -42,7 +43,7 @@ def test_every_queued_image_is_saved_before_the_cluster_stops(tmp_path):
     async def story(detector):
         async with Supervisor(path) as supervisor:
             supervisor.start_all(node for node in nodes if node.role in ("store", "agent", "edge"))
-            command = [sys.executable, "-m", "beamloop", "gateway", stream, str(path), "--receivers", "1"]
+            command = [sys.executable, "-m", "beamloop", "gateway", stream, str(path), *options.split()]
             supervisor.start("gateway", command)
             await asyncio.to_thread(detector.send, start())
             detector.send(image(0, blank))

@@ -1,5 +1,6 @@
 """A block of frames is reduced where it lies in the sender's memory. These functions run on a lane's threads."""
 
+import threading
 from collections.abc import Iterator, Sequence
 from typing import Any, Protocol
 
@@ -13,6 +14,8 @@ from beamloop.net.wire import as_bytes
 
 _LARGE_FRAME_BYTES = 1 << 20  # Smaller frames are stacked, which costs less than finding each.
 _SAMPLES = 31
+
+_thread = threading.local()
 
 
 class Reduces(Protocol):
@@ -54,7 +57,7 @@ def _stacks(pixels: Pixels) -> Iterator[npt.NDArray[Any] | list[npt.NDArray[Any]
     if rows * columns * np.dtype(frames[0].dtype).itemsize < _LARGE_FRAME_BYTES:
         yield np.stack(list(images))
     elif compressed:
-        yield from (image[np.newaxis] for image in images)
+        yield from (_expanded(frame, _buffer_for(frame))[np.newaxis] for frame in frames)
     else:
         yield list(images)
 
@@ -63,9 +66,18 @@ def _native(frames: npt.NDArray[Any]) -> npt.NDArray[Any]:
     return frames if frames.dtype.isnative else frames.astype(frames.dtype.newbyteorder("="))
 
 
-def _expanded(frame: CompressedFrame) -> npt.NDArray[Any]:
+def _buffer_for(frame: CompressedFrame) -> npt.NDArray[Any]:
+    """Each thread keeps one, since the page faults of a new buffer cost more than expanding a frame."""
+    layout = tuple(frame.shape), np.dtype(frame.dtype).name
+    if getattr(_thread, "layout", None) != layout:
+        _thread.buffer, _thread.layout = np.empty(*layout), layout
+    buffer: npt.NDArray[Any] = _thread.buffer
+    return buffer
+
+
+def _expanded(frame: CompressedFrame, out: npt.NDArray[Any] | None = None) -> npt.NDArray[Any]:
     # Importing numba takes a while, and a lane that sends raw frames has no use for it.
     from beamloop.science.chunks import expand
 
     dtype = np.dtype(frame.dtype).name
-    return expand(frame.encoding, as_bytes(frame.data), frame.shape, dtype, frame.saturation)
+    return expand(frame.encoding, as_bytes(frame.data), frame.shape, dtype, frame.saturation, out)

@@ -10,6 +10,7 @@ from contextlib import suppress
 
 import msgspec
 
+from beamloop.adapters.dectris.group import Group
 from beamloop.adapters.dectris.lead import ANSWER_WITHIN_S, Lead
 from beamloop.adapters.dectris.protocol import (
     Arming,
@@ -20,7 +21,6 @@ from beamloop.adapters.dectris.protocol import (
     ReportSightings,
     SeriesKnown,
 )
-from beamloop.adapters.dectris.receiver import Receiver
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.instrument import Series, serve_counter
 from beamloop.errors import Refused, Unreachable
@@ -47,10 +47,10 @@ class Counter:
         host: Host,
         config: InstrumentConfig,
         place: int | None,
-        receivers: Sequence[Receiver],
+        groups: Sequence[Group],
         resumed: Arming | None,
     ) -> None:
-        self._host, self._place, self._receivers = host, place, receivers
+        self._host, self._place, self._groups = host, place, groups
         self._others = {n: Caller(host, address) for n, address in enumerate(config.counters) if n != place}
         copy = BookCopy([Noted(resumed, resumed.first_frame)], 1, []) if resumed else None
         self._lead = Lead(place, config.counter_lag_s, host.random, copy, host.now())
@@ -116,7 +116,8 @@ class Counter:
     def _read(self) -> list[Series]:
         listed = self._lead.book_for_agent(self._host.now()).read(self._host.now())
         # Without a run nothing can be saved, and only a reading brings one.
-        if all(it.full for it in self._receivers) and all(series.run is not None for series in listed):
+        reading = any(group.state().reading for group in self._groups)
+        if not reading and all(series.run is not None for series in listed):
             raise Refused("The gateway is not reading the stream, so it does not know the count.")
         return listed
 
@@ -124,14 +125,14 @@ class Counter:
         self._lead.book_for_agent(self._host.now()).assign(series_id, run)
 
     def _health(self) -> Health:
-        receivers, book = self._receivers, self._lead.book
+        states, book = [group.state() for group in self._groups], self._lead.book
         gauges: dict[str, float] = {
-            "frames_received_total": sum(it.received for it in receivers),
-            "frames_saved_total": sum(it.saved for it in receivers),
-            "frames_lost_total": sum(it.lost for it in receivers),
-            "unsaved_bytes": sum(it.unsaved_bytes for it in receivers),
+            "frames_received_total": sum(it.received for it in states),
+            "frames_saved_total": sum(it.saved for it in states),
+            "frames_lost_total": sum(it.lost for it in states),
+            "unsaved_bytes": sum(it.unsaved_bytes for it in states),
         }
-        alarms = [alarm for it in receivers for alarm in it.alarms]
+        alarms = [alarm for it in states for alarm in it.alarms]
         for series in book.read(self._host.now())[-1:] if book else ():
             alarms += series.warnings
         return Health(active=bool(book), gauges=gauges, alarms=tuple(dict.fromkeys(alarms)))

@@ -1,6 +1,7 @@
-"""What receivers tell the book of series, and what gateways ask each other."""
+"""What receivers tell the book of series, and what gateways ask each other and their workers."""
 
 import math
+from enum import IntEnum
 from typing import Annotated
 
 import msgspec
@@ -79,3 +80,33 @@ class LeadState(Message, frozen=True):
     leading: bool
     unread_s: float  # Since the agent last read the book that this is a copy of.
     copy: BookCopy | None
+
+
+class Stage(IntEnum):
+    """A gateway that is stopped goes through these in turn."""
+
+    READING = 0
+    CATCHING_UP = 1
+    HUNG_UP = 2
+
+
+class GroupState(msgspec.Struct, frozen=True):
+    """Of the receivers of one process."""
+
+    stage: Stage = Stage.READING
+    done: bool = False  # It has caught up or, after hanging up, has saved all that it held.
+    reading: bool = False
+    received: int = 0
+    saved: int = 0
+    lost: int = 0
+    unsaved_bytes: int = 0
+    alarms: list[str] = []
+
+
+class WorkerState(Message, frozen=True):
+    worker: int
+    state: GroupState | None  # None asks whether it may connect to the stream.
+
+
+class StageWanted(Message, frozen=True):
+    stage: Stage | None  # None: it may not connect, since the gateway is stopping.

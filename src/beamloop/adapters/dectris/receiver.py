@@ -10,7 +10,7 @@ import math
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import groupby
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 
@@ -19,7 +19,7 @@ from beamloop.adapters.dectris.messages import End, Image, Pixels, Start, parse_
 from beamloop.adapters.dectris.protocol import ReportSightings, SeriesKnown, Sighting
 from beamloop.config.cluster import Node
 from beamloop.edge.lane import Lane
-from beamloop.edge.protocol import REDUCER_FAILED, CompressedFrame
+from beamloop.edge.protocol import CompressedFrame
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.host import Host
@@ -27,7 +27,7 @@ from beamloop.net.wire import Buffer
 
 log = logging.getLogger(__name__)
 
-_BLOCK_BYTES = 8 << 20  # Of expanded pixels, unless one frame is larger.
+_BLOCK_BYTES = 32 << 20  # Of expanded pixels, unless one frame is larger.
 _BLOCK_FRAMES = 256
 _PAUSE_S = 0.02
 _TROUBLE_SHOWN_S = 30.0
@@ -38,6 +38,14 @@ Fetch = Callable[[], Awaitable[Sequence[Buffer]]]
 """The next few messages of the stream, or none after a short wait."""
 
 Report = Callable[[ReportSightings], Awaitable[SeriesKnown]]
+
+
+class Shares(NamedTuple):
+    """What each receiver takes of the gateway's memory, of an image and of the machine."""
+
+    buffer_bytes: int
+    channel: str | None = None
+    threads: int | None = None
 
 
 @dataclass
@@ -58,24 +66,23 @@ class Receiver:
         number: int,
         fetch: Fetch,
         report: Report,
-        *,
-        buffer_bytes: int,
-        channel: str | None = None,
+        shares: Shares,
     ) -> None:
         self.received = self.saved = self.lost = self.unsaved_bytes = 0
         self.backlog = Backlog(host.now())
         self._host = host
         self._number = number
         self._fetch, self._report = fetch, report
-        self._buffer_bytes = buffer_bytes
-        self._channel = channel
-        self._stopping = False
+        self._buffer_bytes = shares.buffer_bytes
+        self._channel = shares.channel
+        self._stopping = self._closed = False
         self._lane = Lane(
             host,
             edge_nodes,
             number,
             math.inf,
             max_bytes=1 << 62,
+            threads=shares.threads,
             on_saved=self._on_saved,
             on_lost=self._on_lost,
         )
@@ -104,20 +111,26 @@ class Receiver:
         """After one more fetch, for what the socket held when it hung up."""
         self._stopping = True
 
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
         async with self._lane:
-            await self._take([], drained=False)
-            while True:
-                if self._stopping:
-                    self._stopping, self._buffer_bytes = False, 0
-                    await self._take(await self._fetch(), drained=False)
-                elif self.full:
-                    await asyncio.sleep(_PAUSE_S)
-                    self.backlog.doubt(self._host.now())
-                    await self._take([], drained=False)
-                else:
-                    batch = await self._fetch()
-                    await self._take(batch, drained=not batch)
+            try:
+                await self._read()
+            finally:
+                self._closed = True
+
+    async def _read(self) -> NoReturn:
+        await self._take([], drained=False)
+        while True:
+            if self._stopping:
+                self._stopping, self._buffer_bytes = False, 0
+                await self._take(await self._fetch(), drained=False)
+            elif self.full:
+                await asyncio.sleep(_PAUSE_S)
+                self.backlog.doubt(self._host.now())
+                await self._take([], drained=False)
+            else:
+                batch = await self._fetch()
+                await self._take(batch, drained=not batch)
 
     async def _take(self, batch: Sequence[Buffer], drained: bool) -> None:
         if drained:
@@ -215,7 +228,7 @@ class Receiver:
 
     def _on_lost(self, run: int, info: Table, reason: str) -> None:
         images, photon_ev, saturation = self._offered.pop(id(info))
-        if len(images) > 1 and reason.startswith(REDUCER_FAILED):
+        if len(images) > 1 and not self._closed:
             # One bad image must not take its neighbours with it.
             for image in images:
                 self._offer([image], run, photon_ev, saturation)
@@ -251,7 +264,7 @@ def _blocks(images: list[Image]) -> list[list[Image]]:
 
 
 def _limited(pixels: Any, saturation: float) -> Pixels:
-    """With its overloads flagged, or for a chunk with word to the edge node that expands it."""
+    """With its overloads flagged, or for a chunk with word to whoever expands it."""
     if isinstance(pixels, CompressedFrame):
         return pixels._replace(saturation=saturation)
     flag = np.nan if pixels.dtype.kind == "f" else np.iinfo(pixels.dtype).max
