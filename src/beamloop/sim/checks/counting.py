@@ -99,7 +99,7 @@ def _miscounts(scenario: Scenario, record: Record, result: Json) -> Iterator[str
 
 def _premature(record: Record) -> Iterator[str]:
     final = {result["epoch"]: result for result in record.final}
-    times = {epoch: record.truth["t"][record.span(result)] for epoch, result in final.items()}
+    times = {epoch: record.times[record.span(result)] for epoch, result in final.items()}
     for line in record.results:
         result = line["result"]
         epoch, said = result["epoch"], f"at {line['t']:.2f} s, epoch {result['epoch']}"

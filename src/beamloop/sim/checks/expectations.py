@@ -1,6 +1,7 @@
 """The verdicts and warnings that the scenario expects of each setting."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator
 
 import msgspec
@@ -39,9 +40,11 @@ def check_expectations(scenario: Scenario, record: Record, timings: list[Timing]
     published = record.results + [
         {"viewer": None, "t": math.inf, "result": result} for result in record.final
     ]
+    by_setting = defaultdict[int | None, list[Json]](list)
+    for line in published:
+        by_setting[record.setting_of.get(line["result"]["epoch"])].append(line)
     for place, setting in enumerate(scenario.setting):
-        expect = setting.expect
-        lines = [line for line in published if record.setting_of.get(line["result"]["epoch"]) == place]
+        expect, lines = setting.expect, by_setting[place]
         # A fault can split a setting into two epochs. The second is then compared with the first.
         compared = [
             line for line in lines if record.setting_of.get(line["result"]["verdict"]["against"]) != place
@@ -85,7 +88,7 @@ def _wrong_calls(lines: list[Json], metric: str, wanted: str) -> list[str]:
 
 
 def _life(record: Record, place: int) -> tuple[float, float]:
-    times = record.truth["t"][record.truth["setting"] == place]
+    times = record.times[record.truth["setting"] == place]
     return (float(times.min()), float(times.max())) if len(times) else (math.inf, -math.inf)
 
 
@@ -118,8 +121,7 @@ def _check_warning(record: Record, place: int, name: str, condition: str) -> Che
     settled_t, end_t = _life(record, place)
     shown = any(
         word in warning.partition(":")[0]
-        for line in record.results
-        if settled_t <= line["t"] <= end_t
+        for line in record.results_during(settled_t, end_t)
         for warning in line["result"]["warnings"]
         for word in _WARNING_WORDS[condition]
     )

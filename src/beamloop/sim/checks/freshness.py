@@ -1,5 +1,6 @@
 """Promise 4: edge metrics appear within 1 s or are marked stale, and shed frames are backfilled."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
@@ -51,16 +52,17 @@ def capture_to_viewer_s(record: Record, viewer: str) -> npt.NDArray[np.float64]:
 
     A viewer follows the current epoch, so its wait for an epoch's last frames ends when it sees a later one.
     """
-    waits = [np.empty(0)]
+    waits, by_epoch = [np.empty(0)], defaultdict[int, list[tuple[float, int]]](list)
+    for line in record.by_viewer[viewer]:
+        by_epoch[line["result"]["epoch"]].append((line["t"], line["result"]["edge"]["coverage"]["included"]))
+    first_seen_t = {epoch: seen[0][0] for epoch, seen in by_epoch.items()}
     for final in record.final:
         span = record.span(final)
-        captured_t = record.truth["t"][span][record.stored["copies"][span] >= 2]
-        lines = [line for line in record.by_viewer[viewer] if line["result"]["epoch"] == final["epoch"]]
-        included = np.maximum.accumulate(
-            [0] + [line["result"]["edge"]["coverage"]["included"] for line in lines]
-        )
-        later = (line["t"] for line in record.by_viewer[viewer] if line["result"]["epoch"] > final["epoch"])
-        seen_t = np.minimum([0.0] + [line["t"] for line in lines] + [np.inf], next(later, np.inf))
+        captured_t = record.times[span][record.stored["copies"][span] >= 2]
+        times, counts = zip((0.0, 0), *by_epoch[final["epoch"]], strict=True)
+        included = np.maximum.accumulate(counts)
+        later_t = min((t for epoch, t in first_seen_t.items() if epoch > final["epoch"]), default=np.inf)
+        seen_t = np.minimum([*times, np.inf], later_t)
         waits.append(seen_t[np.searchsorted(included, np.arange(1, len(captured_t) + 1))] - captured_t)
     return np.concatenate(waits)
 

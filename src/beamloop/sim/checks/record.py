@@ -1,13 +1,15 @@
 """The record of a drill, and the views of it that several checks need."""
 
-import json
 import math
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import cached_property
+from operator import itemgetter
 from pathlib import Path
 from typing import Any, Self
 
+import msgspec
 import numpy as np
 import numpy.typing as npt
 
@@ -38,16 +40,18 @@ class Record:
     leaps: list[tuple[int, int, int]] = field(default_factory=list)  # Run, first and end of numbers left out.
 
     def __post_init__(self) -> None:
-        self.truth = self.truth[np.argsort(identity(self.truth["run"], self.truth["frame"]), kind="stable")]
-        self.keys = identity(self.truth["run"], self.truth["frame"])
+        keys = identity(self.truth["run"], self.truth["frame"])
+        order = np.argsort(keys, kind="stable")
+        self.truth, self.keys = self.truth.take(order), keys[order]
+        # A search in a column of a table would copy all of that column, every time.
+        self.times = np.ascontiguousarray(self.truth["t"])
         self.results = sorted(self.results, key=lambda line: line["t"])
         self.final = sorted(self.final, key=lambda result: result["epoch"])
 
     @classmethod
     def read(cls, folder: Path) -> Self:
         def lines(name: str) -> list[Json]:
-            with (folder / f"{name}.jsonl").open() as file:
-                return list(map(json.loads, file))
+            return msgspec.json.Decoder(Json).decode_lines((folder / f"{name}.jsonl").read_bytes())
 
         return cls(
             np.load(folder / "truth.npy"),
@@ -56,22 +60,27 @@ class Record:
             lines("commands"),
             lines("actuations"),
             lines("faults"),
-            json.loads((folder / "final.json").read_bytes()),
+            msgspec.json.decode((folder / "final.json").read_bytes()),
             lines("history") if (folder / "history.jsonl").exists() else [],
         )
 
     @cached_property
+    def rows_of_saved(self) -> Keys:
+        """The row of `truth` for each row of `saved`, or -1 if there is none."""
+        keys = identity(self.saved["run"], self.saved["frame"])
+        rows = np.searchsorted(self.keys, keys)
+        return np.where(np.append(self.keys, -1)[rows] == keys, rows, -1)
+
+    @cached_property
     def stored(self) -> Table:
         """The row of `saved` for each row of `truth`. Zeros where nothing was saved."""
-        stored = np.zeros(len(self.truth), self.saved.dtype)
-        keys = identity(self.saved["run"], self.saved["frame"])
-        real = np.isin(keys, self.keys)
-        stored[np.searchsorted(self.keys, keys[real])] = self.saved[real]
-        return stored
+        places = np.full(len(self.truth) + 1, -1)
+        places[self.rows_of_saved] = np.arange(len(self.saved))
+        return np.append(self.saved, np.zeros(1, self.saved.dtype)).take(places[:-1])
 
     @cached_property
     def end_t(self) -> float:
-        return float(self.truth["t"].max(initial=0.0))
+        return float(self.times.max(initial=0.0))
 
     @cached_property
     def by_viewer(self) -> dict[str, list[Json]]:
@@ -106,6 +115,12 @@ class Record:
             if run == result["run"]
         )
         return int(sum(max(0, high - low) for low, high in spans))
+
+    def results_during(self, from_t: float, to_t: float) -> list[Json]:
+        time_of = itemgetter("t")
+        return self.results[
+            bisect_left(self.results, from_t, key=time_of) : bisect_right(self.results, to_t, key=time_of)
+        ]
 
     def current(self, viewer: str) -> list[Json]:
         """The viewer's lines about the newest epoch that it knew of."""

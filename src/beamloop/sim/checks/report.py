@@ -1,5 +1,6 @@
 """Runs every check, and gathers the figures."""
 
+import gc
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -51,7 +52,12 @@ def judge(scenario: Scenario, record: Record, more: Iterable[Check] = ()) -> Rep
 
 def check_drill(scenario: Scenario, folder: Path, more: Iterable[Check] = ()) -> Report:
     """Judge the record in `folder`, and write report.json and report.html beside it."""
-    record = Record.read(folder)
+    gc.disable()  # Each collection would walk all the results that were read so far, and free nothing.
+    try:
+        record = Record.read(folder)
+        gc.freeze()
+    finally:
+        gc.enable()
     report = judge(scenario, record, more)
     (folder / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(report)))
     (folder / "report.html").write_text(
@@ -62,14 +68,14 @@ def check_drill(scenario: Scenario, folder: Path, more: Iterable[Check] = ()) ->
 
 def _figures(scenario: Scenario, record: Record) -> dict[str, float]:
     truth, saved = record.truth, record.stored["copies"] >= 2
-    acknowledged = truth[~np.isnan(truth["acked_t"])]
+    waits = truth["acked_t"] - record.times
     viewed = [capture_to_viewer_s(record, viewer) for viewer in record.by_viewer]
     return {
         "frames_captured": len(truth),
         "frames_saved": int(saved.sum()),
         "hits_saved": int((record.stored["hit"][saved] > 0).sum()),
         "saved_frames_per_s": float(saved.sum() / scenario.duration_s),
-        **_percentiles("capture_to_acknowledgement", acknowledged["acked_t"] - acknowledged["t"]),
+        **_percentiles("capture_to_acknowledgement", waits[~np.isnan(waits)]),
         **_percentiles("capture_to_viewer", np.concatenate([np.empty(0), *viewed])),
     }
 

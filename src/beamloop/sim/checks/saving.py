@@ -3,9 +3,10 @@
 from collections.abc import Iterator
 
 import numpy as np
+import numpy.typing as npt
 
 from beamloop.sim.checks.check import Check, at_least, breaches, not_run
-from beamloop.sim.checks.record import Record, identity
+from beamloop.sim.checks.record import Record
 from beamloop.sim.scenario import Scenario
 
 MIN_HIT_AGREEMENT = 0.98
@@ -26,9 +27,8 @@ def check_saving(scenario: Scenario, record: Record) -> Iterator[Check]:
         yield breaches(name, found, f"{acknowledged.sum()} frames")
 
     sent = truth["sent"] > 0
-    strangers = record.saved[
-        ~np.isin(identity(record.saved["run"], record.saved["frame"]), record.keys[sent])
-    ]
+    rows = record.rows_of_saved
+    strangers = record.saved[~np.append(sent, False)[rows]]
     yield breaches(
         "Only frames that were sent are saved", (f"frame {row['run']}/{row['frame']}" for row in strangers)
     )
@@ -47,15 +47,26 @@ def _hidden_losses(record: Record) -> Iterator[str]:
 
 
 def _check_hits(scenario: Scenario, record: Record) -> Check:
-    """Frames during an event that lights up the detector may be kept as hits. The counts must leave those out."""
-    name, truth = "Saved hits are the frames with a crystal", record.truth
-    judged = record.stored["copies"] > 0
-    for event in scenario.events("ice", "salt", "streak", "hot_pixels", "module_missing", "pedestal_drift"):
-        judged &= (truth["t"] < event.at_s) | (truth["t"] >= event.until_s)
-    real, kept = truth["crystals"][judged] > 0, record.stored["hit"][judged] > 0
-    if not (real | kept).any():
-        return not_run(name, "there were no hits")
-    check = at_least(name, float((real & kept).sum() / (real | kept).sum()), MIN_HIT_AGREEMENT)
-    return Check(
-        name, check.status, f"{real.sum()} real, {(real & ~kept).sum()} missed, {(kept & ~real).sum()} false"
-    )
+    """An event that lights up the detector excuses false hits, and a missing module excuses missed ones.
+
+    The frames without any event must agree by themselves, so that those with one cannot make up for them.
+    """
+    name, times, saved = "Saved hits are the frames with a crystal", record.times, record.stored["copies"] > 0
+
+    def during(*kinds: str) -> npt.NDArray[np.bool_]:
+        inside = np.zeros(len(times), bool)
+        for event in scenario.events(*kinds):
+            inside |= (event.at_s <= times) & (times < event.until_s)
+        return inside
+
+    lit, blind = during("ice", "salt", "streak", "hot_pixels", "pedestal_drift"), during("module_missing")
+    real, kept = saved & (record.truth["crystals"] > 0), saved & (record.stored["hit"] > 0)
+    right, missed, false = real & kept, real & ~kept & ~blind, kept & ~real & ~lit
+    judged, quiet = right | missed | false, ~(lit | blind)
+    shares = [right[some].sum() / judged[some].sum() for some in (quiet, slice(None)) if judged[some].any()]
+    if not shares:
+        return not_run(name, "events excuse every hit" if (real | kept).any() else "there were no hits")
+    detail = f"{real.sum()} real, {missed.sum()} missed, {false.sum()} false"
+    if excused := int(((real | kept) & ~judged).sum()):
+        detail += f", and {excused} more that an event excuses"
+    return Check(name, at_least(name, float(min(shares)), MIN_HIT_AGREEMENT).status, detail)

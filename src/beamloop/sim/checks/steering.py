@@ -1,9 +1,10 @@
 """Promise 5: commands apply once, in issue order, and are rejected if issued against an outdated epoch."""
 
 import json
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import accumulate, pairwise
 
 from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.sim.checks.check import Check, breaches, not_run
@@ -115,10 +116,10 @@ def _outdated(record: Record, accepted: dict[str, Json]) -> Iterator[str]:
         if count > 1
     )
     first_sent_t, kinds = _first_sent_t(record), {result["epoch"]: result["kind"] for result in record.final}
+    times = [line["t"] for line in record.results]
+    newest = list(accumulate((line["result"]["epoch"] for line in record.results), max, initial=0))
     for name, epoch in moves.items():
-        known = max(
-            (line["result"]["epoch"] for line in record.results if line["t"] < first_sent_t[name]), default=0
-        )
+        known = newest[bisect_left(times, first_sent_t[name])]
         if known > epoch:
             yield f"{name} was accepted against epoch {epoch}, though epoch {known} had been shown"
         if kinds.get(epoch) == "transition":

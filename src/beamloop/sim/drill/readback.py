@@ -1,25 +1,28 @@
 """What can be read back from the nodes after a drill, each copy on its own and with every checksum verified."""
 
-from collections.abc import Collection, Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import numpy as np
 from numpy.lib.recfunctions import structured_to_unstructured
 
-from beamloop.model.records import Kind, Records, RowFlag, Table, outcome_rank, row_rank
+from beamloop.model.records import ROW_TYPE, Kind, Records, Table, outcome_rank, row_rank
 from beamloop.science.pixels import decompress
 from beamloop.sim.physics.camera import Camera
 from beamloop.sim.physics.sensor import Image
 from beamloop.sim.record import SAVED, Copy, SampledHit
 from beamloop.storage.batch import select_rows
-from beamloop.storage.offline import Stored
+from beamloop.storage.offline import Stored, read_segment
 
 SAMPLED_PIXELS = 16 << 20
 SAMPLED_HITS = (8, 100)  # At least, and at most.
 
 _FRAME_BITS = 44
-# `value` is whether a frame is a hit, or an outcome's status. `whole` is false if pixels are missing.
-_FOUND = np.dtype([("key", "<i8"), ("rank", "<u8"), ("value", "u1"), ("whole", "?"), ("node", "<u2")])
+_NO_RANK = np.iinfo(np.uint64).max
+# The high half of a rank is 1 for a blank, or an outcome's status. `whole` is false if pixels are missing.
+_FOUND = np.dtype([("key", "<i8"), ("rank", "<u8"), ("whole", "?")])
 
 
 def keys_of(runs: Image | int, frames: Image) -> Image:
@@ -38,51 +41,73 @@ class Holding:
     sampled_frames: dict[int, Records] = field(default_factory=dict)
     sampled_outcomes: list[tuple[int, Records]] = field(default_factory=list)
 
-    def read(self, batches: Iterable[Stored], sampled: Collection[int]) -> "Holding":
-        for _, records, whole in batches:
-            rows = records.rows
-            found = np.zeros(len(rows), _FOUND)
-            found["key"] = keys_of(records.run, rows["frame"])
-            chosen = [(place, key) for place, key in enumerate(found["key"].tolist()) if key in sampled]
-            if records.kind == Kind.OUTCOMES:
-                found["rank"], found["value"] = outcome_rank(rows), rows["status"]
+    def read(self, batches: Iterable[Stored], sampled: Image) -> "Holding":
+        """`sampled` are keys."""
+        alike = defaultdict[tuple[Kind, int], list[Stored]](list)
+        for stored in batches:
+            if stored.records.kind != Kind.WITNESS:
+                alike[stored.records.kind, stored.records.run].append(stored)
+        for (kind, run), some in alike.items():
+            rows = np.frombuffer(b"".join([it.records.rows.tobytes() for it in some]), ROW_TYPE[kind])
+            sizes = [len(it.records.rows) for it in some]
+            found, ends = np.zeros(len(rows), _FOUND), np.cumsum(sizes)
+            found["key"] = keys_of(run, rows["frame"])
+            if kind == Kind.OUTCOMES:
+                found["rank"] = outcome_rank(rows)
                 self.outcomes.append(found)
-                self.sampled_outcomes += [(key, select_rows(records, [place])) for place, key in chosen]
-                continue
-            found["rank"], found["value"] = row_rank(rows), rows["flags"] & RowFlag.HIT.value
-            found["whole"] = whole | (rows["pixel_bytes"] == 0)
-            self.frames.append(found)
-            if len(records.bulk):
-                self.sampled_frames |= {key: select_rows(records, [place]) for place, key in chosen}
+            else:
+                found["rank"] = row_rank(rows)
+                found["whole"] = np.repeat([it.whole for it in some], sizes) | (rows["pixel_bytes"] == 0)
+                self.frames.append(found)
+            for place in np.flatnonzero(np.isin(found["key"], sampled)).tolist():
+                number, key = int(np.searchsorted(ends, place, "right")), int(found["key"][place])
+                records = select_rows(some[number].records, [place - int(ends[number]) + sizes[number]])
+                if kind == Kind.OUTCOMES:
+                    self.sampled_outcomes.append((key, records))
+                elif len(some[number].records.bulk):
+                    self.sampled_frames[key] = records
         return self
+
+    def include(self, other: "Holding") -> None:
+        self.frames += other.frames
+        self.outcomes += other.outcomes
+        self.sampled_frames |= other.sampled_frames
+        self.sampled_outcomes += other.sampled_outcomes
+
+
+def holding_in_segment(folder: Path, name: str, sampled: Image) -> Holding:
+    return Holding(folder.name, False).read(read_segment(folder, name), sampled)
 
 
 def saved_table(holdings: Sequence[Holding]) -> Table:
     """A `SAVED` row for each frame that some node can give back whole."""
-    frames = _gathered([holding.frames for holding in holdings])
-    keys, firsts, owners = np.unique(frames["key"], return_index=True, return_inverse=True)
-    counts = (frames["rank"] == frames["rank"][firsts][owners]) & frames["whole"]
-    pairs = np.unique(owners[counts] * len(holdings) + frames["node"][counts])
-    owners, nodes = np.divmod(pairs, len(holdings))
+    tables = [table for holding in holdings for table in holding.frames]
+    keys = np.sort(np.concatenate([np.empty(0, np.int64), *(table["key"] for table in tables)]))
+    keys = keys[np.diff(keys, prepend=keys[:1] - 1) != 0]
+    ranks = _lowest_ranks(keys, tables)
+    outcome_ranks = _lowest_ranks(keys, [table for holding in holdings for table in holding.outcomes])
     saved = np.zeros(len(keys), SAVED)
     saved["run"], saved["frame"] = np.divmod(keys, 1 << _FRAME_BITS)
-    saved["hit"] = frames["value"][firsts]
-    saved["copies"] = np.bincount(owners, minlength=len(keys))
-    in_archive = np.array([holding.is_archive for holding in holdings])[nodes]
-    saved["archive_copies"] = np.bincount(owners[in_archive], minlength=len(keys))
-    outcomes = _gathered([holding.outcomes for holding in holdings])
-    _, places, winners = np.intersect1d(keys, outcomes["key"], return_indices=True)
-    saved["outcome"][places] = outcomes["value"][winners]
-    return saved[saved["copies"] > 0]
+    saved["hit"] = ranks >> np.uint64(32) == 0
+    saved["outcome"] = np.where(outcome_ranks == _NO_RANK, 0, outcome_ranks >> np.uint64(32))
+    for holding in holdings:
+        held = np.zeros(len(keys), bool)
+        for table in holding.frames:
+            places = np.searchsorted(keys, table["key"])
+            held[places[table["whole"] & (table["rank"] == ranks[places])]] = True
+        saved["copies"] += held
+        saved["archive_copies"] += held & holding.is_archive
+    return saved.compress(saved["copies"] > 0)
 
 
-def _gathered(tables: Sequence[Sequence[Table]]) -> Table:
-    """Every node's rows, sorted so that the one that counts is the first of its key."""
-    joined = [np.concatenate([np.empty(0, _FOUND), *parts], dtype=_FOUND) for parts in tables]
-    for node, table in enumerate(joined):
-        table["node"] = node
-    found = np.concatenate(joined)
-    return found.take(np.lexsort((found["rank"], found["key"])))
+def _lowest_ranks(keys: Image, tables: Sequence[Table]) -> Image:
+    """For each of `keys`, which rise."""
+    ranks = np.full(len(keys), _NO_RANK, np.uint64)
+    for table in tables if len(keys) else ():
+        places = np.searchsorted(keys, table["key"]).clip(max=len(keys) - 1)
+        known = keys[places] == table["key"]
+        np.minimum.at(ranks, places[known], table["rank"][known])
+    return ranks
 
 
 def choose_sample(camera: Camera, frames: Table, acked: Image) -> Image:

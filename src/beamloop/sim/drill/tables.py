@@ -1,26 +1,37 @@
 """The record's arrays: truth.npy from the lanes' reports, and saved.npy and samples.npz from the nodes' copies."""
 
 import asyncio
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import aclosing, closing, suppress
+import os
+from contextlib import aclosing, closing, nullcontext, suppress
+from itertools import repeat
 from pathlib import Path
 
 import numpy as np
 
+from beamloop.adapters.processes import process_pool
 from beamloop.config.cluster import Cluster, Node
 from beamloop.errors import Unreachable
 from beamloop.model.records import Kind, Table
 from beamloop.net.access import folder_of, host_in
 from beamloop.sim.beamline.instrument import SimulatedInstrument
-from beamloop.sim.drill.readback import Holding, choose_sample, keys_of, sampled_hits, saved_table
+from beamloop.sim.drill.readback import (
+    Holding,
+    choose_sample,
+    holding_in_segment,
+    keys_of,
+    sampled_hits,
+    saved_table,
+)
 from beamloop.sim.physics.camera import Camera
 from beamloop.sim.record import TRUTH, write_samples
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
-from beamloop.storage.offline import Stored, read_folder
+from beamloop.storage.offline import Stored, segment_names
 
 _KINDS = (Kind.FRAMES, Kind.OUTCOMES)
 _NODES_AT_ONCE = 4
+_SEGMENTS_A_PROCESS = 16  # Fewer do not repay its start.
+_MOST_PROCESSES = 32
 
 
 class Tables:
@@ -44,17 +55,27 @@ class Tables:
         table["sent"], table["acked_t"] = self._sent[frames["tick"]], self._acked_t[frames["tick"]]
         places = choose_sample(self._camera, frames, ~np.isnan(table["acked_t"]))
         self._sample, self._sample_runs = frames[places], table["run"][places]
-        self._sampled = set(keys_of(self._sample_runs, self._sample["frame"]).tolist())
+        self._sampled = keys_of(self._sample_runs, self._sample["frame"])
 
     def read_folders(self) -> list[Holding]:
         """From the disks of nodes that have stopped. Every byte is checked."""
-
-        def holding_of(node: Node) -> Holding:
-            folder, holding = folder_of(self._cluster, node.name), Holding(node.name, node.role == "archive")
-            return holding.read(read_folder(folder, _KINDS), self._sampled) if folder.exists() else holding
-
-        with ThreadPoolExecutor(_NODES_AT_ONCE) as threads:
-            return list(threads.map(holding_of, self._keepers))
+        holdings = {
+            folder_of(self._cluster, it.name): Holding(it.name, it.role == "archive") for it in self._keepers
+        }
+        segments = [
+            (folder, name) for folder in holdings if folder.exists() for name in segment_names(folder)
+        ]
+        folders, names = [folder for folder, _ in segments], [name for _, name in segments]
+        count = min(len(os.sched_getaffinity(0)), len(segments) // _SEGMENTS_A_PROCESS, _MOST_PROCESSES)
+        with (
+            process_pool(count, holding_in_segment.__module__, "drill")
+            if count > 1
+            else nullcontext() as pool
+        ):
+            found = (pool.map if pool else map)(holding_in_segment, folders, names, repeat(self._sampled))
+            for folder, part in zip(folders, found, strict=True):
+                holdings[folder].include(part)
+        return list(holdings.values())
 
     async def ask_nodes(self) -> list[Holding]:
         """Over the network. Only the sample's pixels are fetched, and a node that is down gives nothing."""
@@ -81,18 +102,20 @@ class Tables:
         np.fmin.at(self._acked_t, deliveries["tick"], deliveries["acked_t"])
 
     async def _ask(self, node: Node, holding: Holding) -> None:
-        host, with_sample = host_in(self._cluster, "drill"), []
+        host, with_sample, sampled = host_in(self._cluster, "drill"), [], set(self._sampled.tolist())
         with closing(LogClient(host, [node])) as log:
             if (held := (await log.holdings(10.0))[node.name]) is None:
                 return
             async with aclosing(follow(host, node, BatchSet(), _KINDS)) as deliveries:
                 async for batches, caught_up in deliveries:
+                    holding.read((Stored(*it, it[0] in held.whole) for it in batches), self._sampled)
                     for batch, records in batches:
-                        holding.read([Stored(batch, records, batch in held.whole)], self._sampled)
-                        sampled = self._sampled.intersection(
-                            keys_of(records.run, records.rows["frame"]).tolist()
-                        )
-                        if sampled and records.kind == Kind.FRAMES and batch in held.whole:
+                        keys = keys_of(records.run, records.rows["frame"]).tolist()
+                        if (
+                            records.kind == Kind.FRAMES
+                            and batch in held.whole
+                            and not sampled.isdisjoint(keys)
+                        ):
                             with_sample.append(batch)
                     if caught_up:
                         break

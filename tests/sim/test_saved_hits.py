@@ -1,0 +1,66 @@
+"""The check of saved hits runs whatever events a drill has, and the table of copies is of the records that count."""
+
+import numpy as np
+import pytest
+
+from beamloop.model.records import CRYSTAL, OUTCOME, BatchId, Kind, Records, Status
+from beamloop.sim.checks import Record
+from beamloop.sim.checks.saving import check_saving
+from beamloop.sim.drill.readback import Holding, keys_of, saved_table
+from beamloop.sim.record import SAVED, TRUTH
+from beamloop.sim.scenario import parse_scenario
+from beamloop.storage.offline import Stored
+from tests.storage.site import records_for
+
+FRAMES = np.arange(1000)
+REAL = FRAMES % 10 == 0
+
+
+def status(event, kept):
+    truth, saved = np.zeros(len(FRAMES), TRUTH), np.zeros(len(FRAMES), SAVED)
+    truth["frame"], truth["t"], truth["crystals"], truth["sent"] = FRAMES, FRAMES / 100, REAL, True
+    saved["frame"], saved["copies"], saved["hit"] = FRAMES, 2, kept
+    checks = check_saving(
+        parse_scenario(f"event = [{{ {event} }}]"), Record(truth, saved, [], [], [], [], [])
+    )
+    return next(check.status for check in checks if check.name.startswith("Saved hits"))
+
+
+@pytest.mark.parametrize("kind", ["ice", "salt", "streak", "hot_pixels", "pedestal_drift", "module_missing"])
+def test_an_event_that_lasts_throughout_excuses_only_one_kind_of_error(kind):
+    event, blind = f"kind = '{kind}'", kind == "module_missing"
+    assert status(event, REAL) == "passed"
+    assert status(event, REAL & (FRAMES >= 100)) == ("passed" if blind else "failed")
+    assert status(event, REAL | (FRAMES < 100)) == ("failed" if blind else "passed")
+
+
+def test_right_hits_during_an_event_do_not_make_up_for_wrong_ones_outside_it():
+    assert status("kind = 'ice', at_s = 1", REAL & (FRAMES > 0)) == "failed"
+
+
+def test_a_copy_counts_only_if_it_is_whole_and_of_the_record_that_wins():
+    def holding(name, *batches):
+        stored = [Stored(BatchId(1, n), records, whole) for n, (records, whole) in enumerate(batches)]
+        return Holding(name, name == "archive").read(stored, keys_of(1, np.array([3])))
+
+    as_blank, outcomes = records_for(1, 1), np.zeros(3, OUTCOME)
+    as_blank.rows["frame"] = 3
+    outcomes["frame"], outcomes["status"] = [3, 3, 99], [Status.FAILED, Status.INDEXED, Status.INDEXED]
+    answers = Records(Kind.OUTCOMES, 1, outcomes, np.empty(0, CRYSTAL))
+    holdings = [
+        holding("edge0", (records_for(0, 2), True), (records_for(2, 2), True), (records_for(0, 1), True)),
+        holding("edge1", (records_for(0, 2), False), (as_blank, True), (records_for(6, 1), False)),
+        holding("archive", (records_for(2, 2), True), (answers, True)),
+    ]
+    assert saved_table(holdings)[["frame", "hit", "copies", "archive_copies", "outcome"]].tolist() == [
+        (0, True, 1, 0, 0),
+        (1, False, 2, 0, 0),
+        (2, False, 2, 1, 0),
+        (3, True, 2, 1, Status.INDEXED),
+    ]
+    assert [[it.rows["frame"][0] for it in each.sampled_frames.values()] for each in holdings] == [
+        [3],
+        [],
+        [3],
+    ]
+    assert not len(saved_table([]))
