@@ -1,21 +1,36 @@
-"""Reads every stored record of a cluster, recounts its epochs, and compares that with what was published."""
+"""Reads every stored record of a cluster, recounts its epochs, and compares that with what was published.
 
-from collections.abc import Callable, Sequence
-from contextlib import aclosing
+Each part of an epoch is recounted by itself, so memory does not grow with the shift and every core can take a share.
+"""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import closing
+from functools import partial
+from typing import NamedTuple
 
 import msgspec
+import uvloop
 from msgspec.structs import replace
 
-from beamloop.config.cluster import Node
-from beamloop.control.epoch_map import EpochMap
-from beamloop.errors import Refused, Unreachable
-from beamloop.ledger.reading import Reader
+from beamloop.adapters.parts import Part, ended_epochs, parts_of
+from beamloop.adapters.processes import process_pool
+from beamloop.adapters.snapshot import Snapshot
+from beamloop.config.cluster import Cluster, Node
+from beamloop.control.epoch_map import EpochMap, geometry_name
+from beamloop.ledger.reading import Reader, reader_for
 from beamloop.ledger.recount import Counts, Recount, differences
-from beamloop.model.records import Kind
 from beamloop.model.results import Result
+from beamloop.net.access import host_in
+from beamloop.net.experiment import Badge
 from beamloop.net.host import Host
+from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.client import follow
+from beamloop.storage.frame_range import RangeReader
+
+PART_FRAMES = 250_000
+MOST_PROCESSES = 64
 
 
 class EpochAudit(msgspec.Struct, frozen=True):
@@ -33,6 +48,37 @@ class Audit(msgspec.Struct, frozen=True):
     unread_nodes: list[str]
 
 
+class Recounted(NamedTuple):
+    """The counts of one part: of all that is stored, and of what could be read from two nodes."""
+
+    once: Counts
+    twice: Counts
+    silent: frozenset[str]
+
+
+Recounter = Callable[[Part, frozenset[str]], Awaitable[Recounted]]  # It is told which nodes not to wait for.
+
+
+async def audit_cluster(snapshot: Snapshot, progress: Callable[[str], None]) -> Audit:
+    """On all cores, unless there is too little to repay the start of their processes."""
+    host, cluster, epoch_map, results = snapshot
+    frames = sum(result.edge.coverage.included for result in results.values())
+    count = min(len(os.sched_getaffinity(0)), frames // PART_FRAMES, MOST_PROCESSES)
+    audit = partial(audit_records, host, snapshot.holders, reader_for(cluster), epoch_map, results, progress)
+    if count < 2:
+        return await audit()
+    with process_pool(count, __name__, "audit") as pool:
+
+        async def recount(part: Part, silent: frozenset[str]) -> Recounted:
+            geometries = {
+                name: text for name, text in epoch_map.geometries.items() if name == geometry_name(part.epoch)
+            }
+            arguments = cluster, host.membership.badge, geometries, part, silent
+            return await asyncio.wrap_future(pool.submit(_recount_in_process, *arguments))
+
+        return await audit(recount, count)
+
+
 async def audit_records(
     host: Host,
     nodes: Sequence[Node],
@@ -40,35 +86,30 @@ async def audit_records(
     epoch_map: EpochMap,
     results: dict[int, Result],
     progress: Callable[[str], None] = lambda _: None,
+    recount: Recounter | None = None,
+    at_once: int = 1,
 ) -> Audit:
     """The map and the results are of one instant, before any record is read, so the cluster may be running."""
-    reader.geometries, epochs = epoch_map.geometries, []
-    for epoch in epoch_map.epochs:
-        end_frame = epoch_map.final_end(epoch)
-        later = epoch_map.epochs[epoch.number + 1 : epoch.number + 2]
-        if later and later[0].run != epoch.run and (result := results.get(epoch.number)):
-            # A run's last frames may lie beyond the last reading of its counter.
-            end_frame = max(end_frame, result.end_frame or 0)
-        epochs.append(replace(epoch, end_frame=end_frame))
-    once, twice = Recount(reader, epochs), Recount(reader, epochs)
-    seen, seen_twice, unread, rows = BatchSet(), BatchSet(), [], 0
-    for node in nodes:
-        try:
-            async with aclosing(follow(host, node, seen_twice, (Kind.FRAMES, Kind.OUTCOMES))) as deliveries:
-                async for batches, caught_up in deliveries:
-                    for batch, records in batches:
-                        recount, known = (twice, seen_twice) if batch in seen else (once, seen)
-                        recount.add(batch, records)
-                        known.add(batch)
-                        rows += len(records.rows)
-                    progress(f"Reading {node.name}: {rows:,} records so far")
-                    if caught_up:
-                        break
-        except (Unreachable, Refused):
-            unread.append(node.name)
+    reader.geometries, epochs = epoch_map.geometries, ended_epochs(epoch_map, results)
+    recount = recount or partial(_recount, host, nodes, reader)
+    with closing(RangeReader(host, nodes)) as ranges:
+        await ranges.probe()
+    parts = [part for epoch in epochs for part in parts_of(epoch, PART_FRAMES)]
+    waiting, unread = enumerate(parts), frozenset(ranges.silent)
+    recounts: list[list[Recounted]] = [[] for _ in epochs]
+
+    async def take_parts() -> None:
+        nonlocal unread
+        for number, part in waiting:
+            progress(f"Recounting epoch {part.epoch.number}: part {number + 1:,} of {len(parts):,} in all")
+            recounts[part.epoch.number].append(its := await recount(part, unread))
+            unread |= its.silent
+
+    await asyncio.gather(*(take_parts() for _ in range(at_once)))
     found = []
-    for epoch, stored, safe in zip(epochs, once.counts(), twice.counts(), strict=True):
+    for epoch, its in zip(epochs, recounts, strict=True):
         result = results.get(epoch.number)
+        stored, safe = _sum([it.once for it in its]), _sum([it.twice for it in its])
         found.append(
             EpochAudit(
                 epoch.number,
@@ -79,4 +120,47 @@ async def audit_records(
                 list(differences(epoch, result, safe, stored)),
             )
         )
-    return Audit(not any(each.differences for each in found), found, unread)
+    names = [node.name for node in nodes if node.name in unread]
+    return Audit(not any(each.differences for each in found), found, names)
+
+
+async def _recount(
+    host: Host, nodes: Sequence[Node], reader: Reader, part: Part, silent: frozenset[str]
+) -> Recounted:
+    """Two copies of each batch are read and checked. An id has one content, so the second is not counted again."""
+    span = replace(part.epoch, first_frame=part.first_frame, end_frame=part.end_frame)
+
+    async def count(held: dict[str, BatchSet]) -> tuple[Counts, BatchSet]:
+        recount = Recount(reader, [span])
+
+        def take(batches: list[Batch]) -> None:
+            for batch in batches:
+                recount.add(batch.header.id, batch.records())
+
+        came = await ranges.read(held, take)
+        return recount.counts()[0], came
+
+    with closing(RangeReader(host, [node for node in nodes if node.name not in silent])) as ranges:
+        held = await ranges.locate(part.request)
+        unasked = dict(held)
+        once, firsts = await count(unasked)
+        twice, seconds = once, await ranges.read(unasked, lambda _: None)
+        if seconds != firsts:
+            twice, _ = await count({name: batches & seconds for name, batches in held.items()})
+        return Recounted(once, twice, frozenset(ranges.silent))
+
+
+def _recount_in_process(
+    cluster: Cluster, badge: Badge, geometries: dict[str, str], part: Part, silent: frozenset[str]
+) -> Recounted:
+    async def recount() -> Recounted:
+        host, reader = host_in(cluster, "audit"), reader_for(cluster)
+        # The next experiment may have taken over the nodes' addresses since the map was read.
+        host.membership.badge, reader.geometries = badge, geometries
+        return await _recount(host, cluster.nodes("edge") + cluster.nodes("archive"), reader, part, silent)
+
+    return uvloop.run(recount())
+
+
+def _sum(counts: list[Counts]) -> Counts:
+    return Counts(*map(sum, zip(*counts, strict=True)))

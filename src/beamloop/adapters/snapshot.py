@@ -49,20 +49,20 @@ async def open_cluster(
         yield await _snapshot(host_in(cluster, name), cluster)
         return
     stopped = [node for node in keepers_of(cluster) if node not in running]
-    if all(lies_here(cluster, node) for node in stopped):
+    as_served = moved(cluster, {node.name: reading_address(node) for node in stopped})
+    served, _ = await survey(as_served, as_served.nodes("store"))
+    if not served and all(lies_here(cluster, node) for node in stopped):
         cluster = moved(cluster, dict(zip((node.name for node in stopped), free_addresses(), strict=False)))
         async with woken(cluster, [node.name for node in stopped]):
             yield await _stored_snapshot(host_in(cluster, name), cluster)
         return
-    cluster = moved(cluster, {node.name: reading_address(node) for node in stopped})
-    served, _ = await survey(cluster, cluster.nodes("store"))
     if not served:
         found = f"Another experiment is running: {refusals[0].difference}" if refusals else "No node answers."
         raise InputError(
             f"{found} The data folder {cluster.experiment_folder} does not hold every node's records. Run "
             f"`beamloop experiment serve {cluster.experiment}` on each machine that has some, and try again."
         )
-    yield await _stored_snapshot(host_in(cluster, name), cluster)
+    yield await _stored_snapshot(host_in(as_served, name), as_served)
 
 
 async def _snapshot(host: Host, cluster: Cluster) -> Snapshot:

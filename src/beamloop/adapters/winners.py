@@ -1,8 +1,11 @@
 """Of all stored records of some frames, the ones that count. The order in which they are added does not matter."""
 
+from typing import IO
+
 import numpy as np
 import numpy.typing as npt
 
+from beamloop.ledger.parcel import Parcel
 from beamloop.model.records import (
     CRYSTAL,
     OUTCOME,
@@ -21,6 +24,7 @@ WINNER = np.dtype(
         ("stream", "<i8"),  # With `sequence` and `place`: where the record is stored.
         ("sequence", "<i8"),
         ("place", "<i4"),
+        ("first_peak", "<i8"),  # In the file of peaks.
         ("first_crystal", "<i8"),
         ("n_crystals", "u1"),
     ]
@@ -28,41 +32,53 @@ WINNER = np.dtype(
 
 
 class Winners:
-    """For one run. It keeps about a hundred bytes a frame: neither peaks nor pixels."""
+    """For one run. It keeps about a hundred bytes a frame, and no pixels. Peaks go to the file, if one is given."""
 
-    def __init__(self) -> None:
-        self._frames = [np.empty(0, WINNER)]
-        self._outcomes = [np.empty(0, OUTCOME)]
-        self._crystals = [np.empty(0, CRYSTAL)]
+    def __init__(self, peaks: IO[bytes] | None = None) -> None:
+        self._frames, self._outcomes, self._crystals = bytearray(), bytearray(), bytearray()
+        self._peaks, self._n_peaks = peaks, 0
 
     def add(self, batch: BatchId, records: Records, chosen: npt.NDArray[np.bool_]) -> None:
-        if not chosen.any():
+        self.add_parcel(Parcel.of([(batch, records)]), chosen)
+
+    def add_parcel(self, parcel: Parcel, chosen: npt.NDArray[np.bool_]) -> None:
+        records = parcel.records(np.flatnonzero(chosen))
+        if parcel.kind == Kind.OUTCOMES:
+            self._outcomes += records.rows.tobytes()
+            self._crystals += records.details.tobytes()
             return
-        if records.kind == Kind.OUTCOMES:
-            self._outcomes.append(records.rows[chosen])
-            self._crystals.append(records.details[np.repeat(chosen, records.rows["n_crystals"])])
-            return
-        frames = np.zeros(np.count_nonzero(chosen), WINNER)
-        frames["row"], frames["place"] = records.rows[chosen], np.flatnonzero(chosen)
-        frames["stream"], frames["sequence"] = batch
-        self._frames.append(frames)
+        frames, origins, n_peaks = (
+            np.zeros(len(records.rows), WINNER),
+            parcel.origins[chosen],
+            records.rows["n_peaks"],
+        )
+        frames["row"], frames["place"] = records.rows, origins["row"]
+        frames["stream"], frames["sequence"] = origins["stream"], origins["sequence"]
+        frames["first_peak"] = self._n_peaks + np.cumsum(n_peaks, dtype=np.int64) - n_peaks
+        self._frames += frames.tobytes()
+        if self._peaks:
+            self._peaks.write(records.details.tobytes())
+            self._n_peaks += len(records.details)
 
     def tables(self) -> tuple[Table, Table]:
-        """WINNER in the order of the frames, and the CRYSTAL table that they point into."""
-        frames, outcomes = np.concatenate(self._frames), np.concatenate(self._outcomes)
-        frames = frames[_best(frames["row"]["frame"], row_rank(frames["row"]))]
+        """WINNER in the order of the frames, and the CRYSTAL table that they point into. Call it once, at the end."""
+        frames, outcomes = np.frombuffer(self._frames, WINNER), np.frombuffer(self._outcomes, OUTCOME)
+        self._frames = bytearray()
+        # Where one record is stored in two batches, every reading must choose the same.
+        ranks = row_rank(frames["row"]), frames["stream"], frames["sequence"]
+        frames = frames.take(_best(frames["row"]["frame"], *ranks))
         first_crystal = np.cumsum(outcomes["n_crystals"], dtype=np.int64) - outcomes["n_crystals"]
         best = _best(outcomes["frame"], outcome_rank(outcomes))
         _, ours, theirs = np.intersect1d(frames["row"]["frame"], outcomes["frame"][best], return_indices=True)
         frames["first_crystal"][ours] = first_crystal[best[theirs]]
         frames["n_crystals"][ours] = outcomes["n_crystals"][best[theirs]]
-        return frames, np.concatenate(self._crystals)
+        return frames, np.frombuffer(self._crystals, CRYSTAL)
 
 
 def crystals_of(winner: np.void, crystals: Table) -> Table:
     return crystals[winner["first_crystal"] : winner["first_crystal"] + winner["n_crystals"]]
 
 
-def _best(frames: Table, ranks: Table) -> npt.NDArray[np.intp]:
-    order = np.lexsort((ranks, frames))
+def _best(frames: Table, *ranks: Table) -> npt.NDArray[np.intp]:
+    order = np.lexsort((*reversed(ranks), frames))
     return order[np.unique(frames[order], return_index=True)[1]]

@@ -19,22 +19,18 @@ def audit(
     """Recount every epoch from the stored records, and compare with what was published. Exits 1 if they differ."""
     from rich.console import Console
 
-    from beamloop.adapters.audit import audit_records
+    from beamloop.adapters.audit import audit_cluster
     from beamloop.adapters.snapshot import open_cluster
     from beamloop.deploy.process import run_to_end
     from beamloop.errors import InputError
-    from beamloop.ledger.reading import reader_for
 
     async def recount() -> "Audit":
         async with open_cluster(cluster_file, "audit", experiment) as snapshot:
-            host, cluster, epoch_map, results = snapshot
-            if not epoch_map.epochs:
+            if not snapshot.map.epochs:
                 raise InputError(
                     f"The cluster of {cluster_file} has no epochs, so there is nothing to recount."
                 )
-            return await audit_records(
-                host, snapshot.holders, reader_for(cluster), epoch_map, results, status.update
-            )
+            return await audit_cluster(snapshot, status.update)
 
     with Console(stderr=True).status("Reading the epochs") as status:
         found = run_to_end("audit", recount)

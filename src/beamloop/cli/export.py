@@ -16,15 +16,19 @@ def export(
     pixels: Annotated[bool, typer.Option(help="Whether to write the CXI files.")] = True,
     experiment: Experiment = None,
 ) -> None:
-    """Write CXI, geometry and stream files for CrystFEL, a table of the epochs, and a shift report."""
+    """Write CXI, geometry and stream files for CrystFEL, a table of the epochs, and a shift report.
+
+    Run it again to resume. Run it on several machines at once, into one shared folder, to divide the work.
+    """
     from rich.console import Console
 
     from beamloop.adapters.export.render import TRANSITIONS
     from beamloop.adapters.export.run import export as export_all
-    from beamloop.deploy.process import run_to_end
+    from beamloop.deploy.process import keep_freed_memory, run_to_end
 
+    keep_freed_memory()
     with Console(stderr=True).status("") as status:
-        hits, transitions, left_out = run_to_end(
+        hits, transitions, left_out, by_others = run_to_end(
             "export",
             lambda: export_all(cluster_file, out, epoch or (), run, pixels, status.update, experiment),
         )
@@ -32,6 +36,8 @@ def export(
     print(f"Wrote {sum(hits.values()):,} hits of {epochs}, epochs.csv and report.html into {out}")
     if transitions:
         print(f"Wrote {sum(transitions.values()):,} hits from transitions into {out / TRANSITIONS}")
+    if by_others:
+        print(f"Of these, {by_others:,} were there already, or came from another export into this folder.")
     if left_out:
         print(
             f"Left out {len(left_out)} transitions, such as epoch {left_out[0]}, in which the detector or its "

@@ -7,7 +7,7 @@ pixel. With two bits, 0 to 2 are counts, and 3 stands for the next in a list of 
 """
 
 import struct
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import numpy.typing as npt
@@ -81,8 +81,25 @@ class Compressor:
         return b"".join(pieces)
 
 
+class Unpacked(NamedTuple):
+    """A frame as one long row."""
+
+    small: npt.NDArray[np.uint8]  # The counts of the pixels that are neither masked nor at `places`.
+    masked: npt.NDArray[np.bool_]
+    places: Array
+    counts: npt.NDArray[np.int32]  # Of the pixels at `places`.
+
+
 def decompress(blob: bytes | memoryview, shape: tuple[int, int]) -> npt.NDArray[np.int32]:
     """Photon counts, with `MASKED` for pixels that have none. Raises `Corrupt` for anything but a whole blob."""
+    frame = unpack(blob, shape)
+    counts = frame.small.astype(np.int32)
+    counts[frame.masked] = MASKED
+    counts[frame.places] = frame.counts
+    return counts.reshape(shape)
+
+
+def unpack(blob: bytes | memoryview, shape: tuple[int, int]) -> Unpacked:
     try:
         version, depth, n_pixels, n_escapes = _HEADER.unpack_from(blob)
         if version != _VERSION or depth not in (2, 4, 8):
@@ -106,10 +123,10 @@ def decompress(blob: bytes | memoryview, shape: tuple[int, int]) -> npt.NDArray[
     symbols, escape = symbols[:n_pixels], 15 if depth == 4 else 255
     if depth == 2:
         symbols[_places_of(LISTED, symbols, n_listed)] = listed
-    counts = symbols.astype(np.int32)
-    counts[symbols == escape - 1] = MASKED
-    counts[_places_of(escape, symbols, n_escapes)] = escaped_counts.view("<i4")
-    return counts.reshape(shape)
+    places, counts = _places_of(escape, symbols, n_escapes), escaped_counts.view("<i4")
+    masked, counted = symbols == escape - 1, counts != MASKED
+    masked[places[~counted]] = True
+    return Unpacked(symbols, masked, places[counted], counts[counted])
 
 
 def _places_of(symbol: int, symbols: Array, expected: int) -> Array:

@@ -4,7 +4,6 @@ Pixels are photon counts, with zero and a set mask where there is none. Peak pos
 only HDF5's own filters, so that no reader needs a plug-in.
 """
 
-from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -16,7 +15,6 @@ from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
 from beamloop.science.geometry import Geometry
 from beamloop.science.photons import Array
-from beamloop.science.pixels import MASKED, decompress
 
 DATA, MASK, PEAKS = "/entry_1/data_1/data", "/entry_1/data_1/mask", "/entry_1/result_1"
 PHOTON_ENERGY = "/entry_1/instrument_1/source_1/photon_energy_eV"
@@ -43,23 +41,6 @@ class Events(NamedTuple):
     n_crystals: Array
     findings: Array
     frames: list[tuple[bytes, bytes]]
-
-
-def deflated_frames(blobs: Iterable[memoryview], shape: tuple[int, int]) -> Iterator[tuple[bytes, bytes]]:
-    """The chunk of each frame's counts and of its mask, as HDF5's shuffle and deflate would give them."""
-    deflate = require("isal.isal_zlib", "files").compress
-    planes, mask = np.empty((4, *shape), np.uint8), np.zeros((2, *shape), np.bool_)
-    mask_chunk = b""
-    for blob in blobs:
-        counts = decompress(blob, shape)
-        masked = counts == MASKED
-        if not (mask_chunk and np.array_equal(masked, mask[0])):
-            mask[0] = masked
-            mask_chunk = deflate(mask, 1)
-        np.putmask(counts, masked, 0)
-        for byte, plane in enumerate(planes):
-            np.right_shift(counts, 8 * byte, out=plane, casting="unsafe")
-        yield deflate(planes, 1), mask_chunk
 
 
 def frames_in(path: Path) -> Array:

@@ -1,70 +1,42 @@
-"""One epoch's CXI, geometry and stream. A file gets its name only once it is whole."""
+"""The CXI, geometry and stream of one part of an epoch. A file gets its name only once it is whole."""
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, aclosing, closing, contextmanager
+from collections.abc import AsyncGenerator, Callable
+from contextlib import ExitStack, aclosing, closing
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
 from beamloop.adapters.export.cxi import CxiWriter, frames_in
-from beamloop.adapters.export.helpers import Helpers
-from beamloop.adapters.export.render import Rendered, Renderer, Subject, render
-from beamloop.adapters.export.source import Source
-from beamloop.adapters.export.transitions import geometry_known
-from beamloop.control.epoch_map import geometry_name
+from beamloop.adapters.export.folder import put, whole_file
+from beamloop.adapters.export.helpers import Team
+from beamloop.adapters.export.render import Rendered, Subject, render, renderer_of
+from beamloop.adapters.export.source import Hits
 from beamloop.errors import InputError
-from beamloop.model.epochs import Epoch
 
 
-@contextmanager
-def whole_file(path: Path) -> Iterator[Path]:
-    unfinished = path.with_name(f"{path.name}.unfinished")
-    try:
-        yield unfinished
-        unfinished.replace(path)
-    finally:
-        unfinished.unlink(missing_ok=True)
-
-
-def subject_of(source: Source, epoch: Epoch, pixels: bool) -> Subject:
-    geometry = source.map.geometries.get(geometry_name(epoch), "")
-    known = geometry_known(epoch, source.map, source.cluster.instrument)
-    energy_varies = bool(np.isfinite(source.winners(epoch)["row"]["photon_ev"]).any())
-    return Subject(source.cluster, epoch, geometry, known, energy_varies, pixels)
-
-
-async def write_epoch(
-    source: Source,
+async def write_files(
     subject: Subject,
+    groups: AsyncGenerator[Hits, None],
     folder: Path,
-    helpers: Helpers,
+    team: Team,
     progress: Callable[[int], None],
+    before_naming: Callable[[int], None],
 ) -> int:
-    """Returns how many hits the files hold."""
-    epoch, pixels, folder = subject.epoch, subject.pixels, folder / subject.subfolder
-    rows = source.winners(epoch)["row"]
-    folder.mkdir(exist_ok=True)
-    renderer, encoded, count = Renderer(subject), msgspec.msgpack.encode(subject), 0
-    frames: list[int] = []
+    """Returns how many hits the files hold. `before_naming` is told that too, and may raise to drop them."""
+    folder = folder / subject.subfolder
+    encoded, count, known = msgspec.msgpack.encode(subject), 0, subject.geometry_known
+    renderer, frames = renderer_of(encoded), [np.empty(0, np.int64)]
+    cxi_path, stream_path = (folder / f"{subject.stem}.{ending}" for ending in ("cxi", "stream"))
     with ExitStack() as stack:
-
-        def begin(ending: str) -> Path:
-            return stack.enter_context(whole_file(folder / f"{subject.stem}.{ending}"))
-
-        if known := subject.geometry_known:
-            begin("geom").write_text(renderer.geometry_text)
-            stream = stack.enter_context(begin("stream").open("wb"))
+        if known:
+            stream = stack.enter_context(stack.enter_context(whole_file(stream_path)).open("wb"))
             stream.write(renderer.format.head.encode())
-        else:
-            for ending in ("geom", "stream"):  # From an export that was made before the transition had ended.
-                (folder / f"{subject.stem}.{ending}").unlink(missing_ok=True)
-        if pixels:
-            cxi = CxiWriter(
-                begin("cxi"), epoch, renderer.geometry, int(rows["n_peaks"].max()), geometry_known=known
-            )
+        if subject.pixels:
+            path = stack.enter_context(whole_file(cxi_path))
+            cxi = CxiWriter(path, subject.epoch, renderer.geometry, subject.most_peaks, geometry_known=known)
             stack.enter_context(closing(cxi))
 
         def write(rendered: Rendered) -> None:
@@ -75,21 +47,28 @@ async def write_epoch(
 
         pending: deque[asyncio.Future[Rendered]] = deque()
         stack.callback(lambda: [future.cancel() for future in pending])
-        async with aclosing(source.hits(epoch, pixels)) as groups:
+        async with aclosing(groups):
             async for hits in groups:
-                pending.append(asyncio.wrap_future(helpers.pool.submit(render, encoded, hits, count)))
+                pending.append(asyncio.wrap_future(team.pool.submit(render, encoded, hits, count)))
                 count += len(hits.rows)
-                frames += hits.rows["frame"].tolist()
-                while len(pending) > 2 * helpers.size or (pending and pending[0].done()):
+                frames.append(hits.rows["frame"].copy())
+                while len(pending) > 2 * team.size - 1 or (pending and pending[0].done()):
                     # On a thread, so that a slow disk cannot make the fetches in flight time out.
                     await asyncio.to_thread(write, await pending.popleft())
                     progress(count)
         while pending:
             await asyncio.to_thread(write, await pending.popleft())
-        older = folder / f"{subject.stem}.cxi"
-        if not pixels and older.exists() and frames_in(older).tolist() != frames:
+        beside_older = not subject.pixels and cxi_path.exists()
+        if beside_older and not np.array_equal(frames_in(cxi_path), np.concatenate(frames)):
             raise InputError(
-                f"{older} holds other hits than this export, so the stream would point at the wrong frames. "
+                f"{cxi_path} holds other hits than this export, so the stream would point at the wrong frames. "
                 "Export with pixels, or into another folder."
             )
+        before_naming(count)
+        geometry_path = folder / f"{subject.epoch_stem}.geom"
+        if known:
+            put(geometry_path, renderer.geometry_text.encode())
+        else:
+            for path in geometry_path, stream_path:  # From an export before the transition had ended.
+                path.unlink(missing_ok=True)
     return count

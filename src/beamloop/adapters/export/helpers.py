@@ -1,46 +1,43 @@
-"""The processes that render hits for an export. They end with it, however it ends."""
+"""The threads and processes that render hits for an export."""
 
-import multiprocessing
 import os
-import signal
-import threading
 from collections.abc import Iterator
-from concurrent.futures import BrokenExecutor, Executor, ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import NamedTuple
 
-from beamloop.errors import BeamloopError
+from beamloop.adapters.processes import process_pool
 
 _MOST = 16  # One process cannot fetch and write for more.
-_BYTES_EACH = 16 << 20  # Of stored hits. Less does not repay the start of a process.
+_BYTES_EACH = 32 << 20  # Of stored hits. Less does not repay the start of a process.
+_LARGE_HIT_BYTES = 256 << 10
 
 
-class Helpers(NamedTuple):
+class Team(NamedTuple):
     pool: Executor
     size: int
 
 
+class Helpers:
+    """Large hits go to threads, since their work is done without the GIL and processes would copy them twice."""
+
+    def __init__(self, threads: Executor, processes: Executor, size: int) -> None:
+        self._threads, self._processes, self._size = threads, processes, size
+        self._work_bytes = 0
+
+    def team_for(self, size_bytes: int, n_hits: int) -> Team:
+        if size_bytes >= n_hits * _LARGE_HIT_BYTES:
+            return Team(self._threads, self._size)
+        self._work_bytes += size_bytes
+        count = min(self._size, self._work_bytes // _BYTES_EACH)
+        return Team(self._processes, count) if count > 1 else Team(self._threads, 1)
+
+
 @contextmanager
-def helpers_for(size_bytes: int) -> Iterator[Helpers]:
-    count = max(1, min(len(os.sched_getaffinity(0)), size_bytes // _BYTES_EACH, _MOST))
-    context = multiprocessing.get_context("forkserver")
-    context.set_forkserver_preload(["beamloop.adapters.export.render"])
-    pool = ProcessPoolExecutor(count, context, _end_with_parent) if count > 1 else ThreadPoolExecutor(1)
-    try:
-        yield Helpers(pool, count)
-    except BrokenExecutor:
-        raise BeamloopError(
-            "A process of the export was killed. Check the memory, and export again."
-        ) from None
-    finally:
-        pool.shutdown(cancel_futures=True)
-
-
-def _end_with_parent() -> None:
-    def wait() -> None:
-        if parent := multiprocessing.parent_process():
-            parent.join()
-            os._exit(1)
-
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    threading.Thread(target=wait, daemon=True).start()
+def open_helpers() -> Iterator[Helpers]:
+    size = min(len(os.sched_getaffinity(0)), _MOST)
+    with (
+        ThreadPoolExecutor(size) as threads,
+        process_pool(size, "beamloop.adapters.export.render", "export") as pool,
+    ):
+        yield Helpers(threads, pool, size)

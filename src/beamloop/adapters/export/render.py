@@ -6,7 +6,8 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from beamloop.adapters.export.cxi import Events, deflated_frames, geometry_text
+from beamloop.adapters.export.cxi import Events, geometry_text
+from beamloop.adapters.export.deflate import deflated_frames
 from beamloop.adapters.export.source import Hits
 from beamloop.config.cluster import Cluster
 from beamloop.ledger.reading import distance_of, reader_for
@@ -22,16 +23,20 @@ TRANSITIONS = "transitions"
 class Subject(msgspec.Struct, frozen=True):
     cluster: Cluster
     epoch: Epoch
-    geometry: (
-        str  # Its stored text. Empty if an earlier release opened the epoch, and none has been stored since.
-    )
+    part: int | None  # None if the epoch is not divided.
+    geometry: str  # Its stored text. Empty if an earlier release opened the epoch, and none is stored yet.
     geometry_known: bool  # False for a transition in which the detector or its geometry changed.
-    energy_varies: bool
     pixels: bool
+    energy_varies: bool = False
+    most_peaks: int = 0
+
+    @property
+    def epoch_stem(self) -> str:
+        return f"{'epoch' if self.epoch.kind == 'steady' else 'transition'}_{self.epoch.number:04d}"
 
     @property
     def stem(self) -> str:
-        return f"{'epoch' if self.epoch.kind == 'steady' else 'transition'}_{self.epoch.number:04d}"
+        return self.epoch_stem if self.part is None else f"{self.epoch_stem}_{self.part:03d}"
 
     @property
     def subfolder(self) -> str:
@@ -96,11 +101,11 @@ class Renderer:
 
 def render(subject: bytes, hits: Hits, first_event: int) -> Rendered:
     """`subject` is in MessagePack, so that each process prepares for an epoch once."""
-    return _renderer(subject).render(hits, first_event)
+    return renderer_of(subject).render(hits, first_event)
 
 
 @lru_cache(2)
-def _renderer(subject: bytes) -> Renderer:
+def renderer_of(subject: bytes) -> Renderer:
     return Renderer(msgspec.msgpack.decode(subject, type=Subject))
 
 

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import msgspec
 
-from beamloop.adapters.export.epoch_files import whole_file
+from beamloop.adapters.export.folder import put
 from beamloop.adapters.export.render import Subject
 from beamloop.adapters.export.source import Source
 from beamloop.errors import BeamloopError
@@ -35,16 +35,14 @@ class SetupWriter:
                 Path(purpose).stem: await self._file(purpose, name) for purpose, name in setup.files.items()
             }
             description |= msgspec.structs.asdict(setup) | {"files": files}
-        stem = self._folder / subject.subfolder / subject.stem
-        with whole_file(stem.with_suffix(".json")) as path:
-            path.write_bytes(msgspec.json.format(msgspec.json.encode(description)) + b"\n")
-        with whole_file(stem.with_suffix(".cell")) as path:
-            path.write_text(subject.cell().text())
+        stem = self._folder / subject.subfolder / subject.epoch_stem
+        put(stem.with_suffix(".json"), msgspec.json.format(msgspec.json.encode(description)) + b"\n")
+        put(stem.with_suffix(".cell"), subject.cell().text().encode())
 
     async def _file(self, purpose: str, name: str) -> str:
         """Returns its path from the export's folder."""
         relative = Path(FOLDER, purpose).with_stem(f"{Path(purpose).stem}_{name}")
-        if name not in self._tried:
+        if name not in self._tried and not (self._folder / relative).exists():
             self._tried.add(name)
             try:
                 content = await self._source.file(name)
@@ -52,6 +50,5 @@ class SetupWriter:
                 self.lacking.append(f"{relative} is missing")
             else:
                 (self._folder / FOLDER).mkdir(exist_ok=True)
-                with whole_file(self._folder / relative) as path:
-                    path.write_bytes(content)
+                put(self._folder / relative, content)
         return str(relative)

@@ -1,26 +1,40 @@
-"""Finds the hits of some epochs on a cluster's nodes, and fetches them."""
+"""Finds the hits of a part of an epoch on a cluster's nodes, and fetches them."""
 
 import asyncio
-from collections import defaultdict, deque
-from collections.abc import AsyncGenerator, Sequence
-from contextlib import aclosing, suppress
+import math
+import tempfile
+from collections import deque
+from collections.abc import AsyncGenerator, Iterator
+from contextlib import aclosing, closing, suppress
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
+import xxhash
 
+from beamloop.adapters.parts import Part
 from beamloop.adapters.snapshot import Snapshot
 from beamloop.adapters.winners import Winners
-from beamloop.errors import BeamloopError, Refused, Unreachable
-from beamloop.model.epochs import Epoch
-from beamloop.model.records import BatchId, Kind, Records, RowFlag, Table
+from beamloop.config.cluster import machine_of
+from beamloop.deploy.machine import is_here
+from beamloop.errors import BeamloopError
+from beamloop.ledger.parcel import Parcel
+from beamloop.ledger.reading import reader_for
+from beamloop.model.records import PEAK, BatchId, Kind, RowFlag, Table
 from beamloop.science.photons import Array
+from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.client import LogClient, follow
+from beamloop.storage.client import LogClient
 from beamloop.storage.files import fetch_file
+from beamloop.storage.frame_range import RangeReader
 
 _FETCHES_AHEAD = 16
-_BYTES_A_GROUP = 4 << 20  # Also the most of one fetch, unless a single hit is larger.
+_TRIES_A_FETCH = 2
+_BYTES_A_GROUP = 4 << 20  # Also about the most of one fetch, unless a single hit is larger.
 _BYTES_A_HIT = 8 << 10  # Its peaks and lattices are about as much work as this many bytes of pixels.
+_ASK_SILENT_EVERY_S = 60.0
+
+Blobs = list[bytes | memoryview]
 
 
 class Hits(NamedTuple):
@@ -33,110 +47,163 @@ class Hits(NamedTuple):
     crystals: Table
 
 
+class Found(NamedTuple):
+    """The hits of one part. Those of a batch lie together, and batches are in the order of their first frames."""
+
+    winners: Table
+    peaks: Table  # Mapped from a temporary file.
+    crystals: Table
+
+    @property
+    def indexed(self) -> int:
+        return int(np.count_nonzero(self.winners["n_crystals"]))
+
+    def digest(self) -> str:
+        digest = xxhash.xxh3_128(np.ascontiguousarray(self.winners["row"]).view(np.uint8).data)
+        digest.update(self.winners["n_crystals"].tobytes() + self._crystals_of(self.winners).tobytes())
+        return digest.hexdigest()
+
+    def hits(self, winners: Table, blobs: Blobs) -> Hits:
+        rows, pixels = winners["row"].copy(), np.frombuffer(b"".join(blobs), np.uint8)
+        peaks = self.peaks.take(_places(winners["first_peak"], rows["n_peaks"]))
+        return Hits(rows, peaks, pixels, winners["n_crystals"].astype(np.int64), self._crystals_of(winners))
+
+    def _crystals_of(self, winners: Table) -> Table:
+        return self.crystals.take(_places(winners["first_crystal"], winners["n_crystals"]))
+
+
 def work_bytes(rows: Table, pixels: bool) -> Array:
     return np.asarray(rows["pixel_bytes"].astype(np.int64) * pixels + _BYTES_A_HIT)
 
 
 class Source:
+    """Pixels come from the archive if it has them, unless this is a machine of the edge."""
+
     def __init__(self, snapshot: Snapshot) -> None:
         self._host, self.cluster, self.map, self.results = snapshot
-        self._nodes = snapshot.holders
-        self._log = LogClient(self._host, self._nodes)
-        self._tables: dict[int, tuple[Table, Table]] = {}
-        self._holders: dict[str, BatchSet] = {}
+        self.reader = reader_for(self.cluster)
+        edges, archives = (
+            self._host.random.sample(nodes, len(nodes))
+            for nodes in (self.cluster.nodes("edge"), self.cluster.nodes("archive"))
+        )
+        self._nodes = edges + archives if any(is_here(machine_of(it)) for it in edges) else archives + edges
+        self._ranges = RangeReader(self._host, self._nodes)
+        self._asked_all_at = -math.inf
 
-    async def find_hits(self, epochs: Sequence[Epoch]) -> None:
-        """One pass over the rows of every node that answers. `epochs` are in order."""
-        bounds, runs, have = defaultdict[int, list[int]](list), defaultdict[int, Winners](Winners), BatchSet()
-        for epoch in epochs:
-            bounds[epoch.run] += [epoch.first_frame, self.map.final_end(epoch)]
-        for node in self._nodes:
-            with suppress(Unreachable, Refused):
-                async with aclosing(
-                    follow(self._host, node, have.copy(), (Kind.FRAMES, Kind.OUTCOMES))
-                ) as news:
-                    async for delivery in news:
-                        for batch, records in delivery.batches:
-                            have.add(batch)
-                            chosen = (
-                                np.searchsorted(bounds[records.run], records.rows["frame"], "right") % 2 == 1
-                            )
-                            if records.kind == Kind.FRAMES:
-                                chosen &= records.rows["flags"] & RowFlag.HIT.value != 0
-                            runs[records.run].add(batch, records, chosen)
-                        if delivery.caught_up:
-                            break
-        self._tables = {epoch.run: runs[epoch.run].tables() for epoch in {e.run: e for e in epochs}.values()}
-        self._holders = {name: held.whole for name, held in (await self._log.holdings()).items() if held}
+    @property
+    def silent(self) -> frozenset[str]:
+        return frozenset(self._ranges.silent)
 
-    def winners(self, epoch: Epoch) -> Table:
-        frames = self._tables[epoch.run][0]
-        first, end = np.searchsorted(frames["row"]["frame"], (epoch.first_frame, self.map.final_end(epoch)))
-        return frames[first:end]
+    async def ask_all_nodes(self) -> None:
+        await self._ranges.probe()
+        self._asked_all_at = self._host.now()
 
-    async def hits(self, epoch: Epoch, pixels: bool) -> AsyncGenerator[Hits, None]:
-        """In groups, in the order in which they are stored, which is close to that of their frames."""
-        parts, size_bytes = list[tuple[Table, Records]](), 0
-        async with aclosing(self._fetched(epoch, pixels)) as fetched:
-            async for winners, records in fetched:
-                if records is None:
-                    continue  # The export goes on, and ends by saying how many hits it lacks.
-                parts.append((winners, records))
-                if (
-                    size_bytes := size_bytes + len(records.bulk) + _BYTES_A_HIT * len(winners)
-                ) >= _BYTES_A_GROUP:
-                    yield _joined(parts, self._tables[epoch.run][1])
-                    parts, size_bytes = [], 0
-        if parts:
-            yield _joined(parts, self._tables[epoch.run][1])
+    async def find(self, part: Part) -> Found:
+        if self.silent and self._host.now() > self._asked_all_at + _ASK_SILENT_EVERY_S:
+            await self.ask_all_nodes()
+        with tempfile.TemporaryFile() as peaks:
+            winners = Winners(peaks)
 
-    async def _fetched(
-        self, epoch: Epoch, pixels: bool
-    ) -> AsyncGenerator[tuple[Table, Records | None], None]:
-        winners = self.winners(epoch)
-        sizes = work_bytes(winners["row"], pixels).tolist()
-        by_batch: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
-        for place, batch in enumerate(winners[["stream", "sequence"]].tolist()):
-            by_batch[batch].append(place)
-        fetches: deque[asyncio.Task[tuple[Table, Records | None]]] = deque()
-        try:
-            for batch, places in by_batch.items():
-                step = max(1, _BYTES_A_GROUP // max(sizes[place] for place in places))
-                for first in range(0, len(places), step):
-                    portion = winners[places[first : first + step]]
-                    fetches.append(asyncio.create_task(self._fetch(BatchId(*batch), portion, pixels)))
-                    if len(fetches) > _FETCHES_AHEAD:
-                        yield await fetches.popleft()
-            while fetches:
-                yield await fetches.popleft()
-        finally:
-            for fetch in fetches:
-                fetch.cancel()
+            def take(batches: list[Batch]) -> None:
+                for kind in Kind.FRAMES, Kind.OUTCOMES:
+                    alike = (
+                        it for it in batches if (it.header.kind, it.header.run) == (kind, part.epoch.run)
+                    )
+                    if some := [(it.header.id, it.records()) for it in alike]:
+                        rows = (parcel := Parcel.of(some)).rows
+                        chosen = (part.first_frame <= rows["frame"]) & (rows["frame"] < part.end_frame)
+                        if kind == Kind.FRAMES:
+                            chosen &= rows["flags"] & RowFlag.HIT.value != 0
+                        winners.add_parcel(parcel, chosen)
 
-    async def _fetch(self, batch: BatchId, winners: Table, pixels: bool) -> tuple[Table, Records | None]:
-        holders = [name for name, whole in self._holders.items() if batch in whole]
-        places = winners["place"].tolist()
-        with suppress(BeamloopError):
-            return winners, await self._log.fetch(batch, places, pixels=pixels, holders=holders)
-        return winners, None
+            await self._ranges.read(await self._ranges.locate(part.request), take)
+            peaks.flush()
+            mapped = np.asarray(np.memmap(peaks, PEAK, "r")) if peaks.tell() else np.empty(0, PEAK)
+        frames, crystals = winners.tables()
+        return Found(_by_batch(frames), mapped, crystals)
+
+    async def hits(self, found: Found, pixels: bool) -> AsyncGenerator[Hits, None]:
+        """In groups. Hits whose pixels no node gives are left out."""
+        sizes = work_bytes(found.winners["row"], pixels)
+        if not pixels:
+            for first, end in _stretches(np.diff(np.cumsum(sizes) // _BYTES_A_GROUP) != 0):
+                yield found.hits(found.winners[first:end], [])
+            return
+        places, blobs, size_bytes = list[int](), Blobs(), 0
+        async with aclosing(self._fetched(found.winners, sizes)) as fetched:
+            async for stretch, bulk in fetched:
+                if bulk is not None:
+                    places += stretch
+                    blobs.append(bulk)
+                    size_bytes += len(bulk) + _BYTES_A_HIT * len(stretch)
+                if size_bytes >= _BYTES_A_GROUP:
+                    yield found.hits(found.winners[places], blobs)
+                    places, blobs, size_bytes = [], [], 0
+        if places:
+            yield found.hits(found.winners[places], blobs)
 
     async def file(self, name: str) -> bytes:
         """A stored mask, calibration or saturation map."""
-        return await fetch_file(self._log, name, self.map.files[name])
+        with closing(LogClient(self._host, self._nodes)) as log:
+            return await fetch_file(log, name, self.map.files[name])
 
     def close(self) -> None:
-        self._log.close()
+        self._ranges.close()
+
+    async def _fetched(
+        self, winners: Table, sizes: Array
+    ) -> AsyncGenerator[tuple[range, bytes | memoryview | None], None]:
+        new_batch = np.append(True, _batch_changes(winners))
+        before = np.cumsum(sizes) - sizes
+        within = before - np.maximum.accumulate(before * new_batch)
+        streams, sequences, rows = winners["stream"], winners["sequence"], winners["place"]
+        log = LogClient(self._host, [node for node in self._nodes if node.name not in self.silent])
+        whole = dict[str, BatchSet]()
+
+        async def fetch(first: int, end: int) -> tuple[range, bytes | memoryview | None]:
+            batch = BatchId(int(streams[first]), int(sequences[first]))
+            holders = [name for name, held in whole.items() if batch in held]
+            for _ in range(_TRIES_A_FETCH if holders else 1):
+                with suppress(BeamloopError):
+                    records = await log.fetch(batch, rows[first:end].tolist(), pixels=True, holders=holders)
+                    return range(first, end), records.bulk
+            return range(first, end), None
+
+        fetches: deque[asyncio.Task[tuple[range, bytes | memoryview | None]]] = deque()
+        try:
+            whole |= {name: held.whole for name, held in (await log.holdings()).items() if held}
+            for first, end in _stretches(new_batch[1:] | (np.diff(within // _BYTES_A_GROUP) != 0)):
+                fetches.append(asyncio.create_task(fetch(first, end)))
+                if len(fetches) > _FETCHES_AHEAD:
+                    yield await fetches.popleft()
+            while fetches:
+                yield await fetches.popleft()
+        finally:
+            for task in fetches:
+                task.cancel()
+            log.close()
 
 
-def _joined(parts: list[tuple[Table, Records]], crystals: Table) -> Hits:
-    def join(tables: list[Table]) -> Table:
-        """Far quicker than `concatenate`, which compares the fields of every part."""
-        return np.frombuffer(b"".join(table.tobytes() for table in tables), tables[0].dtype)
+def _by_batch(winners: Table) -> Table:
+    """`winners` are in the order of their frames."""
+    if not len(winners):
+        return winners
+    order = np.lexsort((winners["sequence"], winners["stream"]))
+    starts = np.flatnonzero(np.append(True, _batch_changes(winners, order)))
+    first_of_batch = np.repeat(order[starts], np.diff(starts, append=len(order)))
+    return winners.take(order[np.argsort(first_of_batch, kind="stable")])
 
-    winners, records = join([it for it, _ in parts]), [it for _, it in parts]
-    counts = winners["n_crystals"].astype(np.int64)
-    places = np.repeat(winners["first_crystal"] - (np.cumsum(counts) - counts), counts) + np.arange(
-        counts.sum()
-    )
-    pixels = np.frombuffer(b"".join(it.bulk for it in records), np.uint8)
-    return Hits(winners["row"].copy(), join([it.details for it in records]), pixels, counts, crystals[places])
+
+def _batch_changes(winners: Table, order: Array | slice = slice(None)) -> Array:
+    return np.asarray((np.diff(winners["stream"][order]) != 0) | (np.diff(winners["sequence"][order]) != 0))
+
+
+def _stretches(cut_after: Array) -> Iterator[tuple[int, int]]:
+    """The first and the end of each stretch of a table that is one longer than `cut_after`."""
+    return pairwise([0, *(np.flatnonzero(cut_after) + 1).tolist(), len(cut_after) + 1])
+
+
+def _places(firsts: Array, counts: Array) -> Array:
+    """Those of these spans, one after the other."""
+    counts = counts.astype(np.int64)
+    return np.asarray(np.repeat(firsts - (np.cumsum(counts) - counts), counts) + np.arange(counts.sum()))

@@ -1,0 +1,49 @@
+"""Writing into an export's folder, which several processes on several machines may do at once."""
+
+import errno
+import fcntl
+import os
+import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+UNFINISHED = ".unfinished"
+_NO_LOCKS = (errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP)
+
+
+@contextmanager
+def whole_file(path: Path) -> Iterator[Path]:
+    """Gives a path to write to. The file gets its name only once it is whole and on the disk."""
+    unfinished = path.with_name(f"{path.name}.{secrets.token_hex(4)}{UNFINISHED}")
+    try:
+        yield unfinished
+        with unfinished.open("rb") as file:
+            os.fsync(file.fileno())
+        unfinished.replace(path)
+    finally:
+        unfinished.unlink(missing_ok=True)
+
+
+def put(path: Path, content: bytes) -> None:
+    """For a small file, which is left alone if it has this content."""
+    if not path.exists() or path.read_bytes() != content:
+        with whole_file(path) as unfinished:
+            unfinished.write_bytes(content)
+
+
+@contextmanager
+def locked(path: Path, *, wait: bool = False) -> Iterator[bool]:
+    """Gives False if another process holds the lock. It ends with its holder, however that ends."""
+    with path.open("a") as file:
+        taken = True
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | (0 if wait else fcntl.LOCK_NB))
+        except BlockingIOError:
+            taken = False
+        except OSError as error:
+            if (
+                error.errno not in _NO_LOCKS
+            ):  # Without locks, work may be done twice, but no file is mixed up.
+                raise
+        yield taken

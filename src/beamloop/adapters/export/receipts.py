@@ -1,0 +1,67 @@
+"""What an export's folder holds already, so that an export resumes and several can share the work."""
+
+from contextlib import AbstractContextManager, suppress
+from pathlib import Path
+
+import msgspec
+
+from beamloop.adapters.export.folder import locked, put
+from beamloop.adapters.parts import Part
+
+FOLDER = ".progress"
+
+
+class Basis(msgspec.Struct, frozen=True):
+    """What was known when a part's hits were looked for."""
+
+    meaning: str  # A digest of the geometry, the cell, the names of the files and the release.
+    pixels: bool
+    reach: tuple[int, ...]  # The part's end, and the published counts of its epoch. None of them ever falls.
+    silent: frozenset[str]
+
+    def serves(self, other: "Basis") -> bool:
+        """Whether the same hits would give the files that `other` asks for."""
+        return self.meaning == other.meaning and self.pixels >= other.pixels
+
+    def is_as_new_as(self, other: "Basis") -> bool:
+        further = all(ours >= theirs for ours, theirs in zip(self.reach, other.reach, strict=True))
+        return further and self.silent <= other.silent
+
+
+class Receipt(msgspec.Struct, frozen=True):
+    """Written after the files of a part."""
+
+    basis: Basis
+    digest: str  # Of the hits and lattices that were found.
+    found: int
+    written: int
+    indexed: int
+    files: dict[str, int]  # Their sizes, by their paths from the export's folder.
+
+
+class Receipts:
+    """One for each part, beside a lock that says who is working on it."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        (folder / FOLDER).mkdir(exist_ok=True)
+
+    def lock(self, part: Part) -> AbstractContextManager[bool]:
+        return locked(self._path(part, "lock"))
+
+    def of(self, part: Part) -> Receipt | None:
+        """None also if one of its files has gone or has been cut."""
+        with suppress(FileNotFoundError, msgspec.DecodeError):
+            receipt = msgspec.json.decode(self._path(part, "json").read_bytes(), type=Receipt)
+            if all((self._folder / name).stat().st_size == size for name, size in receipt.files.items()):
+                return receipt
+        return None
+
+    def keep(self, part: Part, receipt: Receipt) -> None:
+        put(self._path(part, "json"), msgspec.json.encode(receipt))
+
+    def withdraw(self, part: Part) -> None:
+        self._path(part, "json").unlink(missing_ok=True)
+
+    def _path(self, part: Part, ending: str) -> Path:
+        return self._folder / FOLDER / f"{part.epoch.number:04d}_{part.number:03d}.{ending}"

@@ -1,0 +1,60 @@
+"""The exported chunks, as zlib inflates them."""
+
+import zlib
+
+import numpy as np
+import pytest
+import zstandard
+
+from beamloop.adapters.export import deflate
+from beamloop.science import pixels
+
+
+def blob_of(counts):
+    """With symbols of eight bits."""
+    counts = counts.ravel()
+    masked = counts == pixels.MASKED
+    escaped = ~masked & ((counts < 0) | (counts > 253))
+    symbols = np.where(masked, 254, np.where(escaped, 255, counts)).astype(np.uint8)
+    body = np.pad(symbols, (0, -len(counts) % 32)).tobytes() + counts[escaped].astype("<i4").tobytes()
+    return pixels._HEADER.pack(1, 8, len(counts), escaped.sum()) + zstandard.compress(body)
+
+
+def frames(shape):
+    rng = np.random.default_rng(shape)
+    halving = rng.geometric(0.4, shape)
+    rare = np.full(shape, 7)
+    rare.flat[1::2] = rng.integers(0, 254, rare.size // 2)
+    for counts in (*(rng.poisson(mean, shape) for mean in (0.01, 0.5, 40)), halving, rare, np.full(shape, 3)):
+        counts.flat[rng.integers(0, counts.size, 9)] = [
+            -1,
+            -300,
+            255,
+            256,
+            70_000,
+            2**30,
+            *[pixels.MASKED] * 3,
+        ]
+        yield counts.astype("<i4")
+
+
+def shuffled(array):
+    return array.view(np.uint8).reshape(-1, array.itemsize).T.tobytes()
+
+
+@pytest.mark.parametrize("large_from", [0, 1 << 30])
+@pytest.mark.parametrize("shape", [(4, 5), (127, 33), (127, 34), (129, 33), (512, 1024)])
+def test_every_chunk_inflates_to_the_shuffled_frame(monkeypatch, shape, large_from):
+    monkeypatch.setattr(deflate, "_LARGE_PIXELS", large_from)
+    given = list(frames(shape))
+    for counts, (chunk, mask) in zip(given, deflate.deflated_frames(map(blob_of, given), shape), strict=True):
+        masked = counts == pixels.MASKED
+        assert zlib.decompress(chunk) == shuffled(np.where(masked, 0, counts).astype("<i4"))
+        assert zlib.decompress(mask) == shuffled(masked.astype("<u2"))
+
+
+def test_the_steepest_weights_give_a_complete_code_that_is_short_enough():
+    weights = np.zeros(257, np.int64)
+    weights[:40] = 1.62 ** np.arange(40)
+    lengths = np.array(deflate._code_lengths(weights))
+    assert lengths.max() <= 14 and (0.5**lengths).sum() == 1
