@@ -1,8 +1,10 @@
 """What the two ledger benchmarks share: a real store and ledger, and made-up records whose truth is known."""
 
 import asyncio
+import math
 import os
 import shutil
+import time
 from contextlib import aclosing, contextmanager
 from multiprocessing import Process
 from pathlib import Path
@@ -105,9 +107,14 @@ class Truth:
 
 
 class Watcher(Published):
+    longest_gap_s = 0.0  # Between two commits.
+
     async def run(self, store, on_head=lambda head: None):
         async with aclosing(store.watch(PREFIX)) as updates:
+            heard_at = math.inf
             async for update in updates:
+                self.longest_gap_s = max(self.longest_gap_s, time.monotonic() - heard_at)
+                heard_at = time.monotonic()
                 for key, value in update.entries.items():
                     self.apply(key, value)
                 if self.head:

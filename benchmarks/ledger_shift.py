@@ -2,10 +2,9 @@
 
     python benchmarks/ledger_shift.py --rows 432000000 --epochs 1400 --hits 0.02
 
-Two stand-in edge logs make each batch from its id, so the rows need no disk. Epochs have uneven lengths, a batch in
-twenty comes twice, and each hit's outcome follows two seconds of frames later. At the end the ledger is killed and
-started again, a standby joins with an empty disk and takes over,
-and every epoch's counts are checked against the truth.
+Two stand-in edge logs make each batch from its id, so the rows need no disk: see made_up_log.py. Epochs have uneven
+lengths. After the shift the detector goes on in real time. The ledger is killed and started again, then loses its disk,
+and then a standby joins with an empty disk and takes over. Every epoch's counts are checked against the truth.
 """
 
 import argparse
@@ -19,68 +18,18 @@ from pathlib import Path
 
 import numpy as np
 import uvloop
-from ledger_rig import Truth, Watcher, cpu_s, helpers, make_cluster, memory_mb, until
+from ledger_rig import Truth, Watcher, cpu_s, helpers, make_cluster, memory_mb, until, wipe
+from made_up_log import Shift, serve_log
 
 from beamloop.control.epoch_map import map_writes
 from beamloop.control.store import open_store
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.ledger import queries
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.model.records import BatchId
 from beamloop.net.access import folder_of, host_in
-from beamloop.net.calls import Caller, Router
-from beamloop.storage.batch import Batch
-from beamloop.storage.batchset import BatchSet
-from beamloop.storage.protocol import AskHoldings, Followed, FollowLog, Holdings
+from beamloop.net.calls import Caller
 
-RATE_HZ = 10_000
-BLOCK_FRAMES = 2000
-FRAMES, AGAIN, OUTCOMES = 11, 12, 13  # Streams.
-AGAIN_ONE_IN = 20
-OUTCOME_DELAY_BLOCKS = 10
-AHEAD_FRAMES = 300_000  # The detector stays this far ahead of the published result.
-
-
-def held(blocks, total):
-    batches = BatchSet()
-    batches.add_range(FRAMES, 0, blocks)
-    batches.add_range(AGAIN, 0, blocks // AGAIN_ONE_IN)
-    batches.add_range(OUTCOMES, 0, blocks if blocks == total else blocks - OUTCOME_DELAY_BLOCKS)
-    return batches
-
-
-def parts_of(batch, truth):
-    block = batch.sequence * (AGAIN_ONE_IN if batch.stream == AGAIN else 1)
-    frames = np.arange(block * BLOCK_FRAMES, (block + 1) * BLOCK_FRAMES)
-    records = (
-        truth.outcomes(frames[truth.draw(frames) < 1]) if batch.stream == OUTCOMES else truth.frames(frames)
-    )
-    return Batch.of(BatchId(*batch), [records]).parts()
-
-
-def serve_log(cluster, node, options, blocks):
-    truth, total = Truth(options.seed, options.hits, RATE_HZ), options.rows // BLOCK_FRAMES
-
-    async def feed(request, connection):
-        while True:
-            due = sorted(held(blocks.value, total) - request.have, key=lambda batch: batch.sequence)[:40]
-            connection.send(Followed(len(due) < 40), *(part for one in due for part in parts_of(one, truth)))
-            request.have.update(BatchSet.of(due))
-            await connection.drain()
-            await asyncio.sleep(0 if due else 0.01)
-
-    async def holdings(*_):
-        batches = held(blocks.value, total)
-        return Holdings(batches, batches, BatchSet(), accepting=True)
-
-    async def serve():
-        router = Router()
-        router.session(FollowLog, feed)
-        router.call(AskHoldings, holdings)
-        async with host_in(cluster, node.name).listen(node.address, router):
-            await asyncio.Future()
-
-    uvloop.run(serve())
+AHEAD_S = 30  # The detector stays this far ahead of the published result.
 
 
 def draw_bounds(options):
@@ -90,16 +39,26 @@ def draw_bounds(options):
     return np.r_[0, np.cumsum(lengths) / lengths.sum() * options.rows].round().astype(int).tolist()
 
 
-async def detect(store, watcher, bounds, blocks):
+def shown_by(watcher):
+    return watcher.current.first_frame + watcher.current.edge.coverage.included if watcher.head else 0
+
+
+async def detect(store, watcher, bounds, saved, options):
+    """As fast as the ledger counts until the last epoch of the shift has closed, and then in real time."""
+
     def epoch(number, closed):
         kind, end = ("steady", "transition")[number % 2], bounds[number + 1] if closed else None
         return Epoch(number, kind, 1, bounds[number], end, {"jet_um": float(number)})
 
-    current = 0
+    step = Shift(options).batch_frames
+    current, captured, ticked = 0, 0, time.monotonic()
     for beat in range(10**9):
-        shown = watcher.current.first_frame + watcher.current.edge.coverage.included if watcher.head else 0
-        blocks.value = min(bounds[-1], max(blocks.value * BLOCK_FRAMES, shown + AHEAD_FRAMES)) // BLOCK_FRAMES
-        captured, closed = blocks.value * BLOCK_FRAMES, []
+        live = captured + round(options.rate * (time.monotonic() - ticked))
+        captured, ticked = (
+            max(min(bounds[-1], shown_by(watcher) + AHEAD_S * options.rate), live),
+            time.monotonic(),
+        )
+        saved.value, closed = captured // step * step, []
         while current + 1 < len(bounds) and bounds[current + 1] <= captured:
             closed.append(epoch(current, True))
             current += 1
@@ -138,22 +97,67 @@ async def time_standby(supervisor, cluster, watcher):
     print(f"active ledger killed, first result after {time.monotonic() - began:.1f} s")
 
 
-async def measure(folder, cluster, options, blocks):
+async def time_recount(supervisor, cluster, watcher, options):
+    """The only ledger loses its disk. The last time, it is left to read the whole shift again."""
+
+    def findings():
+        results = [watcher.results[number] for number in range(options.epochs)]
+        return [
+            (it.state, it.edge.coverage, it.edge.hit_rate, it.remote.yield_, it.verdict) for it in results
+        ]
+
+    before, node = findings(), cluster.nodes("ledger")[0]
+    for _ in range(options.wipes):
+        await wipe(supervisor, cluster, node.name)
+        began, pid = time.monotonic(), supervisor.processes[node.name].pid
+        await asyncio.sleep(0.2)
+        version = watcher.head.version
+        await until(lambda old=version: watcher.head.version > old and not watcher.current.edge.stale, 7200)
+        print(f"wiped: fresh after {time.monotonic() - began:.1f} s, {cpu_s(pid):.1f} s of CPU", flush=True)
+        fresh_at, ages_s = time.monotonic(), []
+        while any(warning.startswith("history") for warning in watcher.current.warnings):
+            await asyncio.sleep(0.05)
+        print(f"  its verdict moves again after {time.monotonic() - began:.1f} s", flush=True)
+    while True:
+        version, asked_at = watcher.head.version, time.monotonic()
+        age_s = watcher.current.edge.age_s
+        await until(lambda old=version: watcher.head.version > old)
+        ages_s.append(age_s + time.monotonic() - asked_at)
+        health = len(ages_s) % 20 == 0 and await supervisor.health(node)
+        if health and not any(alarm.startswith("history") for alarm in health.alarms):
+            break
+    print(
+        f"history read {time.monotonic() - fresh_at:.0f} s later, {cpu_s(pid):.0f} s of CPU, peak "
+        f"{memory_mb(pid, 'VmHWM'):.0f} MB; "
+        f"age meanwhile p99 {np.percentile(ages_s, 99):.2f} s, most {max(ages_s):.2f} s"
+    )
+    changed = sum(old != new for old, new in zip(before, findings(), strict=True))
+    print(f"old epochs whose published findings changed: {changed}")
+
+
+async def measure(folder, cluster, options, saved):
     bounds, watcher, host = draw_bounds(options), Watcher(), host_in(cluster, "bench")
     async with Supervisor(folder / "cluster.toml") as supervisor:
         supervisor.start_all(cluster.nodes("ledger")[:1])
         await supervisor.wait_ready()
         pid, began = supervisor.processes["ledger0"].pid, time.monotonic()
         with closing(open_store(host, cluster)) as store:
-            tasks = [*map(asyncio.create_task, (watcher.run(store), detect(store, watcher, bounds, blocks)))]
+            detecting = detect(store, watcher, bounds, saved, options)
+            tasks = [*map(asyncio.create_task, (watcher.run(store), detecting))]
             for tenth in range(1, 11):
-                number = tenth * options.epochs // 10 - 1
-                await until(lambda number=number: watcher.is_final(number), within_s=3600)
-                print(f"{bounds[number + 1] / 1e6:6.1f} M rows: {memory_mb(pid):.0f} MB", flush=True)
+                await until(lambda end=tenth * options.rows // 10: shown_by(watcher) >= end, within_s=3600)
+                gap_s, watcher.longest_gap_s = watcher.longest_gap_s, 0.0
+                used = (
+                    f"{memory_mb(pid):.0f} MB, {cpu_s(pid):.0f} s of CPU, commits at most {gap_s:.2f} s apart"
+                )
+                print(f"{shown_by(watcher) / 1e6:6.1f} M rows: {used}", flush=True)
             print(
                 f"{options.rows / (time.monotonic() - began) / 1e6:.2f} M rows/s, {cpu_s(pid):.0f} s of CPU, "
                 f"peak {memory_mb(pid, 'VmHWM'):.0f} MB"
             )
+            if options.answered < 1:
+                raise SystemExit
+            await until(lambda: watcher.is_final(options.epochs - 1))
             for _ in range(3):
                 await supervisor.stop("ledger0", kill=True)
                 await asyncio.sleep(0.2)
@@ -167,13 +171,15 @@ async def measure(folder, cluster, options, blocks):
                 print("oldest epochs, ms:", await time_queries(caller, bounds, steady[:20]))
                 print("newest epochs, ms:", await time_queries(caller, bounds, steady[-20:]))
             print(f"after the restart: {memory_mb(supervisor.processes['ledger0'].pid):.0f} MB")
+            if options.wipes:
+                await time_recount(supervisor, cluster, watcher, options)
             await time_standby(supervisor, cluster, watcher)
             for task in tasks:
                 task.cancel()
         if supervisor.crashes:
             raise SystemExit(f"The ledger crashed: {supervisor.crashes}")
     disk_bytes = sum(path.stat().st_size for path in folder_of(cluster, "ledger0").iterdir())
-    truth = Truth(options.seed, options.hits, RATE_HZ)
+    truth = Truth(options.seed, options.hits, options.rate)
     for number in range(options.epochs):
         truth.check(watcher.results[number])
     print(f"checkpoint: {disk_bytes / 1e6:.0f} MB; all counts right")
@@ -182,20 +188,22 @@ async def measure(folder, cluster, options, blocks):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", type=int, default=432_000_000)
+    parser.add_argument("--rate", type=int, default=10_000)
     parser.add_argument("--epochs", type=int, default=1400)
     parser.add_argument("--hits", type=float, default=0.02)
+    parser.add_argument("--answered", type=float, default=1.0, help="the share of the shift that is indexed")
+    parser.add_argument("--wipes", type=int, default=3, help="how often the lone ledger loses its disk")
     parser.add_argument("--folder", default=None, help="where the ledger's disk is")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     options = parser.parse_args()
-    options.rows -= options.rows % BLOCK_FRAMES
     print(options)
-    blocks = multiprocessing.Value("q", 0)
+    saved = multiprocessing.Value("q", 0)
     with tempfile.TemporaryDirectory(dir=options.folder) as folder:
-        cluster = make_cluster(Path(folder), RATE_HZ, edges=2, ledgers=2)
+        cluster = make_cluster(Path(folder), options.rate, edges=2, ledgers=2)
         with helpers(
-            cluster, *((serve_log, cluster, node, options, blocks) for node in cluster.nodes("edge"))
+            cluster, *((serve_log, cluster, node, options, saved) for node in cluster.nodes("edge"))
         ):
-            uvloop.run(measure(Path(folder), cluster, options, blocks))
+            uvloop.run(measure(Path(folder), cluster, options, saved))
 
 
 if __name__ == "__main__":

@@ -38,6 +38,8 @@ class Accounts:
         self.following = Following(host, cluster.nodes("edge"), self.reports, self._take, lambda: tally.full)
         self.unsaved: set[int] = set()  # Epochs that have changed since the last checkpoint.
         self.on_change: Callable[[Changes], None] | None = None
+        self.on_take: Callable[[BatchId, Records], None] | None = None
+        self.on_fold: Callable[[], None] | None = None
         self.folded_at = host.now()
         self.batches_taken = 0
         self._host = host
@@ -58,6 +60,8 @@ class Accounts:
 
     def fold(self) -> None:
         self.folded_at = self._host.now()
+        if self.on_fold:
+            self.on_fold()
         if reached := self.tally.take_reached():
             self.following.await_again(reached & self.reports.accepted)
         # A pledge may be read long before the frames that it speaks of.
@@ -94,3 +98,5 @@ class Accounts:
     def _take(self, batch: BatchId, records: Records) -> None:
         self.batches_taken += 1
         self.tally.take(batch, records)
+        if self.on_take:
+            self.on_take(batch, records)

@@ -66,6 +66,7 @@ class Desk:
         self._require_active()
         if (book := self._tally.locate(query.run, query.frame)) is None:
             return FrameAnswer(FrameStory(query.run, query.frame, "unknown"))
+        self._require_read(book.epoch.number)
         number, place = divmod(query.frame - book.epoch.first_frame, book.grid.window_frames)
         holdings = await self._log.holdings(HOLDINGS_TIMEOUT_S)
         entry = (await _page(book, number))[place]
@@ -102,7 +103,7 @@ class Desk:
         return FrameListAnswer(FrameList(query.epoch, book.epoch.run, ranges, next_frame))
 
     async def _plots(self, query: PlotsQuery, _: memoryview) -> PlotsAnswer:
-        book = self._book(query.epoch)
+        book = self._book(query.epoch, or_open=True)
         axes = plots.axes_of(self._tally.reader, book.epoch)
         return PlotsAnswer(plots.plots_of(await _page(book, PLOTS_PAGE), book.epoch, axes))
 
@@ -110,6 +111,8 @@ class Desk:
         book = self._book(query.epoch)
         if query.target_indexed < 1:
             raise InputError(f"The target is {query.target_indexed} indexed frames. Give at least 1.")
+        # It sums over the earlier epochs.
+        self._require_read(min([*(self._tally.unread or ()), query.epoch]))
         drawn = await _page(book, PLOTS_PAGE)
         return SummaryAnswer(summary_of(book, drawn, self._tally, self._judge, query.target_indexed))
 
@@ -128,7 +131,7 @@ class Desk:
         return StayAnswer(stay)
 
     async def _latest_hit(self, query: LatestHitQuery, _: memoryview) -> LatestHitAnswer:
-        book = self._book(query.epoch)
+        book = self._book(query.epoch, or_open=True)
         epoch, grid = book.epoch, book.grid
         if not len(with_hits := np.flatnonzero(book.slices["hits"])):
             return LatestHitAnswer(None)
@@ -160,10 +163,20 @@ class Desk:
         if not self._active():
             raise Refused("This ledger is a standby, or is catching up. Try again in a moment.")
 
-    def _book(self, epoch: int) -> Book:
+    def _require_read(self, epoch: int) -> None:
+        if self._tally.is_unread(epoch):
+            raise Refused(
+                f"The ledger is still reading the records of epoch {epoch} again. `beamloop status` shows how far it "
+                "has got."
+            )
+
+    def _book(self, epoch: int, *, or_open: bool = False) -> Book:
+        """With `or_open`, an open epoch will do although only its newest frames are read."""
         self._require_active()
         if not 0 <= epoch < len(books := self._tally.books):
             raise InputError(f"There is no epoch {epoch}. The epochs so far are 0 to {len(books) - 1}.")
+        if not or_open or books[epoch].epoch.end_frame is not None:
+            self._require_read(epoch)
         return books[epoch]
 
 

@@ -51,7 +51,7 @@ def pledge_due(tally: Tally, place: Place) -> Pledge | None:
     place = max(place, tally.expired)
     young = {book: book.slices_within(frames) for book, frames in tally.young_books(place)}
     finished = []
-    for book in (book for book in tally.books if book.answered):
+    for book in (book for book in tally.books if book.answered and not tally.is_unread(book.epoch.number)):
         end, ranges = young.get(book, book.expired_slices), list[tuple[int, int]]()
         extend_ranges(ranges, np.array(sorted(book.slice_number(it) for it in book.answered if it < end)))
         finished += [(book.epoch.number, *each) for each in ranges]

@@ -5,6 +5,8 @@ when records were lost beyond the promise, and when the store steps back. A fram
 larger count is still a true one.
 """
 
+from collections.abc import Mapping
+
 import msgspec
 from msgspec.structs import replace
 
@@ -33,6 +35,11 @@ class Progress(msgspec.Struct, frozen=True):
     expired: Place
     term: int = 0  # Of the ledger that wrote it.
     strays: Strays | None = None  # Only in a checkpoint: what `counted` holds that is in no book.
+    shown: bool = True  # The stored results and windows hold all of `counted` that lay below the watermark.
+
+
+def progress_in(entries: Mapping[str, bytes]) -> Progress | None:
+    return msgspec.msgpack.decode(entries[PROGRESS_KEY], type=Progress) if PROGRESS_KEY in entries else None
 
 
 def coverage(included: int, captured: int, *, closed: bool) -> Coverage:
@@ -83,6 +90,7 @@ def windows_above(new: list[Window], old: list[Window]) -> list[Window]:
             hits=max(a.hits, b.hits),
             hits_refined=max(a.hits_refined, b.hits_refined),
             indexed=max(a.indexed, b.indexed),
+            lost_frames=a.lost_frames if a.edge.included >= b.edge.included else b.lost_frames,
         )
         for a, b in zip(new, old, strict=False)
     ]

@@ -1,7 +1,7 @@
 """Reads every edge node's log, and hands on each batch once it counts."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import aclosing
 from functools import partial
 
@@ -31,6 +31,7 @@ class Following:
         full: Callable[[], bool],
     ) -> None:
         self.pause_s = float(np.interp(len(nodes), *NODES_AND_PAUSES_S))
+        self.deferred = BatchSet()  # Batches that count, and that `history` fetches instead.
         self._host = host
         self._nodes = nodes
         self._reports = reports
@@ -49,7 +50,10 @@ class Following:
         return 0 if self._full() else len(self._nodes) - len(self.down())
 
     def caught_up(self) -> bool:
-        """Whether most nodes answer, and all that do have sent all they held. Silence never means complete."""
+        """Whether most nodes answer, and all that do have sent all they held, but for the deferred batches.
+
+        Silence never means complete.
+        """
         down = self.down()
         waited_for, current = self._heard_at.keys() - down, self._current - self._repeat
         return 2 * len(down) <= len(self._nodes) and waited_for <= current and not self._full()
@@ -61,6 +65,22 @@ class Following:
         """Take these counted batches anew, from the first node that reports them."""
         self._reports.accepted -= batches
         self._reports.vouch(batches)
+        self._repeat.update(self._heard_at)
+
+    def take_deferred(self, batches: Iterable[tuple[BatchId, Records]]) -> None:
+        accepted, taken = self._reports.accepted, BatchSet()
+        for batch, records in batches:
+            taken.add(batch)
+            if batch not in accepted:
+                self._take(batch, records)
+        accepted.update(taken)
+        for batch in taken:
+            self.deferred.discard(batch)
+
+    def undefer(self) -> None:
+        """Take what is left of the deferred batches from any node that comes to report them."""
+        self._reports.vouch(self.deferred)
+        self.deferred = BatchSet()
         self._repeat.update(self._heard_at)
 
     def start_afresh(self) -> None:
@@ -81,7 +101,8 @@ class Following:
         while True:
             self._repeat.discard(name)
             self._current.discard(name)
-            deliveries = follow(self._host, node, reports.accepted, pause_s=self.pause_s, wanted=wanted)
+            have = reports.accepted | self.deferred
+            deliveries = follow(self._host, node, have, pause_s=self.pause_s, wanted=wanted)
             async with aclosing(deliveries):
                 async for batches, caught_up in deliveries:
                     self._heard_at[name] = self._host.now()

@@ -29,8 +29,9 @@ class RemoteAge:
             self._epoch, self._waiting, first = book.epoch.number, 0, 0
         if len(answered := np.flatnonzero(slices["refined"][first:])):
             self._waiting = first + int(answered[-1]) + 1
-        while self._waiting < end and not slices["hits"][self._waiting]:
-            self._waiting += 1
+        if self._waiting < end and not slices["hits"][self._waiting]:
+            with_hits = np.flatnonzero(slices["hits"][self._waiting : end])
+            self._waiting = self._waiting + int(with_hits[0]) if len(with_hits) else end
         if self._waiting >= end:
             return edge_age_s
         age_s = self._clock.age_s(book.epoch.run, book.first_frame_of(self._waiting) + 1, now)

@@ -56,16 +56,36 @@ class Judge:
         self.review = Review(tally.grid, config)
         self.hutch = HutchReview(self.review, config) if at_hutch else None
         self.retired: dict[int, Assessment] = {}
+        self.withheld: set[int] = set()  # Unread epochs before `first_recent`, until they are admitted.
+        self.first_recent = 0  # The older epoch of the verdict that was current when reading began.
+        self._tally = tally
         self._books = tally.books
-        self._unread: set[int] = set()  # Epochs whose review is waiting for pages.
+        self._unjudged: set[int] = set()  # Epochs whose books have changed since the review last saw them.
+        self._restored: set[int] = set()
+        self._loading: set[int] = set()  # Epochs whose review is waiting for pages.
         self._pending: dict[int, int] = {}  # As last assessed.
         self._best: tuple[object, int | None] = None, None
 
+    def withhold(self) -> None:
+        """Keep all epochs before those of the current verdict from the review. Call it before any `note`."""
+        steady = [book.epoch.number for book in self._books if book.epoch.kind == "steady"]
+        self.first_recent = steady[-2] if len(steady) > 1 else 0
+        self.withheld = set(range(self.first_recent))
+
+    def admit(self, number: int) -> None:
+        """The next `note` of this epoch takes it into the review."""
+        self.withheld.remove(number)
+
     def saved(self, number: int) -> bytes:
+        if number in self._unjudged:
+            return b""
         hutch = self.hutch.checkpoint(number) if self.hutch else b""
         return msgspec.msgpack.encode(_Saved(self.review.checkpoint(number), self.retired.get(number), hutch))
 
     def restore(self, book: Book, judged: bytes) -> None:
+        if not judged:
+            self._unjudged.add(book.epoch.number)
+            return
         try:
             saved = msgspec.msgpack.decode(judged, type=_Saved)
             self.review.restore(book.epoch.number, saved.review)
@@ -73,21 +93,29 @@ class Judge:
                 self.hutch.restore(book.epoch.number, saved.hutch)
         except (msgspec.DecodeError, ValueError) as error:
             raise Corrupt(f"its verdicts were written by another release: {error}") from None
+        self._restored.add(book.epoch.number)
         if saved.retired:
             self.retired[book.epoch.number] = saved.retired
 
     def note(self, changes: Changes) -> Changes:
         """Returns the changes, with every other epoch whose assessment may differ because of them."""
-        changes = {number: [] for number in sorted(self._unread)} | changes
+        changes = {number: [] for number in sorted(self._loading)} | changes
         affected = dict(changes)
+        for number in self.withheld.intersection(changes):
+            if changes.pop(number) or number not in self._restored:
+                self._unjudged.add(number)
+                self.retired.pop(number, None)
+        for number in self._unjudged.intersection(changes):
+            self._unjudged.remove(number)
+            changes[number] = affected[number] = list(range(self._books[number].slice_count))
         for number, slices in changes.items():
             if number in self.retired and not slices:
                 continue
             self.retired.pop(number, None)
             self.review.update(book := self._books[number], slices)
-            self._unread.discard(number)
+            self._loading.discard(number)
             if not self.review.is_current(number):
-                self._unread.add(number)
+                self._loading.add(number)
             elif book.final:
                 self.review.catch_up(number)
                 self.retired[number] = self.assess(book)
@@ -98,7 +126,8 @@ class Judge:
             if book.epoch.kind == "steady" and (later := self._steady_after(number)) is not None:
                 affected.setdefault(later, [])
         if self.hutch:
-            for number in self.hutch.update((self._books[n], slices) for n, slices in changes.items()):
+            recent = ((self._books[n], slices) for n, slices in changes.items() if n >= self.first_recent)
+            for number in self.hutch.update(recent):
                 affected.setdefault(number, [])
                 if (later := self._steady_after(number)) is not None:
                     affected.setdefault(later, [])
@@ -155,7 +184,7 @@ class Judge:
     def best_so_far(self, book: Book) -> int | None:
         """Only for the newest steady epoch of a sample. While that is open, it is worked out once a window."""
         number = book.epoch.number
-        if book.epoch.kind != "steady" or number != self._newest_steady_like(book):
+        if book.epoch.kind != "steady" or self._tally.unread or number != self._newest_steady_like(book):
             return None
         moment = number, book.slice_count // book.grid.window_slices, self.review.last_verdict(number).yield_
         if book.epoch.end_frame is not None or self._best[0] != moment:

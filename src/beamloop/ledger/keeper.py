@@ -55,7 +55,7 @@ class Keeper:
         except OSError as error:
             log.warning("starting without a checkpoint: %s", error)
             return
-        if leader := await self._leader():
+        if leader := await self._leader(self._shelf.contents.frames):
             await self._lending.borrow(leader, self._shelf)
             try:
                 checkpoint = await self._host.offload(self._shelf.restore)
@@ -67,10 +67,13 @@ class Keeper:
             self._accounts.restore(checkpoint.progress, checkpoint.books)
         await self._host.offload(self._shelf.tidy)
 
-    async def run(self, ready: Callable[[], bool]) -> None:
-        """Until the ledger is `ready`, this may end with `Overtaken`. No save is under way then."""
+    async def run(self, to_beat: Callable[[int], int | None]) -> None:
+        """Ends with `Overtaken` if another checkpoint has more frames than `to_beat` gives for this one's.
+
+        No save is under way then.
+        """
         async with asyncio.TaskGroup() as tasks:
-            for work in (self._keep_loading(), self._keep_saving(ready), self._keep_evicting()):
+            for work in (self._keep_loading(), self._keep_saving(to_beat), self._keep_evicting()):
                 tasks.create_task(work)
 
     async def _keep_loading(self) -> NoReturn:
@@ -103,17 +106,22 @@ class Keeper:
                 left -= book.squeeze() * book.slice_count
         return left < SLICES_A_SQUEEZE
 
-    async def _keep_saving(self, ready: Callable[[], bool]) -> NoReturn:
+    async def _keep_saving(self, to_beat: Callable[[int], int | None]) -> NoReturn:
         while True:
             due_at = self._host.now() + max(CHECKPOINT_EVERY_S, self._copying_s / MOST_TIME_COPYING)
             while self._host.now() < due_at and (self.trouble or self._pages.unsaved_bytes < SAVE_AT_BYTES):
                 await asyncio.sleep(LOOK_EVERY_S)
             await self._save()
-            if not ready() and await self._leader() and not ready():
+            frames = self._shelf.contents.frames
+            if (
+                (least := to_beat(frames)) is not None
+                and await self._leader(least)
+                and to_beat(frames) is not None
+            ):
                 raise Overtaken
 
-    async def _leader(self) -> str | None:
-        return await self._lending.leader(self._shelf.meaning, self._shelf.contents.frames)
+    async def _leader(self, frames: int) -> str | None:
+        return await self._lending.leader(self._shelf.meaning, frames)
 
     async def _save(self) -> None:
         accounts = self._accounts

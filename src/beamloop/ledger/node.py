@@ -1,7 +1,8 @@
 """The `ledger` role. Every ledger folds every record; the one that holds the lease also publishes and schedules.
 
-A ledger asks for the lease only once it has read all that the edge nodes hold, and gives it up when another ledger
-is fitter. One whose checkpoint proves wrong starts again, from another ledger's or from the logs.
+A ledger asks for the lease only once it has read all that the edge nodes hold, or has left it to `history`. It gives
+the lease up when another ledger is fitter. One whose checkpoint proves wrong starts again, from another ledger's or
+from the logs.
 """
 
 import asyncio
@@ -26,6 +27,7 @@ from beamloop.ledger.backlog import Backlog
 from beamloop.ledger.desk import Desk
 from beamloop.ledger.expiry import keep_expiring
 from beamloop.ledger.floor import PROGRESS_KEY, Floor
+from beamloop.ledger.history import History
 from beamloop.ledger.hutch_indexing import HutchIndexing, OpenEngine, builtin_in_a_child
 from beamloop.ledger.indexing_watch import IndexingWatch
 from beamloop.ledger.keeper import Keeper, Overtaken
@@ -149,8 +151,9 @@ class Ledger:
             host, accounts.judge.hutch, Backlog(accounts.tally, edge_log), open_engine
         )
         self._rivals = Rivals(host, _others(cluster, node), len(cluster.nodes("edge")), floor, self._fitness)
+        self._history = History(host, cluster, accounts, edge_log, floor)
         self._tenure = tenure = Tenure(
-            host, store, node.address, accounts, floor, self._rivals, self._dispatcher
+            host, store, node.address, accounts, floor, self._history, self._rivals, self._dispatcher
         )
         self._desk = Desk(accounts.tally, accounts.judge, edge_log, lambda: tenure.active)
         self._indexing = IndexingWatch()
@@ -168,12 +171,14 @@ class Ledger:
             await stack.enter_async_context(host.listen(self._address, router))
             tasks = await stack.enter_async_context(asyncio.TaskGroup())
             await self._keeper.restore(self._edge_log)
+            await self._history.plan(self._store)
             for work in (
+                self._history.run(),
                 accounts.following.run(),
                 accounts.map.follow(host, self._store, accounts.chart),
                 watch_for_losses(accounts, self._edge_log, self._survey),
                 keep_expiring(accounts, self._edge_log, lambda: self._tenure.active),
-                self._keeper.run(lambda: self._ready),
+                self._keeper.run(self._frames_to_beat),
                 self._keep_folding(),
                 self._keep_hearing_published(),
                 self._keep_vouching(),
@@ -224,8 +229,19 @@ class Ledger:
         """A standby watches too, so that the alarm outlasts a failover."""
         while True:
             await asyncio.sleep(WATCH_INDEXING_EVERY_S)
-            books, retired = self._accounts.tally.books, self._accounts.judge.retired
-            self._indexing.look((it for it in books if it.epoch.number not in retired), self._host.now())
+            books, samples = self._accounts.tally.books, self._accounts.judge.review.samples
+            self._indexing.look((books[number] for number in samples), self._host.now())
+
+    def _frames_to_beat(self, counted: int) -> int | None:
+        """What another ledger's checkpoint must hold for this one to start again from it. None if it is up to date."""
+        if not self._ready:
+            return counted
+        if not self._history.reading:
+            return None
+        # Two that read side by side must not take the lease from each other.
+        results = map(self._floor.result, range(self._floor.newest_epoch + 1))
+        published = sum(result.edge.coverage.included for result in results if result)
+        return int(0.9 * published) if 2 * counted < published else None
 
     def _fitness(self) -> Fitness:
         accounts = self._accounts
@@ -239,6 +255,7 @@ class Ledger:
         dispatch, now = self._dispatcher.gauges(), self._host.now()
         alarms = (
             self._keeper.trouble,
+            self._history.alarm(),
             self._hutch and self._hutch.trouble,
             self._tenure.active and self._indexing.alarm(dispatch, now),
             down and f"edge: no word from {', '.join(down)}.",
@@ -252,6 +269,7 @@ class Ledger:
         gauges = {
             "edge_nodes_followed": accounts.following.sight(),
             "batches_taken_total": accounts.batches_taken,
+            "history_batches_left": len(accounts.following.deferred),
             "epochs_total": len(tally.books),
             "waiting_bytes": tally.waiting_bytes,
             "resident_bytes": tally.pages.resident_bytes,

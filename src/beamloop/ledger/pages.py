@@ -52,6 +52,7 @@ class Pages:
         self.resident: dict[Key, Table] = {}
         self.stored: set[Key] = set()
         self.asked = asyncio.Event()  # Set while a page is wanted.
+        self.cannot_save = False  # The last checkpoint failed.
         self._window_frames = grid.window_frames
         self._wanted: dict[Key, None] = {}
         self._used: set[Key] = set()
@@ -98,6 +99,7 @@ class Pages:
         return {key: self.resident[key].view(np.uint8).copy().view(type_of(key)) for key in self._saving}
 
     def end_saving(self, *, saved: bool) -> None:
+        self.cannot_save = not saved
         if saved:
             self.stored.update(self._saving)
         else:

@@ -14,10 +14,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from beamloop.control.store import Writes
-from beamloop.ledger.accounts import Accounts
+from beamloop.ledger.accounts import UNKNOWN_AGE_S, Accounts
 from beamloop.ledger.book import Book
+from beamloop.ledger.carried import Carried, as_published, warnings_while_unread
 from beamloop.ledger.floor import PROGRESS_KEY, Floor, Progress, coverage, result_above
 from beamloop.ledger.indexing_watch import RemoteAge
+from beamloop.ledger.judging import Shown
 from beamloop.ledger.published import (
     HEAD_KEY,
     RESULTS_PREFIX,
@@ -48,6 +50,10 @@ class Publisher:
         self._judge = accounts.judge
         self._remote_age = RemoteAge(accounts.clock)
         self._floor = floor
+        self._carried = Carried(accounts.tally, floor)
+        self._upheld: set[int] = (
+            set()
+        )  # Epochs whose published calls the judge has taken over in this tenure.
         self._address = address
         self._version = self._term = 0
         self._stored_epoch = -1  # The store has a result for every epoch up to this one.
@@ -57,14 +63,20 @@ class Publisher:
     def begin(self, term: int) -> None:
         """Start of a tenure: anything may differ from what the store holds."""
         self._version, self._term = max(self._version, (term - 1) * VERSIONS_A_TERM), term
-        self.note({book.epoch.number: [] for book in self._tally.books})
-        for number, pages in self._due.items():
-            if published := self._floor.result(number):
-                self._judge.uphold(published)
-            pages.update(range(self._page_of(self._tally.books[number].slice_count - 1) + 1))
+        self._carried.begin()
+        self._upheld = set()
+        for number, book in enumerate(self._tally.books):
+            pages = self._due.setdefault(number, set())
+            if not self._tally.is_unread(number):
+                self._uphold(number)
+            if book.included or not self._tally.is_unread(number):
+                pages.update(range(self._page_of(max(0, book.slice_count - 1)) + 1))
 
     def note(self, changes: Changes) -> None:
+        self._carried.note(changes)
         for number, slices in changes.items():
+            if number in self._judge.withheld:
+                continue
             pages = self._due.setdefault(number, set())
             pages.update(map(self._page_of, slices))
             # The last window ends with its epoch.
@@ -107,13 +119,16 @@ class Publisher:
             if key.startswith(RESULTS_PREFIX):
                 floor.raise_result(newest := replace(decode_result(floor.values[key]), version=self._next()))
         head = {HEAD_KEY: msgspec.msgpack.encode(Head(newest.version, newest, self._address))}
-        return {key: floor.values[key] for key in [*keys, current_key]} | head | self._progress()
+        shown = len(keys) == len(others) and not (
+            self._due or self._tally.unread or self._tally.waits_for_pages()
+        )
+        return {key: floor.values[key] for key in [*keys, current_key]} | head | self._progress(shown=shown)
 
     def renew(self, book: Book) -> None:
         """A forgotten commit may have had any version and counts. So this result must be written before any head."""
         number = book.epoch.number
         self._floor.raise_result(
-            replace(result_above(self._result(book), self._floor.result(number)), version=self._next())
+            replace(self._result(book, self._floor.result(number)), version=self._next())
         )
         for page in self._due.pop(number, ()):
             self._floor.raise_windows(number, page, self._windows(book, page))
@@ -131,12 +146,14 @@ class Publisher:
             if self._floor.values.get(key) == value:
                 self._floor.unwritten.pop(key, None)
 
-    def _progress(self) -> dict[str, bytes]:
-        return {
-            PROGRESS_KEY: msgspec.msgpack.encode(
-                Progress(self._accounts.reports.counted(), self._tally.expired, self._term)
-            )
-        }
+    def _progress(self, *, shown: bool) -> dict[str, bytes]:
+        progress = Progress(self._accounts.reports.counted(), self._tally.expired, self._term, shown=shown)
+        return {PROGRESS_KEY: msgspec.msgpack.encode(progress)}
+
+    def _uphold(self, number: int) -> None:
+        self._upheld.add(number)
+        if published := self._floor.result(number):
+            self._judge.uphold(published)
 
     def _next(self) -> int:
         self._version = max(self._version, self._floor.version) + 1
@@ -147,17 +164,39 @@ class Publisher:
 
     def _raise_result(self, book: Book, *, always: bool) -> None:
         old = self._floor.result(book.epoch.number)
-        new = result_above(self._result(book), old)
+        new = self._result(book, old)
         if always or old is None or _content(new) != _content(old):
             self._floor.raise_result(replace(new, version=self._floor.version + 1))
 
-    def _result(self, book: Book) -> Result:
-        epoch, totals, missing = book.epoch, book.totals, book.missing
+    def _result(self, book: Book, old: Result | None) -> Result:
+        """Never below `old`."""
+        number = book.epoch.number
+        if self._tally.is_unread(number):
+            totals = self._carried.totals(book, old)
+            missing = min(old.edge.missing, max(book.captured - totals["included"], 0)) if old else 0
+            new = self._composed(book, totals, missing, as_published(book, totals, old))
+            best = old.best_epoch if old else None
+            return result_above(replace(new, warnings=warnings_while_unread(book, old), best_epoch=best), old)
+        if number not in self._upheld:
+            self._uphold(number)
+        totals, shown = book.totals, self._judge.show(book)
+        if old and self._carried.stands(book, old):
+            shown = as_published(book, totals, old)
+        elif old and shown.hutch is None and number < self._judge.first_recent:
+            shown = shown._replace(hutch=old.hutch)
+        new = self._composed(book, totals, book.missing, shown)
+        return result_above(
+            replace(new, warnings=self._warnings(book), best_epoch=self._judge.best_so_far(book)), old
+        )
+
+    def _composed(self, book: Book, totals: dict[str, int], missing: int, shown: Shown) -> Result:
+        epoch = book.epoch
         closed = epoch.end_frame is not None
-        age_s = self._accounts.age_s(epoch.number)
+        final = epoch.number in self._judge.retired and not self._tally.is_unread(epoch.number)
+        age_s = UNKNOWN_AGE_S if epoch.number in self._judge.withheld else self._accounts.age_s(epoch.number)
         mark = self._accounts.map.watermark
         clock_time = partial(unix_time_of, epoch.frame_times, rate_hz=book.grid.rate_hz)
-        hit_rate, remote, hutch, verdict, jet_steps = self._judge.show(book)
+        hit_rate, remote, hutch, verdict, jet_steps = shown
         remote_age_s = self._remote_age.age_s(book, age_s, self._accounts.folded_at)
         centre_stale = remote_age_s > REMOTE_STALE_AFTER_S
         stands_in = centre_stale and not closed and hutch and hutch.yield_ and not hutch.stale
@@ -165,7 +204,7 @@ class Publisher:
             version=0,
             epoch=epoch.number,
             kind=epoch.kind,
-            state="open" if not closed else "final" if epoch.number in self._judge.retired else "closed",
+            state="open" if not closed else "final" if final else "closed",
             setting=epoch.setting,
             run=epoch.run,
             first_frame=epoch.first_frame,
@@ -183,9 +222,7 @@ class Publisher:
             indexer="hutch" if stands_in else verdict.indexer,
             verdict=verdict,
             jet_steps=tuple(replace(step, unix_s=clock_time(step.frame)) for step in jet_steps),
-            best_epoch=self._judge.best_so_far(book),
             leap=book.sparse,
-            warnings=self._warnings(book),
             cell=self._tally.reader.unit_cell_of(epoch),
             geometry=epoch.setup.geometry if epoch.setup else "",
             experiment=self._experiment,

@@ -27,6 +27,7 @@ from beamloop.storage.batchset import BatchSet
 
 MAX_WAITING_BYTES = 256 << 20  # When full, the logs are not read. They keep everything, so only time is lost.
 MAX_HITS_DRAWN = 24  # In one fold into one page. Beyond it, an even choice of them is drawn.
+RECENT_WINDOWS = 10
 MAX_UNCOUNTED_S = 3600  # A frame number further beyond the end of its run is taken for a fault.
 
 Changes = dict[int, list[int]]
@@ -42,6 +43,9 @@ class Tally:
         self.books: list[Book] = []  # `books[n].epoch.number == n`.
         self.expired = Place(-1, 0)  # Absent frames before this are missing, once `expire` has been called.
         self.aside = Strays()
+        self.unread: set[int] | None = (
+            None  # While `history` reads, the epochs whose books are not to be trusted.
+        )
         self.waiting_bytes = 0
         self._unsaved_bytes = 0
         self._frontier = Place(-1, 0)
@@ -59,6 +63,13 @@ class Tally:
     def strays(self) -> int:
         """Rows of frames that the map has passed, and that no epoch holds."""
         return sum(self.aside.passed.values())
+
+    def is_unread(self, number: int) -> bool:
+        return self.unread is not None and number in self.unread
+
+    def touch(self, number: int) -> None:
+        """Have the next fold report this epoch."""
+        self._touched.add(number)
 
     def alarm_ahead(self, plausible: Place) -> str:
         return self.aside.alarm_ahead(self._parcels, plausible)
@@ -87,6 +98,8 @@ class Tally:
         for epoch in epochs:
             if epoch.number == len(self.books):
                 self.books.append(Book(epoch, self.grid, self.pages))
+                if self.unread is not None:
+                    self.unread.add(epoch.number)
             _require_same(book := self.books[epoch.number], epoch)
             if epoch.end_frame is not None or book.epoch.end_frame is None:
                 book.epoch = epoch
@@ -106,12 +119,17 @@ class Tally:
             if expired > book.expired:
                 book.expired = expired
                 self._touched.add(book.epoch.number)
-            if book.epoch.end_frame is not None and book.expired == book.captured:
-                self._first_young = book.epoch.number + 1
+            over = book.epoch.end_frame is not None and book.expired == book.captured
+            if over and book.epoch.number == self._first_young:
+                self._first_young += 1
 
     def young_books(self, place: Place) -> Iterator[tuple[Book, int]]:
-        """The books that have not expired as a whole, each with the number of its frames before this place."""
-        for book in self.books[self._first_young :]:
+        """The books that have not expired as a whole, each with the number of its frames before this place.
+
+        Unread ones are left out, since the frames that they lack may well be saved.
+        """
+        unread = self.unread or ()
+        for book in [it for it in self.books[self._first_young :] if it.epoch.number not in unread]:
             epoch = book.epoch
             if (epoch.run, epoch.first_frame) > place:
                 return
@@ -225,10 +243,16 @@ class Tally:
             q, origins = self.reader.vectors(records, book.epoch), parcel.origins.take(chosen)
             marks = self.reader.marks(records, book.epoch, q)
             book.findings.conflicts += kernels.fold_rows(page, places, records.rows, origins, marks, news)
-            self.vectors.keep((book.epoch.number, number), page, places, origins, records.rows, q)
+            if (key := (book.epoch.number, number)) in self.vectors or not self._is_history(book, number):
+                self.vectors.keep(key, page, places, origins, records.rows, q)
         else:
             kernels.fold_outcomes(page, places, records.rows, news)
         return chosen.compress(news)
+
+    def _is_history(self, book: Book, window: int) -> bool:
+        """Its hits would push the newest ones out of the recent vectors."""
+        is_newest = book is self.books[-1] and window >= len(book.windows) - RECENT_WINDOWS
+        return self.is_unread(book.epoch.number) and not is_newest
 
     def _draw(self, book: Book, drawn: Table, parcel: Parcel, firsts: kernels.Places) -> None:
         if parcel.kind == Kind.FRAMES:

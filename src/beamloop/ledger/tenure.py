@@ -14,7 +14,8 @@ from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
 from beamloop.ledger import published
 from beamloop.ledger.accounts import UNKNOWN_AGE_S, Accounts
-from beamloop.ledger.floor import PROGRESS_KEY, Floor
+from beamloop.ledger.floor import PROGRESS_KEY, Floor, progress_in
+from beamloop.ledger.history import History
 from beamloop.ledger.publisher import Publisher
 from beamloop.ledger.rivals import Rivals
 from beamloop.net.host import Host
@@ -26,6 +27,7 @@ RETRY_S = 0.02
 COMMIT_WITHIN_S = 0.06  # A commit follows each watermark, or this much silence.
 PENDING_EVERY_S = 0.5
 SECOND_REPORT_S = 0.15  # A batch that is just being saved is reported twice within this.
+UNREAD_AT_ONCE = 100  # Results of unread epochs that are renewed without a pause.
 GIVE_UP_S = 0.7  # After this, a published batch that no answering node holds is not waited for.
 
 
@@ -37,6 +39,7 @@ class Tenure:
         address: str,
         accounts: Accounts,
         floor: Floor,
+        history: History,
         rivals: Rivals,
         dispatcher: Dispatcher,
     ) -> None:
@@ -46,6 +49,7 @@ class Tenure:
         self._store = store
         self._accounts = accounts
         self._floor = floor
+        self._history = history
         self._dispatcher = dispatcher
         self._publisher = Publisher(accounts, floor, address, host.membership.experiment)
 
@@ -89,6 +93,7 @@ class Tenure:
         # After a gap in the terms, the store may have forgotten commits. Then only the others and the logs know.
         doubtful = PROGRESS_KEY not in entries or floor.progress.term != term - 1
         restored = PROGRESS_KEY not in entries or restored_between(floor.progress.term, term)
+        self._history.in_doubt, as_stored = doubtful, progress_in(entries)
         if doubtful:
             accounts.following.start_afresh()
             await self._rivals.hear_floors()
@@ -100,9 +105,12 @@ class Tenure:
         give_up_at = self._host.now() + GIVE_UP_S
         while True:
             accounts.fold()
-            owed, late = accounts.reports.owed(), self._host.now() > give_up_at
+            owed = accounts.reports.owed() - accounts.following.deferred
+            late = self._host.now() > give_up_at
             read_all = accounts.following.caught_up()
-            complete = (not owed or (late and read_all)) and (read_all or not doubtful)
+            complete = (not owed or (late and read_all)) and (
+                not doubtful or (read_all and self._history.covers_forgotten(as_stored))
+            )
             # A ledger that has just started needs a few beats to tell how old its counts are.
             dated = late or accounts.age_s(len(accounts.tally.books) - 1) < UNKNOWN_AGE_S
             if complete and dated and self._publisher.covers_floor() and not accounts.tally.waits_for_pages():
@@ -116,6 +124,9 @@ class Tenure:
     async def _renew_results(self) -> None:
         accounts = self._accounts
         for book in accounts.tally.books[:]:
+            if book.epoch.number % UNREAD_AT_ONCE and accounts.tally.is_unread(book.epoch.number):
+                self._publisher.renew(book)
+                continue
             await asyncio.sleep(0)
             # The map may grow a book during any wait, and only a fold tells the review.
             accounts.fold()

@@ -1,0 +1,137 @@
+"""Carries the published results of the epochs that a ledger is reading again: see `history`. No I/O.
+
+Counts go on rising, because each window counts with the larger of what was published and what has been read. Windows do
+not overlap, so the sum is never too high. Intervals and verdicts stay as they were published.
+"""
+
+import numpy as np
+import numpy.typing as npt
+from msgspec.structs import replace
+
+from beamloop.ledger.book import Book
+from beamloop.ledger.floor import Floor, coverage
+from beamloop.ledger.judging import Shown
+from beamloop.ledger.published import WINDOWS_A_KEY, decode_windows, windows_key
+from beamloop.ledger.tally import Changes, Tally
+from beamloop.model.results import Interval, RemoteResult, Result, Verdict
+
+WARNING = (
+    "history: the ledger is reading this epoch's records again. Until it is done, the counts may be too low, and the "
+    "verdict, yield and resolution do not move."
+)
+_COUNTS = "included", "hits", "covered", "refined", "indexed"
+
+
+class Carried:
+    def __init__(self, tally: Tally, floor: Floor) -> None:
+        self._tally = tally
+        self._floor = floor
+        self._as_found: dict[int, tuple[int, ...]] = {}  # The published counts of closed, unread epochs.
+        self._shortfalls: dict[int, _Shortfall] = {}
+
+    def begin(self) -> None:
+        self._shortfalls = {}
+        for number in sorted(self._tally.unread or ()):
+            if (old := self._floor.result(number)) and old.end_frame is not None:
+                self._as_found[number] = _counts_of(old)
+
+    def note(self, changes: Changes) -> None:
+        for number in changes.keys() & self._shortfalls.keys():
+            if self._tally.is_unread(number):
+                self._shortfalls[number].update(changes[number])
+            else:
+                del self._shortfalls[number]
+
+    def totals(self, book: Book, old: Result | None) -> dict[str, int]:
+        """Of an unread epoch."""
+        number, totals = book.epoch.number, book.totals
+        if old is None:
+            return totals
+        counts = np.array([totals[name] for name in _COUNTS])
+        if totals["included"]:
+            if number not in self._shortfalls:
+                self._shortfalls[number] = _Shortfall(book, self._floor)
+            counts += self._shortfalls[number].total
+        return totals | dict(zip(_COUNTS, np.maximum(counts, _counts_of(old)).tolist(), strict=True))
+
+    def stands(self, book: Book, old: Result) -> bool:
+        """Whether reading a closed epoch again has brought no news, for it or for the one that it is compared with."""
+        against = old.verdict.against
+        return self._is_as_found(book) and (against is None or self._is_as_found(self._tally.books[against]))
+
+    def _is_as_found(self, book: Book) -> bool:
+        if (found := self._as_found.get(book.epoch.number)) is None:
+            return False
+        own = book.totals
+        return all(own[name] == n for name, n in zip(_COUNTS, found, strict=True) if name != "covered")
+
+
+def as_published(book: Book, totals: dict[str, int], old: Result | None) -> Shown:
+    """The old figures with these counts."""
+    remote = RemoteResult(
+        coverage(totals["covered"], book.captured, closed=book.fixed),
+        totals["refined"],
+        0,
+        totals["hits"] - totals["refined"],
+        totals["indexed"],
+        old and old.remote.index_rate,
+        old and old.remote.yield_,
+        old and old.remote.resolution_a,
+    )
+    if old is None:
+        return Shown(None, remote, None, Verdict(), ())
+    return Shown(_hit_rate(totals, old), remote, old.hutch, old.verdict, old.jet_steps)
+
+
+def warnings_while_unread(book: Book, old: Result | None) -> tuple[str, ...]:
+    if old and old.end_frame is not None:
+        return old.warnings
+    return tuple(dict.fromkeys([*(old.warnings if old else book.epoch.warnings), WARNING]))
+
+
+def _hit_rate(totals: dict[str, int], old: Result) -> Interval | None:
+    """It is a mean over the epoch, so it follows the counts. Its limits keep their ratios to it."""
+    rate, included, hits = old.edge.hit_rate, old.edge.coverage.included, old.edge.hits
+    if rate is None or not hits or (included, hits) == (totals["included"], totals["hits"]):
+        return rate
+    factor = totals["hits"] / totals["included"] / (hits / included)
+    return replace(rate, **{name: min(rate[name] * factor, 1.0) for name in ("value", "low", "high")})
+
+
+def _counts_of(result: Result) -> tuple[int, ...]:
+    edge, remote = result.edge, result.remote
+    return edge.coverage.included, edge.hits, remote.coverage.included, remote.hits_refined, remote.indexed
+
+
+class _Shortfall:
+    """How far a book's counts lie below those of its published windows."""
+
+    def __init__(self, book: Book, floor: Floor) -> None:
+        self._book = book
+        self._published = np.zeros((len(book.notes), len(_COUNTS)), np.int64)
+        for page in range(0 if book.sparse else -(-len(book.notes) // WINDOWS_A_KEY)):
+            if value := floor.values.get(windows_key(book.epoch.number, page)):
+                windows = [it for it in decode_windows(value) if it.second < len(book.notes)]
+                self._published[page * WINDOWS_A_KEY :][: len(windows)] = np.reshape(
+                    [
+                        (it.edge.included, it.hits, it.remote.included, it.hits_refined, it.indexed)
+                        for it in windows
+                    ],
+                    (-1, len(_COUNTS)),
+                )
+        self._lacking = np.zeros_like(self._published)
+        self.total = np.zeros(len(_COUNTS), np.int64)
+        self._recount(np.arange(len(self._published)))
+
+    def update(self, slices: list[int]) -> None:
+        windows = np.unique(np.array(slices, np.int64) // self._book.grid.window_slices)
+        self._recount(windows[windows < len(self._published)])
+
+    def _recount(self, windows: npt.NDArray[np.int64]) -> None:
+        slices, width = self._book.slices, self._book.grid.window_slices
+        indices = windows[:, None] * width + np.arange(width)
+        begun = indices < len(slices)
+        own = np.stack([(slices[name][indices * begun] * begun).sum(axis=1) for name in _COUNTS], axis=1)
+        lacking = np.maximum(self._published[windows] - own, 0)
+        self.total += (lacking - self._lacking[windows]).sum(axis=0)
+        self._lacking[windows] = lacking

@@ -1,0 +1,311 @@
+"""A ledger that is far behind counts new batches at once, and reads the stored ones behind them.
+
+It reads backwards until it has the epochs of the current verdict, or their last minutes, and then forwards from the
+start. Meanwhile an epoch is *unread*: nothing is concluded from what its book lacks, and `carried` stands in for it.
+An unread epoch that is older than those of the current verdict is also kept from the review, and so from the scheduler.
+"""
+
+import asyncio
+import logging
+import math
+import sys
+from bisect import bisect_right
+from collections.abc import Callable, Sequence
+from contextlib import closing, suppress
+from itertools import accumulate
+
+from beamloop.config.cluster import Cluster
+from beamloop.control import epoch_map
+from beamloop.control.store import Store
+from beamloop.errors import Unreachable
+from beamloop.ledger.accounts import Accounts
+from beamloop.ledger.book import Book
+from beamloop.ledger.floor import PROGRESS_KEY, Floor, Progress, progress_in
+from beamloop.ledger.history_merge import Merge
+from beamloop.ledger.pages import SAVE_AT_BYTES
+from beamloop.ledger.pledge import Pledge
+from beamloop.ledger.published import RESULTS_PREFIX, decode_result
+from beamloop.ledger.survey import of_kind
+from beamloop.model.records import Author, BatchId, Kind, Records
+from beamloop.net.calls import Caller
+from beamloop.net.host import Host
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import LogClient
+
+log = logging.getLogger(__name__)
+
+LEAST_BATCHES = 1000  # Fewer are read in a moment, along with the new ones.
+TAIL_S = 90.0  # Of a long epoch, so much is read first. Its level at the next move rests on less.
+HOLDINGS_TIMEOUT_S = 0.5
+LOOK_EVERY_S = 0.05
+PATIENCE_S = 30.0  # For batches that several silent nodes may hold.
+BATCHES_A_FOLD, ROWS_A_FOLD = 1000, 30_000
+IDLE_SHARE = 0.2  # Of the time that a fold took, so that results and questions get their turns.
+MAX_UNSAVED_BYTES = 4 * SAVE_AT_BYTES
+
+
+class History:
+    """Call `plan` before the logs are followed, and then `run`."""
+
+    def __init__(
+        self, host: Host, cluster: Cluster, accounts: Accounts, edge_log: LogClient, floor: Floor
+    ) -> None:
+        self.in_doubt = True  # The store may have forgotten commits. A tenure that knows better clears it.
+        self._host = host
+        self._nodes = cluster.nodes("edge")
+        self._accounts = accounts
+        self._tally = accounts.tally
+        self._following = accounts.following
+        self._edge_log = edge_log
+        self._floor = floor
+        # A batch may hold frames that are this much older than those of the batch before it.
+        self._disorder_s = cluster.detector.resend_window_s + 1.0
+        self._position = _Positions([])
+        self._read_from = math.inf  # All stored frames from this position on are counted.
+        self._read_to = -math.inf  # And all before this one.
+        self._stored: BatchSet | None = None  # What the store's results held at the start, if that is known.
+        # Of the records that are not among those: the oldest run and frame, and the oldest slices of a pledge.
+        self._oldest_news, self._oldest_pledged = (-1, 0), (sys.maxsize, 0, 0)
+        self._batches_at_first = 0
+
+    @property
+    def reading(self) -> bool:
+        return self._tally.unread is not None
+
+    def alarm(self) -> str:
+        if not self.reading:
+            return ""
+        share = 1 - len(self._following.deferred) / self._batches_at_first
+        return (
+            f"history: this ledger started without the earlier counts, and has read {share:.0%} of them again. "
+            "Until it is done, earlier epochs keep their results, and their shed hits wait."
+        )
+
+    async def plan(self, store: Store) -> None:
+        accepted, progress = self._accounts.reports.accepted, progress_in(await _scan(store, PROGRESS_KEY))
+        once, twice = BatchSet(), BatchSet()
+        for batches in (await self._held()).values():
+            twice.update(once & batches)
+            once.update(batches)
+        if len((twice | progress.counted if progress else twice) - accepted) < LEAST_BATCHES:
+            return
+        progress = progress_in(entries := await _scan(store, PROGRESS_KEY, RESULTS_PREFIX, epoch_map.PREFIX))
+        published = progress.counted if progress else BatchSet()
+        charted = {key: entries.pop(key) for key in list(entries) if key.startswith(epoch_map.PREFIX)}
+        self._accounts.chart(self._accounts.map.apply(dict(charted), None))
+        if not self._tally.books or not (deferred := (published | twice) - accepted):
+            return
+        log.warning("reading %d stored batches behind the new ones", len(deferred))
+        self._following.deferred, self._batches_at_first = deferred, len(deferred)
+        self._tally.unread = set(range(len(self._tally.books)))
+        self._accounts.judge.withhold()
+        self._position = _Positions(self._tally.books)
+        newest = max((key for key in entries if key != PROGRESS_KEY), default=None)
+        if newest and progress and progress.shown and accepted <= published:
+            last, self._stored = decode_result(entries[newest]), published
+            self._oldest_news = last.run, last.first_frame + last.edge.coverage.captured
+        self._accounts.on_take, self._accounts.on_fold = self._note_news, self._finish_epochs
+
+    async def run(self) -> None:
+        if not self.reading:
+            return
+        began = self._host.now()
+        callers = {node.name: Caller(self._host, node.address) for node in self._nodes}
+        try:
+            await self._read(callers, lambda: of_kind(self._following.deferred, Kind.WITNESS))
+            await self._read(callers, self._following.deferred.copy, backwards=True)
+            await self._read(callers, self._following.deferred.copy, forwards=True)
+        finally:
+            for caller in callers.values():
+                caller.close()
+        if self._following.deferred:
+            self._following.undefer()
+        while not self._following.caught_up():
+            await asyncio.sleep(LOOK_EVERY_S)
+        self._read_from, self._read_to = -math.inf, math.inf
+        while self._tally.unread:
+            self._accounts.fold()
+            await asyncio.sleep(LOOK_EVERY_S / 5)
+        self._tally.unread = self._accounts.on_take = self._accounts.on_fold = None
+        log.info("read the stored batches in %.0f s", self._host.now() - began)
+
+    def covers_forgotten(self, stored: Progress | None) -> bool:
+        """Whether `carried` reaches whatever was published after the commit that wrote `stored`.
+
+        Such a result rested on the stored one's batches and some others. So it is enough to have counted all of the
+        others, and every window that they touch.
+        """
+        if not self.reading or self._read_from == -math.inf:
+            return True
+        if self._stored is None or stored is None or not self._stored <= stored.counted:
+            return False
+        return self._following.deferred <= self._stored and self._read_from <= self._news_from()
+
+    async def _held(self) -> dict[str, BatchSet]:
+        holdings = await self._edge_log.holdings(HOLDINGS_TIMEOUT_S)
+        return {name: held.batches for name, held in holdings.items() if held}
+
+    async def _read(
+        self,
+        callers: dict[str, Caller],
+        wanted: Callable[[], BatchSet],
+        *,
+        backwards: bool = False,
+        forwards: bool = False,
+    ) -> None:
+        """Tries again after a fault. With neither direction, the order is of no account."""
+        give_up_at, left = math.inf, math.inf
+        while batches := wanted():
+            if len(batches) < left:
+                give_up_at, left = self._host.now() + PATIENCE_S, len(batches)
+            elif self._host.now() > give_up_at:
+                return
+            held = await self._held()
+            available = batches & BatchSet.union(held.values())
+            all_there = available == batches or len(held) >= len(self._nodes) - 1
+            with (
+                suppress(Unreachable),
+                closing(Merge(callers, held, available, self._position.of, backwards=backwards)) as merge,
+            ):
+                await merge.start()
+                while await self._take_some(merge):
+                    if all_there and forwards:
+                        self._read_to = merge.reached - self._disorder_s
+                    if all_there and backwards:
+                        self._read_from = min(self._read_from, merge.reached + self._disorder_s)
+                        if self._has_the_recent():
+                            return
+                if all_there:
+                    return
+            await asyncio.sleep(HOLDINGS_TIMEOUT_S)
+
+    async def _take_some(self, merge: Merge) -> bool:
+        """Returns once they are folded, and whether there were any."""
+        accounts, tally, batches, rows = self._accounts, self._tally, 0, 0
+        while batches < BATCHES_A_FOLD and rows < ROWS_A_FOLD and (piece := await merge.take()):
+            self._following.take_deferred(piece)
+            batches, rows = batches + len(piece), rows + sum(len(records.rows) for _, records in piece)
+        began = self._host.now()
+        accounts.fold()
+        await asyncio.sleep(IDLE_SHARE * (self._host.now() - began))
+        while tally.waits_for_pages() or tally.full or self._waits_for_the_disk():
+            await asyncio.sleep(LOOK_EVERY_S / 10)
+        return batches > 0
+
+    def _waits_for_the_disk(self) -> bool:
+        pages = self._tally.pages
+        return pages.unsaved_bytes > MAX_UNSAVED_BYTES and not pages.cannot_save
+
+    def _has_the_recent(self) -> bool:
+        """Whether reading backwards has gone far enough."""
+        books = self._tally.books
+        steady = [
+            it for it in books[self._accounts.judge.first_recent :] if it.epoch.kind == "steady"
+        ] or books
+        start, end = self._position.span_of(steady[-1])
+        target = end - TAIL_S if end - start > TAIL_S else self._tail_of(steady[-2:][0])
+        if self._stored is not None and self.in_doubt:
+            if not self._following.deferred <= self._stored:
+                return False
+            target = min(target, self._news_from())
+        return self._read_from <= target
+
+    def _tail_of(self, book: Book) -> float:
+        start, end = self._position.span_of(book)
+        return max(start, end - TAIL_S)
+
+    def _note_news(self, batch: BatchId, records: Records) -> None:
+        if self._stored is None or batch in self._stored or not len(records.rows):
+            return
+        if records.kind != Kind.WITNESS:
+            self._oldest_news = min(self._oldest_news, (records.run, int(records.rows["frame"].min())))
+        elif records.run == Author.LEDGER:
+            self._oldest_pledged = min([self._oldest_pledged, *Pledge.read(records).finished])
+
+    def _news_from(self) -> float:
+        """The position of the first window in which the store's results may lack something."""
+        books, grid, (number, first, _) = self._tally.books, self._tally.grid, self._oldest_pledged
+        if number < len(books):
+            epoch = books[number].epoch
+            self._oldest_news = min(
+                self._oldest_news, (epoch.run, epoch.first_frame + first * grid.slice_frames)
+            )
+        return self._position.of(*self._oldest_news) - grid.window_frames / grid.rate_hz
+
+    def _finish_epochs(self) -> None:
+        """Before each fold: bring the oldest unread epoch into the review, and let those go that are read."""
+        tally, judge = self._tally, self._accounts.judge
+        if not tally.unread:
+            return
+        oldest, recent = min(tally.unread), range(judge.first_recent, len(tally.books))
+        for number in sorted({oldest, *tally.unread.intersection(recent)}):
+            if not self._is_counted(tally.books[number]):
+                continue
+            if number in judge.withheld:
+                judge.admit(number)
+                tally.touch(number)
+            elif judge.review.is_current(number) and (number == oldest or self._has_reference(number)):
+                judge.review.catch_up(number)
+                tally.unread.remove(number)
+                tally.expire(tally.expired)
+                tally.touch(number)
+
+    def _is_counted(self, book: Book) -> bool:
+        if self._read_to == math.inf and self._read_from == -math.inf:
+            return True
+        start, end = self._position.span_of(book)
+        if self._read_from > start and (book.epoch.end_frame is None or self._read_to < end):
+            return False
+        shown, totals = self._floor.result(book.epoch.number), book.totals
+        return shown is None or (
+            totals["included"] >= shown.edge.coverage.included
+            and totals["refined"] >= shown.remote.hits_refined
+        )
+
+    def _has_reference(self, number: int) -> bool:
+        """Whether the epoch that this one is compared with is read, at least near its end."""
+        tally, judge = self._tally, self._accounts.judge
+        if tally.books[number].epoch.kind != "steady":
+            return True
+        for book in (tally.books[n] for n in range(number - 1, -1, -1)):
+            if book.epoch.kind != "steady":
+                continue
+            if tally.is_unread(earlier := book.epoch.number):
+                start, _ = self._position.span_of(book)
+                tail = self._tail_of(book)
+                counted = self._is_counted(book) if tail == start else self._read_from <= tail
+                if earlier in judge.withheld or not counted or not judge.review.is_current(earlier):
+                    return False
+                judge.review.catch_up(earlier)
+            if book.totals["usable"]:
+                break
+        return True
+
+
+async def _scan(store: Store, *prefixes: str) -> dict[str, bytes]:
+    """Nothing can be counted without the store's map, so there is no harm in waiting for it."""
+    while True:
+        with suppress(Unreachable):
+            return await store.scan(*prefixes)
+        await asyncio.sleep(LOOK_EVERY_S)
+
+
+class _Positions:
+    """Lays the runs end to end, as the map had them at the start. A leap of the counter takes no time."""
+
+    def __init__(self, books: Sequence[Book]) -> None:
+        self._rate_hz = books[0].grid.rate_hz if books else 1.0
+        self._firsts = [(book.epoch.run, book.epoch.first_frame) for book in books]
+        lengths = [0 if book.sparse else book.captured for book in books[:-1]]
+        self._starts = [*accumulate(lengths, initial=0), math.inf]
+
+    def of(self, run: int, frame: int) -> float:
+        """In seconds."""
+        if (index := bisect_right(self._firsts, (run, frame)) - 1) < 0:
+            return 0.0
+        within = frame - self._firsts[index][1] if run == self._firsts[index][0] else math.inf
+        return min(self._starts[index] + within, self._starts[index + 1]) / self._rate_hz
+
+    def span_of(self, book: Book) -> tuple[float, float]:
+        run, first = book.epoch.run, book.epoch.first_frame
+        return self.of(run, first), self.of(run, first + book.captured)
