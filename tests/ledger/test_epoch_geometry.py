@@ -15,9 +15,9 @@ from tests.ledger.hutch import Hutch
 
 def test_results_plots_and_pictures_follow_the_epoch():
     hutch, halved = Hutch(), tiled_geometry((256, 256), 0.2, 100.0, 9537.0).text()
+    hutch.indexing = False  # Its indexer knows only one geometry.
 
     async def story():
-        hutch.indexing = False  # Its indexer knows only one geometry.
         await hutch.store.commit({}, geometry_writes("halved", halved))
         hutch.change(cell=Cell(58, 58, 150).text(), setup=Setup("halved", 12, 0.05, False))
         await asyncio.sleep(2)
