@@ -74,9 +74,9 @@ def as_published(book: Book, totals: dict[str, int], old: Result | None) -> Show
         0,
         totals["hits"] - totals["refined"],
         totals["indexed"],
-        old and old.remote.index_rate,
-        old and old.remote.yield_,
-        old and old.remote.resolution_a,
+        old.remote.index_rate if old else None,
+        old.remote.yield_ if old else None,
+        old.remote.resolution_a if old else None,
     )
     if old is None:
         return Shown(None, remote, None, Verdict(), ())
