@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import numpy.typing as npt
 
+from beamloop.science.shared_tables import shared
 from beamloop.science.simd import WORDS
 
 Array = npt.NDArray[Any]
@@ -63,14 +64,14 @@ def rough_constants(pedestal: Array, scale: Array) -> Rough:
     coded = gain_codes[:-WORDS] > 0
     gain_codes[:-WORDS][~usable] = 1
     return Rough(
-        pedestal=pedestal_codes,
+        pedestal=shared(pedestal_codes),
         pedestal_origin=float(low - step),
         pedestal_step=float(step),
         highest_pedestal=float(low + step * (int(pedestal_codes.max()) - 1)),
         pedestal_error=_worst(
             (low - step + step * pedestal_codes[:-WORDS].astype(np.float32) - pedestal) * scale, coded
         ),
-        gain=gain_codes,
+        gain=shared(gain_codes),
         gain_origin=gain_origin,
         gain_step=gain_step,
         gain_error=_worst(

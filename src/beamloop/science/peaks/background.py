@@ -11,6 +11,7 @@ import numpy as np
 from beamloop.science.jit import step
 from beamloop.science.peaks.plan import SAMPLES_PER_BIN, Plan
 from beamloop.science.photons import Array, Conversion, Raw, raw_lanes, to_photons
+from beamloop.science.shared_tables import shared
 from beamloop.science.simd import (
     WIDTH,
     aligned_zeros,
@@ -59,7 +60,7 @@ def sample_conversion(conversion: Conversion, plan: Plan) -> Conversion:
     """The constants of the sample's pixels, by slot."""
     pedestal, scale = (table.take(plan.slot_pixel, 1) for table in (conversion.pedestal, conversion.scale))
     scale[:, plan.slot_pixel < 0] = np.nan
-    return conversion._replace(pedestal=pedestal, scale=scale)
+    return conversion._replace(pedestal=shared(pedestal), scale=shared(scale))
 
 
 @step()

@@ -10,6 +10,7 @@ import numpy as np
 from beamloop.science.geometry import Geometry
 from beamloop.science.jit import kernel
 from beamloop.science.photons import Array, Converter
+from beamloop.science.shared_tables import shared
 from beamloop.science.simd import WIDTH, WORDS
 
 SAMPLES_PER_BIN = 48
@@ -61,11 +62,11 @@ def make_plan(geometry: Geometry, converter: Converter) -> Plan:
     return Plan(
         bins=bins,
         bin_share=(counts / max(counts.sum(), 1)).astype(np.float32),
-        sample_pixel=slot_pixel.flat[slots].astype(np.uint32),
-        sample_slot=slots.astype(np.uint32),
+        sample_pixel=shared(slot_pixel.flat[slots].astype(np.uint32)),
+        sample_slot=shared(slots.astype(np.uint32)),
         slot_pixel=slot_pixel.ravel(),
         band_rows=band_rows,
-        cell_run=cell_run,
+        cell_run=shared(cell_run),
         levels=levels,
         cell_gain=_cell_gain(converter),
         probes=probes,
