@@ -23,6 +23,7 @@ import msgspec
 import numpy as np
 
 from beamloop.config.file import read_cluster
+from beamloop.deploy.layout import free_addresses
 from beamloop.science.reducer import reducer_for
 from beamloop.sim.physics.camera import Camera
 from beamloop.sim.physics.truth import Truth, frame_info
@@ -38,6 +39,8 @@ def table_for(options, rate_hz):
     table["detector"]["resend_window_s"] = 1.0
     table["link"]["mbit_s"] = 100_000
     table["checks"] = {"min_saved_share": 1.0, "min_fresh_share": 0.99, "backfill_complete": True}
+    if options.threads:
+        table["nodes"]["edge_cores"] = options.threads
     if options.fault == "kill":
         table["fault"] = [{"kind": "kill", "target": "edge:0", "at_s": options.seconds / 3, "for_s": 5.0}]
     if options.fault == "outage":
@@ -49,18 +52,30 @@ def table_for(options, rate_hz):
     return table
 
 
-def bare_rate(options):
-    """One process a core, each with a pool of its own that is far larger than the cache."""
-    script = msgspec.convert(table_for(options, 4000), Scenario)
-    with tempfile.TemporaryDirectory() as folder:
-        nodes = scenario_nodes(script, (f"127.0.0.1:{port}" for port in range(2, 9999, 2)))
-        cluster = read_cluster(write_site(Path(folder), Secrets(script), nodes, "127.0.0.1:1"))
-        reducers = [reducer_for(cluster) for _ in range(options.reducers)]
-    truth, hit_count = Truth.scripted(script), round(POOL_FRAMES * options.hits)
+def script_for(options):
+    return msgspec.convert(table_for(options, 4000), Scenario)
+
+
+def write_full_size_site(folder, options, addresses):
+    script = script_for(options)
+    return write_site(folder, Secrets(script), scenario_nodes(script, addresses), next(addresses))
+
+
+def frame_pool(options):
+    """Frames with the wanted share of hits, and their FRAME_INFO."""
+    truth, hit_count = Truth.scripted(script_for(options)), round(POOL_FRAMES * options.hits)
     rows = truth.frames(0, 20 * POOL_FRAMES)
     hits, blanks = np.flatnonzero(rows["crystals"]), np.flatnonzero(rows["crystals"] == 0)
     rows = rows[np.sort([*hits[:hit_count], *blanks[: POOL_FRAMES - hit_count]])]
-    frames, info = Camera(truth).render(rows), frame_info(rows)
+    return Camera(truth).render(rows), frame_info(rows)
+
+
+def bare_rate(options):
+    """One process a core, each with a pool of its own that is far larger than the cache."""
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = read_cluster(write_full_size_site(Path(folder), options, free_addresses()))
+        reducers = [reducer_for(cluster) for _ in range(options.reducers)]
+    frames, info = frame_pool(options)
     forking, cores = multiprocessing.get_context("fork"), len(os.sched_getaffinity(0))
     start, rates = forking.Barrier(cores), forking.SimpleQueue()
 
@@ -112,9 +127,12 @@ def held(options, rate_hz):
         used = seconds_by_role() - before
         report = running.result()
     figures = report["figures"]
+    waits = "/".join(
+        f"{figures[f'capture_to_acknowledgement_{rank}_s'] * 1000:.0f}" for rank in ("p50", "p99")
+    )
     print(
         f"{rate_hz} frames/s: {'held' if report['passed'] else 'failed'}, saved {figures['saved_frames_per_s']:.0f}, "
-        f"acknowledged p99 {figures['capture_to_acknowledgement_p99_s'] * 1000:.0f} ms, {latency(report)}\n  cores:",
+        f"acknowledged {waits} ms, {latency(report)}\n  cores:",
         ", ".join(f"{role} {seconds / span_s:.1f}" for role, seconds in used.most_common()),
         flush=True,
     )
@@ -149,10 +167,11 @@ if __name__ == "__main__":
     }
     for name, default in {**defaults, "seed": random.randrange(10**9)}.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
+    parser.add_argument("--threads", type=int, help="Of each lane. By default the drill chooses.")
     parser.add_argument("--shares", type=numbers, default=[])
     parser.add_argument("--rates", type=numbers, default=[])
     parser.add_argument(
-        "--reducers", type=int, default=1, help="Copies of the constants, for the reducer alone."
+        "--reducers", type=int, default=1, help="How many are built separately, for the reducer alone."
     )
     parser.add_argument(
         "--fault", choices=["kill", "outage"], help="One edge node dies, or all lose power for 30 s."
