@@ -79,8 +79,8 @@ class MadeUpDisk(FolderDisk):
         for slot in range(OFFSETS.index(offset), len(HITS)):
             model = MODELS[HITS[slot]]
             parts += [header_of(place, slot).pack(), model.table] * (OFFSETS[slot] < end)
-            parts += model.pixels * (OFFSETS[slot + 1] <= end)
-        return b"".join(parts)
+            parts += [pixels.obj for pixels in model.pixels] * (OFFSETS[slot + 1] <= end)
+        return b"".join(parts)  # Plain bytes are joined without the GIL, as a file is read.
 
     def gather(self, name, spans):
         return [self.read(name, *span) for span in spans] if MADE_UP in name else super().gather(name, spans)

@@ -8,6 +8,7 @@ import operator
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
+from typing import cast
 
 import msgspec
 
@@ -60,7 +61,16 @@ class BatchSet(msgspec.Struct):
 
     def copy(self) -> "BatchSet":
         result = BatchSet()
-        result.bounds = {stream: bounds.copy() for stream, bounds in self.bounds.items()}
+        result.bounds = {stream: list(bounds) for stream, bounds in self.bounds.items()}
+        return result
+
+    def frozen(self) -> "BatchSet":
+        """A copy to keep for long. It cannot be changed in place, and `==` tells it from one that can.
+
+        Its bounds are tuples, which the garbage collector does not walk.
+        """
+        result = BatchSet()
+        result.bounds = {stream: cast(list[int], tuple(bounds)) for stream, bounds in self.bounds.items()}
         return result
 
     def ranges(self) -> Iterator[tuple[int, int, int]]:
@@ -129,7 +139,7 @@ class BatchSet(msgspec.Struct):
         for stream, mine in self.bounds.items():
             theirs = other.bounds.get(stream, [])
             if mine == theirs or not theirs:
-                kept = mine.copy() if keep(1, bool(theirs)) else []
+                kept = list(mine) if keep(1, bool(theirs)) else []
             else:
                 kept = []
                 for bound in sorted(

@@ -247,8 +247,9 @@ class Log:
             segment.withheld -= ids
         else:
             segment.withheld |= ids
-        segment.batches, segment.whole, segment.pixel_bytes = BatchSet(), BatchSet(), 0
-        segment.include(entries[~files.among(entries, segment.withheld)])
+        if segment is self.volumes.open_segment:
+            self.volumes.open_segment = None
+        segment.hold(entries[~files.among(entries, segment.withheld)])
         self.segments.shrunk(segment, ids)
         self.volumes.note_change(segment)
 

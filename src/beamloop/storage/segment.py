@@ -100,10 +100,12 @@ class Segment:
         if header.whole:
             self.whole.add(batch)
 
-    def include(self, entries: Table) -> None:
-        self.batches.update(ids_of(entries))
-        self.whole.update(ids_of(entries[entries["whole"]]))
-        self.pixel_bytes += int(entries["pixel_bytes"].sum())
+    def hold(self, entries: Table) -> None:
+        """No more will be added, and these are all that it vouches for."""
+        self.batches = self.whole = ids_of(entries).frozen()
+        if not entries["whole"].all():
+            self.whole = ids_of(entries[entries["whole"]]).frozen()
+        self.pixel_bytes = int(entries["pixel_bytes"].sum())
 
 
 def segment_name(place: int, unique: int) -> str:
@@ -233,7 +235,7 @@ def load(disk: Disk, name: str, size_bytes: int) -> Segment:
         segment.unindexed = bytearray().join(_entry(batch.header, offset) for offset, batch in found)
         segment.recovered = True
         entries = np.frombuffer(bytes(segment.unindexed), ENTRY)
-    segment.include(entries[entries["offset"] + entries["table_end"] + entries["pixel_bytes"] <= size_bytes])
+    segment.hold(entries[entries["offset"] + entries["table_end"] + entries["pixel_bytes"] <= size_bytes])
     return segment
 
 

@@ -7,6 +7,7 @@ added, replaced or removed changes, and so does a copy of the folder. Otherwise 
 
 import struct
 from collections.abc import Sequence
+from typing import Any, cast
 
 import msgspec
 import xxhash
@@ -32,21 +33,21 @@ class _Totals(msgspec.Struct, array_like=True):
     size_bytes: int
     pixel_bytes: int
     stored_bytes: int
-    batches: dict[int, list[int]]
-    whole: dict[int, list[int]] | None  # None: all of `batches`.
+    batches: dict[int, tuple[int, ...]]
+    whole: dict[int, tuple[int, ...]] | None  # None: all of `batches`.
 
-    def sets(self, *, shared: bool) -> tuple[BatchSet, BatchSet]:
-        """Where they are never changed in place, the two may be `shared`."""
+    def sets(self) -> tuple[BatchSet, BatchSet]:
+        """Both are frozen."""
         batches, whole = BatchSet(), BatchSet()
-        batches.bounds = self.batches
-        if self.whole is None:
-            return batches, batches if shared else batches.copy()
-        whole.bounds = self.whole
-        return batches, whole
+        batches.bounds = cast(Any, self.batches)
+        whole.bounds = cast(Any, self.whole or {})
+        return batches, batches if self.whole is None else whole
 
     def group(self, first: int, children: list[Part] | None) -> Group:
-        sets = self.sets(shared=children is None)
-        return Group(first, children, *sets, self.size_bytes, self.pixel_bytes, self.stored_bytes)
+        batches, whole = self.sets()
+        if children is not None:
+            batches, whole = batches.copy(), whole.copy()
+        return Group(first, children, batches, whole, self.size_bytes, self.pixel_bytes, self.stored_bytes)
 
 
 class Head(msgspec.Struct, array_like=True):
@@ -111,7 +112,7 @@ def read_volume(disk: Disk, number: int) -> Group | None:
             packed, rest = _unpack(rest)
             piece = msgspec.msgpack.decode(packed, type=_Piece)
             segments: list[Part] = [
-                Segment(name, it.size_bytes, it.pixel_bytes, *it.sets(shared=True))
+                Segment(name, it.size_bytes, it.pixel_bytes, *it.sets())
                 for name, it in piece.segments
             ]
             groups.append(piece.totals.group(piece.first, segments))
@@ -134,8 +135,8 @@ def _name(number: int) -> str:
 
 
 def _totals(part: Part) -> _Totals:
-    whole = None if part.whole == part.batches else part.whole.bounds
-    return _Totals(part.size_bytes, part.pixel_bytes, part.stored_bytes, part.batches.bounds, whole)
+    whole: Any = None if part.batches <= part.whole else part.whole.bounds
+    return _Totals(part.size_bytes, part.pixel_bytes, part.stored_bytes, cast(Any, part.batches.bounds), whole)
 
 
 def _checksum_of(sizes: dict[str, int]) -> int:

@@ -94,6 +94,7 @@ class Upkeep:
                     segment.unindexed = None
                     self._log.cache_index(segment, np.frombuffer(entries, files.ENTRY))
             if segment.settled:
+                segment.batches, segment.whole = segment.batches.frozen(), segment.whole.frozen()
                 self._volumes.unsettled.pop(segment, None)
 
     async def _guard_open(self) -> None:

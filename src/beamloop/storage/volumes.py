@@ -19,7 +19,7 @@ from beamloop.storage.segment import SEGMENT_SUFFIX, Segment
 
 log = logging.getLogger(__name__)
 
-LOADED_VOLUMES = 6  # Of those with a summary.
+LOADED_VOLUMES = 4  # Of those with a summary.
 # A folder's stamp may have a resolution of seconds, and must differ from that of any later change.
 QUIET_S = 3.0
 CHECK_EVERY_S = 2.0
@@ -235,7 +235,8 @@ class Volumes:
     def _unload_some(self) -> None:
         for number in list(self._unloadable)[:-LOADED_VOLUMES]:
             if number not in self._in_use:
-                self.catalog.volumes[number].children = None
+                volume = self.catalog.volumes[number]
+                volume.children, volume.batches, volume.whole = None, volume.batches.frozen(), volume.whole.frozen()
                 del self._unloadable[number]
 
     def _read_heads(self, numbers: Sequence[int]) -> dict[int, summary.Head]:
