@@ -21,6 +21,8 @@ _SHIFT_SIGMA = 2e-4  # In 1/angstrom: an error of the beam centre.
 _DEPTH_SIGMA = 0.005  # Strain along the beam: an error of the distance.
 _LEAST_WIDTH = 5e-5  # In 1/angstrom.
 _ROUNDS = 6  # With every peak. Before those, each round takes in half as many again.
+# With less evidence than this after so many of those rounds, a fit is given up. No crystal was seen to start so low.
+_HOPELESS = (-math.inf, -math.inf, -13.0, -7.0, -3.0, -3.0, -math.inf)
 _TAIL = 5  # Degrees of freedom of the errors' Student distribution, whose density at 0 is:
 _PEAK_DENSITY = math.gamma((_TAIL + 3) / 2) / math.gamma(_TAIL / 2) / (_TAIL * math.pi) ** 1.5
 
@@ -46,7 +48,7 @@ def fit(
     noise[0], noise[1], noise[2] = width, width, 0.5
     members, system = np.zeros(len(q)), np.empty((12, 13))
     n, rounds, evidence = n_trusted, 0, 0.0
-    while rounds < _ROUNDS:
+    while rounds < _ROUNDS and evidence >= _HOPELESS[rounds]:
         evidence = _weigh(q[:n], ideal, affine, noise, members, system)
         for i in range(12):
             for j in range(12):
