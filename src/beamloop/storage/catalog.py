@@ -24,12 +24,19 @@ class Group:
     """The segments of neighbouring places. Its totals have the names that those of a segment have."""
 
     first: int  # Place.
-    children: list["Part"] | None = field(default_factory=list)  # None: a volume that is not loaded.
+    # None for a volume that is not loaded. A function gives them when they are first asked for.
+    parts: list["Part"] | Callable[[], list["Part"]] | None = field(default_factory=list)
     batches: BatchSet = field(default_factory=BatchSet)
     whole: BatchSet = field(default_factory=BatchSet)
     size_bytes: int = 0
     pixel_bytes: int = 0
     stored_bytes: int = 0
+
+    @property
+    def children(self) -> list["Part"] | None:
+        if callable(self.parts):
+            self.parts = self.parts()
+        return self.parts
 
     def include(self, part: "Part") -> None:
         self.batches.update(part.batches)
@@ -60,7 +67,7 @@ class Group:
         for child in children if oldest_first else reversed(children):
             if not test(child):
                 continue
-            if isinstance(child, Segment) or child.children is None:
+            if isinstance(child, Segment) or child.parts is None:
                 yield child
             else:
                 yield from child.search(test, oldest_first=oldest_first, from_place=from_place)

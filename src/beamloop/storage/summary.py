@@ -6,7 +6,7 @@ added, replaced or removed changes, and so does a copy of the folder. Otherwise 
 """
 
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, cast
 
 import msgspec
@@ -43,7 +43,7 @@ class _Totals(msgspec.Struct, array_like=True):
         whole.bounds = cast(Any, self.whole or {})
         return batches, batches if self.whole is None else whole
 
-    def group(self, first: int, children: list[Part] | None) -> Group:
+    def group(self, first: int, children: list[Part] | Callable[[], list[Part]] | None) -> Group:
         batches, whole = self.sets()
         if children is not None:
             batches, whole = batches.copy(), whole.copy()
@@ -63,11 +63,15 @@ class Head(msgspec.Struct, array_like=True):
 
 
 class _Piece(msgspec.Struct, array_like=True):
-    """One group of the volume. It is small, since it is packed and unpacked without giving up the GIL."""
+    """One group of the volume. Its segments are unpacked only when a search reaches it."""
 
     first: int
     totals: _Totals
-    segments: list[tuple[str, _Totals]]
+    segments: bytes
+
+    def unpack(self) -> list[Part]:
+        found = msgspec.msgpack.decode(self.segments, type=list[tuple[str, _Totals]])
+        return [Segment(name, it.size_bytes, it.pixel_bytes, *it.sets()) for name, it in found]
 
 
 def segment_sizes(disk: Disk, number: int) -> dict[str, int]:
@@ -81,7 +85,9 @@ def write_summary(
     """`stamp` was taken before `sizes` was listed."""
     volume = volume_holding(number, segments)
     pieces = [
-        _Piece(group.first, _totals(group), [(one.name, _totals(one)) for one in group])
+        _Piece(
+            group.first, _totals(group), msgspec.msgpack.encode([(one.name, _totals(one)) for one in group])
+        )
         for group in volume.children or ()
         if isinstance(group, Group)
     ]
@@ -97,7 +103,7 @@ def read_head(disk: Disk, number: int) -> Head | None:
             data = disk.read(_name(number))[:end]
         head = msgspec.msgpack.decode(_unpack(memoryview(data))[0], type=Head)
         return head if head.stamp == disk.stamp(files.folder_of(number)) else None
-    except (OSError, Corrupt):
+    except (OSError, Corrupt, msgspec.DecodeError):
         return None
 
 
@@ -111,12 +117,8 @@ def read_volume(disk: Disk, number: int) -> Group | None:
         while len(groups) < head.n_groups:
             packed, rest = _unpack(rest)
             piece = msgspec.msgpack.decode(packed, type=_Piece)
-            segments: list[Part] = [
-                Segment(name, it.size_bytes, it.pixel_bytes, *it.sets())
-                for name, it in piece.segments
-            ]
-            groups.append(piece.totals.group(piece.first, segments))
-    except (OSError, Corrupt):
+            groups.append(piece.totals.group(piece.first, piece.unpack))
+    except (OSError, Corrupt, msgspec.DecodeError):
         return None
     return head.volume(number, groups)
 
@@ -136,7 +138,9 @@ def _name(number: int) -> str:
 
 def _totals(part: Part) -> _Totals:
     whole: Any = None if part.batches <= part.whole else part.whole.bounds
-    return _Totals(part.size_bytes, part.pixel_bytes, part.stored_bytes, cast(Any, part.batches.bounds), whole)
+    return _Totals(
+        part.size_bytes, part.pixel_bytes, part.stored_bytes, cast(Any, part.batches.bounds), whole
+    )
 
 
 def _checksum_of(sizes: dict[str, int]) -> int:

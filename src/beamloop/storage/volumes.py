@@ -236,7 +236,11 @@ class Volumes:
         for number in list(self._unloadable)[:-LOADED_VOLUMES]:
             if number not in self._in_use:
                 volume = self.catalog.volumes[number]
-                volume.children, volume.batches, volume.whole = None, volume.batches.frozen(), volume.whole.frozen()
+                volume.parts, volume.batches, volume.whole = (
+                    None,
+                    volume.batches.frozen(),
+                    volume.whole.frozen(),
+                )
                 del self._unloadable[number]
 
     def _read_heads(self, numbers: Sequence[int]) -> dict[int, summary.Head]:
