@@ -33,7 +33,7 @@ from beamloop.storage.client import follow
 from beamloop.storage.service import Storage
 
 PERIOD_S = 0.015
-EDGE_DISK_GIB = 0.5
+EDGE_DISK_BATCHES = 1200  # So that trimming begins after some seconds.
 
 
 async def serve(cluster, node, options, barrier, results):
@@ -46,7 +46,10 @@ async def serve(cluster, node, options, barrier, results):
     if node.role == "archive":
         keeper = Archive(host, cluster, node)
     else:
-        nodes = [msgspec.structs.replace(one, disk_gib=EDGE_DISK_GIB) for one in cluster.nodes("edge")]
+        nodes = [
+            msgspec.structs.replace(one, disk_gib=EDGE_DISK_BATCHES * options.batch_bytes / 2**30)
+            for one in cluster.nodes("edge")
+        ]
         keeper = Storage(host, next(one for one in nodes if one.name == node.name), nodes)
     running = asyncio.create_task(keeper.run())
     await asyncio.to_thread(barrier.wait)

@@ -27,10 +27,10 @@ from beamloop.storage.protocol import (
     AskSizes,
     BatchSizes,
     CopyFromArchive,
-    FetchBatches,
-    Fetched,
     Holdings,
     Probe,
+    PullBatches,
+    Pulled,
 )
 from beamloop.storage.service import Storage
 
@@ -38,6 +38,7 @@ ASK_TIMEOUT_S = 2.0
 FETCH_TIMEOUT_S = 10.0
 BUSY_PROBE_S = 0.01
 IDLE_PROBE_S = 0.25
+BUSY_EDGE_REST_S = 0.5  # After each fetch from an edge node whose frames come first.
 RESTORE_BYTES = 1 << 20
 MAX_UNSAVED_BYTES = 256 << 20  # Pulled and not yet synced twice. Beyond it, nothing more is asked for.
 
@@ -57,7 +58,8 @@ class Archive:
         self._name = node.name
         self.storage = Storage(host, node, cluster.nodes("archive"))
         self._sources = [
-            _Source(Caller(host, one.address), Caller(host, one.address)) for one in cluster.nodes("edge")
+            _Source(Caller(host, one.address), Caller(host, one.address, bulk=True))
+            for one in cluster.nodes("edge")
         ]
         self._window = Window()
         self._claimed = BatchSet()  # About to be fetched, crossing, or being saved.
@@ -154,6 +156,8 @@ class Archive:
                 wanted = self._wanted_from(source)
                 sizes = [(batch, size_bytes) for batch, size_bytes in answer.sizes if batch in wanted]
                 planned = list(fetches_for(sizes, self._window.size_bytes))
+                if busy := bool(source.holdings and source.holdings.busy):
+                    del planned[1:]
                 unsent = BatchSet.of(batch for batches, _ in planned for batch in batches)
                 self._claimed.update(unsent)
                 try:
@@ -166,6 +170,7 @@ class Archive:
                         unsent -= BatchSet.of(batches)
                 finally:
                     self._claimed -= unsent
+                await asyncio.sleep(BUSY_EDGE_REST_S if busy else 0)
 
     def _release(self, batches: list[BatchId], crossing: ExitStack, _: object) -> None:
         crossing.close()
@@ -186,13 +191,11 @@ class Archive:
 
     async def _fetch(self, source: _Source, batches: list[BatchId], crossing: ExitStack) -> None:
         with crossing:
-            packet = await source.pixels.exchange(
-                FetchBatches(batches, pixels=True), timeout_s=FETCH_TIMEOUT_S
-            )
-        expect(packet, Fetched)
+            packet = await source.pixels.exchange(PullBatches(batches), timeout_s=FETCH_TIMEOUT_S)
+        expect(packet, Pulled)
         found = list(parse_all(packet.payload))
-        if not all(batch.header.whole and batch.pixels_intact() for batch in found):
-            raise Corrupt("Pixels were damaged on their way from the edge.")
+        if not all(batch.header.whole for batch in found):
+            raise Corrupt("An edge node sent a batch without its pixels.")
         self._pulled_bytes += (size_bytes := len(packet.payload))
         self._unsaved_bytes += size_bytes
         try:

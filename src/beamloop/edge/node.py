@@ -88,6 +88,7 @@ class Edge:
                 sender.received_bytes += block.raw_bytes
                 if block.overloaded:
                     self._overloaded_until = self._host.now() + OVERLOAD_LASTS_S
+                    self._storage.log.precedence.note_shortage()
                 if block.records is None:
                     self._reject(sender, block)
                 else:
@@ -130,9 +131,10 @@ class Edge:
 
     async def _save(self, batch: list[_Waiting]) -> None:
         pieces = [block.records for _, block in batch]
-        saved = True
+        saved, began = True, self._host.now()
         try:
             await self._storage.writer.save(pieces)
+            self._storage.log.precedence.note_save(self._host.now() - began)
         except BeamloopError as error:
             log.debug("%s refused a batch: %s", self._host.name, error)
             saved = False

@@ -94,9 +94,9 @@ class Router:
 class Caller:
     """Concurrent requests to one address. It dials when needed, and never repeats a request by itself."""
 
-    def __init__(self, host: Host, address: str) -> None:
+    def __init__(self, host: Host, address: str, *, bulk: bool = False) -> None:
         self.address = address
-        self._host = host
+        self._host, self._bulk = host, bulk
         self._connection: Connection | None = None
         self._dialling = asyncio.Lock()
         self._reader: asyncio.Task[None] | None = None
@@ -143,7 +143,7 @@ class Caller:
     async def _connected(self) -> Connection:
         async with self._dialling:
             if self._connection is None:
-                self._connection = await self._host.connect(self.address)
+                self._connection = await self._host.connect(self.address, bulk=self._bulk)
                 self._reader = asyncio.create_task(self._read(self._connection))
             return self._connection
 

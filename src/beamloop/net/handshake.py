@@ -10,6 +10,7 @@ import asyncio
 import hmac
 import secrets
 import socket
+from typing import NamedTuple
 
 import msgspec
 
@@ -19,9 +20,21 @@ from beamloop.net.experiment import Badge
 from beamloop.net.local_user import is_held, is_own_user
 from beamloop.net.ranks import Rank
 
+
+class Transport(NamedTuple):
+    tls: bool
+    bulk: bool = False  # It will carry pixels.
+
+
+_TRANSPORTS = {
+    b"p": Transport(False),
+    b"t": Transport(True),
+    b"P": Transport(False, True),
+    b"T": Transport(True, True),
+}
 _GREETINGS = {
-    b"BL" + transport + letter: (transport == b"t", rank)
-    for transport in (b"p", b"t")
+    b"BL" + name + letter: (transport, rank)
+    for name, transport in _TRANSPORTS.items()
     for letter, rank in ((b"1", Rank.HUTCH), (b"c", Rank.CENTRE), (b"w", Rank.WORKER))
 }
 _GREETING_BYTES = 4
@@ -34,13 +47,13 @@ class Stranger(Unreachable):
 
 
 async def introduce(
-    sock: socket.socket, credentials: Credentials | None, address: str, tls: bool, badge: Badge
+    sock: socket.socket, credentials: Credentials | None, address: str, transport: Transport, badge: Badge
 ) -> Badge:
     """Returns the listener's badge."""
     loop = asyncio.get_running_loop()
     rank = credentials.rank_towards(address) if credentials else Rank.HUTCH
     secret = credentials.secrets[rank] if credentials else b""
-    hello = next(greeting for greeting, asks in _GREETINGS.items() if asks == (tls, rank))
+    hello = next(greeting for greeting, asks in _GREETINGS.items() if asks == (transport, rank))
     hello += secrets.token_bytes(_NONCE_BYTES)
     await loop.sock_sendall(sock, hello)
     said = hello + await _read(sock, _NONCE_BYTES)
@@ -51,8 +64,8 @@ async def introduce(
 
 async def admit(
     sock: socket.socket, credentials: Credentials | None, least: Rank, badge: Badge
-) -> tuple[bool, Rank, Badge]:
-    """Returns whether TLS follows, and the peer's rank and badge."""
+) -> tuple[Transport, Rank, Badge]:
+    """Returns what follows, and the peer's rank and badge."""
     hello = await _read(sock, _GREETING_BYTES + _NONCE_BYTES)
     if (asked := _GREETINGS.get(hello[:_GREETING_BYTES])) is None:
         raise Stranger("it does not speak beamloop's protocol")

@@ -91,8 +91,12 @@ class Host(Protocol):
     async def offload(self, function: Callable[..., T], *arguments: Any) -> T:
         """Run blocking work on another thread."""
 
-    async def connect(self, address: str, *, threaded: bool = False) -> Connection:
-        """Dial host:port, or raise `Unreachable`. `threaded` is for gigabytes a second: a thread does the sending."""
+    async def connect(self, address: str, *, threaded: bool = False, bulk: bool = False) -> Connection:
+        """Dial host:port, or raise `Unreachable`.
+
+        `threaded` is for a lane's gigabytes a second: a thread does the sending. `bulk` is for pixels between nodes: at
+        both ends, the bytes stay off the node's event loop.
+        """
 
     def listen(
         self, address: str, handler: Handler, *, digest: Digest | None = None

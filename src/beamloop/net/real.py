@@ -11,11 +11,12 @@ from functools import cached_property
 from importlib import import_module
 from pathlib import Path
 from random import Random
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from beamloop.errors import BeamloopError, InputError, NotListening, Unreachable
 from beamloop.model.addresses import split_address
 from beamloop.net import handshake
+from beamloop.net.bulk import Attach, open_bulk
 from beamloop.net.corruption import note_corruption
 from beamloop.net.credentials import Credentials
 from beamloop.net.digesting import DigestingConnection
@@ -76,9 +77,10 @@ class RealHost:
         """Where to dial in order to reach `address`."""
         return address
 
-    async def connect(self, address: str, *, threaded: bool = False) -> Connection:
+    async def connect(self, address: str, *, threaded: bool = False, bulk: bool = False) -> Connection:
         loop, target = asyncio.get_running_loop(), split_address(self.route(address))
         tls = self.credentials.dialling_tls if self.credentials and address in self._far else None
+        transport = handshake.Transport(tls is not None, bulk)
         # Only lanes need it, and it takes a while to import.
         sending = await self.offload(import_module, "beamloop.net.sending") if threaded and not tls else None
         try:
@@ -90,18 +92,20 @@ class RealHost:
                 async with asyncio.timeout(CONNECT_TIMEOUT_S):
                     await loop.sock_connect(sock, target)
                     badge = await handshake.introduce(
-                        sock, self.credentials, address, tls is not None, self.membership.badge
+                        sock, self.credentials, address, transport, self.membership.badge
                     )
                     self.membership.meet(address, badge, self.now())
-                    _, connection = await loop.create_connection(
-                        lambda: (
-                            sending.SendingConnection(address, sock) if sending else StreamConnection(address)
-                        ),
-                        sock=sock.dup(),
-                        ssl=tls,
-                        server_hostname="" if tls else None,
-                    )
-                    return connection
+                    own = sock.dup()
+
+                    async def attach(stream: StreamConnection) -> None:
+                        await asyncio.get_running_loop().create_connection(
+                            lambda: stream, sock=own, ssl=tls, server_hostname="" if tls else None
+                        )
+
+                    if sending:
+                        await attach(connection := sending.SendingConnection(address, sock))
+                        return cast(Connection, connection)
+                    return await _open(address, transport, attach)
         except OSError as error:
             self._complain(address, error)
             if isinstance(error, OtherExperiment):
@@ -159,13 +163,17 @@ class RealHost:
     async def _admit(self, sock: socket.socket, peer: str, digest: Digest | None) -> Connection:
         tune(sock)
         least = Rank.WORKER if digest is None else Rank.HUTCH
-        wants_tls, rank, badge = await handshake.admit(sock, self.credentials, least, self.membership.badge)
+        transport, rank, badge = await handshake.admit(sock, self.credentials, least, self.membership.badge)
         self.membership.meet(peer, badge, self.now())
         if digest is not None:
             return DigestingConnection(sock.dup(), peer, digest)
-        tls = self.credentials.listening_tls if self.credentials and wants_tls else None
-        connection = StreamConnection(peer)
-        await asyncio.get_running_loop().connect_accepted_socket(lambda: connection, sock.dup(), ssl=tls)
+        tls = self.credentials.listening_tls if self.credentials and transport.tls else None
+        own = sock.dup()
+
+        async def attach(stream: StreamConnection) -> None:
+            await asyncio.get_running_loop().connect_accepted_socket(lambda: stream, own, ssl=tls)
+
+        connection = await _open(peer, transport, attach)
         return connection if rank == Rank.HUTCH else Restricted(connection, rank)
 
     def _complain(self, peer: str, error: OSError) -> None:
@@ -175,6 +183,13 @@ class RealHost:
         if refused and self.now() > self._complained_at + _COMPLAIN_EVERY_S:
             self._complained_at = self.now()
             log.warning("turned away %s: %s", peer, error)
+
+
+async def _open(peer: str, transport: handshake.Transport, attach: Attach) -> Connection:
+    if transport.bulk:  # A second copy does not queue behind the encryption of pixels for the archive.
+        return await open_bulk("far pixels" if transport.tls else "near pixels", peer, attach)
+    await attach(connection := StreamConnection(peer))
+    return connection
 
 
 def _report_bug(task: asyncio.Task[None]) -> None:

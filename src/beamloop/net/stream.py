@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from typing import cast
 
 import numpy as np
@@ -21,8 +22,8 @@ _LINGER_S = 5.0
 
 
 class StreamConnection(asyncio.BufferedProtocol):
-    def __init__(self, peer: str) -> None:
-        self._peer = peer
+    def __init__(self, peer: str, on_corruption: Callable[[Corrupt], object] = note_corruption) -> None:
+        self._peer, self._on_corruption = peer, on_corruption
         self._inbox = Inbox()
         self._writable = asyncio.Event()
         self._writable.set()
@@ -82,7 +83,7 @@ class StreamConnection(asyncio.BufferedProtocol):
             else:
                 self._advance(self._rest, nbytes)
         except Corrupt as error:
-            note_corruption(Corrupt(f"{self._peer}: {error}"))
+            self._on_corruption(Corrupt(f"{self._peer}: {error}"))
             self._fail(f"{self._peer}: {error}")
         if self._reading and self._full() and not self._transport.is_closing():
             self._reading = False

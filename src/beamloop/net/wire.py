@@ -14,6 +14,7 @@ import xxhash
 from beamloop.errors import Corrupt
 
 VERSION = 1
+SELF_CHECKED = 3  # The same, but the checksum leaves out the payload. See `SelfChecking`.
 MAX_BODY_BYTES = 16 << 20
 MAX_PAYLOAD_BYTES = 256 << 20
 MAX_UNSENT_BYTES = 512 << 20
@@ -40,6 +41,14 @@ class Message(msgspec.Struct, frozen=True):
             raise TypeError(f"{known.__module__} and {cls.__module__} both define message {cls.__name__}")
 
 
+class SelfChecking(Message, frozen=True):
+    """Its payload carries checksums from where it was made. So the sender takes none, and the receiver checks those."""
+
+    def check(self, payload: memoryview) -> None:
+        """Raises `Corrupt` unless every byte is right."""
+        raise NotImplementedError
+
+
 class Packet(NamedTuple):
     message: Message
     payload: memoryview = memoryview(b"")
@@ -60,10 +69,11 @@ def encode(message: Message, payload: tuple[Buffer, ...], call: int) -> list[mem
         raise ValueError(
             f"{type(message).__name__} is too large to send: {len(body)} + {payload_bytes} bytes"
         )
-    fields = _FIELDS.pack(_MAGIC, VERSION, call, len(body), payload_bytes)
+    version = SELF_CHECKED if isinstance(message, SelfChecking) else VERSION
+    fields = _FIELDS.pack(_MAGIC, version, call, len(body), payload_bytes)
     # The payload starts on a multiple of 8 bytes, so that arrays in it are aligned.
     body += bytes(-len(body) % 8)
-    checksum = checksum_of([fields + body, *parts]).to_bytes(8, "big")
+    checksum = checksum_of([fields + body, *(parts if version == VERSION else ())]).to_bytes(8, "big")
     return [memoryview(fields + checksum + body), *filter(len, parts)]
 
 
@@ -83,7 +93,7 @@ def bytes_after(header: Buffer) -> int:
     magic, version, _, body_bytes, payload_bytes = _FIELDS.unpack_from(header)
     if magic != _MAGIC:
         raise Corrupt("The peer does not speak beamloop's protocol. Check the address.")
-    if version != VERSION:
+    if version not in (VERSION, SELF_CHECKED):
         raise Corrupt(
             f"The peer speaks wire version {version} and this node {VERSION}. Install the same release on both."
         )
@@ -94,10 +104,11 @@ def bytes_after(header: Buffer) -> int:
 
 def decode(header: Buffer, rest: memoryview, checksum: int | None = None) -> Packet:
     """The payload points into `rest`. `checksum` is of what came, if it was taken on the way in."""
-    _, _, call, body_bytes, _ = _FIELDS.unpack_from(header)
+    _, version, call, body_bytes, _ = _FIELDS.unpack_from(header)
+    payload_start = body_bytes + -body_bytes % 8
     if checksum is None:
         running = xxhash.xxh3_64(header[:FIELD_BYTES])
-        running.update(rest)
+        running.update(rest if version == VERSION else rest[:payload_start])
         checksum = running.intdigest()
     if checksum != int.from_bytes(header[FIELD_BYTES:HEADER_BYTES]):
         raise Corrupt("A packet failed its checksum.")
@@ -108,4 +119,8 @@ def decode(header: Buffer, rest: memoryview, checksum: int | None = None) -> Pac
         message = msgspec.msgpack.decode(fields, type=_TYPES[name])
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise Corrupt(f"A message is malformed: {error}") from None
-    return Packet(message, rest[body_bytes + -body_bytes % 8 :], call)
+    if version == SELF_CHECKED:
+        if not isinstance(message, SelfChecking):
+            raise Corrupt(f"The payload of {name} came without a checksum.")
+        message.check(rest[payload_start:])
+    return Packet(message, rest[payload_start:], call)

@@ -108,7 +108,9 @@ class Batch(NamedTuple):
 
     def pixels_intact(self) -> bool:
         present = sum(map(len, self.pixels)) == self.header.pixel_bytes
-        return present and (not self.header.whole or checksum_of(self.pixels) == self.header.pixel_checksum)
+        return present and (
+            checksum_of(self.pixels) == self.header.pixel_checksum if self.header.whole else not self.pixels
+        )
 
     def without_pixels(self) -> "Batch":
         """The table is copied, so that it does not keep a large buffer alive."""

@@ -20,6 +20,7 @@ from beamloop.net.host import Host
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.precedence import Precedence
 from beamloop.storage.segment import ENTRY, Segment
 from beamloop.storage.space import Space
 from beamloop.storage.volumes import Volumes
@@ -40,6 +41,7 @@ class Log:
         self.volumes = Volumes(host)
         self.segments = self.volumes.catalog
         self.space = Space(quota_bytes, self.segments)
+        self.precedence = Precedence(host, self.space)
         self.listeners: list[Callable[[list[Batch]], None]] = []  # Told of new batches, without their pixels.
         self.disk_error = ""  # While it is set, appends are refused. `upkeep` clears it.
         self.mended_batches = 0

@@ -8,12 +8,21 @@ from typing import Annotated
 
 import msgspec
 
+from beamloop.errors import Corrupt
 from beamloop.model.records import BatchId, Kind
-from beamloop.net.wire import Message
+from beamloop.net.wire import Message, SelfChecking
+from beamloop.storage.batch import parse_all
 from beamloop.storage.batchset import BatchSet
 
 HEARTBEAT_S = 0.1
 MAX_BATCHES_A_FETCH = 256
+
+
+class _WithBatches(SelfChecking, frozen=True):
+    def check(self, payload: memoryview) -> None:
+        for batch in parse_all(payload):
+            if not batch.pixels_intact():
+                raise Corrupt(f"The pixels of batch {batch.header.id} fail their checksum.")
 
 
 class SaveBatch(Message, frozen=True):
@@ -24,11 +33,11 @@ class BatchSaved(Message, frozen=True):
     batch: BatchId
 
 
-class CopyBatches(Message, frozen=True):
+class CopyBatches(_WithBatches, frozen=True):
     """Sync these batches under the ids that they have. The answer is `Done`."""
 
 
-class CopyFromArchive(Message, frozen=True):
+class CopyFromArchive(_WithBatches, frozen=True):
     """`CopyBatches` as an archive node may send it. An edge node leaves out witness batches that are not signed."""
 
 
@@ -41,6 +50,16 @@ class FetchBatches(Message, frozen=True):
 
 
 class Fetched(Message, frozen=True):
+    pass
+
+
+class PullBatches(Message, frozen=True):
+    """From the archive. The answer is `Pulled`, with those that the node can read whole."""
+
+    batches: Annotated[list[BatchId], msgspec.Meta(max_length=MAX_BATCHES_A_FETCH)]
+
+
+class Pulled(_WithBatches, frozen=True):
     pass
 
 
@@ -97,3 +116,4 @@ class Holdings(Message, frozen=True):
     archived: BatchSet  # Batches of any node that, as far as this one has heard, the archive holds twice.
     accepting: bool  # Whether it can store more.
     pulling: bool = False  # It is an archive node that reaches the edge.
+    busy: bool = False  # Fresh frames need its processor or its disk, so the archive should ask for little.

@@ -67,5 +67,6 @@ class Scrub:
     async def _paced(self, work: Awaitable[T]) -> T:
         began = self._host.now()
         result = await work
-        await asyncio.sleep(min((self._host.now() - began) * (1 / self._share - 1), REST_S))
+        rest_s = (self._host.now() - began) * (1 / self._share - 1)
+        await asyncio.sleep(REST_S if self._log.precedence.short else min(rest_s, REST_S))
         return result

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from beamloop.config.cluster import Node
 from beamloop.errors import Corrupt, Refused
+from beamloop.model.records import Kind
 from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.host import Connection, Host
 from beamloop.storage.batch import MAX_BATCH_BYTES, Batch, parse_all, select_rows
@@ -28,15 +29,20 @@ from beamloop.storage.protocol import (
     FollowLog,
     Holdings,
     Probe,
+    PullBatches,
+    Pulled,
     SaveBatch,
 )
 from beamloop.storage.repair import Repair
 from beamloop.storage.scrub import ARCHIVE_SHARE, EDGE_SHARE, Scrub
+from beamloop.storage.streams import stream_kind
 from beamloop.storage.upkeep import Upkeep
 from beamloop.storage.volumes import LOADED_VOLUMES
 from beamloop.storage.writer import Writer
 
 TIME_LEFT_ALARM_S = 900.0
+# In a shortage. Exports and backfill have few calls under way, so this slows them, and is too short for them to hedge.
+READERS_WAIT_S = 0.1
 MAX_FETCH_BYTES = 32 << 20  # A reply ends with the batch that passes this.
 
 
@@ -62,6 +68,7 @@ class Storage:
         self.router.call(CopyBatches, self._copy)
         self.router.call(CopyFromArchive, self._copy_from_archive)
         self.router.call(FetchBatches, self._fetch)
+        self.router.call(PullBatches, self._pull)
         self.router.call(AskHoldings, self._holdings)
         self.router.session(FollowLog, self._follow)
 
@@ -91,6 +98,7 @@ class Storage:
             "single_copy_batches": len(self.repair.alone),
             "repaired_batches_total": self.repair.repaired_batches,
             "trimmed_bytes_total": self._upkeep.trimmed_bytes,
+            "frames_first": int(self.log.precedence.short),
             "sync_s": self.log.sync_s,
             "mended_batches_total": self.log.mended_batches,
             "damaged_batches_total": self.log.damaged_batches,
@@ -132,12 +140,20 @@ class Storage:
         return Done()
 
     async def _fetch(self, request: FetchBatches, _: memoryview) -> Answer:
+        if self.log.precedence.short and any(
+            stream_kind(one.stream) != Kind.WITNESS for one in request.batches
+        ):
+            await asyncio.sleep(READERS_WAIT_S)
         batches = await self.log.read(
             BatchSet.of(request.batches), pixels=request.pixels, max_bytes=MAX_FETCH_BYTES
         )
         if request.rows is not None:
             batches = [Batch.of(one.header.id, [select_rows(one.records(), request.rows)]) for one in batches]
         return Fetched(), [part for batch in batches for part in batch.parts()]
+
+    async def _pull(self, request: PullBatches, _: memoryview) -> Answer:
+        batches = await self.log.read(BatchSet.of(request.batches), pixels=True, max_bytes=MAX_FETCH_BYTES)
+        return Pulled(), [part for batch in batches for part in batch.parts()]
 
     async def _sizes(self, request: AskSizes, _: memoryview) -> Answer:
         return BatchSizes(await self.log.sizes(request.batches))
@@ -149,7 +165,12 @@ class Storage:
         if request.archived is not None:
             self._upkeep.archived = request.archived
         return Holdings(
-            self.log.batches, self.log.whole, self._upkeep.archived, not self.log.trouble, self.pulling
+            self.log.batches,
+            self.log.whole,
+            self._upkeep.archived,
+            not self.log.trouble,
+            self.pulling,
+            self.log.precedence.archive_should_wait,
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:

@@ -47,6 +47,11 @@ class Space:
         return self.used_bytes - min((self.used_bytes + self.room_bytes) // 2, MAX_UNTRIMMED_BYTES)
 
     @property
+    def pinned_share(self) -> float:
+        """Of all the space, what trimming could not free."""
+        return self._pinned[-1][1] / max(self.used_bytes + self.room_bytes, 1) if self._pinned else 0.0
+
+    @property
     def time_left_s(self) -> float:
         """Until frames are turned away, if what cannot be trimmed goes on growing as it has lately."""
         if len(self._pinned) < 2:

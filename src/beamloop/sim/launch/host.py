@@ -44,7 +44,7 @@ class RigHost(RealHost):
     def route(self, address: str) -> str:
         return self._doors.get(address, address)
 
-    async def connect(self, address: str, *, threaded: bool = False) -> Connection:
+    async def connect(self, address: str, *, threaded: bool = False, bulk: bool = False) -> Connection:
         if address not in self._peers:  # The detector or the instrument.
             return await super().connect(address, threaded=threaded)
         deadline = time.monotonic() + CONNECT_TIMEOUT_S
@@ -52,7 +52,7 @@ class RigHost(RealHost):
             if time.monotonic() > deadline:
                 raise Unreachable(f"Cannot reach {address}: no answer.")
             await asyncio.sleep(0.1)
-        return _Cuttable(await super().connect(address, threaded=threaded), self.conditions)
+        return _Cuttable(await super().connect(address, threaded=threaded, bulk=bulk), self.conditions)
 
     @asynccontextmanager
     async def listen(

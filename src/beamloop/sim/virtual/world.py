@@ -58,7 +58,7 @@ class VirtualHost:
             self._check_alive()
             self.disk.finish_syncs(deferred)
 
-    async def connect(self, address: str, *, threaded: bool = False) -> Connection:
+    async def connect(self, address: str, *, threaded: bool = False, bulk: bool = False) -> Connection:
         self._check_alive()
         world, network = self._world, self._world.network
         target, deadline = world.owners.get(address, self.name), world.now() + CONNECT_TIMEOUT_S

@@ -1,0 +1,78 @@
+"""Connections whose bytes another thread handles, and payloads that carry their own checksums."""
+
+import asyncio
+import threading
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from beamloop.errors import Corrupt, Unreachable
+from beamloop.model.records import BatchId
+from beamloop.net import wire
+from beamloop.net.calls import Caller, Done, Router
+from beamloop.net.corruption import corruption_alarms
+from beamloop.storage.batch import Batch
+from beamloop.storage.protocol import CopyBatches
+from tests.net.test_hosts import EchoForTest, echo_router, run  # noqa: F401
+from tests.storage.site import records_for
+
+BATCHES = [Batch.of(BatchId(5, n), [records_for(3 * n, 3)]) for n in range(2)]
+PARTS = tuple(part for batch in BATCHES for part in batch.parts())
+
+
+def decode(data):
+    return wire.decode(data[: wire.HEADER_BYTES], memoryview(data)[wire.HEADER_BYTES :])
+
+
+def test_no_byte_of_a_second_copy_can_change_on_the_way_or_before_it_is_sent():
+    pieces = wire.encode(CopyBatches(), PARTS, 1)
+    packet = b"".join(pieces)
+    assert decode(packet).payload == b"".join(PARTS)
+    for place in range(len(packet)):
+        (damaged := bytearray(packet))[place] ^= 1 << place % 8
+        with pytest.raises(Corrupt):
+            decode(damaged)
+    with pytest.raises(Corrupt, match="pixels"):
+        decode(b"".join(wire.encode(CopyBatches(), (*PARTS[:-1], bytes(len(PARTS[-1]) - 1) + b"x"), 1)))
+
+
+def test_more_than_the_queues_hold_comes_through_in_order_and_a_closed_peer_is_noticed(run):  # noqa: F811
+    async def story(server, client, address):
+        payloads = [np.random.default_rng(size).bytes(size) for size in [*[9_000_000] * 5, *range(1100)]]
+        async with server.listen(address, echo_router()):
+            connection = await client.connect(address, bulk=True)
+            for number, payload in enumerate(payloads):
+                connection.send(EchoForTest(number), payload)
+            await connection.drain()
+            await asyncio.sleep(0.1)
+            packets = [await connection.receive() for _ in payloads]
+        by_number = sorted(packets, key=lambda packet: packet.message.number)
+        assert [packet.payload for packet in by_number] == payloads
+        with closing(connection), pytest.raises(Unreachable):
+            await connection.receive()
+
+    run(story)
+
+
+def test_copies_are_checked_off_the_loop_and_damage_still_raises_the_alarm(run, monkeypatch):  # noqa: F811
+    if run.kind == "virtual":
+        pytest.skip("it has no threads")
+    threads, intact = set(), Batch.pixels_intact
+    monkeypatch.setattr(Batch, "pixels_intact", lambda it: threads.add(threading.get_ident()) or intact(it))
+
+    async def take(*_):
+        return Done()
+
+    async def story(server, client, address):
+        (router := Router()).call(CopyBatches, take)
+        async with server.listen(address, router):
+            with closing(Caller(client, address, bulk=True)) as caller:
+                await caller.call(CopyBatches(), Done, *PARTS, timeout_s=30)
+                for _ in range(3):
+                    with pytest.raises(Unreachable):
+                        await caller.call(CopyBatches(), Done, b"".join(PARTS)[:-1] + b"x", timeout_s=30)
+                assert corruption_alarms()
+        assert threads and threading.get_ident() not in threads
+
+    run(story)
