@@ -146,7 +146,9 @@ class Surge:
             f"busiest broker {broker_cores:.2f} cores. Oldest result {oldest_s:.2f} s, {changes} changes of leader."
         )
         if options.profile:
-            pstats.Stats(cpu.profiler).sort_stats("cumulative").print_stats(70)
+            stats = pstats.Stats(cpu.profiler).strip_dirs()
+            for order in ("cumulative", "tottime"):
+                stats.sort_stats(order).print_stats(50)
 
 
 def main():

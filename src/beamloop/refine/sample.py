@@ -194,7 +194,8 @@ class Sample:
             np.subtract.at(self._pending, passed, 1)
             for index in set(passed.tolist()):
                 self._inherit_up_to(index, self._front + step)
-            self._sent[: self._n_sent - step] = self._sent[step : self._n_sent]
+            words = self._sent.view(np.int64)  # A structured array is copied field by field.
+            words[: self._n_sent - step] = words[step : self._n_sent]
             self._front += step
             self._n_sent -= step
 
