@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import math
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
@@ -20,8 +19,6 @@ MAX_MESSAGE_BYTES = 512 << 20  # A `start` with the mask and flat field of 16 me
 _QUEUED_MESSAGES = 16  # In each socket. They are as exposed as the rest of what is unsaved.
 _BATCH_MESSAGES, _BATCH_BYTES = 64, 16 << 20
 _WAIT_MS = 20
-# After a small batch the next is left to gather, since each costs a report, a block and an acknowledgement.
-_GATHER_S, _SMALL_BATCH = 0.006, _QUEUED_MESSAGES // 2
 
 
 @contextmanager
@@ -56,7 +53,6 @@ class Puller:
         self._events = socket.get_monitor_socket(zmq.EVENT_DISCONNECTED | zmq.EVENT_CONNECT_RETRIED)
         socket.connect(address)
         self._left: list[memoryview] | None = None
-        self._next_at = 0.0
 
     def hang_up(self) -> None:
         """The detector turns to its other sockets, or keeps its images. The next fetch gives what had arrived."""
@@ -72,8 +68,6 @@ class Puller:
         return batch
 
     async def fetch(self) -> list[memoryview]:
-        # Even with no wait: a socket that is never empty never suspends its reader, and the lanes need their turn.
-        await asyncio.sleep(max(self._next_at - time.monotonic(), 0))
         ready = await self._socket.poll(
             _WAIT_MS
         )  # A hang-up, too, is completed only while the socket is polled.
@@ -83,8 +77,8 @@ class Puller:
         batch = self._arrived(_BATCH_BYTES) if ready else []
         if not batch:
             await self._redial_if_given_up()
-        elif len(batch) < _SMALL_BATCH and sum(map(len, batch)) < _BATCH_BYTES:
-            self._next_at = time.monotonic() + _GATHER_S
+        # A socket that is never empty never suspends its reader, and the lanes need their turn.
+        await asyncio.sleep(0)
         return batch
 
     async def _redial_if_given_up(self) -> None:
