@@ -13,10 +13,12 @@ from numba import types
 from numba.extending import intrinsic
 
 from beamloop.science.jit import step
+from beamloop.science.simd import prefetch
 
 _PLANE_BYTES = 32  # Of each plane, at a time.
 GROUP = 8 * _PLANE_BYTES  # The elements that these hold.
 
+_LINE_BYTES = 64
 _ROW = ir.VectorType(ir.IntType(8), _PLANE_BYTES)
 
 
@@ -26,6 +28,8 @@ def unshuffle(planes: npt.NDArray[np.uint8], elements: npt.NDArray[Any], spare: 
     count = len(elements)
     whole = count - count % GROUP
     for first in range(0, whole, GROUP):
+        for line in range(GROUP * elements.itemsize // _LINE_BYTES):  # Where the next block will go.
+            prefetch(elements, count + first + line * (_LINE_BYTES // elements.itemsize))
         _unshuffle_group(planes, first >> 3, count >> 3, elements, first)
     if whole < count:
         _unshuffle_group(planes, whole >> 3, count >> 3, spare, 0)
