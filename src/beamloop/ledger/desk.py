@@ -127,7 +127,7 @@ class Desk:
             slices[book.first_frame_of(index)] = entries.copy()
         stay = stay_of(book.epoch.run, slices, partial(self._review.is_pending, query.epoch))
         if query.indexer == "hutch" and (hutch := self._judge.hutch):
-            stay = with_outcomes(stay, hutch.tallies(query.epoch)[query.first_slice : query.end_slice])
+            stay = with_outcomes(stay, hutch.tallies(query.epoch, query.first_slice, query.end_slice))
         return StayAnswer(stay)
 
     async def _latest_hit(self, query: LatestHitQuery, _: memoryview) -> LatestHitAnswer:

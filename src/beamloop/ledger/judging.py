@@ -1,7 +1,7 @@
 """Keeps `refine.review` in step with the books, and reads each epoch's intervals and verdict from it. No I/O.
 
 An epoch that can get no more work is retired from the review, and only its last intervals are kept. A late record
-brings it back.
+brings it back. An epoch whose shed hits are not yet next in line *rests* in the same way, until backfill comes near.
 """
 
 from collections.abc import Iterable, Sequence
@@ -18,6 +18,10 @@ from beamloop.model.results import HutchResult, Interval, JetStep, RemoteResult,
 from beamloop.model.trials import never_best
 from beamloop.refine.hutch_review import HutchReview
 from beamloop.refine.review import Review
+
+# Backfill goes oldest first. So many epochs with shed hits stay in the review, and more until they have so many hits.
+LEAST_AWAKE, AWAKE_HITS, MOST_AWAKE_SLICES = 3, 300_000, 40_000
+WAKES_AT_ONCE = 2  # Each reads its epoch's pages.
 
 
 class Assessment(NamedTuple):
@@ -41,6 +45,7 @@ class _Saved(msgspec.Struct, frozen=True):
     review: bytes
     retired: Assessment | None
     hutch: bytes = b""
+    resting: bool = False
 
 
 def of_same_sample(books: Sequence[Book], book: Book) -> list[Book]:
@@ -55,7 +60,8 @@ class Judge:
     def __init__(self, tally: Tally, config: VerdictConfig, *, at_hutch: bool = False) -> None:
         self.review = Review(tally.grid, config)
         self.hutch = HutchReview(self.review, config) if at_hutch else None
-        self.retired: dict[int, Assessment] = {}
+        self.retired: dict[int, Assessment] = {}  # Also those that rest.
+        self._active: set[int] = set()  # Epochs whose slices have changed since `rest_and_wake`.
         self.withheld: set[int] = set()  # Unread epochs before `first_recent`, until they are admitted.
         self.first_recent = 0  # The older epoch of the verdict that was current when reading began.
         self._tally = tally
@@ -80,7 +86,10 @@ class Judge:
         if number in self._unjudged:
             return b""
         hutch = self.hutch.checkpoint(number) if self.hutch else b""
-        return msgspec.msgpack.encode(_Saved(self.review.checkpoint(number), self.retired.get(number), hutch))
+        resting = number in self.review.resting
+        return msgspec.msgpack.encode(
+            _Saved(self.review.checkpoint(number), self.retired.get(number), hutch, resting)
+        )
 
     def restore(self, book: Book, judged: bytes) -> None:
         if not judged:
@@ -96,6 +105,45 @@ class Judge:
         self._restored.add(book.epoch.number)
         if saved.retired:
             self.retired[book.epoch.number] = saved.retired
+        if saved.resting:
+            self.review.resting[book.epoch.number] = book
+
+    def is_final(self, number: int) -> bool:
+        return number in self.retired and number not in self.review.resting
+
+    def rest_and_wake(self) -> None:
+        """Keep samples only for the epochs of the current verdict, and for those that backfill takes next."""
+        review, hits, slices, woken = self.review, 0, 0, 0
+        current = review.steady_before(review.newest + 1)
+        recent = 0 if current is None else review.steady_before(current) or 0
+        older = sorted(n for n in (*review.samples, *review.resting) if n < recent and n not in self.withheld)
+        for place, number in enumerate(older):
+            book = self._books[number]
+            if place < LEAST_AWAKE or (hits < AWAKE_HITS and slices < MOST_AWAKE_SLICES):
+                totals = book.totals
+                hits, slices = hits + totals["hits"] - totals["refined"], slices + book.slice_count
+                if number in self.retired and woken < WAKES_AT_ONCE:
+                    del self.retired[number]
+                    self._tally.touch(number)
+                    woken += 1
+            elif number in review.samples and self._is_idle(book):
+                self._retire(book)
+                review.resting[number] = book
+                self._tally.touch(number)
+        self._active = set()
+
+    def _is_idle(self, book: Book) -> bool:
+        number = book.epoch.number
+        if number in self._active or book.expired < book.captured or self._tally.is_unread(number):
+            return False
+        return self.review.is_current(number) and not self.review.samples[number].pending.any()
+
+    def _retire(self, book: Book) -> None:
+        number = book.epoch.number
+        self.review.catch_up(number)
+        self.retired[number] = self.assess(book)
+        self.review.retire(number)
+        self._pending.pop(number)
 
     def note(self, changes: Changes) -> Changes:
         """Returns the changes, with every other epoch whose assessment may differ because of them."""
@@ -112,15 +160,14 @@ class Judge:
             if number in self.retired and not slices:
                 continue
             self.retired.pop(number, None)
+            if slices:
+                self._active.add(number)
             self.review.update(book := self._books[number], slices)
             self._loading.discard(number)
             if not self.review.is_current(number):
                 self._loading.add(number)
             elif book.final:
-                self.review.catch_up(number)
-                self.retired[number] = self.assess(book)
-                self.review.retire(number)
-                self._pending.pop(number)
+                self._retire(book)
                 if book.epoch.kind == "steady":  # It may have changed which setting is the best.
                     affected.setdefault(self._newest_steady_like(book), [])
             if book.epoch.kind == "steady" and (later := self._steady_after(number)) is not None:

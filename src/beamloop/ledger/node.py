@@ -60,6 +60,7 @@ TIMER_S = 0.002  # How early a timer may fire.
 VOUCH_EVERY_S = 1.0
 READ_BEAT_EVERY_S = 0.04
 WATCH_INDEXING_EVERY_S = 0.5
+REST_EVERY_S = 0.5
 
 
 async def run(
@@ -184,6 +185,7 @@ class Ledger:
                 self._keep_vouching(),
                 self._keep_reading_beat(),
                 self._keep_watching_indexing(),
+                self._keep_samples_few(),
             ):
                 tasks.create_task(work)
             if self._hutch:
@@ -229,8 +231,13 @@ class Ledger:
         """A standby watches too, so that the alarm outlasts a failover."""
         while True:
             await asyncio.sleep(WATCH_INDEXING_EVERY_S)
-            books, samples = self._accounts.tally.books, self._accounts.judge.review.samples
-            self._indexing.look((books[number] for number in samples), self._host.now())
+            books, review = self._accounts.tally.books, self._accounts.judge.review
+            self._indexing.look((books[n] for n in (*review.samples, *review.resting)), self._host.now())
+
+    async def _keep_samples_few(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(REST_EVERY_S)
+            self._accounts.judge.rest_and_wake()
 
     def _frames_to_beat(self, counted: int) -> int | None:
         """What another ledger's checkpoint must hold for this one to start again from it. None if it is up to date."""

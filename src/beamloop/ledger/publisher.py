@@ -192,7 +192,7 @@ class Publisher:
     def _composed(self, book: Book, totals: dict[str, int], missing: int, shown: Shown) -> Result:
         epoch = book.epoch
         closed = epoch.end_frame is not None
-        final = epoch.number in self._judge.retired and not self._tally.is_unread(epoch.number)
+        final = self._judge.is_final(epoch.number) and not self._tally.is_unread(epoch.number)
         age_s = UNKNOWN_AGE_S if epoch.number in self._judge.withheld else self._accounts.age_s(epoch.number)
         mark = self._accounts.map.watermark
         clock_time = partial(unix_time_of, epoch.frame_times, rate_hz=book.grid.rate_hz)

@@ -110,9 +110,9 @@ class HutchReview:
             self._samples[number].note(frames, resolutions_a)
             self._unsettled.add(number)
 
-    def tallies(self, number: int) -> Table:
-        """Of each slice of an epoch, for as long as it is sampled."""
-        return self._samples[number].tallies if number in self._samples else np.zeros(0, TALLY)
+    def tallies(self, number: int, first: int, end: int) -> Table:
+        """Of these slices of an epoch, for as long as it is sampled."""
+        return self._samples[number].tallies_of(first, end) if number in self._samples else np.zeros(0, TALLY)
 
     def own_verdict(self, number: int, of_centre: Verdict) -> Verdict:
         """The verdict to publish for an epoch, given the centre's."""
@@ -144,9 +144,9 @@ class HutchReview:
         """By the hutch's figures only while the centre has none for some setting, and the hutch has them for all."""
         among, centre = list(among), self._centre
         at_hutch = [n for n in among if n in self._shown and self._shown[n].indexer == "hutch"]
-        unknown = (n for n in at_hutch if not _has_yield(centre, n))
+        unknown = (n for n in at_hutch if not centre.has_yield(n))
         if any((it := self.findings(n)) and it.result.hits_sampled >= ENOUGH_HITS for n in unknown) and all(
-            _has_yield(self._review, n) or not _has_yield(centre, n) for n in among if centre.is_steady(n)
+            self._review.has_yield(n) or not centre.has_yield(n) for n in among if centre.is_steady(n)
         ):
             return self._review.best(among)
         return centre.best(among)
@@ -156,7 +156,7 @@ class HutchReview:
         if (sample := self._samples.get(number)) is None:
             return self._retired[number][1] if number in self._retired else None
         tallies, is_open = sample.tallies, sample.book.epoch.end_frame is None
-        window, known = len(tallies) // self._centre.grid.window_slices, self._findings.get(number)
+        window, known = len(sample.waiting) // self._centre.grid.window_slices, self._findings.get(number)
         if (
             known
             and known[0] == window > 0
@@ -166,8 +166,7 @@ class HutchReview:
             return known[1]
         report, recent = self._review.report(number), tallies[-self._near :]
         result = HutchResult(
-            int(tallies["answered"].sum()),
-            int(tallies["indexed"].sum()),
+            *sample.totals(),
             report.index_rate,
             report.yield_,
             report.resolution_a,
@@ -230,15 +229,15 @@ class HutchReview:
         first, last = (
             each.astype(np.uint8).tobytes() for each in (answered[: self._near], answered[-self._near :])
         )
-        return _Ends(first, last, len(answered))
+        return _Ends(first, last, len(sample.waiting))
 
     def _share_answered(self, number: int, *, at_end: bool) -> float:
         """How much of the hutch's sample near one end of an epoch the centre has tallied too."""
-        if (sample := self._centre.samples.get(number)) is None:
-            return 1.0
         ends = self._ends(number)
         own = np.frombuffer(ends.last if at_end else ends.first, np.uint8)
-        theirs = sample.tallies["answered"][(ends.slices - len(own)) * at_end :][: len(own)]
+        first = (ends.slices - len(own)) * at_end
+        if (theirs := self._centre.answered(number, first, first + len(own))) is None:
+            return 1.0
         # On a starved machine the hutch has a few hits, perhaps just those that the centre has not reached.
         if (size := int(own.sum())) < ENOUGH_HITS and theirs.sum() >= 2 * size:
             return 1.0
@@ -252,7 +251,7 @@ class HutchReview:
         if min(shares) >= (STAYS if has_led else TAKES_OVER):
             return True
         numbers = [later] if earlier is None else [earlier, later]
-        if not all(_has_yield(self._review, number) for number in numbers):
+        if not all(self._review.has_yield(number) for number in numbers):
             return True
         # A sample on which the built-in indexer fails altogether is left to a plug-in that does not.
         return not any(_has_indexed(self._review, n) for n in numbers) and any(
@@ -260,9 +259,5 @@ class HutchReview:
         )
 
 
-def _has_yield(review: Review, number: int) -> bool:
-    return "yield" in review.evidence(number).mean.estimates
-
-
 def _has_indexed(review: Review, number: int) -> bool:
-    return _has_yield(review, number) and not review.evidence(number).mean.estimates["yield"].none_seen
+    return review.has_yield(number) and not review.evidence(number).mean.estimates["yield"].none_seen

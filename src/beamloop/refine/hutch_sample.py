@@ -6,10 +6,8 @@ the same one. A late hit that sorts before them displaces the last. The centre's
 
 from collections.abc import Iterable
 
-import msgspec
 import numpy as np
 import numpy.typing as npt
-import zstandard
 
 from beamloop.model.entries import ENTRY, SLICE, Grid, Mark
 from beamloop.model.records import Status, Table
@@ -36,36 +34,49 @@ class HutchSample(Sample):
     def __init__(self, book: Book, grid: Grid) -> None:
         super().__init__(book)
         self._grid = grid
-        self._picks = np.zeros((0, FIRST_HITS), _PICK)
-        self._counted = np.zeros(0, np.int64)  # The fingerprint that each slice had when it was tallied.
+        self._by_row.append(np.zeros((0, FIRST_HITS), _PICK))
+        self._by_row.append(np.zeros(0, np.int64))  # The fingerprint that each slice had when it was tallied.
+        # In its first row, the answered and the indexed hits of the slices that are no longer kept.
+        self._by_row.append(np.zeros((0, 2), np.int64))
         self._noted: set[int] = set()  # Slices with outcomes that are not tallied yet.
         self._due: set[int] = set()  # Slices that may have hits to be indexed.
 
-    def saved_tallies(self) -> bytes:
-        tables = self.tallies, self._picks[: self._size], self._counted[: self._size]
-        return zstandard.compress(msgspec.msgpack.encode([table.tobytes() for table in tables]), -1)
+    @property
+    def _picks(self) -> Table:
+        return self._by_row[1]
+
+    @property
+    def _counted(self) -> Table:
+        return self._by_row[2]
+
+    def totals(self) -> tuple[int, int]:
+        """All hits that were answered, and all that were indexed."""
+        answered, indexed = self._by_row[3][:1].sum(axis=0).tolist()
+        return answered + int(self.tallies["answered"].sum()), indexed + int(self.tallies["indexed"].sum())
 
     def adopt(self, saved: bytes) -> None:
-        self._grow(len(self.book.slices))
-        if saved:
-            tables = self.tallies, self._picks[: self._size], self._counted[: self._size]
-            for table, data in zip(tables, msgspec.msgpack.decode(zstandard.decompress(saved)), strict=True):
-                known = np.frombuffer(data, table.dtype).reshape(-1, *table.shape[1:])[: len(table)]
-                table[: len(known)] = known
-        self._due.update(np.flatnonzero((self._picks["status"] == _WANTED).any(axis=1)).tolist())
-        self.refresh(range(self._size))
+        self._restore(saved)
+        indices = self.kept.indices(self._size)
+        self._due.update(indices[(self._picks["status"][: len(indices)] == _WANTED).any(axis=1)].tolist())
+        self.refresh(indices.tolist())
 
     def refresh(self, changed: Iterable[int]) -> None:
         self._grow(len(slices := self.book.slices))
         if self.book.epoch.kind != "steady":
             return
-        self._stale.update(_differing(slices, self._counted, np.fromiter(changed, np.int64)).tolist())
+        indices = np.fromiter(changed, np.int64)
+        rows = (
+            np.array([*map(self.kept.row_of, indices.tolist())], np.int64) if self.kept.dropped else indices
+        )
+        self._stale.update(_differing(slices, self._counted, indices, rows).tolist())
         self._stale |= self._noted
         self._noted.clear()
         for index in sorted(self._stale):
-            if (entries := self.book.entries(index)) is not None:
+            if (row := self.kept.row_of(index)) < 0:
+                self._stale.remove(index)
+            elif (entries := self.book.entries(index)) is not None:
                 self._count(index, entries)
-                self._counted[index] = _fingerprint(slices, index)
+                self._counted[row] = _fingerprint(slices, index)
                 self._stale.remove(index)
 
     def choose(self, room: int) -> list[int]:
@@ -78,7 +89,11 @@ class HutchSample(Sample):
             is_young = book.epoch.end_frame is None and index >= self._size - WAIT_SLICES
             if is_young and book.slices["included"][index] < self._grid.slice_frames:
                 continue
-            picks, first_frame, left = self._picks[index], book.first_frame_of(index), room - len(frames)
+            picks, first_frame, left = (
+                self._picks[self.kept.row_of(index)],
+                book.first_frame_of(index),
+                room - len(frames),
+            )
             places = np.flatnonzero(picks["status"] == _WANTED)
             frames += [first_frame + row for row in picks["row"][places[:left]].tolist()]
             if len(places) <= left:
@@ -89,22 +104,22 @@ class HutchSample(Sample):
         """NaN stands for a hit that was not indexed. The tallies take these in at the next `refresh`."""
         for frame, resolution_a in zip(frames, resolutions_a, strict=True):
             index = self.book.slice_of(frame)
-            _note(self._picks[index], frame - self.book.first_frame_of(index), resolution_a)
-            self._noted.add(index)
+            if (row := self.kept.row_of(index)) >= 0:
+                _note(self._picks[row], frame - self.book.first_frame_of(index), resolution_a)
+                self._noted.add(index)
 
-    def _grow(self, size: int) -> None:
-        super()._grow(size)
-        if more := len(self._tallies) - len(self._counted):
-            self._picks = np.concatenate([self._picks, np.zeros((more, FIRST_HITS), _PICK)])
-            self._counted = np.concatenate([self._counted, np.zeros(more, np.int64)])
+    def _keep_rows(self, staying: npt.NDArray[np.bool_]) -> None:
+        dropped, totals = self._tallies[: len(staying)][~staying], self._by_row[3].view(np.int64)
+        totals[:1] += dropped["answered"].sum(), dropped["indexed"].sum()
+        super()._keep_rows(staying)
 
     def _count(self, index: int, entries: Table) -> None:
         first_frame = self.book.first_frame_of(index)
         keys = sample_keys(self.book.epoch.run, first_frame, len(entries))
         size = FIRST_HITS if index * self._grid.slice_s < FIRST_S else LATER_HITS
-        own, answered, picked = _pick(self._picks[index], entries, keys, size)
-        count_slice(self._tallies, index, first_frame, own, answered)
-        if picked > self._tallies["answered"][index]:
+        own, answered, picked = _pick(self._picks[row := self.kept.row_of(index)], entries, keys, size)
+        count_slice(self._tallies, row, first_frame, own, answered)
+        if picked > self._tallies["answered"][row]:
             self._due.add(index)
 
 
@@ -113,7 +128,7 @@ def compile_kernels() -> None:
     own, answered, _ = _pick(picks, entries, sample_keys(0, 0, 1), 1)
     count_slice(np.zeros(1, TALLY), 0, 0, own, answered)
     _note(picks, 0, 1.0)
-    _differing(slices, np.zeros(1, np.int64), np.zeros(1, np.int64))
+    _differing(slices, *np.zeros((3, 1), np.int64))
     _fingerprint(slices, 0)
 
 
@@ -127,10 +142,10 @@ def _fingerprint(slices: Table, index: int) -> int:
 
 
 @kernel(nogil=False)
-def _differing(slices: Table, counted: Integers, indices: Integers) -> Integers:
+def _differing(slices: Table, counted: Integers, indices: Integers, rows: Integers) -> Integers:
     differs = np.zeros(len(indices), np.bool_)
     for place in range(len(indices)):
-        differs[place] = _fingerprint(slices, indices[place]) != counted[indices[place]]
+        differs[place] = rows[place] >= 0 and _fingerprint(slices, indices[place]) != counted[rows[place]]
     return indices[differs]
 
 

@@ -15,7 +15,9 @@ from msgspec.structs import replace
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.entries import Grid
+from beamloop.model.records import Table
 from beamloop.model.results import Interval, JetStep, Verdict
+from beamloop.refine.long_epochs import weigh_kept
 from beamloop.refine.sample import Book, Sample, compile_kernels
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
@@ -42,7 +44,7 @@ class Report:
 
 
 class _Checkpoint(msgspec.Struct, frozen=True):
-    version: Literal[3]  # Raise it when a tally, the evidence or a grid of wander changes.
+    version: Literal[4]  # Raise it when a tally, the evidence or a grid of wander changes.
     span: Span
     evidence: bytes
     verdict: Verdict
@@ -66,6 +68,7 @@ class Review:
         self._new_sample = new_sample
         self.grid = grid
         self.samples: dict[int, Sample] = {}
+        self.resting: dict[int, Book] = {}  # Epochs with shed hits that have no sample for now.
         self.newest = -1
         self._history = History(config or VerdictConfig())
         self._outdated: set[int] = set()
@@ -77,6 +80,7 @@ class Review:
         number = book.epoch.number
         self._enter(number, self._span_of(book))
         if number not in self.samples:
+            self.resting.pop(number, None)
             self.samples[number], self._weighed[number] = self._new_sample(book), _Weighed()
             known = self._restored.pop(number, None)
             self.samples[number].adopt(known.tallies if known else b"")
@@ -85,7 +89,7 @@ class Review:
         sample.refresh(changed)
         self._weighed[number] = then._replace(updates_since=then.updates_since + 1)
         grown = any(abs(a - b) > WORTH_WEIGHING * b for a, b in zip(_counts(book), then.counts, strict=True))
-        size = len(book.slices) / SLICES_AN_UPDATE + len(sample.sent) / SENT_AN_UPDATE
+        size = len(sample.tallies) / SLICES_AN_UPDATE + len(sample.sent) / SENT_AN_UPDATE
         overdue = then.updates_since + 1 >= max(UPDATES_PUT_OFF, size)
         if grown or overdue or not self._history.has_evidence(number):
             self._outdated.add(number)
@@ -132,6 +136,8 @@ class Review:
             ]
             own = [step for step in evidence.steps if all(abs(step.place - it.place) > near for it in theirs)]
             self._history.record(number, dataclasses.replace(evidence, steps=tuple(sorted(own + theirs))))
+            if number not in self.samples:
+                self._history.pack(number)
 
     def last_verdict(self, number: int) -> Verdict:
         return self._history.standing.get(number, Verdict())
@@ -153,6 +159,13 @@ class Review:
         sample = self.samples.get(number)
         return sample.pending_among(frames) if sample else []
 
+    def answered(self, number: int, first: int, end: int) -> Table | None:
+        """The tallied hits with an outcome in each of these slices. None if all the epoch's hits have one."""
+        if (sample := self.samples.get(number)) and (sample.is_current or number >= self.newest - 2):
+            return sample.tallies_of(first, end)["answered"]
+        book = sample.book if sample else self.resting.get(number)
+        return None if book is None else book.slices["usable_refined"][first:end]
+
     def catch_up(self, number: int) -> None:
         """Let no update of this epoch be put off any longer."""
         if number in self.samples and self._weighed[number].updates_since:
@@ -163,11 +176,13 @@ class Review:
         if number in self.samples:
             self.catch_up(number)
             self.evidence(number)
+            self._history.pack(number)
             del self.samples[number], self._weighed[number]
 
     def checkpoint(self, number: int) -> bytes:
+        self._weigh_up_to(number)
         saved = self._restored.get(number) or _Checkpoint(
-            3, self._history.spans[number], self.evidence(number).encode(), self.last_verdict(number)
+            4, self._history.spans[number], self._history.packed(number), self.last_verdict(number)
         )
         if sample := self.samples.get(number):
             saved = replace(saved, tallies=sample.saved_tallies())
@@ -176,12 +191,20 @@ class Review:
     def restore(self, number: int, checkpoint: bytes) -> None:
         saved = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
         self._enter(number, saved.span)
-        self._history.record(number, Evidence.decode(saved.evidence))
+        self._history.record(number, saved.evidence)
         self._history.standing[number] = saved.verdict
         if saved.tallies:
             self._restored[number] = saved
 
     def evidence(self, number: int) -> Evidence:
+        self._weigh_up_to(number)
+        return self._history.evidence(number)
+
+    def has_yield(self, number: int) -> bool:
+        self._weigh_up_to(number)
+        return self._history.has_yield(number)
+
+    def _weigh_up_to(self, number: int) -> None:
         history = self._history
         # Oldest first, since each epoch starts from what the one before taught.
         for each in sorted(n for n in self._outdated if n <= number):
@@ -191,10 +214,8 @@ class Review:
                 self._weighed[each] = _Weighed(_counts(sample.book)) if sample.is_current else _Weighed()
                 past = history.lessons_before(each), history.evidence(each).steps
                 steady = history.is_steady(each)
-                history.record(
-                    each, weigh(sample.tallies, sample.sent, *past, self.grid.slice_s, steady=steady)
-                )
-        return history.evidence(number)
+                tables = sample.kept, sample.tallies, sample.sent
+                history.record(each, weigh_kept(*tables, *past, self.grid.slice_s, steady=steady))
 
     def _enter(self, number: int, span: Span) -> None:
         self.newest = max(self.newest, number)

@@ -11,6 +11,7 @@ every hit before it in its slice was sent too. Those are *inherited*: they are t
 from collections.abc import Iterable, Mapping
 from typing import Protocol
 
+import msgspec
 import numpy as np
 import numpy.typing as npt
 import zstandard
@@ -19,6 +20,7 @@ from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status, Table
 from beamloop.refine.hash_order import NO_KEY, Integers, highest_answered, next_rows, sample_keys
+from beamloop.refine.long_epochs import KeptSlices
 from beamloop.science.jit import kernel
 from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.tally import TALLY, count_slice, resolution_code
@@ -71,8 +73,12 @@ class Book(Protocol):
 class Sample:
     def __init__(self, book: Book) -> None:
         self.book = book
+        self.kept = KeptSlices()
         self._size = 0
-        self._tallies, self._reach = np.zeros(0, TALLY), np.zeros(0, _REACH)
+        self._by_row = [
+            np.zeros(0, TALLY)
+        ]  # Tables with a row for each kept slice. The first holds the tallies.
+        self._reach = np.zeros(0, _REACH)
         self._pending, self._waiting = np.zeros(0, np.int32), np.zeros(0, np.int32)
         self._stale: set[int] = set()  # Slices whose tally is out of date.
         self._holes: set[int] = set()  # Slices that may have inherited hits which nobody is indexing.
@@ -84,7 +90,19 @@ class Sample:
 
     @property
     def tallies(self) -> Table:
-        return self._tallies[: self._size]
+        """One for each slice, but see `kept` for a long epoch. Its first and last minutes are always whole."""
+        return self._tallies[: self._size - self.kept.dropped]
+
+    @property
+    def _tallies(self) -> Table:
+        return self._by_row[0]
+
+    def tallies_of(self, first: int, end: int) -> Table:
+        """Those that are kept of these slices."""
+        if not self.kept.dropped:
+            return self.tallies[first:end]
+        low, high = self.kept.indices(self._size).searchsorted([first, end])
+        return self.tallies[low:high]
 
     @property
     def sent(self) -> Table:
@@ -116,15 +134,14 @@ class Sample:
         return list(filter(self.is_pending, frames))
 
     def saved_tallies(self) -> bytes:
-        return zstandard.compress(self.tallies.tobytes(), -1)
+        tables = [table[: len(self.tallies)].tobytes() for table in self._by_row]
+        return zstandard.compress(msgspec.msgpack.encode((self._size, tables)), -1)
 
     def adopt(self, saved: bytes) -> None:
         """Start from a predecessor's work, so that slices that have not changed since need not be read."""
-        slices = self.book.slices
-        tallies = np.frombuffer(saved and zstandard.decompress(saved), TALLY)[: len(slices)]
-        self._grow(len(slices))
-        self._tallies[: len(tallies)] = tallies
-        self.waiting[:] = slices["hits"] - slices["refined"]
+        self._restore(saved)
+        self.waiting[:] = self.book.slices["hits"] - self.book.slices["refined"]
+        slices = self.book.slices[indices := self.kept.indices(self._size)]
         differs = (self.tallies["unanswered"] > 0) | (self.tallies["frames"] != slices["usable"])
         for own, theirs in (
             ("hits", "usable_hits"),
@@ -132,7 +149,7 @@ class Sample:
             ("indexed", "usable_indexed"),
         ):
             differs |= self.tallies[own] != slices[theirs]
-        self._stale.update(np.flatnonzero(differs).tolist())
+        self._stale.update(indices[differs].tolist())
 
     def refresh(self, changed: Iterable[int]) -> None:
         self._grow(len(self.book.slices))
@@ -143,7 +160,9 @@ class Sample:
         self._advance_front()
         touched, slices = np.array(sorted(self._stale), np.int64), self.book.slices
         for index in touched.tolist():
-            if (entries := self.book.entries(index)) is not None:
+            if index < self.kept.tail_start and self.kept.row_of(index) < 0 and index not in self._tickets:
+                self._stale.remove(index)
+            elif (entries := self.book.entries(index)) is not None:
                 self._count(index, entries)
                 self._stale.remove(index)
         self._waiting[touched] = slices["hits"][touched] - slices["refined"][touched] - self._pending[touched]
@@ -170,19 +189,40 @@ class Sample:
         for index in sorted(self._holes - self._stale):
             if len(frames) >= room:
                 break
-            if (count := int(self._tallies["unanswered"][index] - self._pending[index])) > 0:
+            row = self.kept.row_of(index)
+            if row >= 0 and (count := int(self._tallies["unanswered"][row] - self._pending[index])) > 0:
                 frames += self.take(index, min(count, room - len(frames)))
             else:
                 self._holes.remove(index)
         return frames
 
+    def _restore(self, saved: bytes) -> None:
+        if saved:
+            size, tables = msgspec.msgpack.decode(zstandard.decompress(saved), type=tuple[int, list[bytes]])
+            self._grow(min(size, len(self.book.slices)))
+            for table, data in zip(self._by_row, tables, strict=True):
+                known = np.frombuffer(data, table.dtype).reshape(-1, *table.shape[1:])[: len(self.tallies)]
+                table[: len(known)] = known
+        self._grow(len(self.book.slices))
+
     def _grow(self, size: int) -> None:
-        self._size, known = max(self._size, size), len(self._tallies)
+        if size <= self._size:
+            return
+        if not self.kept.fits(size):
+            before, self.kept = self.kept.indices(self._size), KeptSlices(size)
+            self._keep_rows(np.isin(before, self.kept.indices(size)))
+        self._size, known = size, len(self._reach)
+        self._by_row = [_at_least(table, size - self.kept.dropped) for table in self._by_row]
         if size > known:
-            self._tallies, self._reach, self._pending, self._waiting = (
-                _at_least(each, size) for each in (self._tallies, self._reach, self._pending, self._waiting)
+            self._reach, self._pending, self._waiting = (
+                _at_least(each, size) for each in (self._reach, self._pending, self._waiting)
             )
             self._reach[known:] = NO_KEY
+
+    def _keep_rows(self, staying: npt.NDArray[np.bool_]) -> None:
+        for table in self._by_row:
+            rows = table[: len(staying)].compress(staying, axis=0)
+            table[: len(rows)], table[len(rows) : len(staying)] = rows, 0
 
     def _advance_front(self) -> None:
         unanswered = np.flatnonzero(self.sent["status"] == 0)
@@ -215,10 +255,11 @@ class Sample:
             self._reach[index] = inherited = highest
         tickets = self._tickets.get(index, _NO_TICKETS)
         tallied, any_held = _tallied(entries, keys, inherited, tickets, self._front, self._sent)
-        count_slice(self._tallies, index, first_frame, entries, tallied)
+        if (row := self.kept.row_of(index)) >= 0:
+            count_slice(self._tallies, row, first_frame, entries, tallied)
         if not any_held:
             self._tickets.pop(index, None)
-        if self._tallies["unanswered"][index]:
+        if row >= 0 and self._tallies["unanswered"][row]:
             self._holes.add(index)
         else:
             self._holes.discard(index)
@@ -240,7 +281,7 @@ def compile_kernels() -> Table:
 def _at_least(array: Table, size: int) -> Table:
     if len(array) >= size:
         return array
-    grown = np.zeros(max(size, 2 * len(array)), array.dtype)
+    grown = np.zeros((max(size, 2 * len(array)), *array.shape[1:]), array.dtype)
     grown[: len(array)] = array
     return grown
 

@@ -7,6 +7,7 @@ from functools import lru_cache
 from itertools import pairwise
 
 import msgspec
+import zstandard
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.header import DetectorHeader
@@ -15,6 +16,8 @@ from beamloop.verdicts.best import Merit, best_of, merit_of
 from beamloop.verdicts.comparison import MOST_JUMPS, Pair, Terms, judge, jump
 from beamloop.verdicts.evidence import Evidence, Lessons
 from beamloop.verdicts.ratios import STANDARDS
+
+UNPACKED_EPOCHS = 64
 
 _MIRRORED: dict[Call, Call] = {"better": "worse", "worse": "better"}
 _NO_EVIDENCE = Evidence()
@@ -40,7 +43,9 @@ class History:
         self.standing: dict[int, Verdict] = {}
         self._config = config
         self._steady: list[int] = []  # In rising order.
-        self._evidence: dict[int, Evidence] = {}
+        self._evidence: dict[int, Evidence | bytes] = {}
+        self._unpack = lru_cache(maxsize=UNPACKED_EPOCHS)(_unpack)
+        self._has_yield: dict[int, bool] = {}
         self._merits: dict[int, Merit | None] = {}
         self._judge = lru_cache(maxsize=128)(judge)
 
@@ -49,15 +54,36 @@ class History:
             insort(self._steady, number)
         self.spans[number] = span
 
-    def record(self, number: int, evidence: Evidence) -> None:
+    def record(self, number: int, evidence: Evidence | bytes) -> None:
+        """Bytes are what `packed` gave."""
         self._evidence[number] = evidence
         self._merits.pop(number, None)
+        self._has_yield.pop(number, None)
+
+    def packed(self, number: int) -> bytes:
+        evidence = self._evidence.get(number, _NO_EVIDENCE)
+        # Copied, because zstandard keeps the room that the worst case would have needed.
+        return (
+            evidence
+            if isinstance(evidence, bytes)
+            else bytes(memoryview(zstandard.compress(evidence.encode(), 1)))
+        )
+
+    def pack(self, number: int) -> None:
+        """Keep an epoch's evidence in a fraction of the room, since it will seldom be needed again."""
+        self._evidence[number] = self.packed(number)
+
+    def has_yield(self, number: int) -> bool:
+        if number not in self._has_yield:
+            self._has_yield[number] = "yield" in self.evidence(number).mean.estimates
+        return self._has_yield[number]
 
     def has_evidence(self, number: int) -> bool:
         return number in self._evidence
 
     def evidence(self, number: int | None) -> Evidence:
-        return _NO_EVIDENCE if number is None else self._evidence.get(number, _NO_EVIDENCE)
+        evidence = _NO_EVIDENCE if number is None else self._evidence.get(number, _NO_EVIDENCE)
+        return self._unpack(evidence) if isinstance(evidence, bytes) else evidence
 
     def lessons_before(self, number: int) -> Lessons:
         return self.evidence(self.steady_before(number)).lessons
@@ -125,3 +151,7 @@ class History:
         if (before := self.spans[earlier].unix_s) and (after := self.spans[later].unix_s):
             gap_s = max(gap_s, after[0] - before[1])
         return Pair(self.evidence(earlier), self.evidence(later), gap_s)
+
+
+def _unpack(packed: bytes) -> Evidence:
+    return Evidence.decode(zstandard.decompress(packed))
