@@ -12,7 +12,7 @@ from beamloop.model.records import CRYSTAL, BatchId, Kind, Records
 from beamloop.net.calls import Router
 from beamloop.sim.virtual.loop import CURRENT
 from beamloop.sim.virtual.world import VirtualHost
-from beamloop.storage import protocol
+from beamloop.storage import protocol, tables
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.streams import new_stream
@@ -60,7 +60,7 @@ class EdgeLogs:
             if found := [name for name in request.batches if name in held]:
                 await asyncio.sleep(self._read_s)
             self.fetched_hits += sum(self._hits[name] for name in found)
-            return protocol.Fetched(), [self._stored[name] for name in found]
+            return tables.pack_tables([Batch.parse(self._stored[name]) for name in found])
 
         async def holdings(*_):
             return protocol.Holdings(held, held, BatchSet(), True)
@@ -76,7 +76,7 @@ class EdgeLogs:
 
         router = Router()
         router.call(protocol.SaveBatch, save)
-        router.call(protocol.FetchBatches, fetch)
+        router.call(tables.FetchTables, fetch)
         router.call(protocol.AskHoldings, holdings)
         router.session(protocol.FollowLog, follow)
         async with host.listen(self._nodes[place].address, router):

@@ -14,7 +14,7 @@ from beamloop.model.epochs import Epoch
 from beamloop.model.records import BatchId
 from beamloop.net.calls import Caller, Done
 from beamloop.storage.batch import Batch
-from beamloop.storage.protocol import CopyBatches, FetchBatches
+from beamloop.storage.protocol import CopyBatches
 from tests.ledger.hutch import RATE_HZ, READER, Hutch, frame_records
 from tests.ledger.test_vectors import check
 
@@ -26,7 +26,7 @@ def calls(monkeypatch):
     counts, exchange = Counter(), Caller.exchange
 
     def counting(caller, request, *payload, **options):
-        counts[type(request)] += 1
+        counts["fetches"] += type(request).__name__.startswith("Fetch")
         return exchange(caller, request, *payload, **options)
 
     monkeypatch.setattr(Caller, "exchange", counting)
@@ -64,7 +64,7 @@ def test_many_orders_share_a_call_to_each_node(calls, silent):
         assert hutch.world.now() - began < 0.25
         for hits, frames in zip(answers, orders, strict=True):
             check(hits, frames)
-        assert calls[FetchBatches] <= 2 * EDGES
+        assert calls["fetches"] <= 2 * EDGES
 
     hutch.run(story)
 
@@ -78,7 +78,7 @@ def test_the_page_after_the_one_that_backfill_has_reached_is_at_hand(calls):
         await asyncio.sleep(0.1)
         calls.clear()
         check(await backlog.vectors(0, frames := list(range(RATE_HZ, HITS))), frames)
-        assert not calls[FetchBatches]
+        assert not calls["fetches"]
 
     hutch.run(story)
 

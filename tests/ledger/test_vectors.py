@@ -7,6 +7,8 @@ import pytest
 
 from beamloop.ledger import vectors
 from beamloop.ledger.backlog import Backlog
+from beamloop.storage.batch import Batch
+from beamloop.storage.tables import pack_tables, unpack_tables
 from tests.ledger.hutch import GEOMETRY, frame_records
 from tests.ledger.test_tally import epoch, tally_of
 
@@ -17,7 +19,9 @@ class Edge:
 
     async def fetch_many(self, batches):
         self.fetched += batches
-        yield [(batch, self.batches[batch.sequence]) for batch in batches if batch.sequence not in self.gone]
+        held = [Batch.of(it, [self.batches[it.sequence]]) for it in batches if it.sequence not in self.gone]
+        joined, parts = pack_tables(held)
+        yield [unpack_tables(joined, b"".join(parts))]
 
 
 def check(hits, frames, peaks=None):

@@ -6,9 +6,11 @@ comes late is in the ring when it is next asked for. Backfill goes in order, so 
 
 import asyncio
 from collections import deque
+from collections.abc import Iterator, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass, field
-from itertools import groupby
+from itertools import chain, groupby
+from operator import itemgetter
 
 import numpy as np
 
@@ -19,10 +21,10 @@ from beamloop.ledger.parcel import Parcel
 from beamloop.ledger.tally import Tally
 from beamloop.ledger.vectors import spans_of
 from beamloop.model.entries import Mark
-from beamloop.model.records import BatchId, Records, Table
+from beamloop.model.records import BatchId, Kind, Records, Table
 from beamloop.refine.protocol import Hits
-from beamloop.storage.bulk_fetch import Found
 from beamloop.storage.client import LogClient
+from beamloop.storage.tables import Tables
 
 # A round makes at most one call for each batch. The next begins this long after it, so that calls carry many.
 GATHER_S_A_BATCH, LONGEST_GATHER_S = 0.001, 0.06
@@ -124,9 +126,9 @@ class Backlog:
         try:
             async with aclosing(self._edge_log.fetch_many(round_.batches)) as lots:
                 async for found in lots:
-                    for part in _in_parts(found):
-                        await self._keep(Parcel.of(part), sorted(round_.pages))
-                        self._forget(round_, [batch for batch, _ in part])
+                    for parcel in _parcels_of(found):
+                        await self._keep(parcel, sorted(round_.pages))
+                        self._forget(round_, parcel.batches)
         finally:
             self._forget(round_, round_.batches)
 
@@ -142,7 +144,7 @@ class Backlog:
             book = tally.books[epoch]
             first_frame = book.first_frame_of_window(number)
             low, high = np.searchsorted(frames, [first_frame, first_frame + book.grid.window_frames])
-            if low < high and book.epoch.run == parcel.run:
+            if low < high:
                 page, chosen = await book.loaded_page(number), parcel.waiting[low:high]
                 records, origins = parcel.records(chosen), parcel.origins.take(chosen)
                 q = tally.reader.vectors(records, book.epoch)
@@ -160,9 +162,14 @@ def _batches_of(page: Table, places: Places) -> list[BatchId]:
     return [BatchId(*name) for name in dict.fromkeys(names)]
 
 
-def _in_parts(found: Found) -> list[Found]:
-    """Neighbouring batches of one run, with about `PEAKS_AT_ONCE` peaks in each part."""
-    found = sorted(found, key=lambda it: (it[1].run, int(it[1].rows["frame"][0])))
-    steps = (np.cumsum([len(records.details) for _, records in found]) // PEAKS_AT_ONCE).tolist()
-    parts = groupby(zip(found, steps, strict=True), lambda it: (it[0][1].run, it[1]))
-    return [[batch for batch, _ in part] for _, part in parts]
+def _parcels_of(found: list[Tables]) -> Iterator[Parcel]:
+    """Each has about `PEAKS_AT_ONCE` peaks. The run is not needed: the ring takes only the rows that entries name."""
+    steps = (np.cumsum([len(tables.peaks) for tables in found]) // PEAKS_AT_ONCE).tolist()
+    for _, group in groupby(zip(steps, found, strict=True), itemgetter(0)):
+        batches, n_rows, rows, peaks = zip(*(tables for _, tables in group), strict=True)
+        records = Records(Kind.FRAMES, 0, _joined(rows), _joined(peaks))
+        yield Parcel.joined(records, list(chain(*batches)), list(chain(*n_rows)))
+
+
+def _joined(tables: Sequence[Table]) -> Table:
+    return np.concatenate([table.view(np.uint8) for table in tables]).view(tables[0].dtype)

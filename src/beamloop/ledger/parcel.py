@@ -34,8 +34,14 @@ class Parcel:
         details = np.frombuffer(
             bytearray().join([part.details.tobytes() for _, part in batches]), DETAIL_TYPE[kind]
         )
-        ids = [batch for batch, _ in batches]
-        sizes = np.array([len(part.rows) for _, part in batches])
+        sizes = [len(part.rows) for _, part in batches]
+        return cls.joined(Records(kind, run, rows, details), [batch for batch, _ in batches], sizes)
+
+    @classmethod
+    def joined(cls, records: Records, ids: list[BatchId], n_rows: list[int]) -> "Parcel":
+        """`records` are those of these batches, back to back."""
+        kind, run, rows, details = records.kind, records.run, records.rows, records.details
+        sizes = np.array(n_rows)
         first_rows = np.repeat(np.cumsum(sizes) - sizes, sizes)
         counts = rows[_DETAIL_COUNT[kind]]
         starts = np.cumsum(counts, dtype=np.int64) - counts

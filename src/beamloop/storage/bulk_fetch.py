@@ -1,4 +1,4 @@
-"""Fetches many batches without their pixels, in one call to each node that holds some of them.
+"""Fetches the rows and peaks of many batches, in one call to each node that holds some of them.
 
 What the nodes last said that they hold decides who is asked. A node that is late, or lacks a batch, is passed over
 for a while, and other holders are asked. No node is asked twice for one batch.
@@ -9,24 +9,21 @@ import math
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
-from itertools import chain
 
 from beamloop.errors import BeamloopError
-from beamloop.model.records import BatchId, Records
+from beamloop.model.records import BatchId
 from beamloop.net.calls import Caller, expect
 from beamloop.net.host import Host
-from beamloop.storage.batch import parse_all
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.hedge import abandon
-from beamloop.storage.protocol import MAX_BATCHES_A_FETCH, FetchBatches, Fetched, Holdings
+from beamloop.storage.protocol import MAX_BATCHES_A_FETCH, Holdings
+from beamloop.storage.tables import FetchTables, JoinedTables, Tables, unpack_tables
 
 CALL_TIMEOUT_S = 5.0
 LATE_AFTER_S = 0.15
 WAITS_WHEN_ALL_ARE_LATE = 6
 PASS_OVER_S = 10.0
 SURVEY_EVERY_S = 1.0  # The nodes are asked what they hold no more often than this.
-
-Found = list[tuple[BatchId, Records]]
 
 
 class BulkFetcher:
@@ -44,10 +41,10 @@ class BulkFetcher:
         self._surveyed_at = -math.inf
         self._surveying = asyncio.Lock()
 
-    async def fetch(self, batches: Iterable[BatchId]) -> AsyncGenerator[Found, None]:
+    async def fetch(self, batches: Iterable[BatchId]) -> AsyncGenerator[list[Tables], None]:
         """Those that some node gives, in a few lots. That the others did not come does not prove them lost."""
         asked: dict[BatchId, tuple[str, ...]] = dict.fromkeys(batches, ())  # Of those still missing.
-        calls: dict[asyncio.Task[Found], str] = {}
+        calls: dict[asyncio.Task[Tables | None], str] = {}
         surveyed = False
         try:
             while asked:
@@ -66,9 +63,10 @@ class BulkFetcher:
                 else:
                     await self._survey()
                     surveyed = True
-                done = [call for call in calls if call.done()]
-                arrived = chain.from_iterable(call.result() for call in done)
-                found = [it for it in arrived if asked.pop(it[0], None) is not None]
+                found = [tables for call in calls if call.done() and (tables := call.result())]
+                for tables in found:
+                    for batch in tables.batches:
+                        asked.pop(batch, None)
                 calls = {call: name for call, name in calls.items() if not call.done()}
                 self._late_at |= dict.fromkeys(calls.values(), self._host.now())
                 if found:
@@ -94,15 +92,14 @@ class BulkFetcher:
                     break
         return shares
 
-    async def _call(self, name: str, batches: list[BatchId]) -> Found:
-        found: Found = []
+    async def _call(self, name: str, batches: list[BatchId]) -> Tables | None:
+        tables = None
         with suppress(BeamloopError):
-            packet = await self._callers[name].exchange(FetchBatches(batches), timeout_s=CALL_TIMEOUT_S)
-            expect(packet, Fetched)
-            found = [(batch.header.id, batch.records()) for batch in parse_all(packet.payload)]
-        if len(found) < len(batches):
+            packet = await self._callers[name].exchange(FetchTables(batches), timeout_s=CALL_TIMEOUT_S)
+            tables = unpack_tables(expect(packet, JoinedTables), packet.payload)
+        if tables is None or len(tables.batches) < len(batches):
             self._late_at[name] = self._host.now()
-        return found
+        return tables if tables and tables.batches else None
 
     async def _survey(self) -> None:
         async with self._surveying:
@@ -119,7 +116,7 @@ class BulkFetcher:
                     self._holders[stream][name] = BatchSet({stream: [*bounds[:-1], 1 << 62]})
 
 
-async def _wait_for_most(calls: Mapping[asyncio.Task[Found], str]) -> None:
+async def _wait_for_most(calls: Mapping[asyncio.Task[Tables | None], str]) -> None:
     """When most nodes are late they are all busy, and asking their partners too would only make that last."""
     for _ in range(WAITS_WHEN_ALL_ARE_LATE):
         _done, late = await asyncio.wait(calls, timeout=LATE_AFTER_S)

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from beamloop.config.cluster import Node
 from beamloop.errors import Corrupt, Refused
-from beamloop.model.records import Kind
+from beamloop.model.records import BatchId, Kind
 from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.host import Connection, Host
 from beamloop.storage.batch import MAX_BATCH_BYTES, Batch, parse_all, select_rows
@@ -36,6 +36,7 @@ from beamloop.storage.protocol import (
 from beamloop.storage.repair import Repair
 from beamloop.storage.scrub import ARCHIVE_SHARE, EDGE_SHARE, Scrub
 from beamloop.storage.streams import stream_kind
+from beamloop.storage.tables import FetchTables, pack_tables
 from beamloop.storage.upkeep import Upkeep
 from beamloop.storage.volumes import LOADED_VOLUMES
 from beamloop.storage.writer import Writer
@@ -68,6 +69,7 @@ class Storage:
         self.router.call(CopyBatches, self._copy)
         self.router.call(CopyFromArchive, self._copy_from_archive)
         self.router.call(FetchBatches, self._fetch)
+        self.router.call(FetchTables, self._fetch_tables)
         self.router.call(PullBatches, self._pull)
         self.router.call(AskHoldings, self._holdings)
         self.router.session(FollowLog, self._follow)
@@ -139,14 +141,16 @@ class Storage:
         await self.log.append(await self._endorser.admitted(batches) if self._endorser else batches)
         return Done()
 
-    async def _fetch(self, request: FetchBatches, _: memoryview) -> Answer:
-        if self.log.precedence.short and any(
-            stream_kind(one.stream) != Kind.WITNESS for one in request.batches
-        ):
+    async def _read(self, batches: list[BatchId], *, pixels: bool) -> list[Batch]:
+        if self.log.precedence.short and any(stream_kind(one.stream) != Kind.WITNESS for one in batches):
             await asyncio.sleep(READERS_WAIT_S)
-        batches = await self.log.read(
-            BatchSet.of(request.batches), pixels=request.pixels, max_bytes=MAX_FETCH_BYTES
-        )
+        return await self.log.read(BatchSet.of(batches), pixels=pixels, max_bytes=MAX_FETCH_BYTES)
+
+    async def _fetch_tables(self, request: FetchTables, _: memoryview) -> Answer:
+        return pack_tables(await self._read(request.batches, pixels=False))
+
+    async def _fetch(self, request: FetchBatches, _: memoryview) -> Answer:
+        batches = await self._read(request.batches, pixels=request.pixels)
         if request.rows is not None:
             batches = [Batch.of(one.header.id, [select_rows(one.records(), request.rows)]) for one in batches]
         return Fetched(), [part for batch in batches for part in batch.parts()]
