@@ -86,7 +86,7 @@ class LiveReducer:
         with suppress(TimeoutError):
             async with asyncio.timeout(ANSWER_WITHIN_S):
                 await self.started.wait()
-                loaded = await (self._follow if request.use else self._loaded)(request.reduction)
+                loaded = await (self._switch if request.use else self._loaded)(request.reduction)
                 self._announce(0 if request.use else loaded.digest)
                 await self.followers.followed()
                 return ReductionLoading(loaded.digest)
@@ -104,6 +104,13 @@ class LiveReducer:
                 async with asyncio.timeout(FIRST_LOOK_S):
                     return msgspec.json.decode(await store.get(KEY) or b"{}", type=Reduction)
         return Reduction()
+
+    async def _switch(self, wanted: Reduction) -> _Loaded:
+        """It goes on if the caller gives up, so a node that is behind switches as soon as it has loaded."""
+        [using] = await asyncio.shield(asyncio.gather(self._follow(wanted), return_exceptions=True))
+        if isinstance(using, BaseException):
+            raise using
+        return using
 
     async def _follow(self, wanted: Reduction) -> _Loaded:
         """Returns what is in use afterwards. A replaced agent's older order changes nothing."""
