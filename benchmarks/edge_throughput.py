@@ -57,7 +57,7 @@ def scenario_for(options):
 def blocks_of(truth, number, options):
     """The first lane carries half as much again as the last."""
     frames = truth.frames(0, int(options.rate * options.seconds))
-    size = frames_a_block(2 * options.side**2)
+    size = frames_a_block(2 * options.side**2, truth.scenario.detector.rate_hz)
     weights = np.linspace(1.5, 1, options.edges)
     starts = np.arange(0, len(frames), size)
     lanes = np.random.default_rng(options.seed).choice(options.edges, len(starts), p=weights / weights.sum())

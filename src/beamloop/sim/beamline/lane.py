@@ -14,7 +14,7 @@ import numpy as np
 
 from beamloop.config.cluster import Cluster
 from beamloop.edge.lane import Lane
-from beamloop.edge.protocol import MAX_FRAMES_A_BLOCK
+from beamloop.edge.protocol import MAX_BLOCK_BYTES, MAX_FRAMES_A_BLOCK
 from beamloop.model.records import Table
 from beamloop.net.calls import Caller, keep_trying
 from beamloop.net.host import Host
@@ -28,13 +28,14 @@ Render: TypeAlias = Callable[[Table], Image | list[Image]]
 # Each block costs both ends about a millisecond, whatever its size. An edge node saves only every 15 ms anyway.
 TICK_S = 0.012
 BLOCK_BYTES = 8 << 20
-LARGE_BLOCK_FRAMES, LARGE_BLOCK_BYTES = 8, 64 << 20
+LARGE_BLOCKS_PER_S = 400  # Over all lanes. Fewer cost time to the viewer, and more run into each lane's GIL.
+FEWEST_LARGE_FRAMES = 4
 _ASKS_A_LOOKAHEAD = 6
 
 
-def frames_a_block(frame_bytes: int) -> int:
+def frames_a_block(frame_bytes: int, rate_hz: float) -> int:
     """The most that a lane sends together. Large frames share the cost of a block too."""
-    large = min(LARGE_BLOCK_FRAMES, LARGE_BLOCK_BYTES // frame_bytes)
+    large = min(max(FEWEST_LARGE_FRAMES, round(rate_hz / LARGE_BLOCKS_PER_S)), MAX_BLOCK_BYTES // frame_bytes)
     return min(max(BLOCK_BYTES // frame_bytes, large, 1), MAX_FRAMES_A_BLOCK)
 
 
@@ -44,7 +45,7 @@ class SimulatedLane:
         self._host, self._number, self._truth, self._render = host, number, truth, render
         detector = truth.scenario.detector
         frame_bytes = math.prod(detector.shape) * np.dtype(detector.dtype).itemsize
-        self._block_frames = frames_a_block(frame_bytes)
+        self._block_frames = frames_a_block(frame_bytes, detector.rate_hz)
         self._instrument = Caller(host, cluster.instrument.counter)
         self._lane = Lane(
             host,
