@@ -6,9 +6,10 @@ from contextlib import closing
 import numpy as np
 import pytest
 
+from beamloop.errors import Corrupt
 from beamloop.model.records import CRYSTAL, OUTCOME, BatchId, Kind, Records
 from beamloop.storage import frame_index
-from beamloop.storage.batch import Batch
+from beamloop.storage.batch import Batch, parse_lots
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.frame_range import RangeReader
 from beamloop.storage.protocol import AskRange
@@ -122,8 +123,28 @@ def test_each_reading_takes_one_more_copy_and_passes_over_a_node_that_fails(lost
             held = await reader.locate(WANTED)
             if lost:
                 site.world.kill(lost)
-            return [await reader.read(held, taken.extend) for _ in range(3)]
+            return [await reader.read(held, lambda lot: taken.extend(lot.batches)) for _ in range(3)]
 
     first, second, third = site.world.run(story())
     assert with_rows_in(batches, WANTED) <= first and second == (BatchSet() if lost else first) and not third
     assert len(taken) == len(first) + len(second)
+
+
+def test_lots_hold_what_their_batches_do_and_no_flipped_or_missing_byte_passes():
+    pieces = [
+        records_for(0, 4),
+        outcomes_for(3),
+        records_for(4, 0),
+        records_for(9, 2),
+        records_for(0, 1, run=2),
+    ]
+    stored = [b"".join(Batch.of(BatchId(5, n), [it]).without_pixels().parts()) for n, it in enumerate(pieces)]
+    frames, outcomes, later = parse_lots(data := b"".join(stored))
+    assert (frames.batches, frames.n_rows) == ([(5, 0), (5, 2), (5, 3)], [4, 0, 2])
+    assert frames.records.rows["frame"].tolist() == [0, 1, 2, 3, 9, 10]
+    assert frames.records.details["intensity"].tolist() == [0, 0, 3, 3, 9, 9]
+    assert (outcomes.records.kind, later.records.run) == (Kind.OUTCOMES, 2)
+    flipped = (data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :] for at in range(len(data)))
+    for wrong in (*flipped, *(data[:-cut] for cut in range(1, len(stored[-1])))):
+        with pytest.raises(Corrupt):
+            parse_lots(wrong)

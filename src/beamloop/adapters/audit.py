@@ -21,11 +21,11 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.control.epoch_map import EpochMap, geometry_name
 from beamloop.ledger.reading import Reader, reader_for
 from beamloop.ledger.recount import Counts, Recount, differences
+from beamloop.model.records import BatchId
 from beamloop.model.results import Result
 from beamloop.net.access import host_in
 from beamloop.net.experiment import Badge
 from beamloop.net.host import Host
-from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.frame_range import RangeReader
 
@@ -132,12 +132,8 @@ async def _recount(
 
     async def count(held: dict[str, BatchSet]) -> tuple[Counts, BatchSet]:
         recount = Recount(reader, [span])
-
-        def take(batches: list[Batch]) -> None:
-            for batch in batches:
-                recount.add(batch.header.id, batch.records())
-
-        came = await ranges.read(held, take)
+        # A recount never asks where a record lies, so a whole lot may pass for its first batch.
+        came = await ranges.read(held, lambda lot: recount.add(BatchId(*lot.batches[0]), lot.records))
         return recount.counts()[0], came
 
     with closing(RangeReader(host, [node for node in nodes if node.name not in silent])) as ranges:

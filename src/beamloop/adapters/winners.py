@@ -5,7 +5,6 @@ from typing import IO
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.ledger.parcel import Parcel
 from beamloop.model.records import (
     CRYSTAL,
     OUTCOME,
@@ -17,6 +16,7 @@ from beamloop.model.records import (
     outcome_rank,
     row_rank,
 )
+from beamloop.storage.batch import Lot
 
 WINNER = np.dtype(
     [
@@ -39,26 +39,27 @@ class Winners:
         self._peaks, self._n_peaks = peaks, 0
 
     def add(self, batch: BatchId, records: Records, chosen: npt.NDArray[np.bool_]) -> None:
-        self.add_parcel(Parcel.of([(batch, records)]), chosen)
+        self.add_lot(Lot(records, [batch], [len(records.rows)]), chosen)
 
-    def add_parcel(self, parcel: Parcel, chosen: npt.NDArray[np.bool_]) -> None:
-        records = parcel.records(np.flatnonzero(chosen))
-        if parcel.kind == Kind.OUTCOMES:
-            self._outcomes += records.rows.tobytes()
-            self._crystals += records.details.tobytes()
+    def add_lot(self, lot: Lot, chosen: npt.NDArray[np.bool_]) -> None:
+        records, rows = lot.records, lot.records.rows.compress(chosen)
+        if records.kind == Kind.OUTCOMES:
+            self._outcomes += rows.tobytes()
+            self._crystals += records.details.compress(chosen.repeat(records.rows["n_crystals"])).tobytes()
             return
-        frames, origins, n_peaks = (
-            np.zeros(len(records.rows), WINNER),
-            parcel.origins[chosen],
-            records.rows["n_peaks"],
+        frames, owners = (
+            np.zeros(len(rows), WINNER),
+            np.repeat(np.arange(len(lot.batches)), lot.n_rows)[chosen],
         )
-        frames["row"], frames["place"] = records.rows, origins["row"]
-        frames["stream"], frames["sequence"] = origins["stream"], origins["sequence"]
-        frames["first_peak"] = self._n_peaks + np.cumsum(n_peaks, dtype=np.int64) - n_peaks
+        frames["row"] = rows
+        frames["place"] = np.flatnonzero(chosen) - (np.cumsum(lot.n_rows) - lot.n_rows)[owners]
+        frames["stream"], frames["sequence"] = np.array(lot.batches, np.int64)[owners].T
+        frames["first_peak"] = self._n_peaks + np.cumsum(rows["n_peaks"], dtype=np.int64) - rows["n_peaks"]
         self._frames += frames.tobytes()
         if self._peaks:
-            self._peaks.write(records.details.tobytes())
-            self._n_peaks += len(records.details)
+            peaks = records.details.compress(chosen.repeat(records.rows["n_peaks"]))
+            self._peaks.write(peaks.tobytes())
+            self._n_peaks += len(peaks)
 
     def tables(self) -> tuple[Table, Table]:
         """WINNER in the order of the frames, and the CRYSTAL table that they point into. Call it once, at the end."""

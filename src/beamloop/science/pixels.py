@@ -117,9 +117,7 @@ def unpack(blob: bytes | memoryview, shape: tuple[int, int]) -> Unpacked:
         raise Corrupt(f"A stored frame is damaged: {error}") from None
     symbols, listed, escaped_counts = np.split(packed, [split, split + n_listed])
     if depth < 8:
-        groups, low = symbols.view(np.uint64).reshape(-1, depth // 2), (2**depth - 1) * 0x0101010101010101
-        parts = [groups >> np.uint64(shift) & np.uint64(low) for shift in range(0, 8, depth)]
-        symbols = np.hstack(parts).view(np.uint8).ravel()
+        symbols = _one_a_byte(symbols.view(np.uint64), depth).view(np.uint8)
     symbols, escape = symbols[:n_pixels], 15 if depth == 4 else 255
     if depth == 2:
         symbols[_places_of(LISTED, symbols, n_listed)] = listed
@@ -133,6 +131,17 @@ def _places_of(symbol: int, symbols: Array, expected: int) -> Array:
     if len(places := np.flatnonzero(symbols == symbol)) != expected:
         raise Corrupt("A stored frame's symbols contradict its header.")
     return places
+
+
+@kernel()
+def _one_a_byte(words: Array, depth: int) -> Array:
+    """Each 32 symbols of `depth` bits become four words."""
+    spread, low = np.empty(len(words) * 8 // depth, np.uint64), np.uint64((2**depth - 1) * 0x0101010101010101)
+    for group in range(len(spread) // 4):
+        for word in range(4):
+            source, shift = (2 * group + word % 2, word // 2 * 4) if depth == 4 else (group, 2 * word)
+            spread[4 * group + word] = words[source] >> np.uint64(shift) & low
+    return spread
 
 
 @kernel(_nrt=False)

@@ -6,6 +6,7 @@ can be read, kept and trusted without the pixels. docs/storage.md gives the layo
 """
 
 import struct
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
@@ -157,6 +158,43 @@ def parse_all(data: Buffer, wanted: Callable[[BatchId], bool] = lambda _: True) 
         if wanted(header.id):
             yield Batch.parse(view, header)
         view = view[header.size_bytes :]
+
+
+class Lot(NamedTuple):
+    """The rows and details of many batches of one kind and run, joined."""
+
+    records: Records
+    batches: list[tuple[int, int]]  # Stream and sequence.
+    n_rows: list[int]  # Of each batch.
+
+
+def parse_lots(data: Buffer) -> list[Lot]:
+    """As `parse_all`, for readers of a whole shift. With no objects for each batch, it is several times as fast."""
+    data, at, digest = bytes(data), 0, xxhash.xxh3_64_intdigest
+    found = defaultdict[tuple[int, int], list[tuple[tuple[int, int], bytes, bytes]]](list)
+    while at < len(data):
+        if len(header := data[at : at + HEADER_BYTES]) < HEADER_BYTES:
+            raise Corrupt("A batch's header is cut short.")
+        _, version, kind, _, stream, sequence, run, n_row, n_detail, n_pixel, checksum, _ = (
+            _FIELDS.unpack_from(header)
+        )
+        if version != VERSION or kind not in ROW_TYPE or xxhash.xxh3_64_digest(header[:-8]) != header[-8:]:
+            Header.unpack(header)  # It raises the error that fits.
+        table = data[at + HEADER_BYTES : at + HEADER_BYTES + n_row + n_detail]
+        if digest(table) != checksum:
+            raise Corrupt(f"Batch {BatchId(stream, sequence)} is cut short or fails its checksum.")
+        found[kind, run].append(((stream, sequence), table[:n_row], table[n_row:]))
+        at += HEADER_BYTES + len(table) + n_pixel
+    lots = []
+    for (kind, run), parts in found.items():
+        batches, rows, details = zip(*parts, strict=True)
+        row_type, detail_type = ROW_TYPE[Kind(kind)], DETAIL_TYPE[Kind(kind)]
+        if any(len(it[1]) % row_type.itemsize or len(it[2]) % detail_type.itemsize for it in parts):
+            raise Corrupt("A batch does not hold whole rows.")
+        tables = np.frombuffer(b"".join(rows), row_type), np.frombuffer(b"".join(details), detail_type)
+        n_rows = [len(part) // row_type.itemsize for part in rows]
+        lots.append(Lot(Records(Kind(kind), run, *tables), list(batches), n_rows))
+    return lots
 
 
 def select_rows(records: Records, chosen: Sequence[int]) -> Records:

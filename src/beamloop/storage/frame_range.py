@@ -9,7 +9,7 @@ from beamloop.config.cluster import Node
 from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller, expect
 from beamloop.net.host import Host
-from beamloop.storage.batch import Batch, parse_all
+from beamloop.storage.batch import Lot, parse_lots
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.protocol import MAX_BATCHES_A_FETCH, AskRange, FetchBatches, Fetched, InRange, Probe
 
@@ -60,7 +60,7 @@ class RangeReader:
         names = [name for name in self._callers if name not in self.silent]
         return dict(zip(names, await asyncio.gather(*map(ask, names)), strict=True))
 
-    async def read(self, held: dict[str, BatchSet], take: Callable[[list[Batch]], None]) -> BatchSet:
+    async def read(self, held: dict[str, BatchSet], take: Callable[[Lot], None]) -> BatchSet:
         """One checked copy of each batch in `held`, without pixels. Returns those that came.
 
         What was asked of a node is taken out of `held`, so another call reads each batch from another node.
@@ -71,12 +71,13 @@ class RangeReader:
             ids = iter(share)
 
             async def fetch_lots() -> None:
-                while wanted := set(islice(ids, MAX_BATCHES_A_FETCH)):
-                    while wanted and (batches := await self._fetch(name, FetchBatches(sorted(wanted)))):
-                        for batch in batches:
-                            came.add(batch_id := batch.header.id)
-                            wanted.discard(batch_id)
-                        take(batches)
+                while wanted := list(islice(ids, MAX_BATCHES_A_FETCH)):
+                    while wanted and (lots := await self._fetch(name, FetchBatches(wanted))):
+                        for lot in lots:
+                            take(lot)
+                        arrived = {batch for lot in lots for batch in lot.batches}
+                        came.update(BatchSet.of(batch for batch in wanted if batch in arrived))
+                        wanted = [batch for batch in wanted if batch not in arrived]
 
             await asyncio.gather(*(fetch_lots() for _ in range(CALLS_A_NODE)))
 
@@ -104,13 +105,13 @@ class RangeReader:
                     taken.update(share)
         return shares
 
-    async def _fetch(self, name: str, request: FetchBatches) -> list[Batch]:
+    async def _fetch(self, name: str, request: FetchBatches) -> list[Lot]:
         if name in self.silent:
             return []
         try:
             packet = await self._callers[name].exchange(request, timeout_s=CALL_TIMEOUT_S)
             expect(packet, Fetched)
-            return list(parse_all(packet.payload))
+            return parse_lots(packet.payload)
         except BeamloopError:
             self.silent.add(name)
             return []

@@ -7,6 +7,7 @@ ISA-L deflates the rest.
 
 import heapq
 from collections.abc import Iterable, Iterator
+from functools import cache
 
 import numpy as np
 
@@ -84,6 +85,7 @@ def _code_lengths(weights: Array) -> list[int]:
             return lengths
 
 
+@cache
 def _reversed(code: int, bits: int) -> int:
     return int(f"{code:0{bits}b}"[::-1], 2)
 

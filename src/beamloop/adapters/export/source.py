@@ -18,11 +18,10 @@ from beamloop.adapters.winners import Winners
 from beamloop.config.cluster import machine_of
 from beamloop.deploy.machine import is_here
 from beamloop.errors import BeamloopError
-from beamloop.ledger.parcel import Parcel
 from beamloop.ledger.reading import reader_for
 from beamloop.model.records import PEAK, BatchId, Kind, RowFlag, Table
 from beamloop.science.photons import Array
-from beamloop.storage.batch import Batch
+from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 from beamloop.storage.files import fetch_file
@@ -104,17 +103,13 @@ class Source:
         with tempfile.TemporaryFile() as peaks:
             winners = Winners(peaks)
 
-            def take(batches: list[Batch]) -> None:
-                for kind in Kind.FRAMES, Kind.OUTCOMES:
-                    alike = (
-                        it for it in batches if (it.header.kind, it.header.run) == (kind, part.epoch.run)
-                    )
-                    if some := [(it.header.id, it.records()) for it in alike]:
-                        rows = (parcel := Parcel.of(some)).rows
-                        chosen = (part.first_frame <= rows["frame"]) & (rows["frame"] < part.end_frame)
-                        if kind == Kind.FRAMES:
-                            chosen &= rows["flags"] & RowFlag.HIT.value != 0
-                        winners.add_parcel(parcel, chosen)
+            def take(lot: Lot) -> None:
+                if lot.records.run == part.epoch.run:
+                    rows = lot.records.rows
+                    chosen = (part.first_frame <= rows["frame"]) & (rows["frame"] < part.end_frame)
+                    if lot.records.kind == Kind.FRAMES:
+                        chosen &= rows["flags"] & RowFlag.HIT.value != 0
+                    winners.add_lot(lot, chosen)
 
             await self._ranges.read(await self._ranges.locate(part.request), take)
             peaks.flush()
