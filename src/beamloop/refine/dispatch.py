@@ -151,6 +151,7 @@ class Dispatcher:
             "hits_outstanding": sum(broker.count for broker in self._brokers) - fetching,
             "hits_fetching": fetching,
             "hits_unfetchable": self._absent.total(),
+            "hits_allowed_hz": self._pace.hits_hz,
             "outcomes_unsaved": self._saver.unsaved,
         }
 
@@ -188,8 +189,9 @@ class Dispatcher:
                             tasks.create_task(self._send(broker, run, order, broker.add(run, order)))
                 if self._scheduler.backfill_at:
                     self._backlog.read_ahead(*self._scheduler.backfill_at)
+                due_at = self._host.now() + ROUND_S
                 await asyncio.sleep(ROUND_S)
-                self._pace.begin_round(took_s := self._host.now() - began, took_s - ROUND_S)
+                self._pace.begin_round(self._host.now() - began, self._host.now() - due_at)
 
     async def _listen(self, name: str, broker: _Broker) -> NoReturn:
         while True:

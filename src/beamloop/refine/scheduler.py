@@ -9,6 +9,7 @@ urgency:
 """
 
 import heapq
+import math
 import sys
 from collections.abc import Container, Mapping
 from typing import NamedTuple
@@ -22,10 +23,12 @@ from beamloop.refine.sample import Sample
 # Of beam time. A change that has not shown by then is small, and more hits would not hurry it.
 URGENT_S = 6.0
 ENOUGH_HITS = 600  # A sample of this size knows an indexing rate to a few percent.
-STEADY_SHARE = 0.4  # Of the credit.
+STEADY_SHARE = 0.4  # Of the credit, and of what the ledger has time for.
 BACKFILL_FOR_ONE_HIT = {Priority.URGENT: 1 / 19, Priority.SAMPLE: 1 / 3}
 RECENT_SLICES = 2400  # Older slices of a long epoch are left to backfill.
-SLICES_AT_ONCE = 16  # The most slices that one choice reads.
+# One choice reads this many slices, and one more for every so many hits. A slice costs as much as a few dozen hits.
+SLICES_AT_ONCE = 16
+HITS_A_SLICE = {Priority.URGENT: 4, Priority.SAMPLE: 32}
 
 
 class Order(NamedTuple):
@@ -65,7 +68,8 @@ class Scheduler:
         urgent += _size(orders)
         if (current := self._current()) is not None and current not in focus:
             room = min(credit - urgent, max(round(STEADY_SHARE * credit), 1)) - sampled
-            steady = self._sample(current, min(room, most - _size(orders)), Priority.SAMPLE, stalled)
+            room = min(room, math.ceil(STEADY_SHARE * (most - _size(orders))))
+            steady = self._sample(current, room, Priority.SAMPLE, stalled)
             orders, sampled = orders + steady, sampled + _size(steady)
         room = min(credit - urgent - sampled - backfilled, most - _size(orders))
         orders += self._backfill(room, Priority.BACKFILL, stalled)
@@ -110,7 +114,7 @@ class Scheduler:
         """Hits of one epoch, and the backfill that the last ones have earned."""
         due = max(min(int(self._backfill_owed[priority]), room), 0)
         backfill = self._backfill(due, priority, stalled)
-        frames = _spread(self._review.samples[number], room - _size(backfill))
+        frames = _spread(self._review.samples[number], room - _size(backfill), HITS_A_SLICE[priority])
         self._backfill_owed[priority] += len(frames) * BACKFILL_FOR_ONE_HIT[priority] - due
         return [Order(number, frames, priority), *backfill]
 
@@ -141,7 +145,7 @@ def _is_thin(sample: Sample) -> bool:
     return int(sample.tallies["answered"][-RECENT_SLICES:].sum()) + len(sample.sent) < ENOUGH_HITS
 
 
-def _spread(sample: Sample, room: int) -> list[int]:
+def _spread(sample: Sample, room: int, hits_a_slice: int) -> list[int]:
     """Take hits from whichever slices have had the smallest share taken."""
     if room <= 0:
         return []
@@ -150,7 +154,7 @@ def _spread(sample: Sample, room: int) -> list[int]:
     indices = oldest + np.flatnonzero(waiting[oldest:] > 0)
     hits, waiting = sample.book.slices["hits"][indices], waiting[indices]
     # Among equals the newest goes first: its peaks are still in memory.
-    thinnest = np.lexsort((-indices, -waiting / hits))[: SLICES_AT_ONCE + room // 4]
+    thinnest = np.lexsort((-indices, -waiting / hits))[: SLICES_AT_ONCE + room // hits_a_slice]
     columns = (column[thinnest].tolist() for column in (indices, waiting, hits))
     heap = [(-left / size, -index, left, size) for index, left, size in zip(*columns, strict=True)]
     counts: dict[int, int] = {}
