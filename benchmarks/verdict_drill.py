@@ -1,7 +1,7 @@
 """Time to verdict on real processes, sockets and disks: drills of twofold changes, with one in six of no effect.
 
     python -m benchmarks.verdict_drill [--expensive] [--link-down] [--drifting] [--centre-only]
-        [--changes N] [--drills N] [--pool FILE] [--folder DIR] [--seed N]
+        [--changes N] [--stay-s S] [--drills N] [--pool FILE] [--folder DIR] [--seed N]
 
 Each drill adds a line to the --pool file, and the figures are of all its lines. So files from several machines can be
 joined with `cat`, and read with `--drills 0`. A drill needs about 12 cores, and 1 GB in the folder for each change.
@@ -28,7 +28,8 @@ from beamloop.sim.drill.runner import run_drill
 from beamloop.sim.record import Seen, read_lines
 from beamloop.sim.scenario import Scenario, parse_scenario
 
-FIRST_S, EVERY_S = 15.0, 7.0
+FIRST_S = 15.0
+THIN_JET = {"background_photons": 0.1, "solvent_ring_photons": 0.5}  # Its hits take less room and time.
 LADDERS = ((0.02, 0.04, 0.08, 0.16, 0.32), (0.0375, 0.075, 0.15, 0.3, 0.6))  # Of hit rates.
 COSTS = {"cost_ok_s": [0.4, 0.5], "cost_fail_s": [1.2, 0.5]}
 DRIFTING = {"wander_sigma": 0.0, "slow_sigma": 0.38, "slow_tau_s": 18.0}
@@ -100,17 +101,17 @@ def twofold_changes(options: argparse.Namespace) -> Scenario:
             call = "better" if step > 0 else "worse"
             expect["hit"] = {"verdict": call, "by_s": 2.0 if options.drifting else 1.5}
             expect["yield"] = {"verdict": call, "by_s": yield_deadline_s(options)}
-        move = move_to(number, FIRST_S + EVERY_S * (number - 1), ladder[level])
+        move = move_to(number, FIRST_S + options.stay_s * (number - 1), ladder[level])
         moves.append(move | {"expect": expect} | ({"move_s": 0.4} if options.drifting else {}))
     # The shares of late and of false verdicts are judged over the pool.
     checks = {"max_wrong_verdicts": 3 * options.changes, "min_on_time_share": 0.0}
-    duration_s, down_s = FIRST_S + EVERY_S * options.changes, FIRST_S + random.uniform(-0.5, 1.0)
+    duration_s, down_s = FIRST_S + options.stay_s * options.changes, FIRST_S + random.uniform(-0.5, 1.0)
     faults = [{"at_s": down_s, "kind": "link_down", "for_s": duration_s - down_s}] * options.link_down
     scenario = scenario_of(options, ladder[first], moves, duration_s=duration_s, checks=checks, fault=faults)
     return replace(
         scenario,
         nodes=replace(scenario.nodes, hutch_indexing=not options.centre_only),
-        sample=replace(scenario.sample, **DRIFTING) if options.drifting else scenario.sample,
+        sample=replace(scenario.sample, **THIN_JET, **(DRIFTING if options.drifting else {})),
     )
 
 
@@ -203,6 +204,7 @@ def summarise(drills: list[Drill]) -> bool:
 def main() -> int:
     parser = drill_options(__doc__)
     parser.add_argument("--changes", type=int, default=18, help="in each drill")
+    parser.add_argument("--stay-s", type=float, default=15.0, help="from one move to the next")
     parser.add_argument("--drills", type=int, default=1)
     parser.add_argument("--pool", type=Path)
     for mode, meaning in MODES.items():
