@@ -51,7 +51,7 @@ class Outcomes:
 
     def __init__(self, tallies: Table, sent: Table, dispersion: float) -> None:
         """`dispersion` is that of the hits."""
-        self._tallies, self._sent, self._dispersion = tallies, sent[sent["usable"]], dispersion
+        self._tallies, self._sent, self._dispersion = tallies, sent.compress(sent["usable"]), dispersion
         self._hits, self._unanswered, self._answered, self._indexed = (
             tallies[name].astype(np.float64) for name in ("hits", "unanswered", "answered", "indexed")
         )

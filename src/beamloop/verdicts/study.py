@@ -66,7 +66,7 @@ class Stretch:
         return len(self.tallies)
 
     def between(self, first: int, end: int) -> "Stretch":
-        sent = self.sent[(first <= self.sent["slice"]) & (self.sent["slice"] < end)]
+        sent = self.sent.compress((first <= self.sent["slice"]) & (self.sent["slice"] < end))
         sent["slice"] -= first
         events, trials, dispersion = self.hits
         hits = Counts(events[first:end], trials[first:end], dispersion)
