@@ -22,6 +22,7 @@ from storage_rig import in_ms, intact_on, parse_options, records_of, time_calls
 from beamloop.archive.node import Archive
 from beamloop.archive.shares import held_twice
 from beamloop.config.file import read_cluster
+from beamloop.deploy import process
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.net.access import host_in
 from beamloop.net.calls import keep_trying
@@ -54,21 +55,23 @@ async def serve(cluster, node, options, barrier, results):
     running = asyncio.create_task(keeper.run())
     await asyncio.to_thread(barrier.wait)
     await asyncio.sleep(2)
-    began, saving = time.process_time(), None
+    began, loop_began, saving = time.process_time(), time.thread_time(), None
     if node.role == "edge":
         saving = asyncio.create_task(time_calls(save, saves_s, PERIOD_S))
     await asyncio.sleep(options.seconds)
-    cpu_s = time.process_time() - began
+    cpu_s, loop_s = time.process_time() - began, time.thread_time() - loop_began
     if saving:
         saving.cancel()
     await asyncio.sleep(3)
     assert not running.done()
-    results.put((node.role, cpu_s, saved, saves_s))
+    results.put((node.role, cpu_s, saved, saves_s, loop_s))
     await asyncio.to_thread(barrier.wait)
 
 
 def run_node(cluster_file, name, *arguments):
     cluster = read_cluster(cluster_file)
+    if suit_memory_to := getattr(process, "suit_memory_to", None):  # Release 0.2.2 can be measured too.
+        suit_memory_to(cluster.named(name).role)
     uvloop.run(serve(cluster, cluster.named(name), *arguments))
 
 
@@ -99,11 +102,11 @@ def main(options, folder):
         spawn.Process(target=run_node, args=(cluster_file, node.name, options, barrier, results), daemon=True)
         for node in nodes
     ]
-    for process in processes:
-        process.start()
+    for one in processes:
+        one.start()
     found = uvloop.run(follow_all(cluster, results, len(nodes)))
-    for process in processes:
-        process.join()
+    for one in processes:
+        one.join()
     saved = BatchSet.union(one[2] for one in found)
     archived = saved & held_twice(intact_on(cluster, node) for node in cluster.nodes("archive"))
     print(
@@ -111,8 +114,12 @@ def main(options, folder):
     )
     print(f"saving: {in_ms([time_s for one in found for time_s in one[3]])}")
     for role in ("edge", "archive"):
-        cpu_s = sum(one[1] for one in found if one[0] == role)
-        print(f"{role}, all nodes together: {1000 * cpu_s / len(saved):.2f} ms a batch")
+        cpu_ms, loop_ms = (
+            1000 * sum(one[at] for one in found if one[0] == role) / len(saved) for at in (1, 4)
+        )
+        print(
+            f"{role}, all nodes together: {cpu_ms:.2f} ms a batch, {loop_ms:.2f} of it on their event loops"
+        )
     assert archived == saved
 
 

@@ -31,10 +31,11 @@ from beamloop.model.records import PEAK, ROW, BatchId, Kind, Records
 from beamloop.net.calls import Caller, Done, Router
 from beamloop.net.disk import FolderDisk
 from beamloop.net.real import RealHost
+from beamloop.storage import protocol
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.protocol import AskHoldings, CopyBatches, CopyFromArchive, FetchBatches, Holdings
+from beamloop.storage.protocol import AskHoldings, CopyBatches, FetchBatches, Holdings
 from beamloop.storage.service import Storage
 from beamloop.storage.streams import new_stream
 
@@ -193,8 +194,9 @@ async def measure(options, n_batches):
             await asyncio.sleep(0.2)
 
     held = BatchSet({stream: [0, 1 << 40] for stream in STREAMS})
-    for kind, answer in (AskHoldings, holdings), (CopyBatches, copy), (CopyFromArchive, copy):
-        router.call(kind, answer)
+    router.call(AskHoldings, holdings)
+    router.call(CopyBatches, copy)
+    router.call(getattr(protocol, "CopyFromArchive", CopyBatches), copy)  # Release 0.2.2 has only the one.
     node = spawn.Process(target=run_node, args=(options, nodes, time.monotonic(), results), daemon=True)
     result = partial(asyncio.to_thread, results.get, timeout=600)
     async with host.listen(nodes[1].address, router), asyncio.TaskGroup() as tasks:

@@ -75,6 +75,11 @@ def keep_freed_memory() -> None:
         mallopt(_M_TRIM_THRESHOLD, 512 << 20)
 
 
+def suit_memory_to(role: str) -> None:
+    if role in ("edge", "archive"):  # Each batch of pixels that they receive or read gets a new buffer.
+        keep_freed_memory()
+
+
 async def _until_signalled(program: Callable[[], Coroutine[Any, Any, T]]) -> T:
     loop = asyncio.get_running_loop()
     loop.set_exception_handler(_end_on_bug)

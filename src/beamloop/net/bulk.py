@@ -1,11 +1,14 @@
-"""Connections that carry pixels between nodes. An event loop on another thread copies, checks and encrypts their bytes,
-so that the node's own loop is free to acknowledge frames.
+"""Connections that carry pixels to the archive. An event loop on another thread copies, checks and encrypts their
+bytes, so that the node's own loop is free to acknowledge frames.
+
+Second copies do not use them: a frame waits for those, and each change of thread makes it wait for the GIL.
 """
 
 import asyncio
 import threading
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import closing, suppress
+from functools import cache
 from typing import Any, TypeVar
 
 import uvloop
@@ -19,19 +22,21 @@ from beamloop.net.wire import Buffer, Message, Packet
 T = TypeVar("T")
 Attach = Callable[[StreamConnection], Awaitable[object]]
 
-_loops: dict[str, asyncio.AbstractEventLoop] = {}
+
+@cache
+def _far_loop() -> asyncio.AbstractEventLoop:
+    """It lasts as long as the process."""
+    loop = uvloop.new_event_loop()
+    loop.set_exception_handler(asyncio.get_running_loop().get_exception_handler())
+    threading.Thread(target=loop.run_forever, name="bulk", daemon=True).start()
+    return loop
 
 
-async def open_bulk(thread: str, peer: str, attach: Attach) -> "BulkConnection":
-    """`attach` gives a connection its socket. It runs on the loop of the named thread, which lasts as the process
-    does."""
-    if thread not in _loops:
-        _loops[thread] = uvloop.new_event_loop()
-        _loops[thread].set_exception_handler(asyncio.get_running_loop().get_exception_handler())
-        threading.Thread(target=_loops[thread].run_forever, name=thread, daemon=True).start()
-    connection = BulkConnection(_loops[thread], peer)
+async def open_bulk(peer: str, attach: Attach) -> "BulkConnection":
+    """`attach` gives a connection its socket. It runs on the other loop."""
+    connection = BulkConnection(_far_loop(), peer)
     try:
-        await _run_on(_loops[thread], connection.start(attach))
+        await _run_on(_far_loop(), connection.start(attach))
     except BaseException:
         connection.close()
         raise

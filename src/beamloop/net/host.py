@@ -94,8 +94,8 @@ class Host(Protocol):
     async def connect(self, address: str, *, threaded: bool = False, bulk: bool = False) -> Connection:
         """Dial host:port, or raise `Unreachable`.
 
-        `threaded` is for a lane's gigabytes a second: a thread does the sending. `bulk` is for pixels between nodes: at
-        both ends, the bytes stay off the node's event loop.
+        `threaded` is for a lane's gigabytes a second: a thread does the sending. `bulk` is for pixels to the archive:
+        at both ends, the bytes stay off the node's event loop.
         """
 
     def listen(

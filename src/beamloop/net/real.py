@@ -186,8 +186,8 @@ class RealHost:
 
 
 async def _open(peer: str, transport: handshake.Transport, attach: Attach) -> Connection:
-    if transport.bulk:  # A second copy does not queue behind the encryption of pixels for the archive.
-        return await open_bulk("far pixels" if transport.tls else "near pixels", peer, attach)
+    if transport.bulk:
+        return await open_bulk(peer, attach)
     await attach(connection := StreamConnection(peer))
     return connection
 

@@ -20,6 +20,7 @@ from beamloop.refine.protocol import (
     Abandon,
     Answer,
     OfferSlots,
+    Priority,
     Rerank,
     Work,
     WorkCredit,
@@ -30,6 +31,8 @@ from beamloop.refine.protocol import (
 
 # An answer waits for others for this share of the time that its hit took, within these limits.
 GATHER_COSTS, LEAST_GATHER_S, LONGEST_GATHER_S = 0.005, 0.003, 0.025
+# Where no verdict waits. A packet costs both ends more than a quick hit takes to index, and brings another in return.
+UNHURRIED_GATHER_S = 0.012
 _LONGEST_ROUND_TRIP_S = 0.5  # Credit does not grow beyond this, or a stall would breed a long queue.
 
 
@@ -67,7 +70,8 @@ class Intake:
 
     def answer(self, job: Job, answer: Answer) -> None:
         if not self._unsent:
-            gather_s = min(max(GATHER_COSTS * answer.held_s, LEAST_GATHER_S), LONGEST_GATHER_S)
+            least_s = LEAST_GATHER_S if job.priority == Priority.URGENT else UNHURRIED_GATHER_S
+            gather_s = min(max(GATHER_COSTS * answer.held_s, least_s), LONGEST_GATHER_S)
             asyncio.get_running_loop().call_later(gather_s, self._send_answers)
         for giver in job.givers:
             self._unsent[giver, job.hit.run].append(answer)

@@ -45,7 +45,7 @@ class Peers:
         self._host, self._node = host, node
         self.copy_request = CopyFromArchive() if node.role == "archive" else CopyBatches()
         self.by_name = {
-            other.name: Peer(other, Caller(host, other.address, bulk=True), asked_at=host.now())
+            other.name: Peer(other, Caller(host, other.address), asked_at=host.now())
             for other in in_order_of_preference(node, nodes)
         }
 

@@ -83,9 +83,7 @@ class Repair:
                     )
                     self._under_way.update(chosen := ids_of(entries))
                 if peer not in callers:
-                    callers[peer] = stack.enter_context(
-                        closing(Caller(self._host, peer.node.address, bulk=True))
-                    )
+                    callers[peer] = stack.enter_context(closing(Caller(self._host, peer.node.address)))
                 try:
                     batches = await self._log.read_entries(segment, entries, pixels=pixels)
                     await self._send(batches, peer, callers[peer])
@@ -95,7 +93,7 @@ class Repair:
     async def _copy_gently(self) -> None:
         await self._compared.wait()
         if peer := self._taker():
-            with closing(Caller(self._host, peer.node.address, bulk=True)) as caller:
+            with closing(Caller(self._host, peer.node.address)) as caller:
                 while (
                     peer is self._taker()
                     and not self._urgent()

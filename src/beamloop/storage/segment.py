@@ -8,7 +8,7 @@ file is never taken into it.
 
 import errno
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -260,13 +260,15 @@ def read_entries(disk: Disk, segment: Segment, entries: Table, pixels: bool) -> 
     return Reading(batches, n_damaged - batches.count(None), certain)
 
 
-def write(disk: Disk, name: str, batches: Sequence[Batch]) -> Segment:
+def write(disk: Disk, name: str, batches: Iterable[Batch]) -> Segment:
     """A new, durable segment. If its parity and index cannot be written, they wait in it."""
-    parts = [part for batch in batches for part in batch.parts()]
-    segment = Segment(name, unindexed=(entries := bytearray()), parity=(parity := Parity(parts)))
+    segment, data = Segment(name, unindexed=(entries := bytearray())), bytearray()
     for batch in batches:
         segment.grow(batch.header)
-    disk.replace(name, *parts)
+        for part in batch.stored:
+            data += part
+    segment.parity = parity = Parity([data])
+    disk.replace(name, data)
     with suppress(OSError):
         write_parity(disk, name, parity)
         write_index(disk, name, bytes(entries))

@@ -8,12 +8,14 @@ without the link.
 import asyncio
 import logging
 from collections.abc import Sequence
+from itertools import chain
 from typing import NoReturn
 
 import numpy as np
 
 from beamloop.errors import Corrupt
 from beamloop.storage import segment as files
+from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.log import Log
 from beamloop.storage.retention import pinned_bytes, to_merge, to_trim
@@ -25,6 +27,7 @@ PERIOD_S = 0.5
 OPEN_PARITY_S = 5.0  # How often a segment that is slow to fill has its parity so far written down.
 LONGEST_RETRY_S = 60.0
 FAILURES_BEFORE_ALARM = 4  # Of one chore, in a row.
+BATCHES_A_STEP = 512  # Of a rewrite. Many more at once would stall the loop, and so would collecting them.
 PROBE_NAME = "probe"
 
 
@@ -151,28 +154,38 @@ class Upkeep:
         )
 
     async def _merge(self) -> None:
-        for volume in self._volumes.changed():
-            if group := to_merge(one for one in volume if one is not self._volumes.open_segment):
-                await self._rewrite(group, pixels=False)
+        for number in self._volumes.changed():
+            async with self._volumes.using(number) as segments:
+                if group := to_merge(one for one in segments if one is not self._volumes.open_segment):
+                    await self._rewrite(group, pixels=False)
 
     async def _rewrite(
         self, old: Sequence[Segment], *, pixels: bool, leaving_out: BatchSet | None = None
     ) -> bool:
         """False if a batch could not be read, and this node has no other copy. Nothing is removed then."""
-        log, disk, batches = self._log, self._host.disk, []
+        log, disk, packed, read = self._log, self._host.disk, [], BatchSet()
         for segment in filter(log.segments.__contains__, old):
             self._volumes.note_change(segment)  # So that it stays loaded.
         for segment in old:
             entries = await log.entries(segment)
             entries = entries[~files.among(entries, leaving_out or BatchSet())]
-            batches += await log.read_entries(segment, entries, pixels=pixels)
-        kept = log.batches | BatchSet.of(batch.header.id for batch in batches)
+            for first in range(0, len(entries), BATCHES_A_STEP):
+                batches = await log.read_entries(
+                    segment, entries[first : first + BATCHES_A_STEP], pixels=pixels
+                )
+                read.update(BatchSet.of(batch.header.id for batch in batches))
+                packed.append(
+                    await self._host.offload(_pack, batches, BatchSet() if pixels else self.archived)
+                )
+        kept = log.batches | read
         if not all(segment in log.segments and segment.withheld <= kept for segment in old):
             return False
-        if not pixels:
-            batches = [batch.trimmed() if batch.header.id in self.archived else batch for batch in batches]
         name = log.new_name(files.place_of(old[0].name))
-        new = [await self._host.offload(files.write, disk, name, batches)] if batches else []
+        new = (
+            [await self._host.offload(files.write, disk, name, chain.from_iterable(map(parse_all, packed)))]
+            if read
+            else []
+        )
         self._volumes.exchange([segment for segment in old if segment in log.segments], new)
         for segment in old:
             await self._host.offload(files.remove, disk, segment.name)
@@ -184,3 +197,8 @@ class Upkeep:
     def _closed(self) -> list[Segment]:
         """Of those that are not settled."""
         return [segment for segment in self._volumes.unsettled if segment is not self._volumes.open_segment]
+
+
+def _pack(batches: Sequence[Batch], archived: BatchSet) -> bytes:
+    kept = (batch.trimmed() if batch.header.id in archived else batch for batch in batches)
+    return b"".join(part for batch in kept for part in batch.stored)

@@ -91,6 +91,7 @@ class Volumes:
         self._in_use[number] += 1
         try:
             await self.load(number)
+            await self._unpack(number)
             yield list(self.catalog.volumes.get(number, ()))
         finally:
             self._in_use -= Counter([number])
@@ -119,10 +120,9 @@ class Volumes:
         if not segment.settled:
             self.unsettled[segment] = None
 
-    def changed(self) -> list[Group]:
+    def changed(self) -> list[int]:
         """A few of the volumes that have changed since their summary. Each gets its turn."""
-        numbers = islice(self._changed_at, VOLUMES_A_ROUND)
-        return [self.catalog.volumes[number] for number in numbers if number in self.catalog.volumes]
+        return list(islice(self._changed_at, VOLUMES_A_ROUND))
 
     async def retry(self) -> None:
         """Try again to read what could not be, in one volume."""
@@ -165,6 +165,13 @@ class Volumes:
                     self._note_changed(number)
                     await self._compare(number)
 
+    async def _unpack(self, number: int) -> None:
+        """A group at a time, with a turn for others in between."""
+        volume = self.catalog.volumes.get(number)
+        for group in list((volume and volume.children) or ()):
+            if isinstance(group, Group) and callable(group.parts) and group.children:
+                await asyncio.sleep(0)
+
     def _summarised(self, number: int) -> bool:
         volume = self.catalog.volumes.get(number)
         return number in self._unloadable or (volume is not None and volume.children is None)
@@ -173,6 +180,7 @@ class Volumes:
         host, folder, changed_at = self._host, files.folder_of(number), self._changed_at[number]
         if number >= (self.next_place - 1) // files.VOLUME_PLACES:
             return
+        await self._unpack(number)
         segments = list(self.catalog.volumes.get(number, ()))
         if folder in self.unreadable or not all(one.settled for one in segments):
             return
