@@ -20,6 +20,7 @@ from pathlib import Path
 import numpy as np
 import uvloop
 from ledger_rig import Truth, Watcher, cpu_s, helpers, make_cluster, memory_mb, until, wipe
+from live_logs import serve_live_logs
 from msgspec.structs import replace
 
 from beamloop.control.epoch_map import map_writes
@@ -41,12 +42,17 @@ class Reducer(Truth):
         return self.frames(info["frame"])
 
 
+def draw_lanes(options):
+    """The lane of each block of frames."""
+    draws = np.random.default_rng(options.seed)
+    weights = draws.uniform(1, 3, options.edges)
+    return draws.choice(options.edges, options.frames // BLOCK_FRAMES, p=weights / weights.sum())
+
+
 async def edges_and_lanes(cluster, options, share, began):
     """One process's edge nodes, and the lanes that feed them."""
     nodes, reducer = cluster.nodes("edge"), Reducer(options.seed, options.hits, options.rate)
-    draws = np.random.default_rng(options.seed)
-    weights = draws.uniform(1, 3, len(nodes))
-    lane_of = draws.choice(len(nodes), options.frames // BLOCK_FRAMES, p=weights / weights.sum())
+    lane_of = draw_lanes(options)
     host, pixels = host_in(cluster, "lanes"), np.zeros((BLOCK_FRAMES, 2, 2), np.uint16)
     async with asyncio.TaskGroup() as tasks:
         for number in share:
@@ -174,6 +180,9 @@ def main():
         "--wipe-gap-s", type=float, help="wipe a standby, and this much later the active ledger"
     )
     parser.add_argument("--processes", type=int, default=11, help="for the edge nodes")
+    parser.add_argument(
+        "--stand-ins", action="store_true", help="for the edge nodes; four cores are then enough"
+    )
     parser.add_argument("--folder", default="/dev/shm")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     options = parser.parse_args()
@@ -184,6 +193,8 @@ def main():
         cluster = make_cluster(Path(folder), options.rate, options.edges, 2 if options.wipe_gap_s else 1)
         shares = np.array_split(np.arange(options.edges), min(options.processes, options.edges))
         calls = [(serve_edges, cluster, options, share.tolist(), began) for share in shares]
+        if options.stand_ins:
+            calls = [(serve_live_logs, cluster, options, draw_lanes(options), BLOCK_FRAMES, began)]
         with helpers(cluster, *calls) as store_pid:
             uvloop.run(measure(Path(folder), cluster, options, began, store_pid))
 

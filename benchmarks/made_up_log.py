@@ -84,17 +84,17 @@ class Shift:
         bounds = self.batch_frames * np.arange(
             lot * BATCHES_MADE_AT_ONCE, (lot + 1) * BATCHES_MADE_AT_ONCE + 1
         )
-        return _cut(self.truth.frames(np.arange(bounds[0], bounds[-1])), bounds, "n_peaks")
+        return cut(self.truth.frames(np.arange(bounds[0], bounds[-1])), bounds, "n_peaks")
 
     def _make_outcomes(self, lot):
         bounds = self._outcome_frames * np.arange(
             lot * BATCHES_MADE_AT_ONCE, (lot + 1) * BATCHES_MADE_AT_ONCE + 1
         )
         frames = np.arange(bounds[0], bounds[-1])
-        return _cut(self.truth.outcomes(frames[self.truth.draw(frames) < 1]), bounds, "n_crystals")
+        return cut(self.truth.outcomes(frames[self.truth.draw(frames) < 1]), bounds, "n_crystals")
 
 
-def _cut(records, bounds, count):
+def cut(records, bounds, count):
     row_ends = np.searchsorted(records.rows["frame"], bounds)
     return records, row_ends.tolist(), np.r_[0, records.rows[count].cumsum(dtype=np.int64)][row_ends].tolist()
 

@@ -185,3 +185,21 @@ def test_reading_goes_on_after_a_kill_halfway(fault):
         assert {n: findings(hutch.seen.results[n]) for n in before} == before
 
     hutch.run(story)
+
+
+def test_a_ledger_with_an_old_checkpoint_lets_its_unchanged_epochs_go_at_once():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await run_epochs(hutch, *[0.06] * 60, 9)
+        old = hutch.world.disks["ledger0"].snapshot()
+        await run_epochs(hutch, 2, 2)
+        before = {n: findings(hutch.seen.results[n]) for n in range(60)}
+        hutch.world.rollback("ledger0", old)
+        hutch.world.start("ledger0")
+        await asyncio.sleep(1)
+        assert not await is_reading(hutch)
+        await hutch.finish()
+        assert {n: findings(hutch.seen.results[n]) for n in before} == before
+
+    hutch.run(story)

@@ -6,6 +6,7 @@ An unread epoch that is older than those of the current verdict is also kept fro
 """
 
 import asyncio
+import heapq
 import logging
 import math
 import sys
@@ -34,13 +35,14 @@ from beamloop.storage.client import LogClient
 
 log = logging.getLogger(__name__)
 
-LEAST_BATCHES = 1000  # Fewer are read in a moment, along with the new ones.
+LEAST_BATCHES = 5000  # Fewer are read in about a second, along with the new ones.
 TAIL_S = 90.0  # Of a long epoch, so much is read first. Its level at the next move rests on less.
 HOLDINGS_TIMEOUT_S = 0.5
 LOOK_EVERY_S = 0.05
 PATIENCE_S = 30.0  # For batches that several silent nodes may hold.
 BATCHES_A_FOLD, ROWS_A_FOLD = 1000, 30_000
 IDLE_SHARE = 0.2  # Of the time that a fold took, so that results and questions get their turns.
+UNCHANGED_AT_ONCE = 100
 MAX_UNSAVED_BYTES = 4 * SAVE_AT_BYTES
 
 
@@ -237,6 +239,16 @@ class History:
         tally, judge = self._tally, self._accounts.judge
         if not tally.unread:
             return
+        # Those that a checkpoint held, and that have not changed since, need no work.
+        for number in heapq.nsmallest(UNCHANGED_AT_ONCE, tally.unread)[:-1]:
+            if (
+                number not in judge.withheld
+                or number not in judge.retired
+                or not self._is_counted(tally.books[number])
+            ):
+                break
+            judge.admit(number)
+            self._let_go(number)
         oldest, recent = min(tally.unread), range(judge.first_recent, len(tally.books))
         for number in sorted({oldest, *tally.unread.intersection(recent)}):
             if not self._is_counted(tally.books[number]):
@@ -246,9 +258,14 @@ class History:
                 tally.touch(number)
             elif judge.review.is_current(number) and (number == oldest or self._has_reference(number)):
                 judge.review.catch_up(number)
-                tally.unread.remove(number)
-                tally.expire(tally.expired)
-                tally.touch(number)
+                self._let_go(number)
+        tally.expire(tally.expired)
+
+    def _let_go(self, number: int) -> None:
+        tally = self._tally
+        if tally.unread:
+            tally.unread.remove(number)
+        tally.touch(number)
 
     def _is_counted(self, book: Book) -> bool:
         if self._read_to == math.inf and self._read_from == -math.inf:
