@@ -182,19 +182,34 @@ def _read_clipped(context: Any, builder: Any, signature: Any, values: Any) -> An
         with whole:
             builder.store(_read(WIDTH, context, builder, signature, values), stored)
         with part:
+            element_bytes = _I64(context.get_abi_sizeof(layout.element))
+            target, source = (builder.bitcast(at, cgutils.voidptr_t) for at in (stored, address))
             builder.store(ir.Constant(layout, None), stored)
-            # A copy, since the compiler would unroll a loop over the lanes at every use.
-            first, stop = (
-                _call(builder, "smin.i64", _I64, _call(builder, "smax.i64", _I64, end, _I64(0)), _I64(WIDTH))
-                for end in (builder.neg(index), builder.sub(size, index))
-            )
-            target, source = (
-                builder.gep(builder.bitcast(at, address.type), [first]) for at in (stored, address)
-            )
-            cgutils.raw_memcpy(
-                builder, target, source, builder.sub(stop, first), context.get_abi_sizeof(layout.element)
-            )
+            builder.call(_copy_inside(builder.module), [target, source, index, size, element_bytes])
     return builder.load(stored)
+
+
+def _copy_inside(module: Any) -> Any:
+    """Copies the lanes that lie within the array. Inlined, its arithmetic would be moved into the usual path."""
+    kind = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t] * 2 + [_I64] * 3)
+    function = cgutils.get_or_insert_function(module, kind, "beamloop_copy_inside")
+    if function.is_declaration:
+        function.linkage = "internal"
+        function.attributes.add("noinline")
+        function.attributes.add("cold")
+        builder = ir.IRBuilder(function.append_basic_block())
+        target, source, index, size, element_bytes = function.args
+        first, stop = (
+            builder.mul(
+                _call(builder, "smin.i64", _I64, _call(builder, "smax.i64", _I64, end, _I64(0)), _I64(WIDTH)),
+                element_bytes,
+            )
+            for end in (builder.neg(index), builder.sub(size, index))
+        )
+        target, source = (builder.gep(at, [first]) for at in (target, source))
+        cgutils.raw_memcpy(builder, target, source, builder.sub(stop, first), 1)
+        builder.ret_void()
+    return function
 
 
 @_operation(_FLOATS)
@@ -230,9 +245,9 @@ def filled_words(*call: Any) -> Any:
     return _lanes(*call)[0]
 
 
-@_operation(_WORDS)
+@_operation(None)
 def fenced(_: Any, builder: Any, __: Any, values: Any) -> Any:
-    """The same words, but the compiler forgets where they came from.
+    """The same lanes, but the compiler forgets where they came from.
 
     Without AVX-512 it packs truth values into bytes when it narrows a comparison or moves one past a branch, and
     unpacking them costs more than the work itself.
@@ -327,12 +342,18 @@ def _write(context: Any, builder: Any, signature: Any, values: Any, lanes: Any) 
     return context.get_dummy_value()
 
 
-@_operation(types.none)
-def prefetch(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-    """`prefetch(array, index)`: start bringing it into the cache. Any index is safe."""
-    address = builder.bitcast(_address(context, builder, signature, values)[0], cgutils.voidptr_t)
-    _call(builder, "prefetch.p0", ir.VoidType(), address, _I32(0), _I32(2), _I32(1))
-    return context.get_dummy_value()
+def _prefetch_with(locality: int) -> Any:
+    def prefetch(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        """`(array, index)`: start bringing it into the cache. Any index is safe."""
+        address = builder.bitcast(_address(context, builder, signature, values)[0], cgutils.voidptr_t)
+        _call(builder, "prefetch.p0", ir.VoidType(), address, _I32(0), _I32(locality), _I32(1))
+        return context.get_dummy_value()
+
+    return _operation(types.none)(prefetch)
+
+
+prefetch = _prefetch_with(2)
+prefetch_once = _prefetch_with(0)  # For what is read once, and should displace nothing else.
 
 
 @_operation(_FLOATS)

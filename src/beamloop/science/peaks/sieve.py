@@ -18,6 +18,7 @@ from beamloop.science.simd import (
     Lanes,
     above,
     aligned_zeros,
+    as_words,
     bits,
     fenced,
     filled,
@@ -30,6 +31,7 @@ from beamloop.science.simd import (
     multiply_add,
     outside,
     prefetch,
+    prefetch_once,
     rounded,
     shifted,
     shifted_twice,
@@ -53,7 +55,9 @@ class Sieve(NamedTuple):
     limits: Array  # For each column of the band.
     cells: Array  # The same memory, two columns to an element.
     thresholds: Array  # For each cell of the band.
-    words: Array  # A row that had to be copied: of wider counts, or where whole vectors would reach past the frame.
+    # Room for a copy of the last row, where whole vectors would reach past the frame.
+    last_words: Array
+    last_counts: Array
 
 
 def new_sieve(plan: Plan) -> Sieve:
@@ -66,7 +70,8 @@ def new_sieve(plan: Plan) -> Sieve:
         limits=rows[3],
         cells=rows[3].view(np.uint32),
         thresholds=np.zeros(plan.cell_run.shape[1], np.float32),
-        words=np.zeros(columns, np.uint16),
+        last_words=np.zeros(columns, np.uint16),
+        last_counts=np.zeros(columns, np.int32),
     )
 
 
@@ -98,7 +103,11 @@ def sift_band(
     ceiling = min(float(conversion.highest), rough.pedestal_origin + HIGHEST_LIMIT if in_words else np.inf)
     for row in range(band * plan.band_rows, min((band + 1) * plan.band_rows, rows)):
         if in_words:
-            marked, top = _sift_words(frame, conversion, rough, plan, row, sieve, count)
+            # Each kind of frame gets a loop of its own.
+            if len(frame.wide):
+                marked, top = _sift_words(frame, conversion, rough, plan, row, sieve, count, True)
+            else:
+                marked, top = _sift_words(frame, conversion, rough, plan, row, sieve, count, False)
             beyond = bits(above(top, int(ceiling)))
         else:
             highest = _read_any(frame, conversion, rough, row * columns, sieve.units[row % 3])
@@ -132,31 +141,35 @@ def _highest_count(conversion: Conversion) -> float:
 
 @step(forceinline=True)
 def _sift_words(
-    frame: Raw, conversion: Conversion, rough: Rough, plan: Plan, row: int, sieve: Sieve, count: int
+    frame: Raw,
+    conversion: Conversion,
+    rough: Rough,
+    plan: Plan,
+    row: int,
+    sieve: Sieve,
+    count: int,
+    wide: bool,
 ) -> tuple[int, Lanes]:
     """Read and mark a row in one loop, with no rare path. Returns the new count of marks, and the highest words."""
     start, lowest = row * plan.bins.shape[1], int(conversion.lowest)
-    values, codes, span = (
-        frame.words[start:],
-        rough.pedestal[start:],
-        int(_highest_count(conversion)) - lowest,
-    )
-    if len(frame.wide):
-        _narrow(
-            frame.wide[start : start + len(sieve.words)], conversion.lowest, conversion.highest, sieve.words
-        )
-        values, lowest, span = sieve.words, 0, _NO_COUNT - 1
-    elif len(values) < len(sieve.words):
-        for column in range(len(values)):
-            sieve.words[column] = values[column]
-        values = sieve.words
+    values, counts, codes = frame.words[start:], frame.wide[start:], rough.pedestal[start:]
+    span = int(_highest_count(conversion)) - lowest
+    if wide:
+        counts, lowest, span = _padded(counts, sieve.last_counts), 0, _NO_COUNT - 1
+    else:
+        values = _padded(values, sieve.last_words)
     shift, step = rough.unit_shift, int(rough.pedestal_step)
     origin = int(rough.pedestal_origin) - (1 << shift >> 1)  # So that the shift rounds.
     before = top = filled_words(0)
     for column in range(0, len(sieve.limits), WORDS):
-        prefetch(values, column + _AHEAD)
+        if wide:
+            first = _narrowed(counts, column, conversion)
+            value = as_words(first, _narrowed(counts, column + WIDTH, conversion))
+        else:
+            prefetch_once(values, column + _AHEAD)  # So that the codes can stay in the cache.
+            value = load_words(values, column)
         prefetch(codes, column + _AHEAD)
-        value, code = load_words(values, column), load_words(codes, column)
+        code = load_words(codes, column)
         unknown = (code == 0) | outside(value, lowest, span)
         value = fenced(where(unknown, 0, value))
         units = where(unknown, 0, (value - origin - code * step) >> shift)
@@ -166,13 +179,21 @@ def _sift_words(
     return count, top
 
 
-@step()
-def _narrow(counts: Array, lowest: np.float32, highest: np.float32, words: Array) -> None:
-    for column in range(0, len(counts), WIDTH):
-        prefetch(counts, column + _AHEAD)
-        count = load_clipped(counts, column)
-        fitting = where(count < _NO_COUNT - 1, count, _NO_COUNT - 1)
-        store(words, column, where((count >= lowest) & (count <= highest), fitting, _NO_COUNT))
+@step(forceinline=True)
+def _padded(pixels: Array, room: Array) -> Array:
+    if len(pixels) >= len(room):
+        return pixels
+    for column in range(len(pixels)):
+        room[column] = pixels[column]
+    return room
+
+
+@step(forceinline=True)
+def _narrowed(counts: Array, column: int, conversion: Conversion) -> Lanes:
+    prefetch(counts, column + _AHEAD)
+    count = load(counts, column)
+    fitting = where(count < _NO_COUNT - 1, count, _NO_COUNT - 1)
+    return fenced(where((count >= conversion.lowest) & (count <= conversion.highest), fitting, _NO_COUNT))
 
 
 @step(forceinline=True)
