@@ -22,7 +22,7 @@ from beamloop.errors import Unreachable
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.book import Book
 from beamloop.ledger.floor import PROGRESS_KEY, Floor, Progress, progress_in
-from beamloop.ledger.history_merge import Merge
+from beamloop.ledger.history_merge import Merge, Reading
 from beamloop.ledger.pages import SAVE_AT_BYTES
 from beamloop.ledger.pledge import Pledge
 from beamloop.ledger.published import RESULTS_PREFIX, decode_result
@@ -167,7 +167,7 @@ class History:
             all_there = available == batches or len(held) >= len(self._nodes) - 1
             with (
                 suppress(Unreachable),
-                closing(Merge(callers, held, available, self._position.of, backwards=backwards)) as merge,
+                closing(Merge(Reading(callers, held, self._position.of, backwards), available)) as merge,
             ):
                 await merge.start()
                 while await self._take_some(merge):

@@ -10,6 +10,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from itertools import islice
+from typing import NamedTuple
 
 from beamloop.errors import Refused, Unreachable
 from beamloop.model.records import BatchId, Kind, Records
@@ -34,22 +35,22 @@ Position = Callable[[int, int], float]
 """From a run and a frame number to seconds of frames since the experiment began."""
 
 
+class Reading(NamedTuple):
+    """Where batches are fetched from, and in what order."""
+
+    callers: Mapping[str, Caller]
+    held: Mapping[str, BatchSet]  # By node. Together they hold all that is wanted.
+    position: Position
+    backwards: bool
+
+
 class Merge:
     """Use it within `contextlib.closing`. Its calls raise `Unreachable` if no holder gives some batch."""
 
-    def __init__(
-        self,
-        callers: Mapping[str, Caller],
-        held: Mapping[str, BatchSet],
-        wanted: BatchSet,
-        position: Position,
-        *,
-        backwards: bool,
-    ) -> None:
-        """`held` is what each node holds, and together they hold all of `wanted`."""
-        self._sign = -1 if backwards else 1
+    def __init__(self, reading: Reading, wanted: BatchSet) -> None:
+        self._sign = -1 if reading.backwards else 1
         self._streams = [
-            _Stream(callers, held, BatchSet({stream: bounds.copy()}), position, backwards=backwards)
+            _Stream(reading, BatchSet({stream: bounds.copy()}))
             for stream, bounds in sorted(wanted.bounds.items())
         ]
         self._next: list[tuple[float, int, Piece]] = []
@@ -83,22 +84,12 @@ class Merge:
 class _Stream:
     """The wanted batches of one stream, with the next fetch always under way."""
 
-    def __init__(
-        self,
-        callers: Mapping[str, Caller],
-        held: Mapping[str, BatchSet],
-        wanted: BatchSet,
-        position: Position,
-        *,
-        backwards: bool,
-    ) -> None:
+    def __init__(self, reading: Reading, wanted: BatchSet) -> None:
+        self._callers, held, self._position_of, self._backwards = reading
         (self._stream,) = wanted.bounds
         self.position = -math.inf  # Of the newest frame in the last piece.
-        self._callers = callers
         self._held = {name: part for name, batches in held.items() if (part := wanted & batches)}
-        self._sequences = _sequences(wanted, backwards=backwards)
-        self._position_of = position
-        self._backwards = backwards
+        self._sequences = _sequences(wanted, backwards=self._backwards)
         self._arrived: deque[tuple[BatchId, Records]] = deque()
         self._fetching = asyncio.create_task(self._fetch(PIECE_BATCHES))
 
