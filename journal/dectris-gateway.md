@@ -91,6 +91,25 @@ transposed in numba. For a 2048 x 2048 frame of 0.5 photons a pixel:
 
 So the cost was page faults on a second frame-sized buffer, and not the decoding.
 
+That still took sixteen calls a frame, each of which had to get the GIL back, and a copy of the chunk. Calling liblz4 from a kernel would
+have meant taking symbols from the package's extension, which is no public interface. So the decoder of a block is now forty lines of numba,
+checked against the library on 2,000 whole and damaged blocks. A block of 8 KiB is decoded, unshuffled and checked for overloads
+while it lies in the first cache. Parts of a 16-bit frame, in ms, the best of 30 on a busy Zen 5:
+
+| Part | Tried | AVX-512 | AVX2 code |
+|---|---|---|---|
+| LZ4 | Copies of 32 bytes; a match that overlaps doubles in each round | 0.61 | 0.53 |
+| | And a fill for matches at a distance of 1 or 2 (kept) | 0.48 to 0.51 | 0.47 to 0.58 |
+| Unshuffle | Both bytes of the element together, 16 bytes of each plane | 0.53 | 0.58 |
+| | A byte at a time, passing over empty planes, 64 bytes of each | 0.15 | 0.57 |
+| | The same with 32 bytes (kept) | 0.22 | 0.33 |
+
+We had expected the empty planes to be runs at a distance of 1. The library writes them at a distance of 2. What is left of LZ4 is about
+40 short sequences in each block. Prefetching the place of the next block while unshuffling saved 20% when the machine was
+busiest and nothing when it was calm; prefetching a whole block before decoding it was slower. A whole frame takes 1.0 to 1.8 ms, against 2.3 to 3.9
+for 0.2.2 sharing the same core at the same time (three runs, medians), and 1.3 to 2.0 against 3.5 to 5.4 as AVX2 code. Plain `lz4` chunks
+of 8-bit noise have far more sequences, and take 3 to 5 ms.
+
 ## Throughput
 
 `python -m benchmarks.dectris_gateway`, with such frames (1.1 MB each) and four edge nodes: 634, 609 and 720 frames a second,
@@ -100,8 +119,33 @@ mostly in the CBOR decoder's copy of each chunk. We first judged that cutting th
 334, 372 and 365 frames a second before, and 528, 586 and 568 after.
 
 Keeping freed memory and giving each socket its own ZeroMQ thread then gained nothing that we could measure: 519, 494 and 514, against
-344, 383 and 330 for the first version, in shorter runs. The process still shows one full core there, and we have not found where it goes:
-on two cores, where the edge nodes were the limit, a frame cost it only about 0.7 ms. Faster detectors need further gateways.
+344, 383 and 330 for the first version, in shorter runs. The process still shows one full core there, and we never found where it goes:
+on two cores, where the edge nodes were the limit, a frame cost it only about 0.7 ms.
+
+## All cores from one command
+
+Lanes now reduce, so the gateway does nearly all the work. A profile at 2,000 frames a second on a busy machine put 62% of its time in kernels,
+17% in the operating system and 14% in the interpreter. That last part was 1 ms a frame there, so one process could not reach 4,000.
+
+| Option | Why not, or why |
+|---|---|
+| One process with a thread for each core | The GIL, as above. Kept for fewer than four cores |
+| One process receives, and hands chunks to others in shared memory | A copy of each chunk, and one interpreter still sees every message. Not built |
+| Start further gateways as children | Each would judge for itself when to hang up. With a backlog, the last would get the whole stream, never catch up, and lose its queue. Their alarms would not show either. Not built |
+| **Workers with sockets of their own, which report to the gateway and stop when it says** | Chosen. The counter's process sees no pixels, so load does not delay the agent's reading |
+
+A worker's question about stopping is answered after 20 ms, or at once when there is news, so all hang up together. On real processes at 200 Hz,
+a killed worker cost one frame, a damaged chunk one, Ctrl-C three, and a killed gateway 36; the run stayed the same.
+
+Waiting 6 ms for a batch to gather should have saved reports and acknowledgements. It gained nothing that we could measure (0.83 and 1.03 ms a frame of
+512 x 512, against 0.85 and 0.92), probably because batches form by themselves once the CPU is short. It was removed.
+
+Blocks now hold up to four large frames, and that showed an old fault: only a failure of the reducer made the gateway retry a block's frames singly.
+A damaged chunk took its neighbours with it.
+
+On a busy machine, expanding and reducing a frame cost about 4.5 ms inside the pipeline, against 2.2 to 4 on one core by itself. The frame's 8 MB are written
+and read again, and do not stay in a cache that is shared. Expanding to 8 bits where the counts allow would halve that, and was not built.
+The sieve cannot follow the decoder band by band, because it needs the whole frame's background first.
 
 ## Two faults found by reading
 

@@ -144,4 +144,50 @@ The whole reducer on radial frames, old and new sharing one core of an AMD EPYC 
 | 256 x 256, 60% hits | 165 to 172 | 178 to 186 |
 
 The peaks were as many as before. The figures include the new searches for salt and for a crystal that stays, which are most of the rise in the last row.
-On a radial background of 2,500 photons the sieve saturates and takes over 20 ms, so the local scan would be the quicker one there too. That is not used yet.
+
+## Backgrounds that saturate the sieve
+
+On a radial background of 2,500 photons every sum saturated, and was added up again in floats, a pixel at a time. Where more than a quarter of the
+detector would saturate, the local scan now nominates the candidates. They are still measured against the rings, so the test of a peak is unchanged.
+One busy core, 2048 x 2048, 1,000 spots near the limit of detection, the best of three:
+
+| Background | Pixels | ms before, now | Spots found before, now | False peaks before, now |
+|---|---|---|---|---|
+| Flat, 2,500 photons | Three gains | 30, 12 | 887, 887 | 0, 0 |
+| Solvent ring, 2,500 to 12,500 | Three gains | 31, 13 | 866, 872 | 0, 0 |
+| The same | 16-bit counts | 18, 9 | 873, 873 | 0, 0 |
+| Ice rings of 4,000 on 3,500 | 16-bit counts | 21, 11 | 845, **836** | 2, 0 |
+
+The last row is the price: one spot in a hundred, presumably those beside a ring, where the boxes around it are higher.
+
+## AVX2
+
+Zen 3 ran the reducer at half the speed of Zen 5 or less. We compiled for it on a Zen 5 (`NUMBA_CPU_NAME=znver3`, with features to match), sampled the
+instruction pointer, and read the hot loops.
+
+| Found | Change |
+|---|---|
+| AVX2 has no mask registers. LLVM compared the pedestal codes as bytes, and packed truth values to carry them past a branch. Unpacking them was a third of the sieve's loop | An arithmetic fence hides where a vector came from. The loop went from about 85 vector instructions to about 55 |
+| An unsigned comparison takes three instructions | The range is moved so that a signed one will do |
+| Each shift across two registers took its own permutation | Shift the same vector by one and by two. The saturating sums keep their order |
+| The limits of a band were worked out singly: 6% of a frame | The table is read in a loop of its own, and the rest is vectorised |
+| A table of sixteen floats fills two registers | Two permutations and a blend, where AVX-512 is missing |
+| Counts of 32 bits went through floats, in two passes | They are narrowed inside the 16-bit loop |
+
+Narrowing a row in a pass of its own looked like a gain at first, and was up to 10% slower than before with AVX-512 once memory was busy. Moving it into the loop made that 20%.
+The assembly showed why: the arithmetic of a clipped load's rare path had been hoisted into the loop. That path is now a call.
+
+The machine's speed varied twofold from minute to minute, so taking turns showed little. Old and new ran on the same core at the same time, each case for
+the same two seconds. CPU time now, as a share of 0.2.2's, in three runs:
+
+| Frames | AVX2 code on Zen 5 | AVX-512 |
+|---|---|---|
+| 2048 x 2048, three gains, blank | 0.80 to 0.81 | 0.92 to 1.03 |
+| The same, hit | 0.96 to 0.97 | 1.00 to 1.01 |
+| 2048 x 2048, 16-bit counts, blank | 0.81 to 0.85 | 0.95 to 0.98 |
+| 2048 x 2048, 32-bit counts, blank | 0.69 to 0.71 | 0.95 to 1.04 |
+| 256 x 256, blank | 0.81 to 0.86 | 0.90 to 0.92 |
+| 256 x 256, hit | 0.92 to 0.95 | 1.01 to 1.03 |
+
+Rows and peaks were identical in all four builds. Hits gain little, because 40% of one is Zstandard. The frame's words are now prefetched past the cache after all:
+that changed nothing here, but one run on 32 Zen 3 cores gave 10,492 frames a second against 9,298 to 9,669.
