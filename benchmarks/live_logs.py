@@ -12,7 +12,7 @@ from functools import partial
 import numpy as np
 import uvloop
 from ledger_rig import Truth, until
-from made_up_log import cut
+from made_up_log import answer_fetches, cut
 
 from beamloop.model.records import BatchId, Kind, Records
 from beamloop.net.access import host_in
@@ -22,8 +22,6 @@ from beamloop.storage.batchset import BatchSet
 from beamloop.storage.protocol import (
     AskHoldings,
     BatchSaved,
-    FetchBatches,
-    Fetched,
     Followed,
     FollowLog,
     Holdings,
@@ -56,9 +54,6 @@ def serve_live_logs(cluster, options, lane_of, block_frames, began):
     async def save(place, _, payload):
         return BatchSaved(store(place, Batch.parse(payload).records()))
 
-    async def fetch(request, _):
-        return Fetched(), [b"".join(kept[batch] for batch in request.batches)]
-
     async def holdings(*_):
         return Holdings(held, held, BatchSet(), accepting=True)
 
@@ -85,7 +80,7 @@ def serve_live_logs(cluster, options, lane_of, block_frames, began):
                 router = Router()
                 router.session(FollowLog, partial(feed, place))
                 router.call(SaveBatch, partial(save, place))
-                router.call(FetchBatches, fetch)
+                answer_fetches(router, kept.get)
                 router.call(AskHoldings, holdings)
                 await stack.enter_async_context(host_in(cluster, node.name).listen(node.address, router))
             await capture()

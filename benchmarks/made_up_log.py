@@ -17,6 +17,7 @@ from beamloop.net.calls import Router
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.protocol import AskHoldings, FetchBatches, Fetched, Followed, FollowLog, Holdings
+from beamloop.storage.tables import FetchTables, pack_tables
 
 HITS_A_BATCH = 3
 WRITERS = 16
@@ -99,6 +100,19 @@ def cut(records, bounds, count):
     return records, row_ends.tolist(), np.r_[0, records.rows[count].cumsum(dtype=np.int64)][row_ends].tolist()
 
 
+def answer_fetches(router, stored):
+    """`stored` gives the bytes of a batch."""
+
+    async def fetch(request, _):
+        return Fetched(), [b"".join(map(stored, request.batches))]
+
+    async def fetch_tables(request, _):
+        return pack_tables([Batch.parse(stored(batch)) for batch in request.batches])
+
+    router.call(FetchBatches, fetch)
+    router.call(FetchTables, fetch_tables)
+
+
 def serve_log(cluster, node, options, saved):
     """`saved.value` is the number of frames so far."""
     shift = Shift(options)
@@ -112,9 +126,6 @@ def serve_log(cluster, node, options, saved):
             await connection.drain()
             await asyncio.sleep(0.01 * (len(due) == len(backlog)))
 
-    async def fetch(request, _):
-        return Fetched(), [b"".join(map(shift.stored, request.batches))]
-
     async def holdings(*_):
         batches = shift.held(saved.value)
         return Holdings(batches, batches, BatchSet(), accepting=True)
@@ -122,7 +133,7 @@ def serve_log(cluster, node, options, saved):
     async def serve():
         router = Router()
         router.session(FollowLog, feed)
-        router.call(FetchBatches, fetch)
+        answer_fetches(router, shift.stored)
         router.call(AskHoldings, holdings)
         async with host_in(cluster, node.name).listen(node.address, router):
             await asyncio.Future()
