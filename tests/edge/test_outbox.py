@@ -2,7 +2,10 @@
 
 from collections import deque
 
-from beamloop.edge.outbox import AwayWindow, Block, Channel, Outbox
+from beamloop.edge.backlog import PERIOD_S
+from beamloop.edge.block import Block
+from beamloop.edge.outbox import AwayWindow, Channel, Outbox
+from tests.storage.site import info_for
 
 STEP_S, WINDOW_S, LATENCY_STEPS = 0.01, 5.0, 3
 
@@ -14,7 +17,7 @@ def run(speed, seconds):
     delays_s, lost, allowance, under_way = {}, [], 0.0, deque([[]] * LATENCY_STEPS)
     for step in range(round(seconds / STEP_S)):
         now = step * STEP_S
-        outbox.add(Block(step, 1, None, None, 0, now))
+        outbox.add(Block(step, 1, info_for(10 * step, 10), None, 0, now))
         for block in under_way.popleft():
             if outbox.saved(channel, block.ticket, now):
                 delays_s[block.offered_at] = now - block.offered_at
@@ -42,7 +45,7 @@ def test_an_edge_that_is_too_slow_saves_all_that_it_can_and_saves_it_fresh():
     delays_s, _ = run(lambda t: 0.6, seconds=30)
     late = [delay_s for offered_at, delay_s in delays_s.items() if offered_at >= 20]
     assert len(late) * STEP_S > 0.95 * 0.6 * 10
-    assert max(late) < 0.1
+    assert max(late) < 0.1 + (1 - 0.6) * PERIOD_S
 
 
 def test_a_path_away_that_is_full_and_futile_rests_but_only_while_home_saves():

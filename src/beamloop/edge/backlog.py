@@ -1,42 +1,149 @@
-"""The order in which a lane sends blocks for the first time, once it has fallen behind. No I/O.
+"""The blocks that wait for a lane's reducer or for an edge node, and the order in which they are taken. No I/O.
 
-Oldest first loses nothing that could be saved, but keeps results stale for as long as the backlog lasts. Newest first
-keeps them fresh, but lets old frames age out. So new frames go first only while that costs no frame, or while the edge
-is too slow for all of them whatever the order.
+A result is fresh only if most of the frames of a recent 50 ms are in it, so lanes that cannot do everything must do the
+same frames. Frame numbers are cut into periods, and a lane that is behind begins each new period at its start, and gets
+as far as it can. All lanes then keep the same stretch of it, without a word between them or a guess at their speed.
+What they have passed over waits, untouched, for spare capacity or for the end of the resend window.
+
+Newest period first can let frames age out that oldest first would save. So when that threatens, only the opening of
+each period goes ahead of the oldest blocks, and at the very last not even that. Once frames are lost whatever the
+order, the newest period goes first again.
 """
 
 import math
+from bisect import insort
+from collections import OrderedDict, deque
+from collections.abc import Iterator
 
-LIVE_S = 0.3
-URGENT_SHARE = 0.5  # Of the resend window. Older blocks go first.
+from beamloop.edge.block import Block
+from beamloop.model.entries import SLICE_S
+
+# A tenth of it is more than half a slice. It steps through pulse trains of 10 Hz by the golden ratio, so every part of
+# a train is kept equally often.
+PERIOD_S = 0.3618
+OPENING_S = 0.8 * SLICE_S
+LIVE_S = 0.3  # A lane that is less behind than this takes blocks as they came.
+URGENT_SHARE, LAST_MOMENT_SHARE = 0.5, 0.8  # Of the resend window.
+# While blocks are being lost, none is begun this close to the end of its window, since the work would be in vain.
+TOO_LATE_S, TOO_LATE_SHARE = 0.25, 0.1
+ENOUGH_S = 0.05  # Of work at hand, so that the next stage never waits for the one before.
 OVERLOADED_AFTER_S = 1.0
-QUIET_S = 0.5
+QUIET_S = 1.0
+PACE_OVER_S = 1.0
+
+Period = tuple[int, int]  # A run, and a number within it.
 
 
 class Backlog:
-    def __init__(self, window_s: float) -> None:
+    """Blocks that wait for one kind of work, each for at most `window_s`. `rate_hz` is the detector's."""
+
+    def __init__(self, window_s: float, rate_hz: float) -> None:
         self._window_s = window_s
-        self._saved_at = self._lost_at = self._losing_since = -math.inf
+        self._period_frames, self._opening_frames = PERIOD_S * rate_hz, OPENING_S * rate_hz
+        self._periods: list[Period] = []  # Those that have a block, in order.
+        self._blocks: dict[Period, OrderedDict[int, Block]] = {}
+        self._period_of: dict[int, Period] = {}  # By ticket.
+        self._arriving: Period = (0, 0)  # Of the block that was added last.
+        self._taken: deque[tuple[float, int]] = deque()  # When lately, and how many blocks were left.
+        self._done_at = self._lost_at = self._losing_since = -math.inf
 
-    def saved(self, now: float) -> None:
-        if now > self._saved_at + QUIET_S:
-            self._losing_since = now  # Losses during an outage say nothing of the edge's speed.
-        self._saved_at = now
+    def __len__(self) -> int:
+        return len(self._period_of)
 
-    def aged_out(self, now: float) -> None:
+    def __iter__(self) -> Iterator[Block]:
+        return (block for period in self._periods for block in self._blocks[period].values())
+
+    @property
+    def oldest(self) -> Block:
+        return self._first_of(self._periods[0])
+
+    @property
+    def least_useful(self) -> Block:
+        """The furthest from the opening of the oldest period."""
+        return self._last_of(self._periods[0])
+
+    def add(self, block: Block) -> None:
+        period = block.run, math.floor(int(block.info["frame"][-1]) / self._period_frames)
+        self._arriving = period
+        if period not in self._blocks:
+            insort(self._periods, period)
+            self._blocks[period] = OrderedDict()
+        self._blocks[period][block.ticket], self._period_of[block.ticket] = block, period
+
+    def discard(self, ticket: int) -> None:
+        if period := self._period_of.pop(ticket, None):
+            del self._blocks[period][ticket]
+            if not self._blocks[period]:
+                del self._blocks[period]
+                self._periods.remove(period)
+
+    def take(self, now: float) -> Block:
+        while self._taken and self._taken[0][0] < now - PACE_OVER_S:
+            self._taken.popleft()
+        if not self._newest_first(now):
+            block = self.oldest
+        elif (newest := self._periods[-1]) < self._arriving:
+            block = self._last_of(
+                newest
+            )  # There is capacity to spare, and this is the freshest that is left.
+            if now - block.offered_at > LIVE_S and not self.overloaded(now):
+                block = self.oldest
+        else:
+            block = self._first_of(newest)
+        self.discard(block.ticket)
+        self._taken.append((now, len(self)))
+        return block
+
+    def too_late(self, now: float) -> Block | None:
+        """A block that is not worth beginning."""
+        latest_s = self._window_s - min(TOO_LATE_S, TOO_LATE_SHARE * self._window_s)
+        return self.oldest if self and self.losing(now) and now - self.oldest.offered_at > latest_s else None
+
+    def has_enough_before(self, earlier_stage: "Backlog", now: float) -> bool:
+        """Whether what that stage would pass on next could only wait here."""
+        if not (self and self.moving(now)) or earlier_stage._periods[-1] > self._periods[-1]:
+            return False
+        return now - self._first_of(self._periods[-1]).queued_at > ENOUGH_S
+
+    def done(self, now: float) -> None:
+        """The work on a block that was taken has ended well."""
+        if not self.moving(now):
+            self._losing_since = now  # Losses during an outage say nothing of the speed.
+        self._done_at = now
+
+    def lost(self, now: float) -> None:
         if now > self._lost_at + QUIET_S:
             self._losing_since = now
         self._lost_at = now
 
-    def overloaded(self, now: float) -> bool:
-        """Whether frames keep ageing out, though others are being saved."""
-        going_on = now < min(self._lost_at, self._saved_at) + QUIET_S
-        return going_on and now > self._losing_since + OVERLOADED_AFTER_S
+    def moving(self, now: float) -> bool:
+        return now < self._done_at + QUIET_S
 
-    def newest_first(self, oldest_s: float, newest_s: float, now: float) -> bool:
-        """Given how long the oldest and the newest unsent block have waited."""
+    def losing(self, now: float) -> bool:
+        """Whether blocks have just been lost, though others are being done."""
+        return self.moving(now) and now < self._lost_at + QUIET_S
+
+    def overloaded(self, now: float) -> bool:
+        return self.losing(now) and self._lost_at > self._losing_since + OVERLOADED_AFTER_S
+
+    def _newest_first(self, now: float) -> bool:
+        oldest_s = now - self.oldest.offered_at
         if oldest_s < LIVE_S:
             return False
         if self.overloaded(now):
             return True
-        return newest_s < LIVE_S and oldest_s < URGENT_SHARE * self._window_s
+        since, left_then = self._taken[0] if self._taken else (now, len(self))
+        to_clear_s = len(self) * (now - since) / max(len(self._taken), 1)
+        if oldest_s + to_clear_s < URGENT_SHARE * self._window_s:
+            return True
+        gaining = len(self) <= left_then + 1 and not self.losing(now)
+        if gaining and oldest_s > LAST_MOMENT_SHARE * self._window_s:
+            return False
+        opening_end = self._periods[-1][1] * self._period_frames + self._opening_frames
+        return bool(self._first_of(self._periods[-1]).info["frame"][0] < opening_end)
+
+    def _last_of(self, period: Period) -> Block:
+        return next(reversed(self._blocks[period].values()))
+
+    def _first_of(self, period: Period) -> Block:
+        return next(iter(self._blocks[period].values()))

@@ -21,10 +21,11 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
 from beamloop.edge import setup_transfer
+from beamloop.edge.block import Block
 from beamloop.edge.blocks import fingerprint, reduce_block
 from beamloop.edge.dialling import Dialling
 from beamloop.edge.lane_reducer import Build, LaneReducer
-from beamloop.edge.outbox import Block, Channel, Outbox
+from beamloop.edge.outbox import Channel, Outbox
 from beamloop.edge.packing import Packed, Pixels, pack, pack_records
 from beamloop.edge.protocol import MAX_FRAMES_A_BLOCK, BlockAnswers, LaneState
 from beamloop.errors import InputError
@@ -39,6 +40,7 @@ TICK_S = 0.025
 SILENCE_S = 2.0
 REDUCER_WITHIN_S = 10.0  # How long `ready` waits for it. The first use on a machine compiles it.
 ALARMS_EVERY_S = 1.0
+SHED = "They came faster than frames could be saved, and newer ones went first."
 _OVERWRITTEN = (
     "Their pixels were changed while the lane was using them. Leave them alone until they are settled."
 )
@@ -99,7 +101,7 @@ class Lane:
 
     @property
     def unsettled_blocks(self) -> int:
-        return len(self._outbox.blocks)
+        return self._outbox.unsettled_blocks
 
     @property
     def resent_blocks(self) -> int:
@@ -127,6 +129,15 @@ class Lane:
         self._age_out()
         self._offered.set()
         self._hand_out()
+
+    def shed(self) -> bool:
+        """Give up the waiting block that is of least use, for a source that bounds its own memory.
+
+        Returns False, and drops nothing, if no block waits or if none has been saved in the last second.
+        """
+        if block := self._outbox.shed(self._host.now()):
+            self._lose(block, SHED)
+        return block is not None
 
     async def ready(self) -> None:
         """Wait until some edge node takes frames, and then a little for the lane's reducer."""
@@ -158,9 +169,10 @@ class Lane:
                     self._outbox.find_overdue(self._host.now())
                     self._age_out()
                     self._hand_out()
+                    if self._outbox.holding_back(self._host.now()):
+                        self._offered.set()
         finally:
-            for block in list(self._outbox.blocks.values()):
-                self._outbox.remove(block.ticket)
+            for block in self._outbox.close():
                 self._lose(block, "The lane was closed first.")
 
     async def __aenter__(self) -> Self:
@@ -281,6 +293,7 @@ class Lane:
     def _hear(self, channel: Channel, answers: BlockAnswers) -> None:
         now = self._host.now()
         channel.credit_bytes, channel.troubled = answers.credit_bytes, bool(answers.trouble)
+        self._outbox.set_rate(answers.rate_hz, now)
         self._trouble = answers.trouble or ("" if answers.saved else self._trouble)
         if self._threads and answers.news.serial != channel.news_serial:
             channel.news_serial = answers.news.serial

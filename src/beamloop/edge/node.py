@@ -51,8 +51,8 @@ _Waiting = tuple[_Sender, ReducedBlock]
 
 
 class Edge:
-    def __init__(self, host: Host, storage: Storage, followers: Followers) -> None:
-        self._host = host
+    def __init__(self, host: Host, storage: Storage, followers: Followers, rate_hz: float) -> None:
+        self._host, self._rate_hz = host, rate_hz
         self._followers = followers
         followers.tell = self._answer_all
         self._storage = storage
@@ -172,7 +172,9 @@ class Edge:
     ) -> None:
         credit_bytes = sender.answered_bytes + WINDOW_BYTES
         sender.connection.send(
-            BlockAnswers(credit_bytes, saved, refused, rejected, self.trouble, self._followers.news)
+            BlockAnswers(
+                credit_bytes, saved, refused, rejected, self.trouble, self._followers.news, self._rate_hz
+            )
         )
 
 
@@ -199,7 +201,7 @@ async def run(
     storage = Storage(host, node, nodes)
     load = load or _load_reducer
     live = LiveReducer(host, cluster, load if reducer is None else lambda _: reducer)
-    edge = Edge(host, storage, live.followers)
+    edge = Edge(host, storage, live.followers, cluster.detector.rate_hz)
     answer_health(storage.router, lambda: edge.health(live.alarms()))
     storage.router.call(LoadReduction, live.answer)
     storage.router.call(StoreSetup, SetupSaver(host, live, storage.writer).answer)

@@ -7,15 +7,16 @@ and an acknowledgement that comes late still counts.
 """
 
 import math
-from collections import OrderedDict, deque
-from collections.abc import Callable, Iterable
+from collections import Counter, OrderedDict, defaultdict, deque
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from operator import attrgetter
 
-from beamloop.edge.backlog import Backlog
-from beamloop.edge.packing import Packed, Pixels
+from beamloop.edge.backlog import QUIET_S, Backlog
+from beamloop.edge.block import Block
+from beamloop.edge.in_flight import InFlightLimit
+from beamloop.edge.packing import Packed
 from beamloop.edge.protocol import LaneState
-from beamloop.model.records import Table
 
 HOME = 0  # The first in the lane's order of preference.
 LEAST_AWAY_BYTES = 512 << 10  # And at least one block.
@@ -29,21 +30,9 @@ SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice m
 PAUSE_AFTER_REFUSAL_S = 0.2
 RECORDS_KEPT_S = 60.0  # Or for the window, if that is longer.
 _BLOCK_BYTES = 1024  # What a reduced block takes besides its payload.
+USUAL_RATE_HZ = 1000.0  # Until a node has told the detector's.
+ANSWER_AWAITED_S = 2.0  # For a block that aged out while a node had it.
 TRIES_BEFORE_REJECTION = 3  # A block that was cut short on its way looks like one of the wrong size.
-
-
-@dataclass(eq=False, slots=True)
-class Block:
-    ticket: int
-    run: int
-    info: Table
-    content: Pixels | Callable[[], Pixels] | Packed  # `Packed` once it is reduced.
-    size_bytes: int  # Held in memory: 0 for pixels that are made on demand.
-    offered_at: float
-    fingerprint: bytes = b""  # Of the pixels when they were offered.
-    queued_at: float = 0.0  # Since when it could have been sent.
-    rejections: int = 0
-    irreducible: bool = False  # The lane's reducer failed on it. A node tries too, and says what is wrong.
 
 
 @dataclass(eq=False, slots=True)
@@ -56,7 +45,7 @@ class Channel:
     paused_until: float = 0.0
     troubled: bool = True  # Until the node says otherwise.
     unanswered: dict[int, float] = field(default_factory=dict)  # Ticket to the time of sending, oldest first.
-    overdue: set[int] = field(default_factory=set)  # Unanswered too, and already queued again.
+    overdue: dict[int, float] = field(default_factory=dict)  # Unanswered too, and already queued again.
     news_serial: int = 0  # Of the latest news from the node.
     state: LaneState = field(default_factory=lambda: LaneState(0))  # As the node was last told.
 
@@ -65,7 +54,10 @@ class Channel:
 
     def forget(self, ticket: int) -> None:
         self.unanswered.pop(ticket, None)
-        self.overdue.discard(ticket)
+        self.overdue.pop(ticket, None)
+
+    def holds(self, ticket: int) -> bool:
+        return ticket in self.unanswered or ticket in self.overdue
 
 
 class AwayWindow:
@@ -123,13 +115,20 @@ class Outbox:
         self._held_bytes = self._raw_bytes = 0
         self._reducing = False
         self._raw: OrderedDict[int, Block] = OrderedDict()  # All that still need their pixels, oldest first.
-        self._to_reduce: OrderedDict[int, Block] = OrderedDict()
-        self._fresh: OrderedDict[int, Block] = OrderedDict()  # Never sent.
+        self._rate_hz = USUAL_RATE_HZ
+        self._to_reduce = Backlog(window_s, self._rate_hz)
+        self._fresh = Backlog(window_s, self._rate_hz)  # Never sent.
         self._again: OrderedDict[int, Block] = OrderedDict()  # To be sent again. These go first.
         self._latency_s = 0.0
         self._away = AwayWindow()
-        self._backlog = Backlog(window_s)  # Of the blocks to be sent.
-        self._reducer_backlog = Backlog(window_s)
+        self._limits: defaultdict[int, InFlightLimit] = defaultdict(InFlightLimit)  # By node.
+        # Too old to send again, but a node may yet save them. Each with the time at which it is given up.
+        self._awaited: dict[int, tuple[Block, float]] = {}
+        self._edge_full_until = -math.inf
+
+    @property
+    def unsettled_blocks(self) -> int:
+        return len(self.blocks) + len(self._awaited)
 
     @property
     def patience_s(self) -> float:
@@ -146,19 +145,26 @@ class Outbox:
 
     def set_reducing(self, reducing: bool, now: float) -> None:
         """Whether raw blocks that have not been sent wait for the lane's reducer."""
-        if reducing == self._reducing:
-            return
-        self._reducing = reducing
-        self._backlog = Backlog(self._records_kept_s if reducing else self._window_s)
-        waiting = sorted([*self._to_reduce.values(), *self._fresh.values()], key=attrgetter("ticket"))
-        self._to_reduce.clear()
-        self._fresh.clear()
-        for block in waiting:
-            self._queue(block, now)
+        if reducing != self._reducing:
+            self._reducing = reducing
+            self._queue_anew(now)
+
+    def set_rate(self, rate_hz: float, now: float) -> None:
+        if rate_hz and rate_hz != self._rate_hz:
+            self._rate_hz = rate_hz
+            self._queue_anew(now)
 
     def take_to_reduce(self, now: float) -> Block | None:
-        """Hand it back with `reduced`."""
-        return _take_from(self._to_reduce, self._reducer_backlog, now) if self._to_reduce else None
+        """Hand it back with `reduced`. Once records are being dropped unsent, only as many are made as can go."""
+        if not self._to_reduce:
+            return None
+        if self.holding_back(now) and self._fresh.has_enough_before(self._to_reduce, now):
+            self._edge_full_until = now + QUIET_S
+            return None
+        return self._to_reduce.take(now)
+
+    def holding_back(self, now: float) -> bool:
+        return now < self._edge_full_until
 
     def reduced(self, block: Block, records: Packed | None, now: float) -> None:
         """None: it must be sent raw. Records of a block that was given up meanwhile are dropped, because its owner
@@ -166,7 +172,7 @@ class Outbox:
         """
         if block.ticket not in self.blocks:
             return
-        self._reducer_backlog.saved(now)
+        self._to_reduce.done(now)
         if records is None:
             block.irreducible = True
         else:
@@ -183,23 +189,28 @@ class Outbox:
         healthy = self.healthy_nodes(now)
         best = min(healthy, default=HOME)
         away = sum(len(channel.unanswered) for channel in self.channels if channel.node != HOME)
+        held = Counter[int]()
+        for channel in self.channels:
+            held[channel.node] += len(channel.unanswered) + len(channel.overdue)
         assigned = []
         for channel in sorted(idle, key=attrgetter("node")):
             if not channel.open(now) or channel.sent_bytes >= channel.credit_bytes:
                 continue
             if channel.node != HOME and not self._away.admits(away, now):
                 break
+            if not self._has_room(channel.node, best, held, now):
+                continue
             if channel.node in healthy:
-                block = self._take(
-                    self._again or self._fresh, 0 if channel.node == best else SPILL_AFTER_S, now
-                )
+                take = self._take_again if self._again else self._take_fresh
+                block = take(0 if channel.node == best else SPILL_AFTER_S, now)
             elif channel.node == HOME and (not healthy or not self._away.admits(away, now)):
                 # Nobody can do better, so it keeps getting new blocks, and is busy once its disk wakes.
-                block = self._take(self._fresh, 0, now)
+                block = self._take_fresh(0, now)
             else:
                 continue
             if block:
                 channel.unanswered[block.ticket] = now
+                held[channel.node] += 1
                 away += channel.node != HOME
                 assigned.append((channel, block))
         return assigned
@@ -218,8 +229,10 @@ class Outbox:
             self._away.answered(waited_s, now, timely=waited_s < self.patience_s / 2)
         if ticket in self.blocks:
             self._latency_s += 0.05 * (waited_s - self._latency_s)
-        channel.overdue.discard(ticket)
-        self._backlog.saved(now)
+        self._limits[channel.node].saved(channel.overdue.pop(ticket, now - waited_s), now)
+        self._fresh.done(now)
+        if ticket in self._awaited:
+            return self._awaited.pop(ticket)[0]
         return self.remove(ticket)
 
     def refused(self, channel: Channel, ticket: int, now: float) -> None:
@@ -241,25 +254,45 @@ class Outbox:
             self._enqueue(ticket)
 
     def find_overdue(self, now: float) -> None:
-        deadline = now - self.patience_s
+        """A node that is still answering is only busy, and a second copy of its work would not help."""
         for channel in self.channels:
+            silent = self._limits[channel.node].answered_at < now - self.patience_s
+            deadline = now - (self.patience_s if silent else MOST_PATIENCE_S)
             for ticket in [ticket for ticket, sent_at in channel.unanswered.items() if sent_at < deadline]:
-                del channel.unanswered[ticket]
-                channel.overdue.add(ticket)
+                channel.overdue[ticket] = channel.unanswered.pop(ticket)
                 self._enqueue(ticket)
 
     def age_out(self, now: float) -> list[Block]:
-        """Drop the oldest blocks, until the rest fit the window and the memory bound."""
-        dropped = []
+        """Drop blocks until the rest fit the window and the memory bound. Returns those that are lost."""
+        lost = []
         while block := self._first_to_drop(now):
-            sendable = block.ticket not in self._raw or not self._reducing
-            (self._backlog if sendable else self._reducer_backlog).aged_out(now)
-            self.remove(block.ticket)
-            dropped.append(block)
-        return dropped
+            self._drop(block, now)
+            if any(channel.holds(block.ticket) for channel in self.channels):
+                self._awaited[block.ticket] = block, now + ANSWER_AWAITED_S
+            else:
+                lost.append(block)
+        for ticket, (block, until) in list(self._awaited.items()):
+            if now > until or not any(channel.holds(ticket) for channel in self.channels):
+                del self._awaited[ticket]
+                lost.append(block)
+        return lost
+
+    def shed(self, now: float) -> Block | None:
+        """Drop the least useful block that nobody has begun, but only while others are being saved."""
+        for backlog in (self._to_reduce, self._fresh):
+            if backlog and self._fresh.moving(now):
+                self._drop(block := backlog.least_useful, now)
+                return block
+        return None
+
+    def close(self) -> list[Block]:
+        """Drop everything."""
+        awaited, self._awaited = [block for block, _ in self._awaited.values()], {}
+        return [*awaited, *filter(None, map(self.remove, list(self.blocks)))]
 
     def overloaded(self, now: float) -> bool:
-        return self._backlog.overloaded(now)
+        """Whether frames keep being lost because the edge nodes are too slow."""
+        return self._fresh.overloaded(now) or (self.holding_back(now) and self._to_reduce.overloaded(now))
 
     def healthy_nodes(self, now: float) -> set[int]:
         late = {channel.node for channel in self.channels if channel.overdue}
@@ -272,14 +305,37 @@ class Outbox:
         if block := self.blocks.pop(ticket, None):
             self._held_bytes -= block.size_bytes
             self._release_pixels(block)
-            for queue in (self._to_reduce, self._fresh, self._again):
-                queue.pop(ticket, None)
+            self._to_reduce.discard(ticket)
+            self._fresh.discard(ticket)
+            self._again.pop(ticket, None)
         return block
+
+    def _has_room(self, node: int, best: int, held: Counter[int], now: float) -> bool:
+        """What the best node has no room for goes only to one that is much quicker. Any other shares its trouble."""
+        limit, best_limit = self._limits[node], self._limits[best]
+        if limit.reached(held[node], now):
+            return False
+        quicker = 2 * limit.answer_s(now) <= best_limit.answer_s(now)
+        return node in (best, HOME) or quicker or not best_limit.reached_lately(now)
 
     def _queue(self, block: Block, now: float) -> None:
         block.queued_at = now
         reducible = self._reducing and block.ticket in self._raw and not block.irreducible
-        (self._to_reduce if reducible else self._fresh)[block.ticket] = block
+        (self._to_reduce if reducible else self._fresh).add(block)
+
+    def _queue_anew(self, now: float) -> None:
+        waiting = sorted([*self._to_reduce, *self._fresh], key=attrgetter("ticket"))
+        self._to_reduce = Backlog(self._window_s, self._rate_hz)
+        self._fresh = Backlog(self._records_kept_s if self._reducing else self._window_s, self._rate_hz)
+        for block in waiting:
+            self._queue(block, now)
+
+    def _drop(self, block: Block, now: float) -> None:
+        unreduced = self._reducing and block.ticket in self._raw
+        (self._to_reduce if unreduced else self._fresh).lost(now)
+        if not unreduced and self._fresh.overloaded(now):
+            self._edge_full_until = now + QUIET_S
+        self.remove(block.ticket)
 
     def _release_pixels(self, block: Block) -> None:
         if self._raw.pop(block.ticket, None):
@@ -288,20 +344,28 @@ class Outbox:
     def _first_to_drop(self, now: float) -> Block | None:
         """Raw blocks may not push out records beyond half of the memory, since records hold far more frames."""
         full = self._held_bytes > self._max_bytes
-        if self._raw:
-            oldest = next(iter(self._raw.values()))
-            if now - oldest.offered_at > self._window_s or (full and 2 * self._raw_bytes > self._max_bytes):
+        raw_backlog = self._to_reduce if self._reducing else self._fresh
+        for blocks, backlog, kept_s, crowded in (
+            (self._raw, raw_backlog, self._window_s, full and 2 * self._raw_bytes > self._max_bytes),
+            (self.blocks, self._fresh, self._records_kept_s, full),
+        ):
+            if not blocks:
+                continue
+            if now - (oldest := next(iter(blocks.values()))).offered_at > kept_s:
                 return oldest
-        if self.blocks:
-            oldest = next(iter(self.blocks.values()))
-            if full or now - oldest.offered_at > self._records_kept_s:
-                return oldest
-        return None
+            if crowded:
+                return backlog.least_useful if backlog and backlog.moving(now) else oldest
+        return self._to_reduce.too_late(now) or self._fresh.too_late(now)
 
-    def _take(self, queue: OrderedDict[int, Block], least_wait_s: float, now: float) -> Block | None:
-        if not queue or now - next(iter(queue.values())).queued_at < least_wait_s:
+    def _take_fresh(self, least_wait_s: float, now: float) -> Block | None:
+        if not self._fresh or now - self._fresh.oldest.queued_at < least_wait_s:
             return None
-        return _take_from(queue, self._backlog, now) if queue is self._fresh else queue.popitem(last=False)[1]
+        return self._fresh.take(now)
+
+    def _take_again(self, least_wait_s: float, now: float) -> Block | None:
+        if now - next(iter(self._again.values())).queued_at < least_wait_s:
+            return None
+        return self._again.popitem(last=False)[1]
 
     def _try_again(self, channel: Channel, ticket: int) -> None:
         channel.forget(ticket)
@@ -311,9 +375,3 @@ class Outbox:
         if ticket in self.blocks and ticket not in self._again:
             self._again[ticket] = self.blocks[ticket]
             self.resent_blocks += 1
-
-
-def _take_from(queue: OrderedDict[int, Block], backlog: Backlog, now: float) -> Block:
-    oldest_s = now - next(iter(queue.values())).offered_at
-    newest_s = now - next(reversed(queue.values())).offered_at
-    return queue.popitem(last=backlog.newest_first(oldest_s, newest_s, now))[1]

@@ -84,6 +84,8 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     rejected: tuple[tuple[int, str], ...] = ()  # Wrong in themselves, and why.
     trouble: str = ""  # Why the node takes nothing for now.
     news: SetupNews = SetupNews()
+    # The detector's, by which lanes that are behind choose the same frames. 0: not told.
+    rate_hz: Annotated[float, msgspec.Meta(ge=0)] = 0.0
 
 
 class AskSetup(Message, frozen=True):

@@ -78,13 +78,11 @@ class Accounts:
         return self.clock.captured_before(self._host.now() - self._expiry_s) if caught_up else None
 
     def age_s(self, epoch: int) -> float:
-        """Of the newest slice with most of its frames included. An epoch without one is as fresh as the last."""
+        """Of the newest 50 ms of frames that are mostly included. An epoch without any is as fresh as the last."""
         for number in range(epoch, -1, -1):
-            if (index := (book := self.tally.books[number]).newest_full_slice) >= 0:
-                end_frame = book.first_frame_of(index) + int(book.slices["captured"][index])
-                return round(
-                    min(self.clock.age_s(book.epoch.run, end_frame, self._host.now()), UNKNOWN_AGE_S), 4
-                )
+            if (book := self.tally.books[number]).full_until:
+                age_s = self.clock.age_s(book.epoch.run, book.full_until, self._host.now())
+                return round(min(age_s, UNKNOWN_AGE_S), 4)
         return UNKNOWN_AGE_S
 
     def stray_alarms(self) -> tuple[str, str]:

@@ -18,7 +18,7 @@ import zstandard
 from beamloop.ledger import kernels
 from beamloop.ledger.pages import Pages, by_byte, from_by_byte
 from beamloop.ledger.window_order import WindowOrder
-from beamloop.model.entries import SLICE, Grid
+from beamloop.model.entries import SLICE, Grid, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
 
@@ -55,7 +55,8 @@ class Book:
         # Slices that are not finished, though they have frames and no hit without an outcome.
         self.answered: set[int] = set()
         self.findings = Findings()
-        self.newest_full_slice = -1  # The newest slice with most of its frames included.
+        # The end of the newest run of frames, as long as a slice, of which most are included. 0: there is none.
+        self.full_until = 0
         self._pages = pages
         self._order = WindowOrder() if epoch.leap else None
         self._open: Table | None = np.zeros(0, SLICE)
@@ -74,7 +75,8 @@ class Book:
         book._order = None if saved.windows is None else WindowOrder(saved.windows)
         book._totals = _sums(book._slices)
         book._totals[0] = book.captured
-        book._find_full(0, book._slices)
+        for index in np.flatnonzero(2 * book.slices["included"] > book.slices["captured"])[-1:].tolist():
+            book.full_until = book.first_frame_of(index) + int(book.slices["included"][index])
         book._find_answered(np.arange(len(book.slices)))
         return book
 
@@ -127,6 +129,11 @@ class Book:
     def totals(self) -> dict[str, int]:
         """The sum of each field of SLICE."""
         return dict(zip(_FIELDS, self._totals.tolist(), strict=True))
+
+    @property
+    def newest_full_slice(self) -> int:
+        """The one in which the run before `full_until` ends, or -1."""
+        return self.slice_of(self.full_until - 1) if self.full_until else -1
 
     @property
     def included(self) -> int:
@@ -299,7 +306,7 @@ class Book:
             kernels.measure_samples(page, self.epoch.run, first_frame, size, np.array(which), slices)
             kernels.take_notes(page, self._notes[place : place + 1])
             self._totals += _sums(slices)
-            self._find_full(place * width, slices)
+            self._find_full_run(first_frame, page, which[-1])
         self._finish_whole()
         changed = sorted(self._changed | self._written)
         self._changed, self._written = set(), set()
@@ -326,9 +333,17 @@ class Book:
         if whole:
             self.finish(np.array(whole))
 
-    def _find_full(self, first: int, slices: Table) -> None:
-        if len(full := np.flatnonzero(2 * slices["included"] > slices["captured"])):
-            self.newest_full_slice = max(self.newest_full_slice, first + int(full[-1]))
+    def _find_full_run(self, first_frame: int, page: Table, last_written: int) -> None:
+        """Lanes that shed do not know where slices begin, so the run may begin anywhere in the page."""
+        size = self.grid.slice_frames
+        captured = self.epoch.first_frame + self.captured - first_frame
+        start = max(self.full_until - first_frame - size, 0)
+        included = page["marks"][start : min((last_written + 2) * size, captured)] & Mark.INCLUDED.value != 0
+        places = start + np.flatnonzero(included)
+        most = min(size, captured) // 2 + 1
+        ends = places[most - 1 :]
+        if len(full := ends[ends - places[: len(ends)] < size]):
+            self.full_until = max(self.full_until, first_frame + int(full[-1]) + 1)
 
 
 def _sums(slices: Table) -> Table:

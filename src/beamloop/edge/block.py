@@ -1,0 +1,21 @@
+"""What a lane holds of frames that are saved or lost together."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from beamloop.edge.packing import Packed, Pixels
+from beamloop.model.records import Table
+
+
+@dataclass(eq=False, slots=True)
+class Block:
+    ticket: int
+    run: int
+    info: Table
+    content: Pixels | Callable[[], Pixels] | Packed  # `Packed` once it is reduced.
+    size_bytes: int  # Held in memory: 0 for pixels that are made on demand.
+    offered_at: float
+    fingerprint: bytes = b""  # Of the pixels when they were offered.
+    queued_at: float = 0.0  # Since when it could have been sent.
+    rejections: int = 0
+    irreducible: bool = False  # The lane's reducer failed on it. A node tries too, and says what is wrong.

@@ -1,0 +1,164 @@
+"""Lanes and edge nodes in virtual time, where the lanes' processors, the nodes' or the disks limit the rate."""
+
+import asyncio
+import math
+from functools import partial
+
+import numpy as np
+
+from beamloop.config.cluster import Cluster, Node
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.edge import node as edge
+from beamloop.edge.lane import Lane
+from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
+from beamloop.sim.seeded.standins import GEOMETRY, GeometryReducer, reducer_for_lane
+from beamloop.sim.virtual import World
+from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
+from tests.storage.site import info_for
+
+RATE_HZ, SLICE_FRAMES, TRAIN_FRAMES = 4000, 200, 400
+HIT_BYTES, HIT_COST = 3000, 4  # A hit takes a processor as long as this many blanks.
+BOTTLENECKS = ("lanes", "nodes", "disks")
+TO_VIEWER_S = 0.1  # Allowed for counting and publishing.
+
+
+class Overload:
+    """Three lanes of unequal shares. The bottleneck manages `speed(t)` times what the detector gives."""
+
+    def __init__(self, bottleneck, speed, seconds, seed=0, rich_factor=1.0, block_frames=16, **lane_options):
+        self.world, self._bottleneck, self._speed = World(seed), bottleneck, speed
+        self._began, self._lane_options = math.inf, lane_options
+        self._block_frames = block_frames
+        chance, self.frames = np.random.default_rng(seed), np.arange(round(seconds * RATE_HZ))
+        rich = self.frames % TRAIN_FRAMES < TRAIN_FRAMES // 4
+        self.hit = chance.random(len(self.frames)) < np.where(rich, 0.1 * rich_factor, 0.1)
+        self._lane_of = chance.choice(3, len(self.frames) // self._block_frames, p=[0.4, 0.33, 0.27])
+        self.saved_s = np.full(len(self.frames), math.inf)
+        self.lost, self.reduced = np.zeros((2, len(self.frames)), bool)
+        self.nodes = [Node(f"edge{n}", "edge", f"edge{n}:1", threads=1) for n in range(3)]
+        self.lanes = []
+        self.world.run(self._story())
+
+    def saved_share(self, first_s, end_s):
+        """Acknowledged in this time, over captured in it."""
+        return ((first_s <= self.saved_s) & (self.saved_s < end_s)).sum() / (end_s - first_s) / RATE_HZ
+
+    def ages_s(self):
+        """Every 10 ms, of the newest slice's length of frames of which most have reached a viewer."""
+        runs = np.lib.stride_tricks.sliding_window_view(self.saved_s, SLICE_FRAMES)[::8]
+        seen_s = np.sort(runs, axis=1)[:, SLICE_FRAMES // 2] + TO_VIEWER_S
+        middle_s = (8 * np.arange(len(runs)) + SLICE_FRAMES // 2) / RATE_HZ
+        times = np.arange(1, len(self.frames) / RATE_HZ, 0.01)
+        return np.array([t - middle_s[seen_s <= t].max(initial=0) for t in times])
+
+    def delays_s(self, first_s):
+        return (self.saved_s - self.frames / RATE_HZ)[round(first_s * RATE_HZ) :]
+
+    def hit_rate_bias(self):
+        return self.hit[np.isfinite(self.saved_s)].mean() / self.hit.mean() - 1
+
+    def stored(self):
+        stored = np.zeros(len(self.frames), bool)
+        for node in self.nodes:
+            for name, data in self.world.disks[node.name].snapshot().items():
+                for _, batch in intact_batches(data) if name.endswith(SEGMENT_SUFFIX) else ():
+                    if batch.header.kind == Kind.FRAMES:
+                        stored[batch.records().rows["frame"]] = True
+        return stored
+
+    def _cost_s(self, share):
+        """Of this share of the work that a second of beam gives one of the three."""
+        return float(share) / max(self._speed(self.world.now() - self._began), 0.02)
+
+    def _processor_s(self, hit):
+        return self._cost_s(
+            3 * (1 + (HIT_COST - 1) * hit).sum() / (1 + (HIT_COST - 1) * self.hit.mean()) / RATE_HZ
+        )
+
+    def _reducer(self, reducer, disk=None):
+        def reduce(run, _, info):
+            hit, rows = self.hit[info["frame"]], np.zeros(len(info), ROW)
+            self.reduced[info["frame"]] = True
+            rows["frame"], rows["flags"], rows["pixel_bytes"] = (
+                info["frame"],
+                hit * RowFlag.HIT.value,
+                hit * HIT_BYTES,
+            )
+            if disk and self._bottleneck == "lanes":
+                disk.busy_s += self._processor_s(hit)
+            return Records(Kind.FRAMES, run, rows, np.zeros(0, PEAK), bytes(HIT_BYTES * hit.sum()))
+
+        reducer.reduce = reduce
+        return reducer
+
+    def _slow_disk(self, disk):
+        append, sync, unsynced = disk.append, disk.sync, []
+
+        def counted(name, *parts):
+            unsynced.append(sum(memoryview(part).nbytes for part in parts) * (self._began < math.inf))
+            append(name, *parts)
+
+        def timed(name):
+            # Each disk takes its own third and as much for a partner.
+            bytes_s = 2 / 3 * RATE_HZ * (self.hit.mean() * HIT_BYTES + ROW.itemsize + 12)
+            disk.busy_s += self._cost_s(sum(unsynced) / bytes_s)
+            unsynced.clear()
+            sync(name)
+
+        disk.append, disk.sync = counted, timed
+
+    def _slow_intake(self, address):
+        """One thread reduces what all connections bring."""
+        listener, turn = self.world.listeners[address], asyncio.Lock()
+
+        async def handler(connection):
+            receive = connection.receive
+
+            async def slowly():
+                packet = await receive()
+                if records := getattr(packet.message, "records", None):
+                    async with turn:
+                        await asyncio.sleep(self._processor_s(self.hit[records.rows["frame"]]))
+                return packet
+
+            connection.receive = slowly
+            await listener.handler(connection)
+
+        self.world.listeners[address] = listener._replace(handler=handler)
+
+    async def _story(self):
+        world = self.world
+        cluster = Cluster(
+            DetectorConfig("", RATE_HZ), InstrumentConfig(""), IndexingConfig(""), tuple(self.nodes)
+        )
+        for node in self.nodes:
+            reducer = self._reducer(GeometryReducer(world.random, GEOMETRY))
+            world.start(node.name, partial(edge.run, cluster=cluster, node=node, reducer=reducer))
+        await asyncio.sleep(1)
+        for number, node in enumerate(self.nodes):
+            if self._bottleneck == "disks":
+                self._slow_disk(world.disks[node.name])
+            if self._bottleneck == "nodes":
+                self._slow_intake(node.second_address)
+            host = world.host(f"lane{number}")
+            lane = Lane(
+                host,
+                self.nodes,
+                number,
+                threads=int(self._bottleneck != "nodes"),
+                on_saved=lambda _, info: self.saved_s.put(info["frame"], world.now() - self._began),
+                on_lost=lambda _, info, reason: self.lost.put(info["frame"], True),
+                build=lambda it, disk=host.disk: self._reducer(reducer_for_lane(world.random, it), disk),
+                **self._lane_options,
+            )
+            self.lanes.append(lane)
+            host.spawn(lane.run())
+        await asyncio.sleep(1)
+        self._began, pixels = world.now(), np.zeros((self._block_frames, 16, 16), np.uint16)
+        for block, number in enumerate(self._lane_of):
+            await asyncio.sleep(self._began + (block + 1) * self._block_frames / RATE_HZ - world.now())
+            self.lanes[number].offer(1, info_for(block * self._block_frames, self._block_frames), pixels)
+        for lane in self.lanes:
+            await lane.flush()

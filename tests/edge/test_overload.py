@@ -1,0 +1,80 @@
+"""Overload costs frames, never freshness, and a fault that the resend window covers costs neither."""
+
+import numpy as np
+import pytest
+
+from beamloop.edge.backlog import Backlog
+from beamloop.edge.block import Block
+from beamloop.edge.outbox import Channel, Outbox
+from tests.edge.overload import BOTTLENECKS, Overload
+from tests.storage.site import Site, info_for
+
+
+@pytest.mark.parametrize("bottleneck", BOTTLENECKS)
+def test_at_three_times_capacity_results_stay_fresh_and_what_is_reported_lost_was_not_stored(bottleneck):
+    run = Overload(bottleneck, lambda t: 1 / 3 if t < 8 else 1.5, 11, block_frames=8, window_s=2.0)
+    assert (run.ages_s() < 1).mean() >= 0.99
+    assert run.saved_share(1, 8) * 3 > (0.7 if bottleneck == "disks" else 0.9)
+    assert not (run.stored() & run.lost).any()
+    assert (run.reduced & run.lost).sum() <= 0.01 * run.lost.sum()
+    assert np.median(run.delays_s(10)) < 0.3
+
+
+@pytest.mark.parametrize("lane_options", [{}, {"max_bytes": 80_000}])
+def test_lanes_at_ten_times_their_capacity_keep_the_same_frames_however_little_they_can_hold(lane_options):
+    run = Overload("lanes", lambda t: 0.1 if t < 8 else 2, 8, block_frames=4, **lane_options)
+    assert (run.ages_s() < 1).mean() >= 0.99
+    assert run.saved_share(1, 8) * 10 > 0.9
+
+
+@pytest.mark.parametrize("bottleneck", BOTTLENECKS)
+def test_a_slowdown_nearly_as_long_as_the_window_loses_no_frame(bottleneck):
+    run = Overload(bottleneck, lambda t: 0.3 if 0.5 < t < 5 else 1.4, 9)
+    assert not run.lost.any()
+
+
+def test_a_burst_that_oldest_first_would_only_just_save_loses_no_frame():
+    backlog, longest_s, offered = Backlog(5.0, 1000), 0.0, 0
+    for step in range(3000):
+        for _ in range(10 if step < 50 else int(step % 5 > 0)):
+            backlog.add(Block(offered, 1, info_for(offered, 1), None, 0, step / 100))
+            offered += 1
+        if backlog:
+            longest_s = max(longest_s, step / 100 - backlog.take(step / 100).offered_at)
+    assert 4.4 < longest_s < 5
+
+
+def test_every_part_of_a_pulse_train_is_kept_equally_often():
+    backlog, kept = Backlog(1e9, 1000), np.zeros(100)
+    for frame in range(60_000):
+        backlog.add(Block(frame, 1, info_for(frame, 1), None, 0, frame / 1000))
+        if frame % 10 == 0:
+            kept[backlog.take(frame / 1000).ticket % 100] += 1
+    assert np.ptp(kept) < 0.1 * kept.mean()
+
+
+def test_a_block_that_ages_out_at_a_node_is_settled_by_the_answer_or_soon_after():
+    outbox, channel = Outbox(1.0, 1), Channel(0, credit_bytes=1, troubled=False)
+    outbox.channels.append(channel)
+    for ticket in range(2):
+        outbox.add(Block(ticket, 1, info_for(ticket, 1), None, 0, 0.0))
+    assert len(outbox.assign([channel] * 2, 0.9)) == 2
+    assert not outbox.age_out(1.1) and outbox.unsettled_blocks == 2
+    assert outbox.saved(channel, 0, 1.2).ticket == 0
+    assert [block.ticket for block in outbox.age_out(3.2)] == [1]
+    assert not outbox.unsettled_blocks
+
+
+def test_disks_that_are_only_slow_to_sync_do_not_limit_the_rate():
+    site = Site()
+
+    async def story():
+        await site.start()
+        for node in site.edges:
+            site.world.disks[node.name].sync_s = 0.2
+        await site.beam(12, blocks_per_s=400, frames=1)
+        await site.flush()
+
+    site.world.run(story())
+    assert not site.lost
+    assert max(site.saved_at[frame] - site.offered_at[frame] for frame in range(3600, 4800)) < 0.8
