@@ -23,6 +23,7 @@ QUEUEING_SHARE = (
     0.85  # Answers that rise so near a raised target show that the node is short of capacity after all.
 )
 BETWEEN_TRIALS_S = 3.0  # It grows fourfold with each that fails, until the lane has caught up.
+LONGEST_CALM_S = 8.0
 FORGET_AFTER_S = 3.0
 
 
@@ -34,13 +35,15 @@ class InFlightLimit:
         self.answered_at = -math.inf
         self._blocks = self._round_blocks = float(FIRST_BLOCKS)
         self._answer_s = self._last_round_s = 0.0
-        self._reached_at = self._round_began = -math.inf
+        self._reached_at = self._behind_since = self._round_began = -math.inf
         self._round_s: list[float] = []  # How long each answer of this round took.
         self._next_trial_at, self._between_trials_s = -math.inf, BETWEEN_TRIALS_S
 
     def reached(self, unanswered_blocks: int, now: float) -> bool:
         """Ask only when there is a block to send."""
         if reached := unanswered_blocks >= int(self._blocks):
+            if not self.reached_lately(now):
+                self._behind_since = now
             self._reached_at = now
         return reached
 
@@ -72,7 +75,11 @@ class InFlightLimit:
         at_fewest = max(self._blocks, self._round_blocks) < FEWEST_BLOCKS + 1
         if self.target_s == LEAST_TARGET_S:
             late = min(self._round_s) > self.target_s and mean_s > STEADY_SHARE * self._last_round_s
-            if at_fewest and limited and late and now >= self._next_trial_at:
+            if mean_s <= self.target_s:
+                # The node can be quick under this load, so late answers soon after are due to other lanes' blocks.
+                calm_s = min(now - self._behind_since, LONGEST_CALM_S)
+                self._next_trial_at = max(self._next_trial_at, now + calm_s)
+            elif at_fewest and limited and late and now >= self._next_trial_at:
                 self.target_s = min(HEADROOM * mean_s, MOST_TARGET_S)
         elif limited and min(mean_s, self._answer_s) > QUEUEING_SHARE * self.target_s:
             self.target_s, self._next_trial_at = LEAST_TARGET_S, now + self._between_trials_s
