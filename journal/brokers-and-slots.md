@@ -22,7 +22,7 @@ answer. With four of five workers crashing on every hit, no hit of 500 fails.
 **The time limit is fixed, and a stuck try steps aside.** A limit that follows the usual cost was worked through and
 dropped: where failures take far longer than successes, it would list honest slow hits as hung, which is a wrong answer.
 But at a fixed 20 s, one hang in a thousand at 1,000 hits a second holds 60 slots. So a try that overruns eightfold stops
-counting as a slot, and keeps its full time.
+counting as a slot, and keeps its full time. The limit has since been made to grow: see [full-centre.md](full-centre.md).
 
 **Plug-ins run in child processes, and the built-in indexer on threads.** Its work is bounded, and a drill with 128 slots a
 worker should not need 128 processes.
