@@ -17,7 +17,8 @@ from beamloop.verdicts.comparison import MOST_JUMPS, Pair, Terms, judge, jump
 from beamloop.verdicts.evidence import Evidence, Lessons
 from beamloop.verdicts.ratios import STANDARDS
 
-UNPACKED_EPOCHS = 64
+UNPACKED_EPOCHS = 96
+CONTENDERS = 16  # Of each kind, for the best setting.
 
 _MIRRORED: dict[Call, Call] = {"better": "worse", "worse": "better"}
 _NO_EVIDENCE = Evidence()
@@ -46,6 +47,7 @@ class History:
         self._evidence: dict[int, Evidence | bytes] = {}
         self._unpack = lru_cache(maxsize=UNPACKED_EPOCHS)(_unpack)
         self._has_yield: dict[int, bool] = {}
+        self._has_end: dict[int, bool] = {}
         self._merits: dict[int, Merit | None] = {}
         self._judge = lru_cache(maxsize=128)(judge)
 
@@ -59,6 +61,7 @@ class History:
         self._evidence[number] = evidence
         self._merits.pop(number, None)
         self._has_yield.pop(number, None)
+        self._has_end.pop(number, None)
 
     def packed(self, number: int) -> bytes:
         evidence = self._evidence.get(number, _NO_EVIDENCE)
@@ -98,9 +101,14 @@ class History:
     def reference_of(self, number: int) -> int | None:
         """The last steady epoch before it that had any beam and jet."""
         against = self.steady_before(number)
-        while against is not None and not self.evidence(against).end.estimates:
+        while against is not None and not self._had_data(against):
             against = self.steady_before(against)
         return against
+
+    def _had_data(self, number: int) -> bool:
+        if number not in self._has_end:
+            self._has_end[number] = bool(self.evidence(number).end.estimates)
+        return self._has_end[number]
 
     def verdict(self, number: int, against: int) -> Verdict:
         """Undecided throughout unless the epochs are two, and both steady. Swapping them mirrors the verdict."""
@@ -129,7 +137,7 @@ class History:
                 self._merits[number] = merit_of(self.evidence(number))
             if merit := self._merits[number]:
                 merits[number] = merit
-        return best_of(merits, self.verdict, self._lead, self._config)
+        return best_of(_contenders(merits, self._config), self.verdict, self._lead, self._config)
 
     def _lead(self, number: int, against: int) -> float:
         """The log ratio of two yields, along the moves between them. Minus infinity if there is no such route."""
@@ -151,6 +159,24 @@ class History:
         if (before := self.spans[earlier].unix_s) and (after := self.spans[later].unix_s):
             gap_s = max(gap_s, after[0] - before[1])
         return Pair(self.evidence(earlier), self.evidence(later), gap_s)
+
+
+def _contenders(merits: dict[int, Merit], config: VerdictConfig) -> dict[int, Merit]:
+    """A shift has hundreds of settings, and comparing the best with each would hold up results.
+
+    So only these compete: the highest certain yields, the highest levels at a move, the sharpest of those with about
+    such a yield, and the newest.
+    """
+    if len(merits) <= 4 * CONTENDERS:
+        return merits
+    surest = sorted(merits, key=lambda n: -merits[n].yield_.low)[:CONTENDERS]
+    highest = sorted(merits, key=lambda n: -merits[n].log_yields[1])[:CONTENDERS]
+    least = min(merits[n].log_yields[0] for n in surest) - 2 * config.rate_margin
+    sharpest = sorted(
+        (it.log_resolutions, n) for n, it in merits.items() if it.log_resolutions and it.log_yields[1] > least
+    )
+    chosen = {*surest, *highest, *(n for _, n in sharpest[:CONTENDERS]), *list(merits)[-CONTENDERS:]}
+    return {n: merits[n] for n in sorted(chosen)}
 
 
 def _unpack(packed: bytes) -> Evidence:
