@@ -15,7 +15,7 @@ from beamloop.net.disk import FolderDisk
 from beamloop.net.wire import Buffer
 from beamloop.sim.launch.conditions import Conditions
 
-_FORGOTTEN = -1
+_FORGOTTEN, _NEVER_SYNCED = -1, -2
 
 
 class FaultyDisk(FolderDisk):
@@ -29,7 +29,7 @@ class FaultyDisk(FolderDisk):
         self._check_write()
         if name not in self._known:
             self._known.add(name)
-            self._note(name, 0)
+            self._note(name, _NEVER_SYNCED)
         super().append(name, *parts)
 
     def sync(self, name: str) -> None:
@@ -75,15 +75,15 @@ def lose_power(folder: Path, journal: Path, torn_tail: bool, random: Random) -> 
     durable: dict[str, int] = {}
     for line in journal.read_text().splitlines() if journal.exists() else ():
         size, name = line.split(" ", 1)
-        durable[name] = _FORGOTTEN if int(size) == _FORGOTTEN else max(int(size), durable.get(name, 0))
+        durable[name] = int(size) if int(size) < 0 else max(int(size), durable.get(name, 0))
     dropped, notes = 0, []
-    for name, synced in durable.items():
+    for name, noted in durable.items():
         path = folder / name
-        if synced == _FORGOTTEN or not path.exists():
+        if noted == _FORGOTTEN or not path.exists():
             continue
-        written = path.stat().st_size
+        written, synced = path.stat().st_size, max(noted, 0)
         kept = random.randrange(synced, written) if torn_tail and written > synced else min(synced, written)
-        if kept:
+        if kept or noted != _NEVER_SYNCED:
             os.truncate(path, kept)
             notes.append(f"{kept} {name}\n")
         else:
