@@ -279,11 +279,11 @@ class Outbox:
 
     def shed(self, now: float) -> Block | None:
         """Drop the least useful block that nobody has begun, but only while others are being saved."""
-        for backlog in (self._to_reduce, self._fresh):
-            if backlog and self._fresh.moving(now):
-                self._drop(block := backlog.least_useful, now)
-                return block
-        return None
+        waiting = [backlog.least_useful for backlog in (self._to_reduce, self._fresh) if backlog]
+        if not (waiting and self._fresh.moving(now)):
+            return None
+        self._drop(block := min(waiting, key=attrgetter("ticket")), now)
+        return block
 
     def close(self) -> list[Block]:
         """Drop everything."""

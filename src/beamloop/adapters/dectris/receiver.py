@@ -1,7 +1,8 @@
 """One share of the stream: it tells the book what it sees, and offers each image to its lane once the run is known.
 
-The detector cannot send an image again. So the receiver never drops one to make room: with `buffer_bytes` unsaved it
-stops reading, and the detector's own buffer takes up the rest.
+The detector cannot send an image again. So the receiver does not drop one to make room: with `buffer_bytes` unsaved it
+stops reading, and the detector's own buffer takes up the rest. Only in a lasting overload, which that buffer could not
+cover either, does it read on and drop images, so that results are fresh again.
 """
 
 import asyncio
@@ -16,9 +17,10 @@ import numpy as np
 
 from beamloop.adapters.dectris.backlog import Backlog
 from beamloop.adapters.dectris.messages import End, Image, Pixels, Start, parse_message
+from beamloop.adapters.dectris.overload import Overload
 from beamloop.adapters.dectris.protocol import ReportSightings, SeriesKnown, Sighting
 from beamloop.config.cluster import Node
-from beamloop.edge.lane import Lane
+from beamloop.edge.lane import SHED, Lane
 from beamloop.edge.protocol import CompressedFrame
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.records import FRAME_INFO, Table
@@ -76,6 +78,7 @@ class Receiver:
         self._buffer_bytes = shares.buffer_bytes
         self._channel = shares.channel
         self._stopping = self._closed = False
+        self._overload, self._may_shed = Overload(), True
         self._lane = Lane(
             host,
             edge_nodes,
@@ -106,10 +109,11 @@ class Receiver:
     def read_sparingly(self) -> None:
         """From now on, take little more than is being saved. The rest is safer in the detector."""
         self._buffer_bytes = min(self._buffer_bytes, _STOPPING_BUFFER_BYTES)
+        self._may_shed = False
 
     def stop_reading(self) -> None:
         """After one more fetch, for what the socket held when it hung up."""
-        self._stopping = True
+        self._stopping, self._may_shed = True, False
 
     async def run(self) -> None:
         async with self._lane:
@@ -124,13 +128,19 @@ class Receiver:
             if self._stopping:
                 self._stopping, self._buffer_bytes = False, 0
                 await self._take(await self._fetch(), drained=False)
-            elif self.full:
+            elif self.full and not self._made_room():
                 await asyncio.sleep(_PAUSE_S)
                 self.backlog.doubt(self._host.now())
                 await self._take([], drained=False)
             else:
                 batch = await self._fetch()
                 await self._take(batch, drained=not batch)
+
+    def _made_room(self) -> bool:
+        self._overload.on_full(self._host.now())
+        while self.full and self._may_shed and self._overload.lasting and self._lane.shed():
+            pass
+        return not self.full
 
     async def _take(self, batch: Sequence[Buffer], drained: bool) -> None:
         if drained:
@@ -139,6 +149,7 @@ class Receiver:
             group = list(messages)
             if isinstance(newest := group[-1], Image):
                 self.backlog.on_image(newest.key, newest.time_s, self._host.now())
+                self._overload.on_image(newest.key, newest.time_s, self._host.now())
             self._held.append(_Held(self._sighting(group), self._readable(group)))
         unnamed = [it for it in self._held if not it.series_id]
         sightings = [it.sighting for it in unnamed]
@@ -224,11 +235,12 @@ class Receiver:
 
     def _on_saved(self, _: int, info: Table) -> None:
         self.saved += len(info)
+        self._overload.on_saved(self._host.now())
         self.unsaved_bytes -= sum(map(_size, self._offered.pop(id(info))[0]))
 
     def _on_lost(self, run: int, info: Table, reason: str) -> None:
         images, photon_ev, saturation = self._offered.pop(id(info))
-        if len(images) > 1 and not self._closed:
+        if len(images) > 1 and not self._closed and reason != SHED:
             # One bad image must not take its neighbours with it.
             for image in images:
                 self._offer([image], run, photon_ev, saturation)
