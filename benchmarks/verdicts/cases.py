@@ -58,6 +58,11 @@ def darken_lane(setting: Setting, _: np.random.Generator) -> Setting:
     return replace(setting, dark_share=0.4 - setting.dark_share)
 
 
+def overload(setting: Setting, _: np.random.Generator) -> Setting:
+    """An overload of ten times begins at one move, and ends at the next."""
+    return replace(setting, shed_share=0.9 - setting.shed_share)
+
+
 def lose_most_hits(setting: Setting, _: np.random.Generator) -> Setting:
     return replace(setting, lost_hits=0.9 - setting.lost_hits)
 
@@ -98,6 +103,7 @@ def _jet(**fields) -> Setting:
 _USUAL, _SLOW, _ROUGH = _jet(), _jet(tau_s=3), _jet(seconds=30, sigma=0.3)
 _BROWN_OUT = replace(EXPENSIVE, round_trip_s=0.15)
 _BELOW_HALF = (0.02, 0.04, 0.08, 0.15, 0.3)
+_RICH_START = {"train_hz": 10.0, "slot_factors": (2.0,) * 250 + (0.5,) * 750}
 _RICH_LANES = {"block_frames": 1, "lanes_in_turn": True, "lane_factors": (0.64,) * 10 + (1.6,) * 6}
 
 
@@ -163,6 +169,8 @@ SPEED = [
     Case("dark lanes, frames in turn", _jet(block_frames=1, lanes_in_turn=True), twofold_as_lanes_fail),
     Case("dark lanes, frames at random", _jet(block_frames=1), twofold_as_lanes_fail),
     Case("dark lanes that were richer", _jet(**_RICH_LANES), twofold_as_lanes_fail),
+    Case("overload of three times", _jet(shed_share=2 / 3), twofold_hits),
+    Case("overload of ten times", _jet(shed_share=0.9), twofold_hits),
     Case("edge crash", replace(_USUAL, late_share=0.4), twofold_hits, targets_s=(2.5, 3)),
     Case("ledger failover, expensive", replace(_USUAL, failover=True), twofold_hits, EXPENSIVE),
 ]
@@ -193,6 +201,8 @@ TRUST = [
     Case("hits go missing as lanes go dark", _jet(block_frames=1), lose_hits_and_lanes),
     Case("a lane goes dark", _jet(), darken_lane),
     Case("the richer lanes go dark", _jet(**_RICH_LANES), darken_lane, hit_probs=_BELOW_HALF),
+    Case("overload, trains", _jet(shed_share=0.9, **_RICH_START), hit_probs=_BELOW_HALF),
+    Case("overload comes and goes, trains", _jet(**_RICH_START), overload, hit_probs=_BELOW_HALF),
     Case("60 s epochs", _jet(seconds=60), changes_a_run=7, share=0.4),
 ]
 

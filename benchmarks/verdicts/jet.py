@@ -6,6 +6,8 @@ from functools import cache
 import numpy as np
 from scipy.signal import lfilter
 
+from beamloop.edge.backlog import PERIOD_S
+
 STEP_S = 0.005
 MAX_HIT_PROB = 0.98
 LANES = 16
@@ -41,6 +43,7 @@ class Setting:
     # With `lanes_in_turn`, these multiply the hit rate by lane. The last lanes are the first to go dark.
     lane_factors: tuple[float, ...] = ()
     lanes_in_turn: bool = False  # Otherwise each block goes to one of the `LANES` at random.
+    shed_share: float = 0.0  # Of each period of an overloaded lane, which is dropped from its end.
     late_share: float = 0.0  # Of the blocks in the first `late_s`, which arrive only when that has passed.
     late_s: float = 0.6
     failover: bool = False  # The ledger dies in the first two seconds.
@@ -96,6 +99,9 @@ class Jet:
         block = self.lots_in_turn[blocks % LANES] if setting.lanes_in_turn else random.random(count)[blocks]
         ready_s = np.where(block < setting.late_share, np.maximum(ready_s, setting.late_s), ready_s)
         lost = random.random(count) < np.where(hit, setting.lost_hits, setting.lost_blanks)
+        if setting.shed_share:
+            place = np.arange(count) / (PERIOD_S * self.rate_hz) + random.random()
+            lost |= place % 1 > 1 - setting.shed_share
         return Frames(
             runs[steps],
             hit,
