@@ -8,8 +8,8 @@ _RELIEVED_AFTER_S = 2.0
 
 
 class Overload:
-    """It begins once a full receiver has fallen `MOST_BEHIND_S` further behind the detector, though frames were being saved
-    all the time. It ends once the receiver has had room for a while.
+    """It begins once a full receiver has fallen `MOST_BEHIND_S` further behind the detector, though frames were
+    being saved all the time. It ends once the receiver has had room for a while.
     """
 
     def __init__(self) -> None:
