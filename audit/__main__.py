@@ -15,6 +15,7 @@ from audit.faults import Faults
 from audit.options import add_load_options, add_site_options
 from audit.patterns import Patterns
 from audit.session import record_run
+from audit.strangers import read_other_experiment, run_earlier_experiment
 
 
 def parse_options():
@@ -26,6 +27,10 @@ def parse_options():
         "--plan", help=f"in place of random faults: AT_S:KIND:NODE+NODE:SECONDS,... or one of {list(CASES)}"
     )
     add_site_options(parser)
+    parser.add_argument(
+        "--weak", action="store_true", help="the threshold decides whether some frames are hits"
+    )
+    parser.add_argument("--strangers", action="store_true", help="another experiment shares the ports")
     parser.add_argument("--edges", type=int, default=3)
     parser.add_argument("--racks", type=int, default=0, help="the edge nodes take them in turn")
     parser.add_argument("--scratch", type=Path, help="where the run's folder is made")
@@ -42,12 +47,17 @@ def run(options):
     folder = Path(tempfile.mkdtemp(prefix=f"audit-{options.store}-{options.seed}-", dir=options.scratch))
     cluster = Cluster(folder, options)
     try:
+        earlier = asyncio.run(run_earlier_experiment(cluster, options)) if options.strangers else []
         for name in cluster.roles:
             cluster.start(name)
-        records.save(folder, "record", asyncio.run(record_run(cluster, Faults, options)))
+        record = asyncio.run(record_run(cluster, Faults, options))
+        record["foreign"] += earlier
     finally:
         cluster.close()
-    patterns = Patterns(options.seed, options.poison)
+    patterns = Patterns(options.seed, options.poison, options.weak)
+    if options.strangers:
+        record["other"] = read_other_experiment(cluster, patterns)
+    records.save(folder, "record", record)
     records.save(folder, "disks-local", read_nodes(cluster, cluster.named("edge", "archive"), patterns))
     return folder
 

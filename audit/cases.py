@@ -166,6 +166,47 @@ CASES |= {
         "seconds": 35,
         "restart_gateway": True,
     },
+    # Lanes reduce in buffers that are reused at once. Masks and thresholds change while edge nodes fail, at times all.
+    "reducing-lanes": {
+        "plan": f"4:kill:edge0:2,11:pause:edge1:3,18:kill:{EDGES}:7,"
+        f"34:pause:{EDGES}:2,40:wipe:edge2:1,48:pause:edge0:4",
+        "seconds": 58,
+        "ring": True,
+        "raw_lane": True,
+        "weak": True,
+    },
+    # Without faults, no frame that was sent and saved within an epoch may have another threshold or mask.
+    "calm-lanes": {"plan": "", "seconds": 40, "ring": True, "raw_lane": True, "weak": True},
+    # The geometry changes while hits wait for backfill and nodes fail. Its files are edited before the export.
+    "geometry": {
+        "plan": f"3:kill:worker0+worker1:22,10:kill:edge1:2,18:wipe:ledger0+ledger1:1,"
+        f"30:wipe:store0+{AGENTS}:0.1,38:wipe:edge0:1",
+        "seconds": 50,
+        "geometry": True,
+    },
+    # Last team's nodes take the ports of this team's, and its lane sends all the time.
+    "strangers": {
+        "plan": "2:swap:edge2:8,6:swap:archive0+ledger0:9,17:swap:edge0+edge1:9,"
+        "22:swap:agent0+broker0+worker0:8,33:swap:store0:8",
+        "seconds": 45,
+        "strangers": True,
+    },
+    # A lane makes up numbers and the counter leaps, while ledgers lose their disks.
+    "astray": {
+        "plan": "8:kill:ledger0:1,16:kill:edge1:2,26:wipe:ledger0+ledger1:0.1,34:kill:agent0:1",
+        "seconds": 45,
+        "rate_hz": 400,
+        "astray": True,
+        "leaps": True,
+    },
+    # A ledger returns with no checkpoint and no peer: to an empty disk, an old one, and then without the store too.
+    "lone-ledger": {
+        "plan": "8:wipe:ledger1:50,14:wipe:ledger0:0.1,26:rollback:ledger0:0.1,"
+        "36:wipe:ledger0:0.1,35:kill:edge2:8,48:wipe:ledger0+store0:0.1",
+        "seconds": 60,
+    },
+    # `beamloop try` is interrupted in each way that the manual lists.
+    "trials": {"plan": "", "seconds": 100, "rate_hz": 600, "trials": True},
     # Every API process falls silent, so only the client's own timer can turn a result stale.
     "silent-api": {
         "plan": "3:pause:api0+api1:3,9:kill:api0+api1:2,16:pause:ledger0+ledger1:3",

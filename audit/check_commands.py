@@ -16,7 +16,7 @@ def _content(command):
 
 
 def retunes(command):
-    return bool((command.get("set") or {}).keys() & REDUCTION_KNOBS.keys())
+    return bool((command.get("set") or {}).keys() & {*REDUCTION_KNOBS, "geometry"})
 
 
 def _is_for_a_person(command):

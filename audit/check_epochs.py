@@ -185,11 +185,11 @@ def rows_follow_the_mask(record):
         warned = any(warning.startswith("reduction:") for warning in result["warnings"])
         if len(others) > 0.05 * result["edge"]["coverage"]["included"] + 1 and not warned:
             yield f"epoch {result['epoch']} has {len(others)} of {len(keys)} rows with another mask, and no warning"
-        if record["calm"] and (prompt := others & _reduced_within(record, result)):
+        if record["calm"] and (prompt := others & reduced_within(record, result)):
             yield f"{len(prompt)} frames were sent and saved during epoch {result['epoch']}, with another mask"
 
 
-def _reduced_within(record, result):
+def reduced_within(record, result):
     """Frames that were offered after this epoch was shown, and saved before a later change was sent."""
     shown = [view["got_t"] for view in record["views"] if view["result"]["epoch"] >= result["epoch"]]
     sent = [

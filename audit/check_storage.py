@@ -11,6 +11,14 @@ def frames_in(result):
     return range(result["first_frame"], result["first_frame"] + result["edge"]["coverage"]["captured"])
 
 
+def holds_a_leap(record, result):
+    """By the counter's own record, whatever the result says."""
+    arming, frames = armings_by_run(record).get(result["run"]), frames_in(result)
+    return bool(
+        arming and max(frames.start, arming.gap_first) < min(frames.stop, arming.gap_first + arming.gap_size)
+    )
+
+
 def listed_frames(ranges):
     return {frame for first, end in ranges for frame in range(first, end)}
 
@@ -146,6 +154,8 @@ def final_counts_match_the_disks(record):
         included = edge["coverage"]["included"]
         # A transition of unknown length has no short last window.
         spare = len(frames) % round(record["armings"][0]["rate_hz"]) if epoch in growing else 0
+        # Nor has one that holds a leap of the counter any window.
+        spare = len(frames) if holds_a_leap(record, result) else spare
         unwindowed = set(frames[len(frames) - spare :])
         failed, lost = listed_frames(lists["failed"]), listed_frames(lists["lost"])
         pairs = {

@@ -9,7 +9,7 @@ import time
 
 import aiohttp
 
-from audit.site import LIMIT, MANUAL, MOTORS, REDUCTION_KNOBS
+from audit.site import LIMIT, MANUAL, MOTORS
 
 NO_ANSWER = (aiohttp.ClientError, TimeoutError)
 HEALTHY = ("ready", "standby")
@@ -20,7 +20,7 @@ class Clients:
         self._rng, self._session, self._urls = rng, session, urls
         self._ids = map("c{}".format, itertools.count())
         self.views, self.windows, self.tries, self.errors = [], [], [], []
-        self.outages = []
+        self.outages, self.alarms = [], set()
         self.newest = None
         self.steering = True
 
@@ -84,6 +84,7 @@ class Clients:
         while True:
             await asyncio.sleep(0.5)
             if nodes := await self.get("/nodes"):
+                self.alarms.update(alarm for node in nodes for alarm in node["alarms"])
                 was, down = down, {node["name"] for node in nodes if node["state"] not in HEALTHY}
                 self.outages += [{"t": time.monotonic(), "name": name} for name in sorted(down - was)]
 
@@ -184,15 +185,15 @@ class Clients:
             if self.newest:
                 await self.set_by_hand(rng)
 
-    async def retune(self, rng):
+    async def retune(self, rng, knobs):
         """Changes the mask or a threshold, racing the other clients."""
         for number in itertools.count():
             await asyncio.sleep(rng.uniform(1, 6))
             if not self.steering:
                 return
             if self.newest:
-                knob = rng.choice(list(REDUCTION_KNOBS))
-                change = {knob: rng.choice(REDUCTION_KNOBS[knob])}
+                knob = rng.choice(list(knobs))
+                change = {knob: rng.choice(knobs[knob])}
                 await self._insist({"id": f"r{number}", "epoch": self.newest["epoch"], "set": change})
 
     async def steer(self):

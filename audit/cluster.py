@@ -36,11 +36,11 @@ class Cluster(Site):
         super().__init__(folder)
         self.processes = {}
 
-    def start(self, name):
+    def start(self, name, file=None):
         path = os.pathsep.join(filter(None, [str(CHECKOUT), os.environ.get("PYTHONPATH")]))
         with (self.folder / "logs" / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(
-                [*BEAMLOOP, "node", self.roles[name], str(self.file), "--name", name],
+                [*BEAMLOOP, "node", self.roles[name], str(file or self.file), "--name", name],
                 stdout=log,
                 stderr=log,
                 start_new_session=True,

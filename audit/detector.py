@@ -5,9 +5,11 @@ import time
 
 import numpy as np
 
+from audit.patterns import SHAPE
 from beamloop.model.records import FRAME_INFO
 
 LANE_SHARES = (0.7, 0.25, 0.05)
+BLOCK_FRAMES = 48
 
 
 def hit_chance(setting):
@@ -21,6 +23,7 @@ class Detector:
         self._rng, self._patterns, self._counter, self._motors = rng, patterns, counter, motors
         self._next_frame = {}
         self._tickets = {}
+        self._ring, self._lent, self._free = options.ring, {}, []
         self._silent_until = self._dropping_until = 0.0
         self.lanes = []
         self.blocks = []
@@ -44,6 +47,10 @@ class Detector:
         # Repeats of a frame differ in `slot`, so this names one offer.
         block = self._tickets[run, int(info["frame"][0]), int(info["slot"][0])]
         block["callbacks"] += 1
+        if id(block) in self._lent:
+            buffer = self._lent.pop(id(block))
+            buffer[: len(info)] = self._patterns.pixels(0, 1, True)
+            self._free.append(buffer)
         return block
 
     async def run(self):
@@ -56,8 +63,9 @@ class Detector:
                         arming.captured(time.monotonic()),
                     )
                     self._next_frame[arming.id] = end
-                    for start in range(first, end, 48):
-                        self._deal(arming, list(range(start, min(start + 48, end))))
+                    for taken in arming.taken(first, end):
+                        for start in range(0, len(taken), BLOCK_FRAMES):
+                            self._deal(arming, list(taken[start : start + BLOCK_FRAMES]))
 
     def _deal(self, arming, frames):
         rng = self._rng
@@ -88,6 +96,13 @@ class Detector:
         self.blocks.append(block)
         self._tickets[run, frames[0], repeat] = block
         lane = self._rng.choices(self.lanes, LANE_SHARES)[0]
-        lane.offer(
-            run, info, lambda: [self._patterns.pixels(run, *each) for each in zip(frames, hits, strict=True)]
-        )
+
+        def pixels():
+            return [self._patterns.pixels(run, *each) for each in zip(frames, hits, strict=True)]
+
+        if not self._ring:
+            lane.offer(run, info, pixels)
+            return
+        buffer = self._free.pop() if self._free else np.empty((BLOCK_FRAMES, *SHAPE), np.uint16)
+        buffer[: len(frames)], self._lent[id(block)] = pixels(), buffer
+        lane.offer(run, info, buffer[: len(frames)] if frames[0] % 2 else list(buffer[: len(frames)]))

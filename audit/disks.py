@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import numpy as np
 
-from audit.patterns import CORNER, SHAPE
+from audit.patterns import CORNER, MONITORS, SHAPE, is_weak
 from beamloop.model.records import Kind
 from beamloop.science.pixels import decompress
 from beamloop.storage.batch import select_rows
@@ -13,6 +13,7 @@ from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
 
 SAMPLE_EVERY = 7
 REASONS = {2: "hung", 3: "crashed"}
+SENDERS = {monitor: sender for sender, monitor in MONITORS.items()}
 
 
 def read_node(folder, patterns):
@@ -23,13 +24,17 @@ def read_node(folder, patterns):
             for fact in ("outcomes", "indexed" if status == 1 else REASONS.get(reason, "failed")):
                 facts[fact].add((stored.records.run, frame))
     for stored in read_folder(folder, [Kind.FRAMES]):
-        rows = stored.records.rows[["frame", "flags", "reduction", "pixel_bytes"]].tolist()
-        for place, (frame, flags, version, pixel_bytes) in enumerate(rows):
+        rows = stored.records.rows[["frame", "flags", "reduction", "pixel_bytes", "monitor"]].tolist()
+        for place, (frame, flags, version, pixel_bytes, monitor) in enumerate(rows):
             key, hit = (stored.records.run, frame), bool(flags & 1)
+            if monitor in SENDERS:
+                facts[SENDERS[monitor]].add(key)
+                continue
             true = {
                 "rows": True,
                 f"version {version}": True,
                 "hits": hit,
+                f"{'hit' if hit else 'blank'} under {version}": is_weak(*key),
                 "pixels": hit and stored.whole,
                 "kept blanks": not hit and pixel_bytes,
                 "blank pixels": not hit and pixel_bytes and stored.whole,

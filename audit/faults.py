@@ -7,6 +7,8 @@ import threading
 import time
 from pathlib import Path
 
+from audit.strangers import OTHER_FILE
+
 DISK_FAULTS = ("wipe", "rollback", "rot")
 KINDS = ("kill", "kill", "pause", "pause", "wipe", "rollback", "rot", "fail")
 ROLES = (
@@ -120,7 +122,10 @@ class Faults(OutsideFaults):
                 cluster.signal(name, signal.SIGSTOP if kind == "pause" else signal.SIGKILL)
         entry = {"kind": kind, "names": names, "t": time.monotonic()}
         self.log.append(entry)
-        if kind not in ("pause", "fail"):
+        if kind == "swap":
+            await self._swap(names, seconds)
+            seconds = 0
+        elif kind not in ("pause", "fail"):
             for name in names:
                 await asyncio.to_thread(cluster.kill, name)
             await asyncio.sleep(0.1)
@@ -137,6 +142,15 @@ class Faults(OutsideFaults):
                 cluster.start(name)
         with self._lock:
             self._busy.difference_update(names)
+
+    async def _swap(self, names, seconds):
+        """Nodes of the other experiment take these nodes' ports."""
+        for name in names:
+            await asyncio.to_thread(self._cluster.kill, name)
+            self._cluster.start(name, self._cluster.folder / OTHER_FILE)
+        await asyncio.sleep(seconds)
+        for name in names:
+            await asyncio.to_thread(self._cluster.kill, name)
 
     def _claim(self, names):
         """Those that no other fault holds."""

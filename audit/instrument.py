@@ -38,12 +38,22 @@ class Arming:
     # How the counter misses the end: it leaves it `unsaid`, counts `short`, or has `forgotten` the series.
     unseen_end: str | None = None
     last_read: float = np.inf
+    # The frame numbers that the counter leaps over.
+    gap_first: int = 0
+    gap_size: int = 0
 
     def captured(self, at):
-        return self.first_frame + max(0, int((min(at, self.ended) - self.began) * self.rate_hz))
+        count = self.first_frame + max(0, int((min(at, self.ended) - self.began) * self.rate_hz))
+        return count + self.gap_size * (count > self.gap_first)
 
     def time_of(self, frame):
+        if self.gap_size:
+            frame = frame - np.clip(frame - self.gap_first, 0, self.gap_size)
         return self.began + (frame - self.first_frame + 1) / self.rate_hz
+
+    def taken(self, first, end):
+        """The ranges of these numbers that are frames."""
+        return range(first, min(end, self.gap_first)), range(max(first, self.gap_first + self.gap_size), end)
 
 
 class Counter:
@@ -60,6 +70,14 @@ class Counter:
             old.unseen_end = self._rng.choice(["unsaid", "short", "forgotten"])
             old.last_read = self._read_at if old.unseen_end == "short" else np.inf
         self.armings.append(Arming(time.monotonic(), self._rng.choice([0, 1, 70_000]), self._rate_hz))
+
+    @_atomic
+    def leap(self):
+        """By ten minutes of frames and two more, and only once in a series."""
+        arming = self.armings[-1]
+        if not arming.gap_size:
+            arming.gap_first = arming.captured(time.monotonic())
+            arming.gap_size = max(140_000, round(720 * arming.rate_hz))
 
     @_atomic
     def end(self):
@@ -136,7 +154,7 @@ class Motors:
         self.told, self.answers = [], []
         self.ordered = asyncio.Event()  # Of the gateway's loop.
         # What becomes of orders, if not left to chance: `refused`, `stuck` at the start, or a `stall` half way.
-        # Motors that `coast` run on after a stop.
+        # Motors that `coast` run on after a stop, and `exact` ones never stall.
         self.fate = None
 
     @_atomic
@@ -185,7 +203,7 @@ class Motors:
         if (there or self.fate == "stuck") and not self._moving(targets):
             return
         move = self._travel(targets, self._rng.choice([0.005, 0.1, 0.3, 0.8]))
-        if self._rng.random() < 0.1 or self.fate == "stall":
+        if (self._rng.random() < 0.1 and self.fate != "exact") or self.fate == "stall":
             move.after = move.values((move.began + move.ended) / 2)
 
     @_atomic

@@ -116,6 +116,7 @@ def main():
     parsers[up].add_argument("--beyond", action="store_true", help="spare no edge or archive disk")
     parsers[up].add_argument("--delay-s", type=float, default=0, help="stay down for up to this long")
     add_load_options(parsers[run])
+    parsers[run].set_defaults(weak=False, strangers=False)
     parsers[read].add_argument("--seed", type=int, default=1)
     for step in (up, read):
         parsers[step].add_argument("--machine", required=True, metavar="HOST")

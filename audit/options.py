@@ -13,6 +13,16 @@ def add_load_options(parser):
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60, help="how long faults go on")
     parser.add_argument("--no-retune", action="store_true", help="steer no masks and thresholds")
+    parser.add_argument(
+        "--geometry", action="store_true", help="steer the geometry too, and edit it at the end"
+    )
+    parser.add_argument("--ring", action="store_true", help="overwrite and reuse each buffer in its callback")
+    parser.add_argument("--raw-lane", action="store_true", help="the second lane leaves reducing to the edge")
+    parser.add_argument("--astray", action="store_true", help="a further lane makes up run and frame numbers")
+    parser.add_argument("--leaps", action="store_true", help="the counter leaps, twice")
+    parser.add_argument(
+        "--trials", action="store_true", help="steer only by `beamloop try`, and interrupt it"
+    )
     parser.add_argument("--meddle", action="store_true", help="turn a knob by hand during many transitions")
     parser.add_argument("--manual", action="store_true", help="a person sets a knob, and confirms")
     parser.add_argument(

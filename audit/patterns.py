@@ -12,6 +12,10 @@ POOL = 509
 CORNER = np.s_[250:, 250:]
 # An indexer sees only peaks, so a poisoned hit is known by their number.
 POISON_SPOTS = {"hung": 65, "crashed": 90}
+# A weak frame is a hit under the default `min_peaks` and the lower of these, and a blank under the higher.
+WEAK_SPOTS, WEAK_THRESHOLDS = 16, [10, 20]
+# The beam monitor of frames that a wrong sender made. That of the detector's own is 1.
+MONITORS = {"foreign": 2.0, "stray": 3.0}
 
 GEOMETRY = f"""\
 clen = {DISTANCE_MM / 1000}
@@ -27,6 +31,23 @@ p/corner_y = {-SIDE / 2}
 p/fs = +1.0x
 p/ss = +1.0y
 """
+# For each geometry file, the directions of its columns and rows. A turn about the beam keeps every crystal indexable.
+AXES = {
+    "detector.geom": ((1, 0), (0, 1)),
+    "turned.geom": ((0, 1), (-1, 0)),
+    "edited.geom": ((-1, 0), (0, -1)),
+}
+
+
+def geometry_text(name):
+    fs, ss = np.array(AXES[name])
+    corner = -SIDE / 2 * (fs + ss)
+    lines = [line for line in GEOMETRY.splitlines() if not line.startswith(("p/corner", "p/fs", "p/ss"))]
+    lines += [f"p/corner_x = {corner[0]}", f"p/corner_y = {corner[1]}"]
+    lines += [f"p/{axis} = {x:+.1f}x {y:+.1f}y" for axis, (x, y) in (("fs", fs), ("ss", ss))]
+    return "\n".join(lines) + "\n"
+
+
 CELL = "lattice_type = orthorhombic\ncentering = P\nal = 90 deg\nbe = 90 deg\nga = 90 deg\n" + "".join(
     f"{name} = {edge} A\n" for name, edge in zip("abc", EDGES_A, strict=True)
 )
@@ -55,11 +76,16 @@ def has_lattice(run, frame):
     return bool(_pool_place(run, frame) % 4)
 
 
+def is_weak(run, frame):
+    """In a run with `--weak`. None of them has a lattice."""
+    return _pool_place(run, frame) % 16 == 0
+
+
 class Patterns:
     """A solvent ring with photon noise, spots for a hit, and the frame's identity written into one row."""
 
-    def __init__(self, seed, poison):
-        self._poison = poison
+    def __init__(self, seed, poison, weak=False):
+        self._poison, self._weak = poison, weak
         rng = np.random.default_rng(seed)
         radius = np.hypot(*(np.mgrid[:SIDE, :SIDE] - SIDE / 2 + 0.5))
         mean = 1 + 2 * np.exp(-(((radius - 85) / 20) ** 2))
@@ -71,6 +97,8 @@ class Patterns:
         grid = np.mgrid[20:240:10, 20:240:10].reshape(2, -1).T
         for count in POISON_SPOTS.values():
             self._spots.append(rng.permutation(grid)[:count] + rng.uniform(-2, 2, (count, 2)))
+        for place in range(0, POOL, 16) if weak else []:
+            self._spots[place] = rng.permutation(grid)[:WEAK_SPOTS] + rng.uniform(-2, 2, (WEAK_SPOTS, 2))
         self._light = np.zeros((len(self._spots), SIDE, SIDE), np.uint16)
         for light, spots in zip(self._light, self._spots, strict=True):
             for column, row in spots:
@@ -91,6 +119,6 @@ class Patterns:
     def pixels(self, run, frame, hit):
         image = self._backgrounds[(frame + run) % len(self._backgrounds)].copy()
         image[2, 8:56] = (((run << 32) | frame) >> np.arange(48)) & 1
-        if hit:
+        if hit or (self._weak and is_weak(run, frame)):
             image += self._light[self._place(run, frame)]
         return image

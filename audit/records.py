@@ -4,6 +4,7 @@ import gzip
 import json
 
 from audit.disks import holders
+from audit.patterns import is_weak
 
 
 def save(folder, name, content):
@@ -17,4 +18,10 @@ def load(folder):
 
     (path,) = folder.rglob("record.json.gz")
     nodes = {name: facts for each in folder.rglob("disks-*.json.gz") for name, facts in read(each).items()}
-    return read(path) | {"disks": holders(nodes), "disks_read": sorted(nodes)}
+    record = read(path) | {"disks": holders(nodes), "disks_read": sorted(nodes)}
+    # A weak frame is whatever its threshold made it, which `weak_frames_follow_the_threshold` judges.
+    for block in record["blocks"] if record["weak"] else []:
+        for place, frame in enumerate(block["frames"]):
+            if is_weak(block["run"], frame):
+                block["hits"][place] = (block["run"], frame) in record["disks"]["hits"]
+    return record

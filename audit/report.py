@@ -8,7 +8,10 @@ from audit import (
     check_indexing,
     check_loss,
     check_results,
+    check_setups,
     check_storage,
+    check_strangers,
+    check_trials,
     formats,
 )
 from audit.gateway import TICK_S
@@ -22,6 +25,9 @@ CHECKS = [
         check_epochs,
         check_indexing,
         check_commands,
+        check_setups,
+        check_strangers,
+        check_trials,
         formats,
     )
     for check in module.CHECKS
@@ -65,6 +71,13 @@ def describe(record):
         f"Settled time in {len(settled_s) - 1} transitions: at most {max(settled_s):.3f} s",
         f"Hit rate called changed when it was not: {false_count} of {len(null)}",
     ]
+    for sender in filter(record.get, ("stray", "foreign")):
+        lines.append(
+            f"Blocks of the {sender} lane, by whether saved: {dict(Counter(each['saved'] for each in record[sender]))}"
+        )
+    if record["trials"]:
+        endings = [(each["how"], each["trial"] and each["trial"]["ending"]) for each in record["trials"]]
+        lines.append(f"Trials, with how they were interrupted and ended: {endings}")
     if "gateway_delays" in record:
         delays_s = [woken_t - due_t for due_t, woken_t in record["gateway_delays"]]
         lines.append(

@@ -7,18 +7,18 @@ import gc
 import random
 import time
 
-import h5py
-import hdf5plugin  # noqa: F401 (registers the filters that exported files use)
-
 from audit.check_storage import frames_in
 from audit.clients import HEALTHY, Clients
 from audit.detector import LANE_SHARES, Detector
+from audit.exports import hits_in, read_geometries
 from audit.formats import store_formats
 from audit.gateway import Gateway
 from audit.instrument import Counter, Motors
-from audit.patterns import Patterns
+from audit.patterns import WEAK_THRESHOLDS, Patterns, geometry_text
 from audit.scenes import Scenes
-from audit.site import WINDOW_S
+from audit.site import GEOMETRIES, REDUCTION_KNOBS, WINDOW_S
+from audit.strangers import OTHER_FILE, WrongSender
+from audit.trials import Trials
 from audit.watcher import Watcher
 from beamloop.config.file import read_cluster
 from beamloop.edge.lane import Lane
@@ -46,11 +46,14 @@ class Session:
         self.counter = Counter(rng("counter"), cluster.settings["detector"]["rate_hz"], options.unseen_ends)
         self.motors = Motors(rng("motors"), cluster.lags_s, options.readings, options.hiding_s)
         self.gateway_rng, self.gateway = rng("gateway"), Gateway(cluster, self.counter, self.motors)
-        patterns, self.person_rng = Patterns(options.seed, cluster.poison), rng("person")
+        patterns, self.person_rng = Patterns(options.seed, cluster.poison, options.weak), rng("person")
         self.detector = Detector(rng("detector"), patterns, self.counter, self.motors, options)
         self.clients = Clients(rng("clients"), http, cluster.urls)
         self.faults = faults(rng("faults"), cluster, self.clients)
         self.scenes = Scenes(rng("scenes"), self)
+        self.trials = Trials(rng("trials"), self)
+        self.stray = WrongSender("stray", cluster.file, patterns)
+        self.foreign = WrongSender("foreign", cluster.folder / OTHER_FILE, patterns)
         self.harassing = True
 
     async def _restart_gateway(self):
@@ -77,7 +80,9 @@ class Session:
         await stack.enter_async_context(self.gateway)
         for number in range(len(LANE_SHARES)):
             host, edges = host_in(settings, f"lane{number}"), settings.nodes("edge")
-            lane = Lane(host, edges, number, WINDOW_S, on_saved=detector.on_saved, on_lost=detector.on_lost)
+            callbacks = {"on_saved": detector.on_saved, "on_lost": detector.on_lost}
+            threads = 0 if self.options.raw_lane and number == 1 else None
+            lane = Lane(host, edges, number, WINDOW_S, threads=threads, **callbacks)
             detector.lanes.append(await stack.enter_async_context(lane))
 
     async def _all_ready(self):
@@ -98,6 +103,25 @@ class Session:
                 self.detector.drop_frames(0.5)
                 await asyncio.sleep(0.4)
             self.counter.arm()
+
+    async def _leap(self):
+        for _ in range(2 * self.options.leaps):
+            await asyncio.sleep(self.options.seconds * self.rng.uniform(0.3, 0.45))
+            self.counter.leap()
+
+    def _stray_places(self):
+        """Under a run that never begins, and far ahead of the counter."""
+        arming = self.counter.armings[-1]
+        frame = arming.captured(time.monotonic())
+        return [(9999, frame), (arming.run or 1, frame + 10**9)]
+
+    def _foreign_places(self):
+        arming = self.counter.armings[-1]
+        return [(arming.run or 1, arming.captured(time.monotonic()))]
+
+    def _knobs(self):
+        knobs = REDUCTION_KNOBS | ({"min_peaks": WEAK_THRESHOLDS} if self.options.weak else {})
+        return knobs | ({"geometry": GEOMETRIES} if self.options.geometry else {})
 
     async def _meddle(self):
         """Turns a knob by hand just as a command arrives."""
@@ -145,19 +169,32 @@ class Session:
         tasks = [sending, *(group.create_task(loop()) for loop in loops)]
         strikes = self.gateway.on_own_loop(self._strike())
         steering, mischief = [group.create_task(self._restart_gateway()), group.create_task(strikes)], []
-        if options.scenes is None:
+        if options.astray:
+            steering.append(group.create_task(self.stray.send(self._stray_places, lambda: self.harassing)))
+        if options.strangers:
+            steering.append(
+                group.create_task(self.foreign.send(self._foreign_places, lambda: self.harassing))
+            )
+        if options.trials:
+            steering.append(trials := group.create_task(self.trials.play()))
+        elif options.scenes is None:
             steering += [group.create_task(clients.steer()) for _ in range(2)]
             if not options.no_retune:
-                steering.append(group.create_task(clients.retune(self.retuning_rng)))
+                steering.append(group.create_task(clients.retune(self.retuning_rng, self._knobs())))
             if options.manual:
                 steering.append(group.create_task(clients.attend(self.person_rng)))
-            mischief = [group.create_task(loop()) for loop in (self._mischief, self._meddle, self._arm_often)]
+            mischief = [
+                group.create_task(loop())
+                for loop in (self._mischief, self._meddle, self._arm_often, self._leap)
+            ]
         else:
             steering.append(group.create_task(self.scenes.play()))
         with self.watcher:
             await asyncio.sleep(3)
             await self.faults.run(options)
             self.harassing = False
+            if options.trials:
+                await trials
             for task in mischief:
                 task.cancel()
             recovered = await _until(self._fresh, SETTLE_S)
@@ -245,7 +282,14 @@ class Session:
             "faults": self.faults.log,
             "calm": self.faults.calm
             and not (self.options.restart_gateway or self.options.strike)
-            and self.options.scenes is None,
+            and self.options.scenes is None
+            and not (self.options.trials or self.options.leaps),
+            "trials": self.trials.log,
+            "stray": self.stray.blocks,
+            "foreign": self.foreign.blocks,
+            "other": None,
+            "alarms": sorted(self.clients.alarms),
+            "weak": self.options.weak,
             "scenes": self.scenes.log,
             "lags_s": self.cluster.lags_s,
             "beyond": self.options.beyond,
@@ -256,11 +300,6 @@ class Session:
             "watched": self.watcher.watched,
             "stalls": self.watcher.stalls,
         } | {name: getattr(self.clients, name) for name in ("views", "windows", "tries", "errors", "outages")}
-
-
-def _hits_in(path):
-    with h5py.File(path) as file:
-        return len(file["/entry_1/data_1/data"])
 
 
 async def record_run(cluster, faults, options):
@@ -274,6 +313,8 @@ async def record_run(cluster, faults, options):
             record = await session.load(group)
             record |= await session.closing_questions()
             record["formats"] = await store_formats(cluster)
+            for name in GEOMETRIES if options.geometry else []:
+                (cluster.folder / name).write_text(geometry_text("edited.geom"))
             recount = await asyncio.to_thread(cluster.command, "audit")
             export = await asyncio.to_thread(
                 cluster.command, "export", "--out", str(cluster.folder / "export")
@@ -283,5 +324,6 @@ async def record_run(cluster, faults, options):
     record["commands"] = {
         verb: [done.returncode, (done.stdout + done.stderr)[-1500:]] for verb, done in commands.items()
     }
-    record["exported"] = {path.stem: _hits_in(path) for path in cluster.folder.glob("export/*.cxi")}
+    record["exported"] = {path.stem: hits_in(path) for path in cluster.folder.glob("export/**/*.cxi")}
+    record["geometries"] = read_geometries(cluster.folder / "export")
     return record | session.observed()

@@ -9,7 +9,7 @@ import aiohttp
 import numpy as np
 import tomli_w
 
-from audit.patterns import CELL, CORNER, GEOMETRY, SHAPE
+from audit.patterns import CELL, CORNER, GEOMETRY, SHAPE, geometry_text
 
 BEAMLOOP = [sys.executable, "-m", "beamloop"]
 READBACK_LAG_S = COUNTER_LAG_S = 0.05
@@ -20,6 +20,7 @@ WINDOW_S = 5
 MASK = "corner.npy"
 # None of these values changes whether one of the audit's frames is a hit.
 REDUCTION_KNOBS = {"mask": [MASK, MASK, "none"], "min_peaks": [10, 14, 16]}
+GEOMETRIES = ["detector.geom", "turned.geom"]
 
 
 def write_site(folder, settings, instrument, options):
@@ -28,6 +29,7 @@ def write_site(folder, settings, instrument, options):
     mask[CORNER] = True
     np.save(folder / MASK, mask)
     (folder / "detector.geom").write_text(GEOMETRY)
+    (folder / "turned.geom").write_text(geometry_text("turned.geom"))
     (folder / "sample.cell").write_text(CELL)
     for node in settings["node"]:
         node |= {"edge": {"disk_gib": options.edge_gib}, "worker": {"slots": 2}}.get(node["role"], {})

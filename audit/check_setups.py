@@ -1,0 +1,75 @@
+"""Each epoch's frames are reduced, indexed and exported with its own threshold and geometry."""
+
+from collections import defaultdict
+
+from audit.check_commands import accepted_commands
+from audit.check_epochs import reduced_within
+from audit.check_storage import frames_in
+from audit.patterns import WEAK_SPOTS
+from audit.site import GEOMETRIES
+
+DEFAULT_MIN_PEAKS = 12
+
+
+def _steady(record):
+    return [result for result in record["final"] if result["kind"] == "steady"]
+
+
+def weak_frames_follow_the_threshold(record):
+    """A version makes all of them hits or none. An epoch with many rows of the other sort of version must warn."""
+    if not record["weak"]:
+        return
+    disks, sorts = record["disks"], defaultdict(set)
+    for fact in [fact for fact in disks if " under " in fact and disks[fact]]:
+        sorts[fact.split()[2]].add(fact.split()[0])
+    yield from (
+        f"version {name} makes weak frames both hits and blanks" for name in sorts if len(sorts[name]) > 1
+    )
+    if len({sort for each in sorts.values() for sort in each}) < 2:
+        yield "weak frames were always of one sort, so the run shows nothing"
+    for result in _steady(record):
+        wanted = "hit" if result["setting"].get("min_peaks", DEFAULT_MIN_PEAKS) <= WEAK_SPOTS else "blank"
+        keys = {(result["run"], frame) for frame in frames_in(result)} & disks["rows"].keys()
+        others = keys.difference(
+            *(disks[f"version {name}"] for name in _versions(disks) if wanted in sorts.get(name, {wanted}))
+        )
+        warned = any(warning.startswith("reduction:") for warning in result["warnings"])
+        if len(others) > 0.05 * len(keys) + 1 and not warned:
+            yield f"epoch {result['epoch']} does not warn of {len(others)} rows with another threshold"
+        if record["calm"] and (prompt := others & reduced_within(record, result)):
+            yield f"{len(prompt)} frames were sent and saved during epoch {result['epoch']}, with another threshold"
+
+
+def _versions(disks):
+    return [fact.split()[1] for fact in list(disks) if fact.startswith("version ")]
+
+
+def epochs_keep_their_geometry(record):
+    """That of the last settled command before it: in its result, its exported file and every one of its lattices."""
+    changes = [
+        each["command"]
+        for each in accepted_commands(record)
+        if each["state"] == "settled" and "geometry" in (each["command"].get("set") or {})
+    ]
+    pairs = set()
+    for result in _steady(record):
+        earlier = [change["set"]["geometry"] for change in changes if change["epoch"] < result["epoch"]]
+        wanted = earlier[-1] if earlier else GEOMETRIES[0]
+        pairs.add((wanted, result["geometry"]))
+        exported = record["geometries"].get(f"epoch_{result['epoch']:04}", {"file": wanted, "lattices": {}})
+        if exported["file"] != wanted or exported["lattices"].keys() - {wanted}:
+            yield f"epoch {result['epoch']} was taken with {wanted}, but its export fits {exported}"
+        if not record["beyond"] and sum(exported["lattices"].values()) != result["remote"]["indexed"]:
+            yield f"epoch {result['epoch']} has {result['remote']['indexed']} indexed, but its stream has {exported}"
+    if not len(pairs) == len(dict(pairs)) == len({digest for _, digest in pairs}):
+        yield f"geometries and their names in results are not one to one: {sorted(pairs)}"
+
+
+def transitions_are_exported(record):
+    for result in (each for each in record["final"] if each["kind"] == "transition"):
+        hits = sum((result["run"], frame) in record["disks"]["hits"] for frame in frames_in(result))
+        if (exported := record["exported"].get(f"transition_{result['epoch']:04}", 0)) != hits:
+            yield f"transition {result['epoch']} has {hits} stored hits, but {exported} were exported"
+
+
+CHECKS = [weak_frames_follow_the_threshold, epochs_keep_their_geometry, transitions_are_exported]
