@@ -10,7 +10,10 @@ from audit import (
     check_indexing,
     check_loss,
     check_results,
+    check_setups,
     check_storage,
+    check_strangers,
+    check_trials,
     formats,
     records,
 )
@@ -154,9 +157,102 @@ def _stop_twice(record, restarts, moving, times=2):
     record.update(restarts=restarts, readings=[{"t": 2, "moving": moving}, {"t": 5, "moving": moving}])
 
 
+def _ignore_the_threshold(record):
+    result = _steady(record)
+    keys = [(result["run"], frame) for frame in check_storage.frames_in(result)]
+    for fact in [fact for fact in record["disks"] if fact.startswith("version ") or " under " in fact]:
+        del record["disks"][fact]
+    record["disks"] |= {
+        "version 1": dict.fromkeys(keys),
+        "hit under 1": {keys[0]: None},
+        "blank under 2": {keys[1]: None},
+    }
+    for each in record["final"]:
+        each["warnings"] = [] if each is result else ["reduction: planted"]
+    result["setting"]["min_peaks"] = 20
+    record.update(weak=True, calm=False)
+
+
+def _spoil_the_export(record, part):
+    exported = record["geometries"][f"epoch_{_steady(record)['epoch']:04}"]
+    exported[part] = {"file": "edited.geom", "lattices": {"edited.geom": sum(exported["lattices"].values())}}[
+        part
+    ]
+
+
+def _drop_a_transition(record):
+    record["exported"] = {name: hits for name, hits in record["exported"].items() if name.startswith("epoch")}
+
+
+def _mix(record, how):
+    other = {name: {"rows": [], "foreign": [[1, 0]]} for name in record["edges"]}
+    record.update(other=other, foreign=[{"run": 1, "frames": [0], "saved": True}])
+    record["alarms"] += [f"experiment: {record['final'][0]['experiment']}"]
+    assert not any(check_strangers.experiments_never_mix(record))
+    if how == "theirs here":
+        record["disks"]["foreign"][1, 0] = {"edge0"}
+    elif how == "ours there":
+        other["edge0"]["rows"].append([1, 0])
+    elif how == "acknowledged by ours":
+        record["foreign"][0]["frames"] = [1]
+    elif how == "their result":
+        _last_view(record)["experiment"] = "earlier"
+    else:
+        record["alarms"] = []
+
+
+def _stray(record, holders, alarms):
+    record.update(stray=[{"run": 9999, "frames": [0], "saved": True}], alarms=alarms)
+    record["disks"]["stray"][9999, 0] = set(holders)
+
+
+def _leap_unnoticed(record):
+    result = _steady(record)
+    arming = next(each for each in record["armings"] if each["run"] == result["run"])
+    arming.update(gap_first=result["first_frame"] + 1, gap_size=1)
+
+
+def _spoil_a_trial(record, change):
+    """A trial that Ctrl-C ended as it should, but for the change."""
+    trial = {"state": "ended", "ending": "cancelled", "kept": "old", "setting": {"jet_um": 1}, "report": []}
+    trial["verdict"] = {"yield": "undecided"}
+    moves = [{"t": 1, "targets": {"jet_um": -1}}, {"t": 5, "targets": {"jet_um": 1}}]
+    entry = {"how": "ctrl-c", "t": 0, "done_t": 2, "ended_t": 6, "old": 1, "new": -1, "left": 1, "code": 130}
+    record["trials"] = [entry := entry | {"trial": trial, "moves": moves, "max_moves": 2}]
+    assert not any(check_trials.trials_end_as_promised(record))
+    for name, value in change.items():
+        (trial if name in trial else entry)[name] = value
+
+
+TRIAL_FLAWS = [
+    {"left": -1, "kept": "new", "setting": {"jet_um": -1}},
+    {"kept": "new"},
+    {"setting": {"jet_um": -1}},
+    {"ended_t": 4},
+    {"max_moves": 1},
+    {"new": -2},
+    {"code": 0},
+    {"state": "running"},
+    {"verdict": {"yield": "better"}},
+    {"how": "stop", "ending": "interrupted", "code": 1},
+]
+MIXTURES = ["theirs here", "ours there", "acknowledged by ours", "their result", "no alarm"]
+# Checks with several rules get a breach for each.
+VARIANTS = {
+    check_setups.epochs_keep_their_geometry: (_spoil_the_export, [["file"], ["lattices"]]),
+    check_strangers.experiments_never_mix: (_mix, [[how] for how in MIXTURES]),
+    check_strangers.stray_frames_are_saved_and_reported: (
+        _stray,
+        [(["edge0"], ["identity: lane 7"]), (["edge0", "edge1"], [])],
+    ),
+    check_trials.trials_end_as_promised: (_spoil_a_trial, [[flaw] for flaw in TRIAL_FLAWS]),
+}
 # Each just misses the one case in which a stop may be called again.
 NEAR_MISSES = [([], True), ([1], False), ([2.5], True), ([1], True, 3)]
 PLANTS = {
+    check_setups.weak_frames_follow_the_threshold: _ignore_the_threshold,
+    check_setups.transitions_are_exported: _drop_a_transition,
+    check_strangers.leaps_become_transitions: _leap_unnoticed,
     check_epochs.loading_costs_no_frames: _load_in_a_transition,
     check_epochs.old_epochs_grow_during_a_load: _load_in_a_transition,
     check_epochs.a_stop_withdraws_a_load: _load_despite_a_stop,
@@ -218,7 +314,8 @@ PLANTS = {
 def main(folder):
     clean = records.load(folder)
     frozen, missed = pickle.dumps(clean), False
-    plants = [(check, PLANTS[check], ()) for check in CHECKS]
+    plants = [(check, PLANTS[check], ()) for check in CHECKS if check not in VARIANTS]
+    plants += [(check, plant, how) for check, (plant, hows) in VARIANTS.items() for how in hows]
     plants += [(check_commands.moves_happen_once_and_in_order, _stop_twice, how) for how in NEAR_MISSES]
     for check, plant, how in plants:
         record = pickle.loads(frozen)
