@@ -31,6 +31,7 @@ def trials_end_as_promised(record):
             "keeps to its limit of moves": len(targets) <= each["max_moves"],
             "moves nothing once it has ended": max(times) < each["ended_t"],
             "goes back": how not in GOES_BACK or _near(left, each["old"]),
+            "is cut short": how not in GOES_BACK or trial["ending"] not in ("sure", "limit"),
             "goes back at a limit": trial["ending"] != "limit" or _near(left, each["old"]),
             "gives way": how not in STAYS
             or (trial["ending"] == "interrupted" and max(times) < each["done_t"] + IN_FLIGHT_S),

@@ -232,6 +232,7 @@ TRIAL_FLAWS = [
     {"max_moves": 1},
     {"new": -2},
     {"code": 0},
+    {"how": "arm", "ending": "sure", "code": 0},
     {"state": "running"},
     {"verdict": {"yield": "better"}},
     {"how": "stop", "ending": "interrupted", "code": 1},
