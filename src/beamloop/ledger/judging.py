@@ -8,6 +8,7 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import Corrupt
@@ -153,6 +154,11 @@ class Judge:
             if changes.pop(number) or number not in self._restored:
                 self._unjudged.add(number)
                 self.retired.pop(number, None)
+        for number in (self._tally.unread or set()).intersection(changes):
+            # Hours of slices may have just been charted, of which nothing is read yet.
+            indices = np.array(changes[number], np.int64)
+            with_frames = self._books[number].slices["included"][indices] > 0
+            changes[number] = affected[number] = indices[with_frames].tolist()
         for number in self._unjudged.intersection(changes):
             self._unjudged.remove(number)
             changes[number] = affected[number] = list(range(self._books[number].slice_count))

@@ -58,16 +58,14 @@ class HutchSample(Sample):
         self._restore(saved)
         indices = self.kept.indices(self._size)
         self._due.update(indices[(self._picks["status"][: len(indices)] == _WANTED).any(axis=1)].tolist())
-        self.refresh(indices.tolist())
+        self.refresh(indices[self.book.slices["included"][indices] > 0].tolist())
 
     def refresh(self, changed: Iterable[int]) -> None:
         self._grow(len(slices := self.book.slices))
         if self.book.epoch.kind != "steady":
             return
         indices = np.fromiter(changed, np.int64)
-        rows = (
-            np.array([*map(self.kept.row_of, indices.tolist())], np.int64) if self.kept.dropped else indices
-        )
+        rows = self.kept.rows_of(indices)
         self._stale.update(_differing(slices, self._counted, indices, rows).tolist())
         self._stale |= self._noted
         self._noted.clear()

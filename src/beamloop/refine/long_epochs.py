@@ -40,12 +40,20 @@ class KeptSlices:
         """The slice of each row."""
         return np.concatenate([self._older, np.arange(self.tail_start, size)])
 
+    def rows_of(self, indices: Integers) -> Integers:
+        """-1 for those that have none."""
+        if not self.dropped:
+            return indices
+        older = np.where(
+            (indices < END_SLICES) | self.are_spread(indices), self._older.searchsorted(indices), -1
+        )
+        return np.where(indices >= self.tail_start, indices - self.dropped, older)
+
     def row_of(self, index: int) -> int:
         """-1 if it has none."""
         if index >= self.tail_start:
             return index - self.dropped
-        row = int(self._older.searchsorted(index))
-        return row if row < len(self._older) and self._older[row] == index else -1
+        return int(self.rows_of(np.array([index]))[0])
 
 
 def _tail_start(size: int) -> int:

@@ -159,10 +159,11 @@ class Sample:
                 self._pending[index] = _note_answers(self._sent, self._front, entries, self._tickets[index])
         self._advance_front()
         touched, slices = np.array(sorted(self._stale), np.int64), self.book.slices
-        for index in touched.tolist():
-            if index < self.kept.tail_start and self.kept.row_of(index) < 0 and index not in self._tickets:
-                self._stale.remove(index)
-            elif (entries := self.book.entries(index)) is not None:
+        if self.kept.dropped:
+            with_tickets = self._stale & self._tickets.keys()
+            self._stale = {*touched[self.kept.rows_of(touched) >= 0].tolist(), *with_tickets}
+        for index in sorted(self._stale):
+            if (entries := self.book.entries(index)) is not None:
                 self._count(index, entries)
                 self._stale.remove(index)
         self._waiting[touched] = slices["hits"][touched] - slices["refined"][touched] - self._pending[touched]
