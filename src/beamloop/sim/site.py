@@ -4,6 +4,7 @@ The pipeline's files hold only what a real beamline would know. The scenario lie
 processes. The same arguments give the same files on any machine.
 """
 
+import math
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Literal
@@ -45,9 +46,16 @@ def read_secrets(folder: Path) -> Secrets:
 
 
 def scenario_nodes(
-    scenario: Scenario, addresses: Iterator[str], store: StoreKind = "sqlite", standbys: bool = True
+    scenario: Scenario,
+    addresses: Iterator[str],
+    store: StoreKind = "sqlite",
+    standbys: bool = True,
+    cores: int | None = None,
 ) -> tuple[Node, ...]:
-    """The scenario's nodes. With `standbys`, every role that can have a second process has one."""
+    """The scenario's nodes. With `standbys`, every role that can have a second process has one.
+
+    Lanes that share `cores` get hardly more threads than they can run: in an overload those starve the ledger.
+    """
     wanted, detector = scenario.nodes, scenario.detector
     counts: dict[Role, int] = {"edge": wanted.edge, "worker": wanted.remote, "archive": wanted.archive}
     counts["store"] = 3 if store == "etcd" else 1
@@ -60,7 +68,8 @@ def scenario_nodes(
         }
     weights = scenario.traffic.lane_weights or (1.0,) * wanted.edge
     pixels_s = detector.rate_hz * detector.shape[0] * detector.shape[1] * max(weights) / sum(weights)
-    threads = wanted.edge_cores or int(np.clip(pixels_s // _PIXELS_S_A_THREAD + 2, 2, 8))
+    most = min(math.ceil(1.15 * cores * max(weights) / sum(weights)), 8) if cores else 8
+    threads = wanted.edge_cores or int(max(min(pixels_s // _PIXELS_S_A_THREAD + 2, most), 2))
     racks = {f"edge{n}": f"rack{rack}" for rack, members in enumerate(wanted.rack_members()) for n in members}
     return tuple(
         replace(node, rack=racks.get(node.name), disk_gib=wanted.edge_disk_gib)
