@@ -2,6 +2,7 @@
 
 import zlib
 
+import h5py
 import numpy as np
 import pytest
 import zstandard
@@ -58,3 +59,15 @@ def test_the_steepest_weights_give_a_complete_code_that_is_short_enough():
     weights[:40] = 1.62 ** np.arange(40)
     lengths = np.array(deflate._code_lengths(weights))
     assert lengths.max() <= 14 and (0.5**lengths).sum() == 1
+
+
+def test_hdf5_reads_the_chunks_of_large_frames(tmp_path):
+    given = list(frames(shape := (512, 1024)))
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        stack = file.create_dataset(
+            "data", (6, *shape), "<i4", chunks=(1, *shape), shuffle=True, compression=1
+        )
+        for event, (chunk, _) in enumerate(deflate.deflated_frames(map(blob_of, given), shape)):
+            stack.id.write_direct_chunk((event, 0, 0), chunk)
+    with h5py.File(tmp_path / "a.h5") as file:
+        assert (file["data"][()] == np.where(np.equal(given, pixels.MASKED), 0, given)).all()
