@@ -167,7 +167,7 @@ instruction pointer, and read the hot loops.
 
 | Found | Change |
 |---|---|
-| AVX2 has no mask registers. LLVM compared the pedestal codes as bytes, and packed truth values to carry them past a branch. Unpacking them was a third of the sieve's loop | An arithmetic fence hides where a vector came from. The loop went from about 85 vector instructions to about 55 |
+| AVX2 has no mask registers. LLVM compared the pedestal codes as bytes, and packed truth values to carry them past a branch. Unpacking them was about a quarter of the sieve's loop | An arithmetic fence hides where a vector came from. The loop went from about 85 vector instructions to about 55 |
 | An unsigned comparison takes three instructions | The range is moved so that a signed one will do |
 | Each shift across two registers took its own permutation | Shift the same vector by one and by two. The saturating sums keep their order |
 | The limits of a band were worked out singly: 6% of a frame | The table is read in a loop of its own, and the rest is vectorised |
