@@ -10,8 +10,8 @@ from beamloop.storage.log import Log
 from tests.storage.site import Site
 
 
-def bytes_on(site, name):
-    return sum(map(len, site.world.disks[name].files.values()))
+def count_on(site, name):
+    return len(list(site.batches_on(name)))
 
 
 @pytest.mark.parametrize("short_of", ["processor", "disk"])
@@ -39,10 +39,10 @@ def test_the_archive_readers_and_the_scrub_slow_down_and_then_catch_up(monkeypat
         set_short(True)
         await site.beam(3)
         monkeypatch.setattr(Log, "choose_in", count)
-        before = bytes_on(site, "edge0"), bytes_on(site, "archive0")
+        before = count_on(site, "edge0"), count_on(site, "archive0")
         await site.beam(8)
-        saved, archived = bytes_on(site, "edge0") - before[0], bytes_on(site, "archive0") - before[1]
-        assert 0 < archived < saved / 3
+        saved, archived = count_on(site, "edge0") - before[0], count_on(site, "archive0") - before[1]
+        assert 0 < archived < saved / 5
         assert scrubbed.count("edge0") <= 2
         assert 0.1 < await fetch_s() < 0.3
         set_short(False)
