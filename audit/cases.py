@@ -183,6 +183,7 @@ CASES |= {
         f"30:wipe:store0+{AGENTS}:0.1,38:wipe:edge0:1",
         "seconds": 50,
         "geometry": True,
+        "expect": "two geometries",
     },
     # Last team's nodes take the ports of this team's, and its lane sends all the time.
     "strangers": {
@@ -198,6 +199,7 @@ CASES |= {
         "rate_hz": 400,
         "astray": True,
         "leaps": True,
+        "expect": "leaps",
     },
     # A ledger returns with no checkpoint and no peer: to an empty disk, an old one, and then without the store too.
     "lone-ledger": {

@@ -332,6 +332,9 @@ def the_plan_had_its_effect(record):
         "slow loads": any(
             readable_at(record, each) > each["sent_t"] + 0.5 for each in accepted_changes(record)
         ),
+        "two geometries": len({name for each in record["geometries"].values() for name in each["lattices"]})
+        > 1,
+        "leaps": any(arming["gap_size"] for arming in record["armings"]),
         "blind stops": blind_stops(record),
         "repeated stops": any(repeated_stops(record)),
     }

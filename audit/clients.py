@@ -196,6 +196,15 @@ class Clients:
                 change = {knob: rng.choice(knobs[knob])}
                 await self._insist({"id": f"r{number}", "epoch": self.newest["epoch"], "set": change})
 
+    async def alternate(self, rng, knob, values):
+        """Insists on each value in turn, so that a run is sure to have them all."""
+        for value in itertools.cycle(values):
+            await asyncio.sleep(rng.uniform(2, 6))
+            while self.steering and not (self.newest and await self.order(set={knob: value}) == "accepted"):
+                await asyncio.sleep(0.2)
+            if not self.steering:
+                return
+
     async def steer(self):
         """Races up to three commands, and follows some with a chained one or with other content under a used id."""
         rng = self._rng

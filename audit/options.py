@@ -42,7 +42,16 @@ def add_load_options(parser):
     parser.add_argument("--contradict", type=float, default=0.005, help="share of blocks with a rival frame")
     parser.add_argument(
         "--expect",
-        choices=["refusals", "failures", "staleness", "slow loads", "blind stops", "repeated stops"],
+        choices=[
+            "refusals",
+            "failures",
+            "staleness",
+            "slow loads",
+            "blind stops",
+            "repeated stops",
+            "two geometries",
+            "leaps",
+        ],
         help="or the run is void",
     )
     parser.add_argument("--beyond", action="store_true", help="the faults destroy both copies of frames")

@@ -120,8 +120,9 @@ class Session:
         return [(arming.run or 1, arming.captured(time.monotonic()))]
 
     def _knobs(self):
-        knobs = REDUCTION_KNOBS | ({"min_peaks": WEAK_THRESHOLDS} if self.options.weak else {})
-        return knobs | ({"geometry": GEOMETRIES} if self.options.geometry else {})
+        """Those that this run must change, with their values."""
+        knobs = {"min_peaks": WEAK_THRESHOLDS[::-1]} if self.options.weak else {}
+        return knobs | ({"geometry": GEOMETRIES[::-1]} if self.options.geometry else {})
 
     async def _meddle(self):
         """Turns a knob by hand just as a command arrives."""
@@ -180,7 +181,10 @@ class Session:
         elif options.scenes is None:
             steering += [group.create_task(clients.steer()) for _ in range(2)]
             if not options.no_retune:
-                steering.append(group.create_task(clients.retune(self.retuning_rng, self._knobs())))
+                knobs = REDUCTION_KNOBS | self._knobs()
+                steering.append(group.create_task(clients.retune(self.retuning_rng, knobs)))
+            for knob, values in self._knobs().items():
+                steering.append(group.create_task(clients.alternate(self.retuning_rng, knob, values)))
             if options.manual:
                 steering.append(group.create_task(clients.attend(self.person_rng)))
             mischief = [
