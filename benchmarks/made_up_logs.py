@@ -1,7 +1,6 @@
 """Writes the logs of a long run into nodes' folders, far faster than the run would take."""
 
 import os
-import shutil
 import subprocess
 import sys
 import time
@@ -26,8 +25,9 @@ class Holders:
             (n, kind): BatchId(new_stream(random, kind, n), 0) for n in range(n_writers) for kind in Kind
         }
         for folder in folders:
-            shutil.rmtree(folder, ignore_errors=True)
-            folder.mkdir(parents=True)
+            for path in folder.iterdir():
+                if path.suffix != ".experiment":
+                    path.unlink()
 
     def save(self, writer, records):
         """Rows that have pixels, in records that have none, make a batch that was trimmed."""
