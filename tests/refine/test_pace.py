@@ -10,7 +10,7 @@ def rounds(pace, lateness_s):
 
 
 def test_long_steps_with_idle_time_between_them_do_not_slow_it():
-    assert rounds(Pace(), [0.09, 0.02, 0.0] * 50) == MOST_HITS_HZ
+    assert rounds(Pace(), [0.09, 0.02, 0.008] * 50) == MOST_HITS_HZ
 
 
 def test_a_loop_that_is_never_idle_slows_it_within_a_second_and_not_for_good():

@@ -1,11 +1,11 @@
 """How many hits a ledger may give out, so that its results and its lease never wait long for that work. Pure.
 
 Every hit that goes out comes back as work for the same event loop. A round of the dispatcher that begins on time shows
-that the loop had nothing left to do. One late round shows little, since a commit may take that long. So the pace falls
+that the loop had little left to do. One late round shows little, since a commit may take that long. So the pace falls
 while no round has been on time for a while, whatever filled the loop, and rises otherwise.
 """
 
-ON_TIME_S = 0.004
+ON_TIME_S = 0.015  # A busy machine wakes even an idle process several milliseconds late.
 FULL_AFTER_S = 0.15
 HALVE_EVERY_S = 0.1
 RISE_HZ_A_S = 20_000
