@@ -33,13 +33,14 @@ A profile showed the cost that we had not expected. Slow hits end scattered over
 the first and the last that a batch touched in a page. Recounting only the touched ones, and holding such outcomes back for a tenth of their cost, took the
 recounts from 6,500 a second to 1,200.
 
-The dispatcher also gives way when the event loop is full. We tried three rules, on backfill at 64 nodes with the core overloaded:
+The dispatcher also gives way when the event loop is full. We tried four rules, on backfill at 64 nodes with the core overloaded:
 
 | The pace falls when | Result |
 |---|---|
 | A round is 40 ms late, to 8,000 hits/s at least | One commit can take that long, so the pace stayed at its floor: 10,600 hits/s with the core 91% busy. The steady sample then took nearly all of it |
 | A round is 70 ms late, to the same floor | 13,500 and 14,100 hits/s, but results up to 0.62 s old. With the core slowed by half again, the ledger handed over |
-| No round has been on time for 0.15 s, to 1,000 hits/s at least | 6,500 and 11,600 hits/s, and results up to 0.40 s old. With the core slowed likewise, 0.49 s and no handover |
+| No round has been within 4 ms of its time for 0.15 s, to 1,000 hits/s at least | 6,500 and 11,600 hits/s, and results up to 0.40 s old. With the core slowed likewise, 0.49 s and no handover. But in the drill at a load average of 90 to 150, the machine woke the ledger later than that, and four slots in five stood empty for half a minute |
+| The same, within 15 ms | 18,900 hits/s and 0.37 s. With the core slowed, 12,600, 0.45 s and no handover |
 
 We kept the last, since fresh results come first. It gives up some backfill on a core that is full.
 
