@@ -170,7 +170,6 @@ SPEED = [
     Case("dark lanes, frames at random", _jet(block_frames=1), twofold_as_lanes_fail),
     Case("dark lanes that were richer", _jet(**_RICH_LANES), twofold_as_lanes_fail),
     Case("overload of three times", _jet(shed_share=2 / 3), twofold_hits),
-    Case("overload of ten times", _jet(shed_share=0.9), twofold_hits),
     Case("edge crash", replace(_USUAL, late_share=0.4), twofold_hits, targets_s=(2.5, 3)),
     Case("ledger failover, expensive", replace(_USUAL, failover=True), twofold_hits, EXPENSIVE),
 ]
@@ -232,6 +231,7 @@ WITHOUT_CENTRE_SPEED = [
 WITHOUT_CENTRE_TRUST = [Case(name, _USUAL, no_effect, centre) for name, centre in _ABSENT_CENTRES.items()]
 
 OPEN = [
+    Case("overload of ten times", _jet(shed_share=0.9), twofold_hits),
     Case("the move roughens the jet", _jet(), roughen, share=2),
     Case("the move roughens a slow jet", _jet(tau_s=3), roughen, share=2),
     *(
