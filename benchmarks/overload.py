@@ -21,6 +21,7 @@ import numpy as np
 import tomli_w
 
 from benchmarks.pipeline import scenario
+from tests.edge.overload import Overload
 
 SETTLE_S, CHANGE_EVERY_S = 12, 8
 
@@ -84,13 +85,14 @@ def real(options, times):
 
 
 def virtual(options, bottleneck, times):
-    from tests.edge.overload import Overload
-
-    run = Overload(bottleneck, lambda t: 1 / times if t < 30 else 1.5, 34, options.seed, block_frames=4)
+    block_frames = (
+        8 if times < 3 else 4 if times < 10 else 2
+    )  # So that a block is always a small piece of work.
+    run = Overload(bottleneck, lambda t: 1 / times if t < 13 else 1.5, 17, options.seed, 4, block_frames)
     print(
-        f"{bottleneck}, {times:g} times: {run.saved_share(1, 30) * times:.0%} acknowledged, "
+        f"{bottleneck}, {times:g} times: {run.saved_share(2, 13) * times:.0%} acknowledged, "
         f"fresh {(run.ages_s() < 1).mean():.1%}, {(run.stored() & run.lost).sum()} stored but reported lost, "
-        f"median delay 2 s afterwards {np.median(run.delays_s(32)):.2f} s",
+        f"median delay 2 s afterwards {np.median(run.delays_s(15)):.2f} s",
         flush=True,
     )
 
