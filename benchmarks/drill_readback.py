@@ -6,6 +6,7 @@
 A tenth of the frames are hits, the setting changes every 20 s, and hot pixels light up throughout. Two edge and two
 archive nodes hold every batch. Three viewers record 30 results a second each, of the size that a real drill gives.
 Every hit has the pixels of one real hit, so the checks of sampled pixels and peaks take their usual time, and fail.
+So does the check that every setting was carried out, since the record has no moves.
 """
 
 import argparse

@@ -93,6 +93,8 @@ def make(folder, options):
     store = SqliteFile(folder_of(cluster, "store0") / "control.sqlite")
     entries = store.load()
     epoch, result = msgspec.json.decode(entries[epoch_key(0)]), msgspec.msgpack.decode(entries[result_key(0)])
+    if epoch.get("setup"):
+        epoch["setup"]["files"] = {}  # The mask was stored in the logs that have just been replaced.
     lengths = [options.whole_hits // BATCH_HITS * BATCH_FRAMES] * options.whole + [SHORT_EPOCH_FRAMES]
     for number, length in enumerate(lengths + [options.frames] * options.epochs):
         span = range(first_frame, first_frame + length, BATCH_FRAMES)
