@@ -144,11 +144,12 @@ CASES |= {
         "seconds": 40,
         "unseen_ends": True,
     },
-    # Nothing can be trimmed, so every edge disk fills.
+    # Nothing can be trimmed, so every edge disk fills. Lanes that reduce outwait that, and the raw one gives blocks up.
     "full-disks": {
         "plan": f"0:kill:{ARCHIVES}:22,16:kill:edge1:1",
         "seconds": 35,
         "edge_gib": 0.03,
+        "raw_lane": True,
         "expect": "refusals",
     },
     # One edge disk after another is lost, and repaired without the archive.
