@@ -48,3 +48,20 @@ Only full collections stood out, at 17 to 38 ms. They walked what numba had made
 imports. Frozen too, they take 7 to 13 ms, and about 30 ms at the end of a shift. From capture to commit, the 99th percentile with 16 edge nodes is
 84 to 88 ms, and was 85 to 99 ms. Most of that is the wait for the next watermark. Committing between watermarks would save up to 25 ms and
 double the load on the store and the viewers, so we left it.
+
+## After the new verdicts and the hutch's review
+
+On a shared machine the real edge nodes of this benchmark fell seconds behind, and then send large batches. So `--stand-ins` replaces them with
+one process that reports batches of 8 frames on time. With `--seconds 12 --epoch-s 4`, alternately, on five busy cores of an AMD EPYC, while the
+host withheld about 0.1% of the time:
+
+| Ledger, cores | 60% hits | 2% hits |
+|---|---|---|
+| 0.2.2 | 0.64, 0.45, 0.62 | 0.25 |
+| Now | 0.62, 0.63, 0.74 | 0.43 |
+
+The cost has risen, and neither release stays under half a core there at 60% hits. In profiles at 60%, judging went from 7% of the ledger's time to 17%:
+there are two reviews, and weighing costs more. Epochs of 4 s overstate that, since an epoch is weighed at every commit for its first
+2.5 s. Weighing less often was not tried, because it would delay verdicts.
+
+With 8,000 hits pending, another 6 to 9% went to picking rows of a structured array with a boolean index. `compress` does the same nine times as fast.

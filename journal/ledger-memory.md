@@ -62,3 +62,27 @@ took two thirds of the time in the fold.
 Nothing forces people to change a setting. With 864,000 slices in one open epoch, preparing a commit took 8 ms, of which 6
 were the warnings, and copying the book for a checkpoint took 0.2 s. Warnings of a long epoch are now worked out once a
 second, and checkpoints are spaced so that copying takes at most 0.5% of the time. The 0.2 s pause remains.
+What the new verdicts did to such an epoch is in [long-epochs.md](long-epochs.md).
+
+## With real batches, shed hits and the new verdicts
+
+The benchmark now has batches of three hits from 16 writers, and can leave hits unanswered. Most of what grows goes with slices and epochs,
+not frames, so a shift at 400 Hz shows it in a few minutes: `--rate 400 --hits 0.05 --rows 17280000 --answered 0.2`.
+
+An epoch with shed hits kept its sample, at 600 bytes a slice. With an indexer that takes seconds, that is every epoch. Compressing the
+tallies would still have grown, so it was not tried. Backfill goes oldest first, so only the next 300,000 hits need samples. The other epochs
+*rest*: they keep what a finished epoch keeps, and are read again from their pages when their turn nears. The evidence of all of them is packed.
+
+| One run each, busy | MB at each tenth of the shift |
+|---|---|
+| Before | 420, 559, 614, 714, 791, 844, 928, 1,000, 1,075, 1,146 |
+| After | 434, 498, 544, 541, 480, 569, 547, 545, 580, 624 |
+
+With every hit answered, the same shift took 366, 438, 459, 447, 443, 457, 425, 444, 474 and 450 MB.
+
+One whole shift at 10 kHz, 432 million frames, took 661, 662, 657, 667, 705, 776, 706, 776, 773 and 794 MB, with a peak of 856, and 965 s of CPU.
+That process had also compiled its kernels. Readings two seconds apart differed by 100 MB, but the rise is probably real, and its cause was not found.
+
+That run showed the next thing that grew. Its settings all have the same yield, so the best one was compared with hundreds of others, once a
+second. Packing had made that worse: 33% of the ledger's time, nearly half of it unpacking, and commits up to 1.3 s apart. Only 64 settings
+now compete. The whole shift has not been run again since.

@@ -26,7 +26,9 @@ def slow_reading(monkeypatch):
         batches = await read(log, *arguments, **options)
         tables = [batch.records().rows for batch in batches if batch.header.kind == Kind.FRAMES]
         newest = asyncio.get_running_loop().time() * RATE_HZ
-        await asyncio.sleep(READ_S * sum(rows["frame"][0] < newest - QUICK_S * RATE_HZ for rows in tables))
+        await asyncio.sleep(
+            READ_S * sum(rows["frame"].item(0) < newest - QUICK_S * RATE_HZ for rows in tables)
+        )
         return batches
 
     monkeypatch.setattr(Log, "read", slowly)
