@@ -62,6 +62,17 @@ age must pass 0.5 s, and the patience holds for both. A ledger that the machine 
 
 Only the last was built. A test of it found that a broker averaged in the guess of 1 s from workers that had timed nothing, and so hedged hits of 30 s that were on time.
 
+## The whole drill
+
+| Run | Load average | Result |
+|---|---|---|
+| First rule for the pace, no reading ahead | 35 to 104 | Stopped at 110 s for want of disk: the drill stores 29 GB. Slots were full until 90 s. One change of leader |
+| First rule | Up to 144 | Failed: fresh 51% of the time, four changes of leader, two hits left. Saving itself took 2.8 s at the 99th percentile |
+| Third rule | 64 to 153 | Failed: fresh 62%, 13 hits left, one transition 2 ms too long. No change of leader |
+| Last rule | 49 to 119 | Passed: fresh 99.86%, no change of leader, no hit hung. The slowest hit ended within about 20 s of the drain's end |
+
+The load came mostly from other work, so these runs do not rank the rules by themselves.
+
 ## What went wrong
 
 The benchmark first showed seven changes of leader in release 0.2.2, and one after the fix. It was charging each process for collecting the garbage of
