@@ -29,7 +29,7 @@ class Precedence:
     @property
     def archive_should_wait(self) -> bool:
         """Not once half of the disk cannot be trimmed: a full disk would cost every frame."""
-        return self.short and self._space.pinned_share < 0.5
+        return self.short and bool(self._space.pinned_share < 0.5)
 
     def note_shortage(self) -> None:
         self._short_until = self._host.now() + SHORTAGE_LASTS_S
