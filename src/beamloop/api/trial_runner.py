@@ -30,6 +30,7 @@ POLL_S = 0.05
 SLACK_S = 1.0  # Of the time limit, for a last move that is slower than the others.
 CLUSTER_PATIENCE_S = 20.0  # For a command's decision, and beyond `move_timeout_s` for the epoch after it.
 _WITHOUT_A_MOVE = ("restart", "late", "leap")
+_RESTARTED = "The detector restarted, or its frames could not be placed."
 
 
 class _Ended(Exception):
@@ -132,7 +133,7 @@ class TrialRunner:
         if interruption := self._interruption():
             return interruption
         if current.cause in _WITHOUT_A_MOVE:
-            return _Ended("failed", "The detector restarted, or its frames could not be placed.")
+            return _Ended("failed", _RESTARTED)
         who = (
             "A knob was moved by hand" if current.cause == "hand" else "Somebody else's command was accepted"
         )
@@ -177,6 +178,9 @@ class TrialRunner:
                 failure = decision.failure if decision else ""
             # The knobs did not do as they were told, or somebody has a hand on them. Either way, they are left alone.
             raise _Ended("interrupted", f"A move did not lead to the setting asked for. {failure}".strip())
+        # A transition keeps its cause across a restart of the detector, so only the run shows one.
+        if isinstance(number, int) and current.run != self._start.run:
+            raise _Ended("failed", _RESTARTED)
 
     async def _send(self, command: Command, *, is_last: bool) -> None:
         deadline_s, recorded, trouble = (

@@ -44,6 +44,14 @@ class Credentials:
     def certificate(self) -> Path:
         return self.folder / f"{_STEMS[self.rank]}.pem"
 
+    def certified_hosts(self) -> list[str]:
+        from cryptography import x509
+
+        extensions = x509.load_pem_x509_certificate(self._read(self.certificate.name).encode()).extensions
+        return [
+            str(name.value) for name in extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        ]
+
     @property
     def key(self) -> Path:
         return self.folder / f"{_STEMS[self.rank]}.key"

@@ -40,6 +40,15 @@ class EtcdProcess:
         self._program = program
         self._node = node
         self._credentials = credentials_of(cluster)
+        # etcd would only keep failing to find its peers.
+        name = split_address(node.second_address)[0]
+        if self._credentials and name.lower() not in map(
+            str.lower, hosts := self._credentials.certified_hosts()
+        ):
+            raise InputError(
+                f"etcd needs {self._credentials.certificate} to name {name}, the host of {node.name}, and it names "
+                f"{', '.join(hosts)}. Use one of those, or make new credentials with `beamloop init --control {name}`."
+            )
         self._folder = folder / "etcd"
         self._folder.mkdir(parents=True, exist_ok=True)
         self._folder.chmod(0o700)
