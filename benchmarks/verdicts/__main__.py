@@ -85,6 +85,9 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
     parser.add_argument("--shard", default="0/1", help="I/N: every Nth case, from number I")
     parser.add_argument("--centre-only", action="store_true", help="index nothing at the hutch")
+    parser.add_argument(
+        "--every-look", action="store_true", help="see all 20 results a second, which is slower"
+    )
     options = parser.parse_args()
     print(f"seed {options.seed}. Times are median / p95 / p99. Metrics: {' / '.join(METRICS)}.", flush=True)
     for speed, trust in map(trace_cases, options.trace):
@@ -105,7 +108,12 @@ def main() -> int:
                 (
                     suite,
                     case,
-                    [pool.submit(play, case, run, options.seed, not options.centre_only) for run in runs],
+                    [
+                        pool.submit(
+                            play, case, run, options.seed, not options.centre_only, options.every_look
+                        )
+                        for run in runs
+                    ],
                 )
             )
         for suite, case, runs in jobs:

@@ -2,7 +2,7 @@
 
 Only the wires are modelled, by the delays below. For the first seconds of a setting, and after a step of the jet, every
 result is looked at: 20 a second. At other times each look waits until the epoch has grown by `LOOK_GROWTH`, and time
-runs in longer ticks. While nobody is `watching`, they are longer still.
+runs in longer ticks. While nobody is `watching`, they are longer still. `every_look` turns all that off.
 """
 
 import math
@@ -44,7 +44,9 @@ _RING_FRAMES = 1 << 23  # The truth is kept for this many of the newest frames.
 
 
 class Shift:
-    def __init__(self, indexer: Indexer, seed: int, rate_hz: float, at_hutch: bool = True) -> None:
+    def __init__(
+        self, indexer: Indexer, seed: int, rate_hz: float, at_hutch: bool = True, every_look: bool = False
+    ) -> None:
         random = np.random.default_rng(seed)
         self.grid = Grid.at(rate_hz)
         self.jet, self.centre = Jet(random, rate_hz), Centre(indexer, random)
@@ -63,7 +65,7 @@ class Shift:
         self._urgent: list[int] = []
         self._answers = np.zeros(0, np.int64)
         self.steps: list[tuple[float, float]] = []  # Of the jet, in the current setting.
-        self.watching = True
+        self.watching, self.every_look = True, every_look
 
     def run(self, setting: Setting) -> Iterator[tuple[float, Report]]:
         """Move, then yield each published result with its time since the setting settled."""
@@ -105,7 +107,9 @@ class Shift:
         return self._epoch.first_frame
 
     def _is_busy(self, elapsed_s: float) -> bool:
-        return any(0 <= elapsed_s - start_s < BUSY_S for start_s in [0, *(at_s for at_s, _ in self.steps)])
+        return self.every_look or any(
+            0 <= elapsed_s - start_s < BUSY_S for start_s in [0, *(at_s for at_s, _ in self.steps)]
+        )
 
     def tick(self, ticks: int = 1) -> None:
         self.now_s += ticks * TICK_S

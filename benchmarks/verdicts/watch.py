@@ -1,6 +1,6 @@
 """Plays one run of a case, and notes what a viewer who never looks away would have seen.
 
-After a real change the viewer does look away, once every verdict that is due has stood for `WATCHED_ON_S`.
+Without `every_look`, after a real change the viewer does look away, once every verdict that is due has stood for `WATCHED_ON_S`.
 """
 
 import math
@@ -43,11 +43,11 @@ class Change:
         return "better" if (ratio > 1) != (metric == "resolution") else "worse"
 
 
-def play(case: Case, run: int, seed: int, at_hutch: bool = True) -> list[Change]:
+def play(case: Case, run: int, seed: int, at_hutch: bool = True, every_look: bool = False) -> list[Change]:
     random = np.random.default_rng([seed, run, *case.name.encode()])
-    shift = Shift(case.indexer, int(random.integers(1 << 62)), case.rate_hz, at_hutch)
+    shift = Shift(case.indexer, int(random.integers(1 << 62)), case.rate_hz, at_hutch, every_look)
     setting = replace(case.start, hit_prob=case.hit_probs[run % len(case.hit_probs)])
-    shift.watching = False
+    shift.watching = every_look
     for _ in range(1 + run % (case.quiet_moves + 1)):
         for _ in shift.run(setting):
             pass
@@ -79,7 +79,7 @@ def watch(shift: Shift, change: Change) -> None:
                 change.uncovered.add(metric)
         # A move that leaves the yield alone is watched throughout.
         called_s = [change.time_s(metric) for metric in METRICS if due[metric]]
-        shift.watching = not due["yield_"] or time_s < max(called_s) + WATCHED_ON_S
+        shift.watching = shift.every_look or not due["yield_"] or time_s < max(called_s) + WATCHED_ON_S
     news = {(frame - shift.first_frame) / shift.grid.rate_hz: time_s for frame, time_s in reported.items()}
     change.false_steps = sum(
         all(abs(at_s - true_s) > STEP_MATCH_S for true_s, _ in shift.steps) for at_s in news

@@ -15,7 +15,9 @@ CASES = {case.name: case for case in SPEED + TRUST}
 
 def few_changes(name, run):
     case = CASES[name]
-    return play(replace(case, start=replace(case.start, seconds=8), changes_a_run=3), run, seed=1)
+    return play(
+        replace(case, start=replace(case.start, seconds=8), changes_a_run=3), run, seed=1, every_look=True
+    )
 
 
 @pytest.mark.parametrize(
