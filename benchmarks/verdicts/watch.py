@@ -1,6 +1,6 @@
 """Plays one run of a case, and notes what a viewer who never looks away would have seen.
 
-Without `every_look`, after a real change the viewer does look away, once every verdict that is due has stood for `WATCHED_ON_S`.
+Without `every_look` the viewer does look away from a real change, once its verdicts have stood for `WATCHED_ON_S`.
 """
 
 import math
