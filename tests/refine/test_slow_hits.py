@@ -7,6 +7,7 @@ import pytest
 
 from beamloop.model.records import Reason
 from beamloop.refine.protocol import Priority
+from beamloop.refine.time_limit import TimeLimit
 from tests.refine.test_brokers_and_workers import Site
 
 
@@ -65,3 +66,14 @@ def test_a_hit_that_hangs_a_quick_indexer_fails_in_about_a_minute():
 
     site.run(story)
     assert site.outcomes[100]["reason"] == Reason.HUNG
+
+
+@pytest.mark.parametrize(("paused", "limit_s"), [(True, 2.0), (False, 40 * 300.005)])
+def test_a_pause_of_the_worker_is_not_taken_for_the_cost_of_a_hit(paused, limit_s):
+    limit = TimeLimit(2.0)
+    limit.awake(0.0)
+    limit.completed(0.0, 0.01)
+    for now in [] if paused else np.arange(0.1, 600, 0.1):
+        limit.awake(now)
+    limit.completed(0.02, 600.02)
+    assert limit.of_try(last=False) == pytest.approx(limit_s)

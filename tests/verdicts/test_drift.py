@@ -157,3 +157,11 @@ def test_a_jet_that_stops_giving_hits_is_news():
     hand.capture(np.r_[flags(0.05, 10), flags(0.0, 4)])
     (step,) = hand.report().jet_steps
     assert step.factor.high < 0.2
+
+
+def test_a_verdict_that_a_short_stay_holds_open_says_so():
+    review = Review(GRID)
+    stay(review, 0, level(0.02, 0.3))
+    verdict = stay(review, 1, level(0.025, 10)).report().verdict
+    assert verdict.yield_ == "undecided"
+    assert "Waiting will not help: the earlier setting was seen steadily for only 0.3 s" in verdict.detail

@@ -9,6 +9,8 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
 MEAN_COSTS = 40  # Of log-normal costs with a sigma of 0.7, one in 100 million is longer.
+MEAN_OF_HITS = 100
+PAUSE_S = 1.0
 LONGEST_COSTS = 2
 LAST_TRY_FACTOR = 3
 REMEMBER_LONGEST_S = 1800.0
@@ -22,8 +24,22 @@ class TimeLimit:
         self._least_s = least_s
         self._longest_s = 0.0
         self._longest_at: float | None = None
+        self._mean_s, self._timed = 0.0, 0
+        self._awake_at = self._woke_at = float("-inf")
 
-    def completed(self, held_s: float, now: float) -> None:
+    def awake(self, now: float) -> None:
+        """Call it several times a second. A longer gap shows that the worker was paused."""
+        if now > self._awake_at + PAUSE_S:
+            self._woke_at = now
+        self._awake_at = now
+
+    def completed(self, began: float, now: float) -> None:
+        """`began` is when the indexer took the hit. A try that spans a pause says nothing about the cost."""
+        self.awake(now)
+        if began < self._woke_at:
+            return
+        held_s, self._timed = now - began, min(self._timed + 1, MEAN_OF_HITS)
+        self._mean_s += (held_s - self._mean_s) / self._timed
         if (
             self._longest_at is None
             or held_s > self._longest_s
@@ -31,8 +47,8 @@ class TimeLimit:
         ):
             self._longest_s, self._longest_at = held_s, now
 
-    def of_try(self, mean_cost_s: float, *, last: bool) -> float:
-        limit_s = max(self._least_s, MEAN_COSTS * mean_cost_s, LONGEST_COSTS * self._longest_s)
+    def of_try(self, *, last: bool) -> float:
+        limit_s = max(self._least_s, MEAN_COSTS * self._mean_s, LONGEST_COSTS * self._longest_s)
         if self._longest_at is None:  # Until some hit has ended, nothing says that this one is unusual.
             limit_s = LAST_TRY_FACTOR * self._least_s
         return LAST_TRY_FACTOR * limit_s if last else limit_s

@@ -50,6 +50,7 @@ class _Worker:
         self._tries: dict[Key, asyncio.Task[None]] = {}
 
     def credit(self, round_trip_s: float, now: float) -> WorkCredit:
+        self._limit.awake(now)
         self.fill_slots()  # Slots also come free as time passes.
         return self._slots.credit(round_trip_s, now)
 
@@ -69,14 +70,20 @@ class _Worker:
             self._tries[job.key] = self._tasks.create_task(self._try(job))
 
     async def _index(self, job: Job) -> Table:
+        asked_at: list[float] = []  # The limit is first asked for when the indexer takes the hit.
+
         def limit_s() -> float:
-            return self._limit.of_try(self._slots.cost_s, last=job.last_try)
+            asked_at.append(self._host.now())
+            return self._limit.of_try(last=job.last_try)
 
         # Only a plug-in's engine knows when its wait for a child has ended, so it keeps the time itself.
         if isinstance(self._engine, PluginEngine):
-            return await self._engine.index(job.hit, limit_s)
-        async with within(limit_s):
-            return await self._engine.index(job.hit)
+            crystals = await self._engine.index(job.hit, limit_s)
+        else:
+            async with within(limit_s):
+                crystals = await self._engine.index(job.hit)
+        self._limit.completed(asked_at[0], self._host.now())
+        return crystals
 
     async def _try(self, job: Job) -> None:
         began, crystals = self._host.now(), np.empty(0, CRYSTAL)
@@ -95,8 +102,6 @@ class _Worker:
         held_s = self._host.now() - began
         del self._tries[job.key]
         self._slots.finished(job.key, self._host.now(), reason not in MISHAPS)
-        if reason not in MISHAPS:
-            self._limit.completed(held_s, self._host.now())
         self.backlog.finish(job.key)
         self.intake.answer(job, Answer(job.hit.frame, reason, crystals, held_s))
         self.fill_slots()
