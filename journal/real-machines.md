@@ -52,3 +52,12 @@ we cannot say how much of the gain is ours. A 10 s drill just before, on machine
 In the drill with power losses, the first change fell while the largest lane was down. Its verdict took 4.3 s, against 0.5 to 0.9 for the others.
 The record shows why: the jet made the doubling look like 1.6 to 1.7 times, 40% of the frames were missing, and the lower limit hung at 0.9 to 0.99
 until the lane came back. We left that as it is.
+
+## With lanes that reduce their own frames
+
+Six edge machines of 8 Zen 5 cores, in place of sixteen, held the whole detector in three runs of 70 s, each with one machine losing its power. We did not
+try fewer: at about 100 MB/s a machine, six already carry close to what the hits' second copies and the archive need. That is also our guess for why capture to
+viewer was 0.47 to 0.54 s at p99, against 0.10 s on sixteen machines.
+
+The first attempt never started. Its credentials had been made for other host names, and etcd only repeated that it could not reach its peers. A store
+node now checks that its certificate names its host.
