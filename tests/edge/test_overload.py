@@ -6,7 +6,7 @@ import pytest
 from beamloop.edge.backlog import Backlog
 from beamloop.edge.block import Block
 from beamloop.edge.outbox import Channel, Outbox
-from tests.edge.overload import BOTTLENECKS, Overload
+from tests.edge.overload import BOTTLENECKS, RATE_HZ, Overload
 from tests.storage.site import Site, info_for
 
 
@@ -78,3 +78,11 @@ def test_disks_that_are_only_slow_to_sync_do_not_limit_the_rate():
     site.world.run(story())
     assert not site.lost
     assert max(site.saved_at[frame] - site.offered_at[frame] for frame in range(3600, 4800)) < 0.8
+
+
+def test_once_records_are_dropped_unsent_frames_are_dropped_before_they_are_reduced():
+    run = Overload("disks", lambda t: 1 / 3 if t < 10 else 3, 10, block_frames=8, max_bytes=600_000)
+    late = slice(5 * RATE_HZ, 9 * RATE_HZ)
+    assert run.lost[late].mean() > 0.5
+    assert (run.reduced & run.lost)[late].sum() < 0.35 * run.lost[late].sum()
+    assert (run.ages_s() < 1).mean() >= 0.95

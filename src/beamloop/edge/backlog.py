@@ -77,10 +77,10 @@ class Backlog:
                 del self._blocks[period]
                 self._periods.remove(period)
 
-    def take(self, now: float) -> Block:
+    def take(self, now: float, *, newest_first: bool = False) -> Block:
         while self._taken and self._taken[0][0] < now - PACE_OVER_S:
             self._taken.popleft()
-        if not self._newest_first(now):
+        if not (newest_first or self._newest_first(now)):
             block = self.oldest
         elif (newest := self._periods[-1]) < self._arriving:
             block = self._last_of(
@@ -101,9 +101,11 @@ class Backlog:
 
     def has_enough_before(self, earlier_stage: "Backlog", now: float) -> bool:
         """Whether what that stage would pass on next could only wait here."""
-        if not (self and self.moving(now)) or earlier_stage._periods[-1] > self._periods[-1]:
+        if not (self and self.moving(now)):
             return False
-        return now - self._first_of(self._periods[-1]).queued_at > ENOUGH_S
+        coming, newest = earlier_stage._periods[-1], self._periods[-1]
+        enough = 1 + len(self._taken) * ENOUGH_S / PACE_OVER_S
+        return coming < newest or (coming == newest and len(self._blocks[newest]) > enough)
 
     def done(self, now: float) -> None:
         """The work on a block that was taken has ended well."""

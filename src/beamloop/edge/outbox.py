@@ -161,7 +161,7 @@ class Outbox:
         if self.holding_back(now) and self._fresh.has_enough_before(self._to_reduce, now):
             self._edge_full_until = now + QUIET_S
             return None
-        return self._to_reduce.take(now)
+        return self._to_reduce.take(now, newest_first=self.holding_back(now))
 
     def holding_back(self, now: float) -> bool:
         return now < self._edge_full_until
