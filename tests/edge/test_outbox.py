@@ -2,7 +2,6 @@
 
 from collections import deque
 
-from beamloop.edge.backlog import PERIOD_S
 from beamloop.edge.block import Block
 from beamloop.edge.outbox import AwayWindow, Channel, Outbox
 from tests.storage.site import info_for
@@ -45,7 +44,7 @@ def test_an_edge_that_is_too_slow_saves_all_that_it_can_and_saves_it_fresh():
     delays_s, _ = run(lambda t: 0.6, seconds=30)
     late = [delay_s for offered_at, delay_s in delays_s.items() if offered_at >= 20]
     assert len(late) * STEP_S > 0.95 * 0.6 * 10
-    assert max(late) < 0.1 + (1 - 0.6) * PERIOD_S
+    assert max(late) < 0.2  # The end of a whole stretch waits for the frames before it.
 
 
 def test_a_path_away_that_is_full_and_futile_rests_but_only_while_home_saves():
