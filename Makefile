@@ -1,5 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
+# Tests on real processes run side by side only where each can have eight cores.
+SIDE_BY_SIDE := $(shell echo $$(( $$(nproc) / 8 )))
 
 .PHONY: setup demo test lint
 
@@ -14,8 +16,8 @@ demo: setup
 	$(BIN)/beamloop demo
 
 test: setup
-	$(BIN)/pytest -q -m 'not system' -n auto --maxprocesses 12
-	$(BIN)/pytest -q -m system
+	$(BIN)/pytest -q -m 'not system' -n auto --maxprocesses 24 --dist worksteal
+	$(BIN)/pytest -q -m system -n $(SIDE_BY_SIDE) --dist loadfile
 
 lint: setup
 	$(BIN)/ruff check .

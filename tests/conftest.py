@@ -1,8 +1,13 @@
+import os
 from pathlib import Path
 
 import pytest
 
 SHARED = Path(__file__).parents[2] / "shared"
+
+# Tests that run side by side each get ports of their own, and their demos cores of their own.
+WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+os.environ["BEAMLOOP_PORT_SHARE"] = f"{WORKER}/{os.environ.get('PYTEST_XDIST_WORKER_COUNT', 1)}"
 
 
 @pytest.fixture(scope="session")

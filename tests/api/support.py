@@ -29,6 +29,7 @@ from beamloop.net.credentials import make_credentials
 from beamloop.net.health import Health, HealthRequest, answer_health
 from beamloop.net.real import RealHost
 from beamloop.verdicts.headline import headline
+from tests.conftest import WORKER
 
 
 def make_result(version=1, epoch=0, age_s=0.05, **changes):
@@ -78,13 +79,15 @@ def wait_until(condition, timeout_s=60):
 
 @contextmanager
 def demo_process(folder, port, *options, cores=2):
+    available = sorted(os.sched_getaffinity(0), reverse=True)
+    own = {available[(WORKER * cores + place) % len(available)] for place in range(cores)}
     with subprocess.Popen(
         [sys.executable, "-m", "beamloop", "demo", "--port", str(port), *options],
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
         env=os.environ | {"TMPDIR": str(folder)},
-        preexec_fn=lambda: os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-cores:]),
+        preexec_fn=lambda: os.sched_setaffinity(0, own),
     ) as demo:
         try:
             yield demo

@@ -1,5 +1,6 @@
 """Lists of nodes for one machine."""
 
+import os
 import random
 import socket
 from collections.abc import Iterator, Mapping
@@ -14,8 +15,13 @@ WORKERS_PER_BROKER = 128
 
 
 def free_addresses() -> Iterator[str]:
-    """Loopback addresses whose port, and the next one, are free now."""
-    for port in random.sample(_PORTS, len(_PORTS)):
+    """Loopback addresses whose port, and the next one, are free now.
+
+    Two clusters that start together could choose the same one. `BEAMLOOP_PORT_SHARE=I/N` keeps to share I of N.
+    """
+    share, shares = map(int, os.environ.get("BEAMLOOP_PORT_SHARE", "0/1").split("/"))
+    ports = _PORTS[share::shares]
+    for port in random.sample(ports, len(ports)):
         try:
             with socket.create_server(("127.0.0.1", port)), socket.create_server(("127.0.0.1", port + 1)):
                 pass
