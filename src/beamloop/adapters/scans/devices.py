@@ -101,6 +101,9 @@ class Verdicts:
             against=None if nothing_to_judge else self.against,
             timeout_s=0 if nothing_to_judge else deadline_s - time.monotonic(),
         )
+        if nothing_to_judge and result.edge.stale:  # A stale moment costs time, and not the scan.
+            with closing(self.client.follow(start.epoch, max(deadline_s - time.monotonic(), 0))) as results:
+                result = next((it for it in results if it.state != "open" or not it.edge.stale), result)
         if result.state != "open":
             raise Refused(
                 f"Something else changed the setting while epoch {result.epoch} was being measured."

@@ -1,0 +1,41 @@
+"""A scan's reading outlasts a stale moment, and fails only if the result stays stale."""
+
+import pytest
+from msgspec.structs import replace
+
+from beamloop.adapters.scans import Verdicts
+from beamloop.api.documents import Instrument
+from beamloop.errors import Unreachable
+from beamloop.model.results import Verdict
+from tests.api.support import make_result
+
+FRESH = replace(make_result(), verdict=Verdict())
+STALE = replace(FRESH, edge=replace(FRESH.edge, stale=True))
+
+
+class Client:
+    def __init__(self, later):
+        self.later = later
+
+    def get(self, *_):
+        return Instrument(100.0, {}, [])
+
+    def watch(self, timeout_s):
+        yield FRESH
+
+    def wait_for_verdict(self, *_, **__):
+        return STALE
+
+    def follow(self, epoch, timeout_s):
+        yield from self.later
+
+
+def test_a_reading_waits_for_a_fresh_result():
+    verdicts = Verdicts(Client([STALE, FRESH]), least_s=0)
+    assert verdicts.trigger().exception(30) is None
+    assert verdicts.result == FRESH
+
+
+def test_a_reading_fails_if_none_comes():
+    with pytest.raises(Unreachable, match="went stale"):
+        raise Verdicts(Client([STALE]), least_s=0).trigger().exception(30)
