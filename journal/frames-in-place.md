@@ -18,7 +18,7 @@ in flight, so the CPU time says more than the rate. One run of 4 s each, with 4 
 On three busy Zen 5 cores the ring took 1.23, 1.64 and 2.94 ms, and the lane 1.87, 1.54 and 2.15. The first pair made the ring look
 better, and the repeats showed that to be noise. So they tie, and the lane wins on the rest. An existing program gains without a change, a
 failover to another machine carries only records, and an outage of 30 s costs gigabytes in place of terabytes. Raw frames stay as the fallback.
-The price is that the sending machine needs the cores. A lane that is short of them loses frames, and does not hand them to an idle edge node.
+The price is that the sending machine needs the cores.
 
 ## Decisions
 
@@ -44,6 +44,33 @@ gave 10,492 against 9,298, in one run, which is within what the host varies.
 The pipeline then held 62% of the reducer's rate in one run of two, and saved 69% when offered 70%. The lanes cost no more than the reducer alone, so what
 remains is the 8 to 9 cores of the other roles. At 60% hits it saved only 15 and 23%. There the lanes, which also draw each hit, took 16 ms a
 frame or more against the reducer's 7.6 to 11.5, and we did not get to profile that.
+
+## A lane that is short of CPU
+
+At first such a lane lost frames while the edge nodes were idle, which 0.2.2 did not: the audit lost 40% with three lanes in one starved process. Now a
+connection that has credit, room and no record to send takes a raw block from the reducer's backlog, in that backlog's order, once the oldest has waited 0.1 s. Nothing
+is queued as raw beforehand, so a slow path or a full node takes no block away from the reducer. Frames over 640 KiB never go raw to the lane's own machine.
+
+Three real edge nodes, and three lanes in one process that shared a core with busy loops. Frames of 256 x 256 for 8 s, with a window of 2 s. Each figure is the
+frames lost in one run. The machine was very busy with other work, and steal was not recorded, so only large differences mean anything.
+
+| Frames/s, block size, busy loops | Only reducing | `threads=0` | Raw as well | The same, and the reducer rests |
+|---|---|---|---|---|
+| 1,000, 1, 3 | 2,893 | 0 | 0 | |
+| 2,000, 4, 5 | 2,884 | 0 | 0 | |
+| 1,000, 1, 5 | | 0, 0 | 0, 0 | 0, 0 |
+| 2,000, 4, 7 | 6,668 | 268, 0, 4,704, 0 | 4,528, 0, 0, 0 | 1,308, 0 |
+| 1,000, 1, 2, side by side on that core | 5,950, 6,091 | 5,365, 5,566, 5,580, 5,032 | 5,275, 6,183 | 4,369, 5,972, 5,950, 6,020 |
+
+The reducing threads compete with the event loop that sends. So they now rest while small blocks go raw and the loop's tick is late. In the third row that cut the 99th
+percentile of the delay from 1,187 and 413 ms to 266 and 256. A gain in frames saved did not show above the noise. Resting whenever the lane is behind was not built: on a slow path it
+would never catch up. Where even raw sending loses most frames, as in the last row, the lane was no better than `threads=0`, and mostly a little worse.
+
+With lanes and edge nodes all on one core, raw blocks of 2 frames helped: 10,898 and 8,542 of 12,000 were saved, against 4,352 and 2,896. Blocks of 16 did harm: 17,024 and
+9,856 of 48,000, against 22,144 and 25,104. The limit had been on the size of a frame. Stopping only once frames kept being lost was not enough: it saved 27,248 and 25,328, and
+reducing alone all 48,000 in the run between them. Blocks of 4 frames helped and blocks of 7 did harm, which set the size. The audit's blocks are larger, so a ban
+would not have cured it. Such blocks now go to the same machine only after 40% of the window, and not while frames keep being lost.
+Large frames were tested only in virtual time. Two overloaded machines can still send them to each other, which costs both.
 
 ## The outage
 

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from functools import partial
+from unittest.mock import AsyncMock, patch
 
 import numpy as np
 
@@ -11,6 +12,7 @@ from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.edge import node as edge
+from beamloop.edge import outbox
 from beamloop.edge.lane import Lane
 from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
 from beamloop.sim.seeded.standins import GEOMETRY, GeometryReducer, reducer_for_lane
@@ -25,7 +27,13 @@ TO_VIEWER_S = 0.1  # Allowed for counting and publishing.
 
 
 class Overload:
-    """Three lanes of unequal shares. The bottleneck manages `speed(t)` times what the detector gives."""
+    """Three lanes of unequal shares. The bottleneck manages `speed(t)` times what the detector gives.
+
+    These nodes reduce in no time. So that the lanes can be the bottleneck, they then count as having large blocks and
+    nodes on their own machine, unless `MAY_GO_RAW`.
+    """
+
+    MAY_GO_RAW = False
 
     def __init__(self, bottleneck, speed, seconds, seed=0, rich_factor=1.0, block_frames=16, **lane_options):
         self.world, self._bottleneck, self._speed = World(seed), bottleneck, speed
@@ -39,7 +47,8 @@ class Overload:
         self.lost, self.reduced = np.zeros((2, len(self.frames)), bool)
         self.nodes = [Node(f"edge{n}", "edge", f"edge{n}:1", threads=1) for n in range(3)]
         self.lanes = []
-        self.world.run(self._story())
+        with patch.object(outbox, "SMALL_BLOCK_BYTES", 0):
+            self.world.run(self._story())
 
     def saved_share(self, first_s, end_s):
         """Acknowledged in this time, over captured in it."""
@@ -143,6 +152,8 @@ class Overload:
             if self._bottleneck == "nodes":
                 self._slow_intake(node.second_address)
             host = world.host(f"lane{number}")
+            if self._bottleneck == "lanes" and not self.MAY_GO_RAW:
+                host.is_local = AsyncMock(return_value=True)
             lane = Lane(
                 host,
                 self.nodes,

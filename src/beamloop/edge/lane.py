@@ -5,7 +5,8 @@
         await lane.flush()
 
 It reduces frames where they lie, on threads of its own, and sends only their records. Until it has the edge nodes'
-reducer it sends raw frames. Every block that is offered ends in exactly one call of `on_saved` or `on_lost`.
+reducer it sends raw frames, and so it does with the blocks that its threads do not get to. Every block that is offered
+ends in exactly one call of `on_saved` or `on_lost`.
 """
 
 import asyncio
@@ -37,6 +38,7 @@ from beamloop.storage.placement import in_order_of_preference
 log = logging.getLogger(__name__)
 
 TICK_S = 0.025
+LATE_TICK_S = 0.01  # A tick that is later than this shows that the event loop is short of CPU.
 SILENCE_S = 2.0
 REDUCER_WITHIN_S = 10.0  # How long `ready` waits for it. The first use on a machine compiles it.
 ALARMS_EVERY_S = 1.0
@@ -125,6 +127,7 @@ class Lane:
                 pack(ticket, run, info, pixels).size_bytes,
                 fingerprint(pixels),
             )
+            self._outbox.frame_bytes = block.size_bytes // len(info)
         self._outbox.add(block)
         self._age_out()
         self._offered.set()
@@ -164,12 +167,15 @@ class Lane:
                     tasks.create_task(self._reduce_forever())
                 while True:
                     self._dial(tasks)
+                    due = self._host.now() + TICK_S
                     await asyncio.sleep(TICK_S)
+                    if self._host.now() > due + LATE_TICK_S:
+                        self._outbox.short_of_cpu(self._host.now())
                     self._read_alarms()
                     self._outbox.find_overdue(self._host.now())
                     self._age_out()
                     self._hand_out()
-                    if self._outbox.holding_back(self._host.now()):
+                    if self._outbox.has_unreduced:
                         self._offered.set()
         finally:
             for block in self._outbox.close():
@@ -189,7 +195,8 @@ class Lane:
                 self._offered.clear()
                 await self._offered.wait()
             try:
-                records = await self._host.offload(_reduced, self._reducer.reducer, block)
+                records, raw_bytes = await self._host.offload(_reduced, self._reducer.reducer, block)
+                self._outbox.frame_bytes = raw_bytes // len(block.info)
             except _Overwritten:
                 self._give_up(block, _OVERWRITTEN)
                 continue
@@ -223,7 +230,7 @@ class Lane:
     def _dial(self, tasks: asyncio.TaskGroup) -> None:
         now, in_use = self._host.now(), self._outbox.nodes_in_use() | self._used
         self._used.clear()
-        healthy, raw = self._outbox.healthy_nodes(now), self._reducer.reducer is None
+        healthy, raw = self._outbox.healthy_nodes(now), self._outbox.sends_raw(now)
         for place, count in enumerate(self._dialling.wanted(healthy, in_use, now, raw=raw)):
             running = self._conversations[place]
             while len(running) < count:
@@ -235,8 +242,9 @@ class Lane:
 
     async def _converse(self, place: int, node: Node) -> None:
         async with asyncio.timeout(SILENCE_S):
+            same_machine = await self._host.is_local(node.second_address)
             connection = await self._host.connect(node.second_address, threaded=True)
-        channel = Channel(place)
+        channel = Channel(place, same_machine=same_machine)
         self._outbox.channels.append(channel)
         self._connections[channel] = connection
         try:
@@ -279,10 +287,12 @@ class Lane:
             channel.forget(block.ticket)
             return None
         try:
-            return pack(block.ticket, block.run, block.info, pixels)
+            packed = pack(block.ticket, block.run, block.info, pixels)
         except InputError as error:
             self._reject(channel, block.ticket, str(error))
             return None
+        self._outbox.frame_bytes = packed.size_bytes // len(block.info)
+        return packed
 
     def _hand_out(self) -> None:
         idle = (channel for channel, waiting in self._idle.items() if not waiting.done())
@@ -333,14 +343,14 @@ class Lane:
         self._settled.set()
 
 
-def _reduced(reducer: Any, block: Block) -> Packed:
-    """Runs on another thread."""
+def _reduced(reducer: Any, block: Block) -> tuple[Packed, int]:
+    """The records, and the size of the raw block. Runs on another thread."""
     pixels: Any = block.content() if callable(block.content) else block.content
-    before = block.fingerprint
+    before, raw_bytes = block.fingerprint, block.size_bytes
     if not before:
-        pack(block.ticket, block.run, block.info, pixels)  # Only for its checks.
+        raw_bytes = pack(block.ticket, block.run, block.info, pixels).size_bytes  # It checks them, too.
         before = fingerprint(pixels)
     pieces = reduce_block(reducer, block.run, block.info, pixels)
     if fingerprint(pixels) != before:
         raise _Overwritten
-    return pack_records(block.ticket, reducer.digest, pieces)
+    return pack_records(block.ticket, reducer.digest, pieces), raw_bytes

@@ -4,6 +4,8 @@ A block stays here until it is acknowledged, rejected or too old. If the lane ha
 that, and then holds records in place of pixels, which are kept much longer. It is on its way to each node at most once
 at a time, and one that is late gets nothing that another could take. So slow nodes cannot cause a storm of copies,
 and an acknowledgement that comes late still counts.
+
+When the reducer falls behind, a node that has room, and no records to take, is given a waiting block raw.
 """
 
 import math
@@ -27,6 +29,11 @@ REST_S = 10.0
 LEAST_PATIENCE_S = 0.2
 MOST_PATIENCE_S = 1.0
 SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice may go to any healthy node.
+RAW_AFTER_S = 0.1  # Once a block has waited this long for the lane's reducer, blocks may go raw.
+SMALL_BLOCK_BYTES = 640 << 10  # Up to this size, a raw block costs no more CPU in all than a reduced one.
+AT_RISK_SHARE = 0.4  # Of the resend window.
+RAW_LATELY_S = 10.0
+RAW_ONLY_S = 0.5  # How long the reducer rests after the signs that it is in the way.
 PAUSE_AFTER_REFUSAL_S = 0.2
 RECORDS_KEPT_S = 60.0  # Or for the window, if that is longer.
 _BLOCK_BYTES = 1024  # What a reduced block takes besides its payload.
@@ -44,6 +51,7 @@ class Channel:
     sent_bytes: int = 0
     paused_until: float = 0.0
     troubled: bool = True  # Until the node says otherwise.
+    same_machine: bool = False  # Whether the node shares the lane's processors.
     unanswered: dict[int, float] = field(default_factory=dict)  # Ticket to the time of sending, oldest first.
     overdue: dict[int, float] = field(default_factory=dict)  # Unanswered too, and already queued again.
     news_serial: int = 0  # Of the latest news from the node.
@@ -109,6 +117,7 @@ class Outbox:
         self.blocks: OrderedDict[int, Block] = OrderedDict()  # By ticket, oldest first.
         self.channels: list[Channel] = []
         self.resent_blocks = 0
+        self.frame_bytes = 0  # What one of the latest frames takes to send raw.
         self._window_s = window_s
         self._max_bytes = max_bytes
         self._records_kept_s = max(window_s, RECORDS_KEPT_S)
@@ -124,11 +133,15 @@ class Outbox:
         self._limits: defaultdict[int, InFlightLimit] = defaultdict(InFlightLimit)  # By node.
         # Too old to send again, but a node may yet save them. Each with the time at which it is given up.
         self._awaited: dict[int, tuple[Block, float]] = {}
-        self._edge_full_until = -math.inf
+        self._edge_full_until = self._sent_unreduced_at = self._short_of_cpu_at = -math.inf
 
     @property
     def unsettled_blocks(self) -> int:
         return len(self.blocks) + len(self._awaited)
+
+    @property
+    def has_unreduced(self) -> bool:
+        return bool(self._to_reduce)
 
     @property
     def patience_s(self) -> float:
@@ -156,7 +169,7 @@ class Outbox:
 
     def take_to_reduce(self, now: float) -> Block | None:
         """Hand it back with `reduced`. Once records are being dropped unsent, only as many are made as can go."""
-        if not self._to_reduce:
+        if not self._to_reduce or self._raw_only(now):
             return None
         if self.holding_back(now) and self._fresh.has_enough_before(self._to_reduce, now):
             self._edge_full_until = now + QUIET_S
@@ -165,6 +178,13 @@ class Outbox:
 
     def holding_back(self, now: float) -> bool:
         return now < self._edge_full_until
+
+    def short_of_cpu(self, now: float) -> None:
+        self._short_of_cpu_at = now
+
+    def sends_raw(self, now: float) -> bool:
+        """Whether the lane has no reducer, or has lately been too slow for some blocks."""
+        return not self._reducing or now < self._sent_unreduced_at + RAW_LATELY_S
 
     def reduced(self, block: Block, records: Packed | None, now: float) -> None:
         """None: it must be sent raw. Records of a block that was given up meanwhile are dropped, because its owner
@@ -184,7 +204,8 @@ class Outbox:
 
     def assign(self, idle: Iterable[Channel], now: float) -> list[tuple[Channel, Block]]:
         """A block for each of these channels that should send one now. From here on those count as sent."""
-        if not (self._fresh or self._again):
+        ready = bool(self._fresh or self._again)
+        if not (ready or self._reducer_behind(now)):
             return []
         healthy = self.healthy_nodes(now)
         best = min(healthy, default=HOME)
@@ -196,11 +217,17 @@ class Outbox:
         for channel in sorted(idle, key=attrgetter("node")):
             if not channel.open(now) or channel.sent_bytes >= channel.credit_bytes:
                 continue
+            raw = channel.node in healthy and self._may_take_unreduced(channel, now)
+            if not (ready or raw):
+                continue
             if channel.node != HOME and not self._away.admits(away, now):
                 break
             if not self._has_room(channel.node, best, held, now):
                 continue
-            if channel.node in healthy:
+            block: Block | None
+            if raw:
+                block, self._sent_unreduced_at = self._to_reduce.take(now), now
+            elif channel.node in healthy:
                 take = self._take_again if self._again else self._take_fresh
                 block = take(0 if channel.node == best else SPILL_AFTER_S, now)
             elif channel.node == HOME and (not healthy or not self._away.admits(away, now)):
@@ -231,6 +258,8 @@ class Outbox:
             self._latency_s += 0.05 * (waited_s - self._latency_s)
         self._limits[channel.node].saved(channel.overdue.pop(ticket, now - waited_s), now)
         self._fresh.done(now)
+        if self._reducing and ticket in self._raw:
+            self._to_reduce.done(now)
         if ticket in self._awaited:
             return self._awaited.pop(ticket)[0]
         return self.remove(ticket)
@@ -317,6 +346,32 @@ class Outbox:
             return False
         quicker = 2 * limit.answer_s(now) <= best_limit.answer_s(now)
         return node in (best, HOME) or quicker or not best_limit.reached_lately(now)
+
+    def _reducer_behind(self, now: float) -> bool:
+        """Blocks that are held back wait for the edge nodes, and not for the reducer."""
+        waited_s = now - self._to_reduce.oldest.offered_at if self._to_reduce else 0.0
+        return waited_s > RAW_AFTER_S and not self.holding_back(now)
+
+    def _raw_only(self, now: float) -> bool:
+        """A small block costs the lane less to send than to reduce. So while such blocks are going raw and the event
+        loop is late, reducing only takes time from sending. A slow path leaves the loop idle, which ends this.
+        """
+        lately = now < min(self._sent_unreduced_at, self._short_of_cpu_at) + RAW_ONLY_S
+        return lately and self._reducer_behind(now) and not self._large_blocks()
+
+    def _may_take_unreduced(self, channel: Channel, now: float) -> bool:
+        """Whatever is ready to be sent goes first. A large block costs the lane's own machine more raw than reduced,
+        so it goes there only if its frames are small and at risk, and not once frames keep being lost anyway.
+        """
+        if self._fresh or self._again or not self._reducer_behind(now):
+            return False
+        if not (channel.same_machine and self._large_blocks()):
+            return True
+        at_risk = now - self._to_reduce.oldest.offered_at > AT_RISK_SHARE * self._window_s
+        return at_risk and self.frame_bytes <= SMALL_BLOCK_BYTES and not self._to_reduce.overloaded(now)
+
+    def _large_blocks(self) -> bool:
+        return self.frame_bytes * len(self._to_reduce.oldest.info) > SMALL_BLOCK_BYTES
 
     def _queue(self, block: Block, now: float) -> None:
         block.queued_at = now

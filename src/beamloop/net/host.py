@@ -91,6 +91,9 @@ class Host(Protocol):
     async def offload(self, function: Callable[..., T], *arguments: Any) -> T:
         """Run blocking work on another thread."""
 
+    async def is_local(self, address: str) -> bool:
+        """Whether host:port is on this machine. Nothing is sent to it."""
+
     async def connect(self, address: str, *, threaded: bool = False, bulk: bool = False) -> Connection:
         """Dial host:port, or raise `Unreachable`.
 

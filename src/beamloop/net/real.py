@@ -24,7 +24,7 @@ from beamloop.net.disk import FolderDisk
 from beamloop.net.experiment import Membership, OtherExperiment
 from beamloop.net.host import Connection, Digest, Disk, Handler
 from beamloop.net.ranks import Rank, Restricted
-from beamloop.net.sockets import is_loopback, listening_socket, tune, tune_for_frames
+from beamloop.net.sockets import is_loopback, is_own, listening_socket, tune, tune_for_frames
 from beamloop.net.stream import StreamConnection
 
 log = logging.getLogger(__name__)
@@ -76,6 +76,9 @@ class RealHost:
     def route(self, address: str) -> str:
         """Where to dial in order to reach `address`."""
         return address
+
+    async def is_local(self, address: str) -> bool:
+        return await self.offload(is_own, split_address(address)[0])
 
     async def connect(self, address: str, *, threaded: bool = False, bulk: bool = False) -> Connection:
         loop, target = asyncio.get_running_loop(), split_address(self.route(address))

@@ -19,6 +19,16 @@ def is_loopback(sock: socket.socket) -> bool:
     return ipaddress.ip_address(sock.getsockname()[0]).is_loopback
 
 
+def is_own(host: str) -> bool:
+    """Only this machine's addresses can be bound. Looking up the name may block."""
+    try:
+        with socket.socket() as sock:
+            sock.bind((host, 0))
+    except OSError:
+        return False
+    return True
+
+
 def interface_for(host: str) -> str:
     """The numeric address to listen on, so that whoever dials `host` arrives.
 

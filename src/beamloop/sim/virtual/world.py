@@ -58,6 +58,9 @@ class VirtualHost:
             self._check_alive()
             self.disk.finish_syncs(deferred)
 
+    async def is_local(self, address: str) -> bool:
+        return self._world.owners.get(address) == self.name
+
     async def connect(self, address: str, *, threaded: bool = False, bulk: bool = False) -> Connection:
         self._check_alive()
         world, network = self._world, self._world.network

@@ -1,0 +1,122 @@
+"""A lane whose own reduction falls behind hands the rest to the edge nodes, raw."""
+
+import asyncio
+from unittest.mock import AsyncMock
+
+import pytest
+
+from beamloop.edge import outbox
+from beamloop.edge.block import Block
+from beamloop.net.real import RealHost
+from tests.edge.overload import Overload
+from tests.edge.test_reducing_lanes import Detector, spotted
+from tests.storage.site import info_for
+
+
+class WithIdleNodes(Overload):
+    MAY_GO_RAW = True
+
+
+@pytest.fixture
+def it(tmp_path, monkeypatch):
+    return Detector(tmp_path, monkeypatch)
+
+
+async def starve(it, pixels):
+    """Blocks come at 50 a second, and the lane's one thread reduces 5."""
+    await it.start(threads=1, window_s=1.0)
+    offload = it.host.offload
+
+    async def slowly(function, *arguments):
+        await asyncio.sleep(0.2 if arguments else 0)
+        return await offload(function, *arguments)
+
+    it.host.offload = slowly
+    for _ in range(100):
+        it.offer(pixels)
+        await asyncio.sleep(0.02)
+    await it.lane.flush()
+    it.host.offload = offload
+
+
+def test_lanes_with_a_third_of_the_cpu_that_they_need_lose_nothing_and_stay_fresh():
+    run = WithIdleNodes("lanes", lambda t: 1 / 3, 5, window_s=1.0)
+    assert not run.lost.any()
+    assert run.stored().all()
+    assert run.delays_s(0).max() < 0.4
+
+
+def test_raw_blocks_get_the_same_rows_and_a_lane_that_has_caught_up_reduces_again(it):
+    async def story():
+        await starve(it, spotted())
+        assert 80 < len(it.raw) < 100
+        it.raw.clear()
+        assert await it.reduced() == (True, 16)
+
+    it.hutch.run(story)
+    assert (it.lost, it.raw, sorted(it.saved)) == ({}, [], list(range(101)))
+    assert len({(row["reduction"], row["n_peaks"]) for row in it.rows().values()}) == 1
+
+
+@pytest.mark.parametrize("pixels", [spotted(), spotted], ids=["held", "on demand"])
+@pytest.mark.parametrize(("large", "local"), [(False, True), (True, False), (True, True)])
+def test_large_blocks_go_raw_only_to_another_machine(it, monkeypatch, pixels, large, local):
+    monkeypatch.setattr("beamloop.sim.virtual.world.VirtualHost.is_local", AsyncMock(return_value=local))
+    if large:
+        monkeypatch.setattr(outbox, "SMALL_BLOCK_BYTES", spotted().nbytes // 2)
+    it.hutch.run(lambda: starve(it, pixels))
+    if large and local:
+        assert it.lost and len(it.raw) <= callable(pixels)  # Their size is known once one has been read.
+    else:
+        assert not it.lost
+
+
+def test_a_buffer_that_is_used_again_too_early_does_not_go_raw(it):
+    async def story():
+        await it.start(threads=1)
+        offload = it.host.offload
+
+        async def stuck(*arguments):
+            await asyncio.sleep(0.9)
+            return await offload(*arguments)
+
+        it.host.offload = stuck
+        it.offer(spotted())
+        it.offer(buffer := spotted())
+        buffer[0, :20] = 1
+        await asyncio.sleep(0.5)
+        assert "were changed" in it.lost[1]
+        await it.lane.flush()
+
+    it.hutch.run(story)
+    assert (it.saved, it.raw) == ([0], [])
+
+
+def test_a_host_knows_that_loopback_is_local():
+    assert asyncio.run(RealHost("lane").is_local("127.0.0.1:1"))
+
+
+@pytest.mark.parametrize(("frame_bytes", "rests"), [(1 << 17, True), (1 << 23, False)])
+def test_the_reducer_rests_only_while_small_blocks_go_raw_and_the_event_loop_is_late(frame_bytes, rests):
+    box, channel = outbox.Outbox(5.0, 1), outbox.Channel(0, credit_bytes=1, troubled=False)
+    box.channels.append(channel)
+    box.set_reducing(True, 0.0)
+    box.frame_bytes = frame_bytes
+    for ticket in range(9):
+        box.add(Block(ticket, 1, info_for(ticket, 1), None, 0, 0.0))
+    box.short_of_cpu(0.2)
+    assert box.take_to_reduce(0.2)
+    assert box.assign([channel], 0.2)
+    assert (box.take_to_reduce(0.2) is None) == rests
+    assert box.assign([channel], 0.8)
+    assert box.take_to_reduce(0.8)
+
+
+def test_large_blocks_of_small_frames_go_to_the_same_machine_only_when_at_risk():
+    box, channel = outbox.Outbox(5.0, 1), outbox.Channel(0, credit_bytes=1, troubled=False, same_machine=True)
+    box.channels.append(channel)
+    box.set_reducing(True, 0.0)
+    box.frame_bytes = 1 << 17
+    box.add(Block(0, 1, info_for(0, 16), None, 0, 0.0))
+    assert not box.assign([channel], 1.9)
+    assert box.assign([channel], 2.1)
