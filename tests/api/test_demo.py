@@ -131,7 +131,9 @@ def test_no_question_about_any_epoch_ends_a_process(demo_url):
 def test_a_kept_demo_can_be_audited_and_exported_after_it_has_stopped(tmp_path):
     def run(*arguments):
         command = [sys.executable, "-m", "beamloop", *arguments, tmp_path / "kept/cluster.toml"]
-        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=True).stdout
+        done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
+        assert done.returncode == 0, done.stdout + done.stderr
+        return done.stdout
 
     address = free_address()
     with demo_process(tmp_path, address.split(":")[1], "--no-tour", "--out", tmp_path / "kept") as demo:

@@ -53,6 +53,22 @@ def test_the_recount_finds_every_kind_of_wrong_result():
     hutch.run(story)
 
 
+def test_an_epoch_that_opened_after_the_ledgers_had_stopped_is_no_difference():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await asyncio.sleep(1)
+        hutch.world.kill("ledger0")
+        hutch.change()
+        await asyncio.sleep(1)
+        found = await audit(hutch)
+        assert [each.state for each in found.epochs] == ["open", "unpublished"]
+        assert found.epochs[1].recount["included"] > 0
+        assert found.agrees
+
+    hutch.run(story)
+
+
 def test_the_recount_reports_single_copies_and_records_that_are_gone():
     hutch = Hutch(edges=2)
 

@@ -106,9 +106,11 @@ async def audit_records(
             unread |= its.silent
 
     await asyncio.gather(*(take_parts() for _ in range(at_once)))
-    found = []
+    found, newest_published = [], max(results, default=-1)
     for epoch, its in zip(epochs, recounts, strict=True):
         result = results.get(epoch.number)
+        # Results are published in order, so a ledger that stopped behind the map has said nothing wrong.
+        compared = epoch.number <= newest_published
         stored, safe = _sum([it.once for it in its]), _sum([it.twice for it in its])
         found.append(
             EpochAudit(
@@ -117,7 +119,7 @@ async def audit_records(
                 (epoch.end_frame or 0) - epoch.first_frame,
                 dict(zip(Counts._fields, stored, strict=True)),
                 stored.included - safe.included,
-                list(differences(epoch, result, safe, stored)),
+                list(differences(epoch, result, safe, stored)) if compared else [],
             )
         )
     names = [node.name for node in nodes if node.name in unread]

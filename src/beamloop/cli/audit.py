@@ -46,12 +46,18 @@ def _print(found: "Audit") -> None:
     table = Table("Epoch", "State", *(Column(name, justify="right") for name in numbers), "Agrees", box=None)
     for each in found.epochs:
         counts = (f"{count:,}" for count in (each.captured, *each.recount.values(), each.single_copy_frames))
-        table.add_row(str(each.epoch), each.state, *counts, "NO" if each.differences else "yes")
+        agrees = "NO" if each.differences else "-" if each.state == "unpublished" else "yes"
+        table.add_row(str(each.epoch), each.state, *counts, agrees)
     Console().print(table)
     for each in found.epochs:
         for difference in each.differences:
             print(f"Epoch {each.epoch}: {difference}.")
     if found.unread_nodes:
         print(f"These nodes did not answer, so their copies are left out: {', '.join(found.unread_nodes)}.")
-    if found.agrees:
-        print(f"The results of all {len(found.epochs)} epochs agree with the stored records.")
+    if not found.agrees:
+        return
+    published = sum(each.state != "unpublished" for each in found.epochs)
+    if published < len(found.epochs):
+        print(f"There is no result yet from epoch {published} on. A running ledger will publish it.")
+    if published:
+        print(f"The results of all {published} published epochs agree with the stored records.")
