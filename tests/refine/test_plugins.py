@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import uvloop
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig
@@ -110,6 +111,19 @@ def test_a_crash_an_error_or_a_hang_costs_only_that_try(tmp_path):
             await asyncio.sleep(0.02)
 
     run(plugin, story())
+
+
+def test_a_child_whose_pipe_closes_before_its_end_is_reported_gets_no_hit(tmp_path):
+    plugin = engine(tmp_path, "made_up:plugin")
+
+    async def story():
+        await plugin.prepare()
+        plugin._idle[0]._process.stdin.transport.abort()  # The first that the loop sees of a child's death.
+        await asyncio.sleep(0)
+        assert len(await plugin.index(hit(10))) == 1
+        await plugin.close()
+
+    uvloop.run(story())  # As in a node. Unlike asyncio's own loop, it raises at a write to a closed pipe.
 
 
 def test_a_slow_start_counts_against_no_hit_and_outlives_the_try_that_asked_for_it(tmp_path):

@@ -36,8 +36,14 @@ class _Child:
         self.cell = ""
 
     @property
+    def ended(self) -> bool:
+        return self._process.returncode is not None
+
+    @property
     def alive(self) -> bool:
-        return self._process.returncode is None
+        """Its pipe closes a moment before its status is known."""
+        requests = self._process.stdin
+        return not self.ended and requests is not None and not requests.is_closing()
 
     async def ask(self, kind: Frame, content: bytes) -> bytes:
         """Unless this returns, the child is killed."""
@@ -45,6 +51,8 @@ class _Child:
         if requests is None or replies is None:
             raise ValueError("the child has no pipes")
         try:
+            if not self.alive:
+                raise IndexerCrashed("The indexer has ended.")
             requests.write(HEADER.pack(kind, len(content)) + content)
             reply, size = HEADER.unpack(await replies.readexactly(HEADER.size))
             content = await replies.readexactly(size)
@@ -83,7 +91,8 @@ class PluginEngine:
         self._changed = asyncio.Event()
 
     async def prepare(self) -> None:
-        self._idle.append(await self._child_for(read_cell(self._cell_file).text()))
+        child = await self._child_for(read_cell(self._cell_file).text())
+        self._idle.append(child)  # Not in one statement: the wait replaces the list.
 
     async def index(self, hit: Hit, limit_s: Callable[[], float] | None = None) -> Table:
         """Raises `TimeoutError` once a child has spent that long on the hit, by default `timeout_s`."""
@@ -149,5 +158,5 @@ class PluginEngine:
         child = _Child(
             await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe, cwd=self._folder)
         )
-        self._children = [child, *(other for other in self._children if other.alive)]
+        self._children = [child, *(other for other in self._children if not other.ended)]
         return child
