@@ -8,8 +8,8 @@ import numpy as np
 
 from beamloop.errors import InputError, Refused
 from beamloop.ledger import answers, plots
+from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.book import Book
-from beamloop.ledger.judging import Judge
 from beamloop.ledger.pages import PLOTS_PAGE
 from beamloop.ledger.queries import (
     MAX_RANGES,
@@ -31,7 +31,6 @@ from beamloop.ledger.queries import (
 from beamloop.ledger.reading import distance_of
 from beamloop.ledger.stays import stay_of, with_outcomes
 from beamloop.ledger.summary import summary_of
-from beamloop.ledger.tally import Tally
 from beamloop.model.entries import Mark
 from beamloop.model.insights import LatestHit
 from beamloop.model.records import CRYSTAL, BatchId, Table
@@ -46,10 +45,13 @@ LATELY_S = 5.0
 
 
 class Desk:
-    def __init__(self, tally: Tally, judge: Judge, log: LogClient, active: Callable[[], bool]) -> None:
-        self._tally = tally
-        self._judge = judge
-        self._review = judge.review
+    """Only a fold tells the judge of a new or woken epoch, so one comes right before each question to it."""
+
+    def __init__(self, accounts: Accounts, log: LogClient, active: Callable[[], bool]) -> None:
+        self._fold = accounts.fold
+        self._tally = accounts.tally
+        self._judge = accounts.judge
+        self._review = accounts.judge.review
         self._log = log
         self._active = active
 
@@ -82,6 +84,7 @@ class Desk:
                 raise InputError(
                     f"Epoch {book.epoch.number} is a transition, which has no one setting. Compare steady epochs."
                 )
+        self._fold()
         return CompareAnswer(self._judge.compare(query.epoch, query.against))
 
     async def _list(self, query: FrameListQuery, _: memoryview) -> FrameListAnswer:
@@ -114,6 +117,7 @@ class Desk:
         # It sums over the earlier epochs.
         self._require_read(min([*(self._tally.unread or ()), query.epoch]))
         drawn = await _page(book, PLOTS_PAGE)
+        self._fold()
         return SummaryAnswer(summary_of(book, drawn, self._tally, self._judge, query.target_indexed))
 
     async def _stay(self, query: StayQuery, _: memoryview) -> StayAnswer:

@@ -156,7 +156,7 @@ class Ledger:
         self._tenure = tenure = Tenure(
             host, store, node.address, accounts, floor, self._history, self._rivals, self._dispatcher
         )
-        self._desk = Desk(accounts.tally, accounts.judge, edge_log, lambda: tenure.active)
+        self._desk = Desk(accounts, edge_log, lambda: tenure.active)
         self._indexing = IndexingWatch()
         self._ready = False  # It has caught up with the edge logs at some time.
 

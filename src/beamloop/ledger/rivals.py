@@ -6,19 +6,18 @@ Safety never rests on an answer to the first. One that does not answer is simply
 import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from typing import TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from beamloop.control.store import Update
+from beamloop.control.store.protocol import ENTRIES
 from beamloop.errors import BeamloopError
 from beamloop.ledger.floor import Floor
 from beamloop.model.results import STALE_AFTER_S
-from beamloop.net.calls import Caller, Router
+from beamloop.net.calls import Answer, Caller, Router, expect
 from beamloop.net.host import Host
-from beamloop.net.wire import Message
-
-M = TypeVar("M", bound=Message)
+from beamloop.net.wire import Message, Packet
 
 LOOK_EVERY_S = 0.1
 PATIENCE_S = 0.5
@@ -47,7 +46,7 @@ class AskFloor(Message, frozen=True):
 
 
 class FloorEntries(Message, frozen=True):
-    entries: dict[str, bytes]
+    """They are in the payload, since those of a day are too many for a body."""
 
 
 class Rivals:
@@ -70,8 +69,8 @@ class Rivals:
         async def fitness(_: AskFitness, __: memoryview) -> Fitness:
             return self._own()
 
-        async def floor(_: AskFloor, __: memoryview) -> FloorEntries:
-            return FloorEntries(self._floor.entries())
+        async def floor(_: AskFloor, __: memoryview) -> Answer:
+            return FloorEntries(), [msgspec.msgpack.encode(self._floor.entries())]
 
         router.call(AskFitness, fitness)
         router.call(AskFloor, floor)
@@ -81,8 +80,8 @@ class Rivals:
             caller.close()
 
     async def hear_floors(self) -> None:
-        for answer in await self._ask(AskFloor(), FloorEntries):
-            self._floor.hear(Update(dict(answer.entries), whole=False))
+        for packet in await self._ask(AskFloor(), FloorEntries):
+            self._floor.hear(Update(ENTRIES.decode(packet.payload), whole=False))
 
     async def until_one_is_fitter(self) -> str:
         """Returns the reason, once another ledger has been fitter for several looks running, and that matters."""
@@ -100,7 +99,8 @@ class Rivals:
         own = self._own()
         if own.sight == self._edge_nodes and own.age_s <= LAGGING_S:
             return "", False
-        others, own = await self._ask(AskFitness(), Fitness), self._own()
+        others = [expect(packet, Fitness) for packet in await self._ask(AskFitness(), Fitness)]
+        own = self._own()
         if any(other.sight > own.sight and other.age_s < own.age_s + CLEARLY_FRESHER_S for other in others):
             return "another ledger follows more edge nodes", True
         fresher = [it for it in others if it.sight >= own.sight and it.age_s < own.age_s - CLEARLY_FRESHER_S]
@@ -113,10 +113,11 @@ class Rivals:
     def _own(self) -> Fitness:
         return replace(self._fitness(), stood_down=self._host.now() < self._may_lag_until)
 
-    async def _ask(self, request: Message, reply: type[M]) -> list[M]:
-        async def ask(caller: Caller) -> M | None:
+    async def _ask(self, request: Message, reply: type[Message]) -> list[Packet]:
+        async def ask(caller: Caller) -> Packet | None:
             with suppress(BeamloopError):
-                return await caller.call(request, reply, timeout_s=PATIENCE_S)
+                expect(packet := await caller.exchange(request, timeout_s=PATIENCE_S), reply)
+                return packet
             return None
 
         return [answer for answer in await asyncio.gather(*map(ask, self._callers)) if answer is not None]
