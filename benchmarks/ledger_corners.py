@@ -2,9 +2,9 @@
 
     python -m benchmarks.ledger_corners --first 1000000 --seeds 50
 
-A seed lasts half a minute at 200 Hz. With the real bounds no ledger then reads its history behind the new batches, evicts
-a page, rests an epoch or thins out a long one. Here they all do, while a client asks every kind of question about any
-epoch. Faults fall mostly on the ledgers and on what they depend on.
+A seed lasts half a minute at 200 Hz. With the real bounds no ledger then reads its history behind the new batches or
+rests an epoch, and few copy a checkpoint. Here they do, while a client asks every kind of question about any epoch.
+Faults fall mostly on the ledgers and on what they depend on.
 """
 
 import argparse

@@ -3,7 +3,7 @@
     python benchmarks/ledger_load.py --rate 35000 --edges 64 --hits 0.02
     python benchmarks/ledger_load.py --rate 10000 --edges 4 --hits 0.6 --seconds 120 --wipe-gap-s 9
 
-Lanes are uneven. Frames have no pixels, and a stand-in broker answers each hit after 50 ms. The edge nodes share a
+Lanes are uneven. Frames have no pixels, and stand-in brokers answer each hit after 50 ms. The edge nodes share a
 few processes. Every epoch's final counts are checked against the truth.
 """
 
@@ -23,6 +23,7 @@ from ledger_rig import Truth, Watcher, cpu_s, helpers, make_cluster, memory_mb, 
 from live_logs import serve_live_logs
 from msgspec.structs import replace
 
+from beamloop.control.agent.tenure import BEAT_S
 from beamloop.control.epoch_map import map_writes
 from beamloop.control.store import open_store
 from beamloop.deploy.supervisor import Supervisor
@@ -71,14 +72,14 @@ async def edges_and_lanes(cluster, options, share, began):
             lanes[lane_of[block]].offer(1, info, pixels)
 
 
-async def broker(cluster, ledger, truth):
+async def broker(cluster, ledger, truth, brokers):
     def answer(frames):
         records = truth.outcomes(np.array(frames))
         connection.send(WorkDone(1, [0.01] * len(frames)), records.rows, records.details)
 
     async def offer():
         while True:
-            connection.send(WorkCredit(1000, 0.01, 8000, 1 << 26, 0.0))
+            connection.send(WorkCredit(1000 // brokers, 0.01, 8000 // brokers, 1 << 26, 0.0))
             await asyncio.sleep(0.1)
 
     host = host_in(cluster, "broker")
@@ -105,7 +106,7 @@ async def chart(store, options, began, epochs):
                 Epoch(len(epochs), "steady", 1, captured, None, {}),
             )
         await store.commit({}, map_writes(epochs[-2:], Watermark(1, captured, captured, 0.0, beat)))
-        await asyncio.sleep(0.05)
+        await asyncio.sleep(BEAT_S)
 
 
 async def measure_cpu(pids, seconds):
@@ -146,7 +147,8 @@ async def measure(folder, cluster, options, began, store_pid):
         with closing(open_store(host_in(cluster, "bench"), cluster)) as store:
             began.value = time.monotonic() + 0.5
             work = [chart(store, options, began, epochs), watcher.run(store, note)]
-            work += [keep_trying(partial(broker, cluster, node, truth)) for node in cluster.nodes("ledger")]
+            for node in cluster.nodes("ledger") * options.brokers:
+                work.append(keep_trying(partial(broker, cluster, node, truth, options.brokers)))
             tasks = [*map(asyncio.create_task, work)]
             await asyncio.sleep(0.5)
             if options.wipe_gap_s:
@@ -173,6 +175,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rate", type=int, default=35_000)
     parser.add_argument("--edges", type=int, default=64)
+    parser.add_argument("--brokers", type=int, default=8)
     parser.add_argument("--hits", type=float, default=0.02)
     parser.add_argument("--seconds", type=int, default=20)
     parser.add_argument("--epoch-s", type=float, default=5)
