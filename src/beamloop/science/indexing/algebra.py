@@ -6,23 +6,23 @@ from typing import TypeAlias
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.science.jit import kernel
+from beamloop.science.jit import kernel, step
 
 Floats: TypeAlias = npt.NDArray[np.float64]
 
 
-@kernel()
+@step()
 def dot(u: Floats, v: Floats) -> float:
     return float(u[0] * v[0] + u[1] * v[1] + u[2] * v[2])
 
 
-@kernel()
+@step()
 def cross(u: Floats, v: Floats, out: Floats) -> None:
     for i in range(3):
         out[i] = u[i - 2] * v[i - 1] - u[i - 1] * v[i - 2]
 
 
-@kernel()
+@step()
 def normalise(v: Floats) -> float:
     """Scale to length 1 in place, and return the length that it had."""
     length = math.sqrt(dot(v, v))
@@ -31,7 +31,7 @@ def normalise(v: Floats) -> float:
     return length
 
 
-@kernel()
+@step()
 def determinant(m: Floats) -> float:
     total = 0.0
     for i in range(3):

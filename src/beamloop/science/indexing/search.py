@@ -5,17 +5,42 @@ is free within the cell's tolerance, so a cell that is a little off costs trial 
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
-from beamloop.science.indexing.algebra import Floats, cross, determinant, dot, normalise, product
-from beamloop.science.indexing.vectors import ARC, MAX_ARCS, Singles, polish, scan_rings
-from beamloop.science.jit import kernel
+from beamloop.science.indexing.algebra import Floats, cross, determinant, normalise, product
+from beamloop.science.indexing.vectors import (
+    ARC,
+    GROUP,
+    MAX_ARCS,
+    Room,
+    Singles,
+    empty_points,
+    polish,
+    room_for,
+    scan_rings,
+)
+from beamloop.science.jit import kernel, step
+from beamloop.science.simd import WIDTH, bits, filled, lane, larger, load, lowest_bit, store, where
 
 MIN_PEAKS = 5
 _FITS = 0.22  # A peak fits a vector when q . v is this close to a whole number.
-_NEAR_SHAPES = 32  # Strained cells that are tried for one first vector.
+_NEAR_SHAPES = GROUP  # Strained cells that are tried for one first vector.
 _SECONDS = 2  # Second vectors that are followed up for one first vector.
+
+
+class _Work(NamedTuple):
+    """The buffers of `_complete`."""
+
+    room: Room
+    axes: Floats
+    trial: Floats
+    cone: Floats
+    on_first: Singles
+    on_both: Singles
+    seconds: Singles
+    thirds: Singles
 
 
 @kernel()
@@ -34,14 +59,27 @@ def propose(
     axes = np.zeros((3, 3))
     axes[0, 0] = axes[1, 1] = axes[2, 2] = 1
     rings = shell_rings(shapes[0, 0], shapes[-1, 0], step_a, height_step_a)
-    firsts = scan_rings(q, axes, rings, step_a, 8 * n_firsts)
-    scores = polish(q, firsts)
+    peaks, firsts = np.empty((len(q), 3), np.float32), empty_points(8 * n_firsts)
+    for peak in range(len(q)):
+        for i in range(3):
+            peaks[peak, i] = q[peak, i]
+    work = _Work(
+        room_for(max(len(rings), _NEAR_SHAPES)),
+        axes,
+        np.empty((2, 3)),
+        np.empty((_NEAR_SHAPES, 2)),
+        np.empty((len(q), 3), np.float32),
+        np.empty((len(q), 3), np.float32),
+        empty_points(_NEAR_SHAPES),
+        empty_points(_NEAR_SHAPES),
+    )
+    polish(peaks, firsts, scan_rings(peaks, axes, rings, step_a, 8 * n_firsts, work.room, firsts))
     bases, counts = np.zeros((n_firsts, 3, 3)), np.zeros(n_firsts)
     found = np.empty((3, 3))
     for k in range(n_firsts):
-        if not _take_best(firsts, scores, step_a, found[0]):
+        if not _take_best(firsts, step_a, found[0]):
             break
-        counts[k] = _complete(q, shapes, step_a, found)
+        counts[k] = _complete(peaks, shapes, step_a, found, work)
         basis = product(to_reduced, found)
         hand = math.copysign(1, determinant(basis))
         for i in range(3):
@@ -69,62 +107,76 @@ def shell_rings(shortest_a: float, longest_a: float, step_a: float, height_step_
     return rings[:count]
 
 
-@kernel()
-def _take_best(points: Singles, scores: Singles, step_a: float, out: Floats) -> float:
+@step()
+def _take_best(points: Singles, step_a: float, out: Floats) -> float:
     """Copy the best point to `out` and return its score. It and its near copies then score 0."""
-    best = 0
-    for k in range(len(scores)):
-        if scores[k] > scores[best]:
-            best = k
-    score = float(scores[best])
-    x, y, z = points[0, best], points[1, best], points[2, best]
-    out[0], out[1], out[2] = x, y, z
-    for k in range(len(scores)):
-        if (points[0, k] - x) ** 2 + (points[1, k] - y) ** 2 + (points[2, k] - z) ** 2 / 9 < step_a**2:
-            scores[k] = 0
-    return score
-
-
-@kernel()
-def _fitting(q: Floats, vector: Floats) -> Floats:
-    kept, count = np.empty((len(q), 3)), 0
-    for peak in range(len(q)):
-        turns = q[peak, 0] * vector[0] + q[peak, 1] * vector[1] + q[peak, 2] * vector[2]
-        for i in range(3):
-            kept[count, i] = q[peak, i]
-        count += abs(turns - np.rint(turns)) < _FITS
-    return kept[:count]
-
-
-@kernel()
-def _complete(q: Floats, shapes: Floats, step_a: float, found: Floats) -> float:
-    """Fill in `found[1]` and `found[2]`, and return about how many peaks fit all three vectors."""
-    axes = np.zeros((3, 3))
+    row, highest, score, best = points.shape[1], filled(0), np.float32(0), 0
+    for k in range(0, row, WIDTH):
+        highest = larger(load(points, 3 * row + k), highest)
+    for k in range(WIDTH):
+        score = max(score, lane(highest, k))
+    for k in range(row - WIDTH, -1, -WIDTH):
+        equal = bits(load(points, 3 * row + k) == score)
+        best = k + lowest_bit(equal) if equal else best
     for i in range(3):
-        axes[2, i] = found[0, i]
+        out[i] = points[i, best]
+    for k in range(0, row, WIDTH):
+        x, y, z = load(points, k) - out[0], load(points, row + k) - out[1], load(points, 2 * row + k) - out[2]
+        near = x * x + y * y + z * z * (1 / 9) < step_a**2
+        store(points, 3 * row + k, where(near, 0, load(points, 3 * row + k)))
+    return float(score)
+
+
+@step(forceinline=True)
+def _miss(q: Singles, peak: int, vector: Floats) -> float:
+    turns = q[peak, 0] * vector[0] + q[peak, 1] * vector[1] + q[peak, 2] * vector[2]
+    return float(turns - np.rint(turns))
+
+
+@step()
+def _keep_fitting(q: Singles, vector: Floats, kept: Singles) -> int:
+    count = 0
+    for peak in range(len(q)):
+        fits = abs(_miss(q, peak, vector)) < _FITS
+        for i in range(3):
+            kept[np.uint64(count), i] = q[peak, i]
+        count += fits
+    return count
+
+
+@step()
+def _complete(q: Singles, shapes: Floats, step_a: float, found: Floats, work: _Work) -> float:
+    """Fill in `found[1]` and `found[2]`, and return about how many peaks fit all three vectors."""
+    axes, trial, seconds, thirds = work.axes, work.trial, work.seconds, work.thirds
+    for i in range(3):
+        axes[1, i], axes[2, i] = 0, found[0, i]
     length_a = normalise(axes[2])
-    on_first = _fitting(q, found[0])
+    on_first = work.on_first[: _keep_fitting(q, found[0], work.on_first)]
     if len(on_first) < MIN_PEAKS or not 0.99 * shapes[0, 0] < length_a < 1.01 * shapes[-1, 0]:
         return 0.0
-    start = 0
-    while start < len(shapes) - _NEAR_SHAPES and shapes[start + _NEAR_SHAPES // 2, 0] < length_a:
-        start += 1
+    start, beyond = 0, len(shapes) - _NEAR_SHAPES
+    while start < beyond:
+        middle = (start + beyond) // 2
+        start, beyond = (
+            (middle + 1, beyond) if shapes[middle + _NEAR_SHAPES // 2, 0] < length_a else (start, middle)
+        )
     near = shapes[start : start + _NEAR_SHAPES]
     axes[1, int(abs(axes[2, 0]) > 0.5)] = 1
     cross(axes[1], axes[2], axes[0])
     normalise(axes[0])
     cross(axes[2], axes[0], axes[1])
-    seconds = scan_rings(on_first, axes, _cone(near, length_a, step_a), step_a, len(near))
-    scores = polish(on_first, seconds)
-    best, trial = 0.0, np.empty((2, 3))
+    cone = work.cone[: _fill_cone(near, length_a, step_a, work.cone)]
+    polish(on_first, seconds, scan_rings(on_first, axes, cone, step_a, len(near), work.room, seconds))
+    best = 0.0
     for _ in range(_SECONDS):
-        if _take_best(seconds, scores, step_a, trial[0]) <= best:
+        if _take_best(seconds, step_a, trial[0]) <= best:
             break
-        on_both = _fitting(on_first, trial[0])
+        on_both = work.on_both[: _keep_fitting(on_first, trial[0], work.on_both)]
         if len(on_both) < MIN_PEAKS:
             break
-        thirds = _thirds(near, length_a, axes, trial[0])
-        _take_best(thirds, polish(on_both, thirds), step_a, trial[1])
+        _fill_thirds(near, length_a, axes, trial[0], thirds)
+        polish(on_both, thirds, len(near))
+        _take_best(thirds, step_a, trial[1])
         count = _count(on_both, found[0], trial[0], trial[1])
         if count > best:
             best = count
@@ -133,43 +185,40 @@ def _complete(q: Floats, shapes: Floats, step_a: float, found: Floats) -> float:
     return best
 
 
-@kernel()
-def _cone(shapes: Floats, length_a: float, step_a: float) -> Floats:
+@step()
+def _fill_cone(shapes: Floats, length_a: float, step_a: float, rings: Floats) -> int:
     """Rings for the second vector: those of these shapes, without any that lies close to another."""
-    rings, count = np.empty((len(shapes), 2)), 0
+    count = 0
     for shape in range(len(shapes)):
         scale = length_a / shapes[shape, 0]
         height, radius = scale * shapes[shape, 1], scale * shapes[shape, 2]
         nearest = step_a**2
         for ring in range(count):
             nearest = min(nearest, (rings[ring, 0] - height) ** 2 + (rings[ring, 1] - radius) ** 2)
-        rings[count, 0], rings[count, 1] = height, radius
-        count += nearest > 0.4 * step_a**2
-    return rings[:count]
+        if nearest > 0.4 * step_a**2:
+            rings[count, 0], rings[count, 1] = height, radius
+            count += 1
+    return count
 
 
-@kernel()
-def _thirds(shapes: Floats, length_a: float, axes: Floats, second: Floats) -> Singles:
+@step()
+def _fill_thirds(shapes: Floats, length_a: float, axes: Floats, second: Floats, points: Singles) -> None:
     """Starting points on both sides of the first two vectors, since those may both have come out negated."""
     cross(axes[2], second, axes[1])
     normalise(axes[1])
     cross(axes[1], axes[2], axes[0])
-    points = np.empty((3, len(shapes)), np.float32)
     for k in range(len(shapes)):
         scale, side = length_a / shapes[k, 0], 1 - 2 * (k % 2)
         for i in range(3):
             points[i, k] = scale * (
                 shapes[k, 3] * axes[2, i] + shapes[k, 4] * axes[0, i] + side * shapes[k, 5] * axes[1, i]
             )
-    return points
 
 
-@kernel()
-def _count(q: Floats, first: Floats, second: Floats, third: Floats) -> float:
+@step()
+def _count(q: Singles, first: Floats, second: Floats, third: Floats) -> float:
     count = 0.0
     for peak in range(len(q)):
-        miss = 0.0
-        for turns in dot(q[peak], first), dot(q[peak], second), dot(q[peak], third):
-            miss += (turns - np.rint(turns)) ** 2
-        count += max(1 - miss / 0.3**2, 0) ** 2
+        miss = _miss(q, peak, first) ** 2 + _miss(q, peak, second) ** 2 + _miss(q, peak, third) ** 2
+        count += max(1 - miss * (1 / 0.3**2), 0) ** 2
     return count

@@ -8,13 +8,15 @@ import numpy as np
 
 from beamloop.science.indexing.algebra import Floats
 from beamloop.science.indexing.search import shell_rings
-from beamloop.science.indexing.vectors import polish, scan_rings
+from beamloop.science.indexing.vectors import Singles, empty_points, polish, room_for, scan_rings
+from beamloop.science.jit import kernel
 
 _PEAKS = (16, 40)  # The fewest that can tell, and the most that are used.
 _LENGTHS_A = (25.0, 160.0)
 _LEAST_STEP_A = 0.8
 _CHANCE, _CHANCE_SPREAD = 0.21, 0.34  # The mean and deviation of a random peak's score in `polish`.
 _SIGMAS = 7.8
+_POINTS = 128
 
 
 def is_periodic(q: Floats) -> bool:
@@ -29,9 +31,15 @@ def is_periodic(q: Floats) -> bool:
     step_a, height_step_a = np.clip(0.25 / spreads, _LEAST_STEP_A, 10).tolist()
     rings = shell_rings(*_LENGTHS_A, step_a, height_step_a)
     # Along the beam, a vector fits any peaks that lie on rings, or close to the beam.
-    points = scan_rings(q, np.eye(3), rings[rings[:, 1] * narrow > 1], step_a, 128)
-    scores = polish(q, points)
-    good = points[:, scores > _CHANCE * len(q) + _SIGMAS * _CHANCE_SPREAD * np.sqrt(len(q))].T
+    points = _best_points(q.astype(np.float32), np.eye(3), rings[rings[:, 1] * narrow > 1], step_a)
+    good = points[:3, points[3] > _CHANCE * len(q) + _SIGMAS * _CHANCE_SPREAD * np.sqrt(len(q))].T
     return len(good) > 1 and bool(
         np.linalg.svd(good / np.linalg.norm(good, axis=1, keepdims=True))[1][1] > 0.3
     )
+
+
+@kernel()
+def _best_points(q: Singles, axes: Floats, rings: Floats, step_a: float) -> Singles:
+    points = empty_points(_POINTS)
+    polish(q, points, scan_rings(q, axes, rings, step_a, _POINTS, room_for(len(rings)), points))
+    return points
