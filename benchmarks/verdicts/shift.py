@@ -121,6 +121,8 @@ class Shift:
         self.tally.expire(Place(1, self._captured - round(RESEND_S * self.grid.rate_hz)))
         for number, changed in (changes := self.tally.fold()).items():
             book = self.tally.books[number]
+            if not changed and number <= self.review.newest and number not in self.review.samples:
+                continue
             self.review.update(book, changed)
             if book.epoch.end_frame is not None and book.totals["hits"] == book.totals["refined"]:
                 self.review.retire(number)

@@ -14,7 +14,7 @@ from beamloop.model.results import Verdict
 from beamloop.refine import hash_order, sample
 from beamloop.refine import review as review_module
 from beamloop.refine.review import Review
-from beamloop.verdicts import estimate, outcomes, steps, strata, wander
+from beamloop.verdicts import estimate, outcomes, rates, steps, strata, wander
 from tests.refine.books import GRID, Hand, finished, flags
 
 
@@ -290,7 +290,7 @@ def test_no_kernel_is_compiled_after_the_warm_up():
     hand.capture(flags(0.2, 1))
     hand.answer(hand.sample.take(0, 60)[1:])
     assert hand.report().verdict.hit_rate == "better"
-    for module in (estimate, hash_order, outcomes, sample, steps, strata, wander):
+    for module in (estimate, hash_order, outcomes, rates, sample, steps, strata, wander):
         for name, kernel in vars(module).items():
             if isinstance(kernel, Dispatcher) and name != "resolution_code":
                 assert len(kernel.signatures) <= 1, name

@@ -7,11 +7,11 @@ the jumps of the moves in between. The route with the smaller error is taken, wh
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import replace
 from functools import cache, lru_cache, reduce
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.entries import SLICE_S
@@ -76,10 +76,11 @@ def judge(pair: Pair, moves: Sequence[Pair], terms: Terms, config: VerdictConfig
     new, old = (pair.earlier.end, pair.later.start) if backwards else (pair.later.start, pair.earlier.end)
     calls: dict[str, Call] = dict.fromkeys(STANDARDS, "undecided")
     limits: dict[str, Interval] = {}
+    deadline_risk = _risk_at_deadline(pair)
     for metric, ratio in ratios.items():
-        standard, risk = STANDARDS[metric], _risk_at_deadline(pair) * (metric == "hit_rate")
+        standard, risk = STANDARDS[metric], deadline_risk * (metric == "hit_rate")
         if metric == "yield" and {calls["hit_rate"], calls["index_rate"]} & {"better", "worse"}:
-            standard, risk = YIELD_AFTER_A_FACTOR, _risk_at_deadline(pair) * YIELD_RISK
+            standard, risk = YIELD_AFTER_A_FACTOR, deadline_risk * YIELD_RISK
         margin = config.resolution_margin if metric == "resolution" else config.rate_margin
         calls[metric], found = standard.call(
             ratio.inverse() if backwards else ratio, margin, standing[metric], risk
@@ -110,7 +111,8 @@ def judge(pair: Pair, moves: Sequence[Pair], terms: Terms, config: VerdictConfig
 
 def _risk_at_deadline(pair: Pair) -> float:
     """It depends on the jet before the move, so that a move that roughens a calm jet is held to the usual test."""
-    if pair.later.start.seconds < DEADLINE_S or jump(pair)["hit_rate"].variance > HOPELESS_VARIANCE:
+    ratio = jump(pair).get("hit_rate")
+    if ratio is None or pair.later.start.seconds < DEADLINE_S or ratio.variance > HOPELESS_VARIANCE:
         return 0.0
     return DEADLINE_RISK * float(pair.earlier.lessons.jet.belief @ _is_noisy()) ** 2
 

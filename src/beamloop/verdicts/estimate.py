@@ -6,10 +6,11 @@ under the model the chance that it ever gets there is about 1 / `odds` at most, 
 """
 
 import math
-from dataclasses import dataclass, replace
-from typing import NamedTuple
+from dataclasses import dataclass
 
+import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from beamloop.model.results import Call, Interval
 from beamloop.science.jit import kernel
@@ -26,10 +27,12 @@ INTERVAL_ODDS = 100.0
 # `Standard.effect`. Changes between the small and the twofold look most like a rough jet, and can wait. The broadest
 # part is for counts so small that errors dwarf the rest.
 _ELSEWHERE = ((0.05, 0.0, 0.2), (0.04, 0.0, 1.0), (0.7, 1.0, 0.07), (0.17, 1.9, 0.45), (0.04, 0.0, 4.0))
-_NEGLIGIBLE = 1e-6  # The weight of a rung.
+# Of a rung's weight. Leaving a rung out of the alternatives only makes a call harder.
+_NEGLIGIBLE, _NEGLIGIBLE_ELSEWHERE = 1e-6, 1e-3
+_ALIKE = 1.1  # Rungs whose variances, with that of counting, are within this factor are taken together.
 
 
-class Side(NamedTuple):
+class Side(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """How far the truth may lie from the value in one direction."""
 
     unknown: float  # If all that is unanswered or missing in blocks turns out that way.
@@ -45,8 +48,7 @@ class Side(NamedTuple):
         return Side(self.unknown, self.variance, math.log1p(share * math.expm1(self.scattered)))
 
 
-@dataclass(frozen=True, slots=True)
-class Estimate:
+class Estimate(msgspec.Struct, frozen=True, gc=False):
     log_value: float
     below: Side
     above: Side
@@ -73,6 +75,8 @@ class Estimate:
         return Estimate(-self.log_value, self.above, self.below, self.errors, reducible=self.reducible)
 
     def with_scattered_share(self, share: float) -> "Estimate":
+        if not (self.below.scattered or self.above.scattered):
+            return self
         below, above = self.below.with_scattered_share(share), self.above.with_scattered_share(share)
         return replace(self, below=below, above=above)
 
@@ -133,57 +137,93 @@ class Standard:
             bound = side.unknown + side.scattered
             # Of a real change, only what lies beyond the bound is left to find.
             effect = max(self.effect - bound, self.effect / 2)
-            return bound + _radius(feared, expected, LADDER, side.variance, effect, odds, risk)
+            radius = _radius(feared, expected, side.variance, effect, odds, risk)
+            if risk and radius < effect / 2:
+                radius = min(_radius(feared, expected, side.variance, effect, odds, 0.0), effect / 2)
+            return bound + radius
 
         low, high = reach(estimate.below), reach(estimate.above)
         centre = estimate.log_value
         return Interval(math.exp(centre), math.exp(centre - low), math.exp(centre + high))
 
 
-@kernel()
+@kernel(nogil=False)
 def _radius(
-    feared: Floats, expected: Floats, ladder: Floats, counting: float, effect: float, odds: float, risk: float
+    feared: Floats, expected: Floats, counting: float, effect: float, odds: float, risk: float
 ) -> float:
-    """The least error at which the likelihood ratio reaches `odds`, rounded up by at most 0.4%."""
+    """The least error that is ruled out, to within about 0.5%."""
+    here, elsewhere = _normals(feared, expected, counting, effect)
     # The ratio may dip again beyond `effect`, so the search climbs from an error of a usual size.
-    median = np.searchsorted(np.cumsum(expected), 0.5)
-    outside = 1.5 * np.sqrt(ladder[median] + counting)
-    while outside < 30 and not _is_ruled_out(outside, feared, expected, ladder, counting, effect, odds, risk):
-        outside *= 1.25
-    inside = outside / 1.25
-    for _ in range(6):
-        error = np.sqrt(inside * outside)
-        if _is_ruled_out(error, feared, expected, ladder, counting, effect, odds, risk):
-            outside = error
-        else:
-            inside = error
-    return float(outside)
+    median = min(np.searchsorted(np.cumsum(expected), 0.5), len(LADDER) - 1)
+    inside = outside = least_deviations(odds) * np.sqrt(LADDER[median] + counting)
+    short = over = _excess(outside, here, elsewhere, odds, risk)
+    while outside < 30 and over < 0:
+        inside, short = outside, over
+        outside = inside * 1.25
+        over = _excess(outside, here, elsewhere, odds, risk)
+    if not short < 0 <= over:
+        return float(outside)
+    middle = (inside + outside) / 2
+    excess = _excess(middle, here, elsewhere, odds, risk)
+    if excess < 0:
+        return float(middle + (outside - middle) * excess / (excess - over))
+    return float(inside + (middle - inside) * short / (short - excess))
 
 
-@kernel()
-def _is_ruled_out(
-    error: float,
-    feared: Floats,
-    expected: Floats,
-    ladder: Floats,
-    counting: float,
-    effect: float,
-    odds: float,
-    risk: float,
-) -> bool:
-    here = elsewhere = beyond = 0.0
-    for rung in range(len(feared)):
-        if feared[rung] > _NEGLIGIBLE:
-            variance = ladder[rung] + counting
-            beyond += feared[rung] * math.erfc(error / np.sqrt(2 * variance))
-            here += feared[rung] * _density(error, variance)
+@kernel(nogil=False)
+def least_deviations(odds: float) -> float:
+    """No error is ruled out that is fewer deviations than this. A normal error needs a quarter more."""
+    return float(0.8 * np.sqrt(2 * np.log(odds)))
+
+
+@kernel(nogil=False)
+def _normals(feared: Floats, expected: Floats, counting: float, effect: float) -> tuple[Floats, Floats]:
+    """The error's distribution if the truth is the value tested, and if it lies elsewhere.
+
+    Each row is a normal density: its height, its centre, and one over its deviation.
+    """
+    here, elsewhere = np.empty((len(LADDER), 3)), np.empty((2 * len(_ELSEWHERE) * len(LADDER), 3))
+    rung = n_here = n_elsewhere = 0
+    while rung < len(LADDER):
+        limit, fear, usual, variance = _ALIKE * (LADDER[rung] + counting), 0.0, 0.0, 0.0
+        while rung < len(LADDER) and not LADDER[rung] + counting > limit:
+            fear, usual = fear + feared[rung], usual + expected[rung]
+            variance += feared[rung] * (LADDER[rung] + counting)
+            rung += 1
+        if not fear > _NEGLIGIBLE:
+            continue
+        sharpness = np.sqrt(fear / variance)
+        here[n_here, 0], here[n_here, 1], here[n_here, 2] = fear * sharpness, 0.0, sharpness
+        n_here += 1
+        if usual > _NEGLIGIBLE_ELSEWHERE:
             for weight, distance, spread in _ELSEWHERE:
-                wider = variance + (spread * effect) ** 2
-                both = _density(error - distance * effect, wider) + _density(error + distance * effect, wider)
-                elsewhere += expected[rung] * weight * both / 2
-    return elsewhere >= odds * here or (error > effect / 2 and beyond < risk)
+                sharpness = 1 / np.sqrt(variance / fear + (spread * effect) ** 2)
+                sides = 2 if distance else 1
+                for side in range(sides):
+                    row = elsewhere[n_elsewhere]
+                    row[0], row[2] = usual * weight * sharpness / sides, sharpness
+                    row[1] = (1 - 2 * side) * distance * effect
+                    n_elsewhere += 1
+    return here[:n_here], elsewhere[:n_elsewhere]
 
 
-@kernel()
-def _density(error: float, variance: float) -> float:
-    return float(np.exp(-0.5 * error**2 / variance) / np.sqrt(variance))
+@kernel(nogil=False)
+def _excess(error: float, here: Floats, elsewhere: Floats, odds: float, risk: float) -> float:
+    """The log of the factor by which the evidence against this error exceeds what is asked for."""
+    factor = _density(error, elsewhere) / (odds * _density(error, here))
+    if risk:
+        beyond = 1e-300
+        for row in range(len(here)):
+            beyond += here[row, 0] / here[row, 2] * math.erfc(error * here[row, 2] / np.sqrt(2))
+        factor = max(factor, risk / beyond)
+    return float(np.log(factor))
+
+
+@kernel(nogil=False)
+def _density(error: float, normals: Floats) -> float:
+    total = 1e-300
+    for row in range(len(normals)):
+        total += normals[row, 0] * np.exp(
+            max(-0.5 * ((error - normals[row, 1]) * normals[row, 2]) ** 2, -600)
+        )
+    return float(total)

@@ -15,10 +15,10 @@ import numpy as np
 from beamloop.model.records import Status, Table
 from beamloop.science.jit import kernel
 from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
-from beamloop.verdicts.rates import counting_limits, effective_count, log_share, variance_out_to
+from beamloop.verdicts.rates import counting_limit, log_share, variance_out_to
 from beamloop.verdicts.steps import Counts
 from beamloop.verdicts.tally import CODE_ORIGIN, CODE_STEP, CODES
-from beamloop.verdicts.wander import Errors, Floats, Series
+from beamloop.verdicts.wander import Errors, Floats, Series, effective_count
 
 # Hits in the order of sending, from the first that is unanswered. Their outcomes are not in the tallies.
 SENT = np.dtype([("slice", "<i4"), ("status", "u1"), ("usable", "?"), ("resolution", "<u2")], align=True)
@@ -29,17 +29,18 @@ RESOLUTION_WANDER = 0.15  # Resolution wanders on the same grid as the indexing 
 LEAST_SPREAD = 0.005  # Of the crystals' resolutions, relative to their mean.
 
 _INDEXED, _NONE = Status.INDEXED.value, Status.NONE.value
+_WEIGHT, _UNANSWERED, _SAMPLED, _SUCCESSES = range(4)  # The rows of a prefix's counts.
 
 
 class Prefix(NamedTuple):
-    """The tallied hits and the first `length` of those sent since, weighted by each slice's count of hits."""
+    """The tallied hits and the first of those sent since, weighted by each slice's count of hits."""
 
-    length: int
     weights: Floats  # For each slice: the hits that one sampled hit stands for.
     stands_for: Floats  # For each slice: the hits that its whole sample stands for.
     indexed: float
     unanswered: float
     trials: float  # The number of independent hits that would tell as much.
+    slices: float  # The number of slices of equal weight that would.
 
 
 # Gives the errors that wander leaves in an average with these weights for the slices.
@@ -52,41 +53,28 @@ class Outcomes:
     def __init__(self, tallies: Table, sent: Table, dispersion: float) -> None:
         """`dispersion` is that of the hits."""
         self._tallies, self._sent, self._dispersion = tallies, sent.compress(sent["usable"]), dispersion
-        self._hits, self._unanswered, self._answered, self._indexed = (
-            tallies[name].astype(np.float64) for name in ("hits", "unanswered", "answered", "indexed")
-        )
-        self.has_answers = bool(self._answered.any() or self._sent["status"].any())
-        self._lengths = _best_lengths(
-            self._sent, self._answered.sum(), self._indexed.sum(), TYPICAL_DEVIATIONS
-        )
-        self.sampled = self._sampled(self._lengths[1])  # For each slice.
-        self.rate_guess = float((self._indexed.sum() + 0.5) / (self._answered.sum() + 1))
+        self._counts = _columns(tallies)
+        self.hits, _, answered, indexed = self._counts.sum(axis=1).tolist()
+        self.has_answers = bool(answered or self._sent["status"].any())
+        self.rate_guess = (indexed + 0.5) / (answered + 1)
+        # Frames of one crystal share an outcome, which matters if the sample is dense enough to take several.
+        self.sample_dispersion = 1 + (dispersion - 1) * min(answered / max(self.hits, 1), 1)
+        self._lengths = _best_lengths(self._sent, answered, indexed, TYPICAL_DEVIATIONS)
+        self._prefixes = {length: _prefix(self._counts, self._sent[:length]) for length in set(self._lengths)}
+        self.sampled: Floats = self._prefixes[self._lengths[1]][_SAMPLED]  # For each slice.
 
     def index_counts(self) -> Counts:
         # What has finished in a slice that is still open says little about its rate.
-        settled = self._unanswered == 0
-        return Counts(self._indexed * settled, self._answered * settled, self.sample_dispersion)
+        _, unanswered, answered, indexed = self._counts
+        settled = unanswered == 0
+        return Counts(indexed * settled, answered * settled, self.sample_dispersion)
 
     def resolution_series(self) -> Series:
         """In units of `RESOLUTION_WANDER`."""
-        counts, means = (self._tallies[name].astype(np.float64) for name in ("measured", "log_resolution"))
-        seen = counts > 0
-        if seen.sum() < 3:
-            return Series(np.zeros(0), np.zeros(0))
-        # Neighbouring slices differ by little but counting noise, which shows it even when the distribution has far
-        # tails.
-        steps = np.diff(means[seen]) ** 2 / (1 / counts[seen][1:] + 1 / counts[seen][:-1])
-        variance = max(float(steps.mean()), LEAST_SPREAD**2) / RESOLUTION_WANDER**2
-        with np.errstate(divide="ignore"):
-            return Series((means - means[seen][0]) / RESOLUTION_WANDER, variance / counts)
-
-    @property
-    def sample_dispersion(self) -> float:
-        """Frames of one crystal share an outcome, which matters if the sample is dense enough to take several."""
-        return 1 + (self._dispersion - 1) * min(float(self._answered.sum() / max(self._hits.sum(), 1)), 1)
+        return Series(*_resolution_series(self._tallies))
 
     def index_rate(self, factors: Floats, hidden_hits: float, errors_of: ErrorsOf) -> Estimate:
-        by_length = {length: self._prefix(length, factors) for length in set(self._lengths)}
+        by_length = {length: self._weighted(length, factors) for length in self._prefixes}
         lower, middle, upper = (by_length[length] for length in self._lengths)
         least, most = lower.indexed, min(upper.indexed + upper.unanswered, 1.0)
         log_least, log_most = log_share(least, lower.trials), log_share(most, upper.trials)
@@ -94,15 +82,15 @@ class Outcomes:
         centre = min(max(centre, log_least), log_most)
         below = Side(
             centre - log_least,
-            variance_out_to(log_least - math.log(counting_limits(least, lower.trials)[0])),
+            variance_out_to(log_least - math.log(counting_limit(least, lower.trials, upper=False))),
             -math.log1p(-hidden_hits),
         )
         above = Side(
             log_most - centre,
-            variance_out_to(math.log(counting_limits(most, upper.trials)[1]) - log_most),
+            variance_out_to(math.log(counting_limit(most, upper.trials, upper=True)) - log_most),
             math.log1p(hidden_hits * math.expm1(-log_most)),
         )
-        narrowest = min(lower, upper, key=lambda prefix: effective_count(prefix.stands_for))
+        narrowest = lower if lower.slices <= upper.slices else upper
         return Estimate(centre, below, above, errors_of(narrowest.stands_for), most == 0)
 
     def resolution(
@@ -112,48 +100,89 @@ class Outcomes:
 
         Its limits are quantiles of the crystals seen, so they assume no shape of distribution.
         """
-        prefix = self._prefix(self._lengths[1], factors)
-        weights, squares = _histogram(self._tallies, self._sent[: prefix.length], prefix.weights)
-        cumulative = np.cumsum(weights)
-        crystals = cumulative[-1] ** 2 / max(squares, 1e-300) / self.sample_dispersion
+        prefix = self._weighted(length := self._lengths[1], factors)
+        cumulative, first_code, squares = _distribution(self._tallies, self._sent[:length], prefix.weights)
+        total = float(cumulative[-1])
+        crystals = total**2 / max(squares, 1e-300) / self.sample_dispersion
         if crystals < MIN_CRYSTALS:
             return None
         unknown = 0.5 * prefix.unanswered / prefix.indexed
-        counting = counting_limits(0.5, crystals)[1] - 0.5
+        counting = counting_limit(0.5, crystals, upper=True) - 0.5
         scattered = 0.5 * hidden_hits / (1 - hidden_hits) / prefix.indexed
-        reach = np.array([0, unknown, unknown + counting, unknown + scattered, 0.34])
-        # Past the ends of the histogram, the median could be anything.
-        lows, highs = (
-            CODE_ORIGIN + CODE_STEP * np.searchsorted(cumulative, (0.5 + sign * reach) * cumulative[-1])
-            for sign in (-1, 1)
+        median, *sides = _quantiles(
+            cumulative, first_code, (unknown, unknown + counting, unknown + scattered, 0.34)
         )
         below, above = (
-            Side(float(out[1]), variance_out_to(float(out[2] - out[1]) + CODE_STEP), float(out[3] - out[1]))
-            for out in (lows[0] - lows, highs - highs[0])
+            Side(unanswered, variance_out_to(counted - unanswered + CODE_STEP), hidden - unanswered)
+            for unanswered, counted, hidden, _ in sides
         )
-        return Estimate(float(lows[0]), below, above, errors_of(prefix.stands_for)), float(
-            highs[4] - lows[4]
-        ) / 2
+        return Estimate(median, below, above, errors_of(prefix.stands_for)), (sides[0][3] + sides[1][3]) / 2
 
-    def _sampled(self, length: int) -> Floats:
-        sent = np.bincount(self._sent["slice"][:length], minlength=len(self._hits))
-        return np.asarray(self._answered + self._unanswered + sent)
+    def _weighted(self, length: int, factors: Floats) -> Prefix:
+        return Prefix(*_weighted(self._prefixes[length], factors, self._dispersion))
 
-    def _prefix(self, length: int, factors: Floats) -> Prefix:
-        sent, sampled = self._sent[:length], self._sampled(length)
-        weights = np.where(sampled > 0, np.maximum(self._hits / np.maximum(sampled, 1), 1), 0.0)
-        # A slice whose sample has only begun would otherwise let one hit outvote hundreds.
+
+@kernel(nogil=False)
+def _columns(tallies: Table) -> Floats:
+    """The hits of each slice, and the unanswered, the answered and the indexed ones of its sample."""
+    counts = np.empty((4, len(tallies)))
+    for index in range(len(tallies)):
+        it = tallies[index]
+        counts[0, index], counts[1, index] = it["hits"], it["unanswered"]
+        counts[2, index], counts[3, index] = it["answered"], it["indexed"]
+    return counts
+
+
+@kernel(nogil=False)
+def _prefix(counts: Floats, sent: Table) -> Floats:
+    """The counts of each slice with these hits added, and in place of its hits the weight of a sampled one."""
+    prefix = counts.copy()
+    prefix[_SAMPLED] += counts[_UNANSWERED]
+    for place in range(len(sent)):
+        index, status = sent[place]["slice"], sent[place]["status"]
+        prefix[_SAMPLED, index] += 1
+        prefix[_UNANSWERED, index] += status == _NONE
+        prefix[_SUCCESSES, index] += status == _INDEXED
+    weights, sampled = prefix[_WEIGHT], prefix[_SAMPLED]
+    for index in range(len(weights)):
+        weights[index] = max(weights[index] / sampled[index], 1.0) if sampled[index] else 0.0
+    # A slice whose sample has only begun would otherwise let one hit outvote hundreds.
+    if len(weights) and weights.max() > 2:
         ranked = np.sort(weights[sampled > 0])
-        weights = np.minimum(weights, 2 * ranked[(len(ranked) - 1) * 3 // 4])
-        density = float(sampled.sum() / (weights @ sampled))
-        weights *= factors
-        stands_for = weights * sampled
-        total, each = stands_for.sum(), weights[sent["slice"]]
-        indexed = weights @ self._indexed + each[sent["status"] == _INDEXED].sum()
-        unanswered = weights @ self._unanswered + each[sent["status"] == _NONE].sum()
-        trials = total**2 / (weights @ stands_for) / (1 + (self._dispersion - 1) * density)
-        shares = min(float(indexed / total), 1.0), min(float(unanswered / total), 1.0)
-        return Prefix(length, weights, stands_for, *shares, float(trials))
+        np.minimum(weights, 2 * ranked[(len(ranked) - 1) * 3 // 4], weights)
+    return prefix
+
+
+@kernel(nogil=False)
+def _weighted(
+    prefix: Floats, factors: Floats, dispersion: float
+) -> tuple[Floats, Floats, float, float, float, float]:
+    """The fields of a `Prefix`."""
+    weights, sampled = prefix[_WEIGHT] * factors, prefix[_SAMPLED]
+    stands_for, density = weights * sampled, sampled.sum() / (prefix[_WEIGHT] * sampled).sum()
+    total = stands_for.sum()
+    indexed, unanswered = (weights * prefix[_SUCCESSES]).sum(), (weights * prefix[_UNANSWERED]).sum()
+    trials = total**2 / (weights * stands_for).sum() / (1 + (dispersion - 1) * density)
+    slices = effective_count(stands_for)
+    return weights, stands_for, min(indexed / total, 1.0), min(unanswered / total, 1.0), trials, slices
+
+
+@kernel(nogil=False)
+def _resolution_series(tallies: Table) -> tuple[Floats, Floats]:
+    values, noise = np.zeros(len(tallies)), np.full(len(tallies), np.inf)
+    seen, last, squares, origin = 0, 0, 0.0, 0.0
+    for index in range(len(tallies)):
+        count, mean = tallies[index]["measured"], tallies[index]["log_resolution"]
+        if count:
+            origin = origin if seen else mean
+            values[index], noise[index] = (mean - origin) / RESOLUTION_WANDER, 1 / count
+            # Neighbouring slices differ by little but counting noise, which shows it even when the distribution has
+            # far tails.
+            squares += (values[index] - values[last]) ** 2 / (noise[index] + noise[last])
+            seen, last = seen + 1, index
+    if seen < 3:
+        return np.zeros(0), np.zeros(0)
+    return values, noise * max(squares / (seen - 1), (LEAST_SPREAD / RESOLUTION_WANDER) ** 2)
 
 
 @kernel()
@@ -184,8 +213,8 @@ def _best_lengths(sent: Table, answered: float, indexed: float, deviations: floa
 
 
 @kernel()
-def _histogram(tallies: Table, sent: Table, weights: Floats) -> tuple[Floats, float]:
-    """The weight of each resolution code, and the sum of the squares of the crystals' weights."""
+def _distribution(tallies: Table, sent: Table, weights: Floats) -> tuple[Floats, int, float]:
+    """The weight up to each resolution code, the first of those codes, and the sum of the squares of the weights."""
     histogram, squares = np.zeros(CODES), 0.0
     for index in range(len(tallies)):
         codes, measured = tallies[index]["resolutions"], tallies[index]["measured"]
@@ -199,4 +228,24 @@ def _histogram(tallies: Table, sent: Table, weights: Floats) -> tuple[Floats, fl
             weight = weights[sent[place]["slice"]]
             histogram[sent[place]["resolution"]] += weight
             squares += weight**2
-    return histogram, squares
+    first, last = 0, CODES - 1
+    while last and not histogram[last]:
+        last -= 1
+    while first < last and not histogram[first]:
+        first += 1
+    return np.cumsum(histogram[first : last + 1]), first, squares
+
+
+def _quantiles(
+    cumulative: Floats, first_code: int, reaches: tuple[float, ...]
+) -> tuple[float, list[float], list[float]]:
+    """The median's log, and how far below and above it the quantiles lie that are these shares away."""
+    shares = [0.5, *(0.5 - each for each in reaches), *(0.5 + each for each in reaches)]
+    places = cumulative.searchsorted(np.multiply(shares, cumulative[-1])).tolist()
+    # Past the ends of the distribution, the median could be anything.
+    median, *others = [
+        0 if share <= 0 else CODES if share > 1 else first_code + place
+        for share, place in zip(shares, places, strict=True)
+    ]
+    distances = [CODE_STEP * abs(code - median) for code in others]
+    return CODE_ORIGIN + CODE_STEP * median, distances[: len(reaches)], distances[len(reaches) :]

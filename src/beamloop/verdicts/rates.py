@@ -6,9 +6,11 @@ import numpy as np
 from scipy.special import betaincinv, ndtr
 
 from beamloop.model.records import Table
+from beamloop.science.jit import kernel
 from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
 from beamloop.verdicts.loss import Delivery
 from beamloop.verdicts.steps import Counts
+from beamloop.verdicts.tally import LANES
 from beamloop.verdicts.wander import Errors, Floats
 
 # A slice with this much more scattered loss than is usual for its epoch is still arriving, and waits.
@@ -18,11 +20,10 @@ EARLIER_HITS = 4  # What the epoch before says about repeated crystals counts as
 _TAIL = float(ndtr(-TYPICAL_DEVIATIONS))
 
 
-def counting_limits(share: float, trials: float) -> tuple[float, float]:
+def counting_limit(share: float, trials: float, *, upper: bool) -> float:
     """Where the true share may lie, `TYPICAL_DEVIATIONS` out. Neither limit is ever 0."""
     successes = share * trials
-    a, b = successes + 0.5, trials - successes + 0.5
-    return float(betaincinv(a, b, _TAIL)), float(betaincinv(a, b, 1 - _TAIL))
+    return float(betaincinv(successes + 0.5, trials - successes + 0.5, 1 - _TAIL if upper else _TAIL))
 
 
 def log_share(share: float, trials: float) -> float:
@@ -31,10 +32,6 @@ def log_share(share: float, trials: float) -> float:
 
 def variance_out_to(log_distance: float) -> float:
     return (log_distance / TYPICAL_DEVIATIONS) ** 2
-
-
-def effective_count(weights: Floats) -> float:
-    return float(weights.sum() ** 2 / (weights @ weights))
 
 
 def hit_counts(tallies: Table, earlier_repeat: float) -> tuple[Counts, float]:
@@ -49,20 +46,32 @@ def hit_counts(tallies: Table, earlier_repeat: float) -> tuple[Counts, float]:
 
 def hit_rate(tallies: Table, counts: Counts, factors: Floats, errors: Errors) -> tuple[Estimate, Delivery]:
     """The hit rate of the frames that arrived, when each slice counts by its factor."""
-    frames = factors * counts.trials
-    total = float(frames.sum())
-    rate = min(float(factors @ counts.events) / total, 1.0)
-    independent = total**2 / float(factors @ frames)
+    rate, independent, blocked, scattered, lanes = _weighted(tallies, counts.events, counts.trials, factors)
     trials = independent / counts.dispersion
-    blocked, scattered = (float(frames @ tallies[name]) / total for name in ("blocked", "scattered"))
     centre = log_share(rate, trials)
-    low, high = counting_limits(rate, trials)
+    low, high = counting_limit(rate, trials, upper=False), counting_limit(rate, trials, upper=True)
     below = Side(0.0, variance_out_to(centre - math.log(low)), -math.log1p(-scattered))
     above = Side(0.0, variance_out_to(math.log(high) - centre), math.log1p(scattered * math.expm1(-centre)))
-    arrived = 1 - blocked - scattered
-    lanes = (factors * (frames > 0)) @ tallies["lanes"] * (arrived / total)
-    delivery = Delivery(math.exp(centre), scattered, blocked, independent / arrived, lanes)
+    delivery = Delivery(math.exp(centre), scattered, blocked, independent / (1 - blocked - scattered), lanes)
     return Estimate(centre, below, above, errors, rate == 0), delivery
+
+
+@kernel(nogil=False)
+def _weighted(
+    tallies: Table, hits: Floats, frames: Floats, factors: Floats
+) -> tuple[float, float, float, float, Floats]:
+    """The hit rate, the number of frames of equal weight, the two shares that are missing, and each lane's share."""
+    total = events = squares = blocked = scattered = 0.0
+    lanes = np.zeros(LANES)
+    for index in np.flatnonzero(frames):
+        tally, factor = tallies[index], factors[index]
+        weight = factor * frames[index]
+        total, events, squares = total + weight, events + factor * hits[index], squares + factor * weight
+        blocked, scattered = blocked + weight * tally["blocked"], scattered + weight * tally["scattered"]
+        for lane in range(LANES):
+            lanes[lane] += factor * tally["lanes"][lane]
+    lanes *= (total - blocked - scattered) / total**2
+    return min(events / total, 1.0), total**2 / squares, blocked / total, scattered / total, lanes
 
 
 def _repeat_chance(tallies: Table, rate: float, earlier: float) -> float:

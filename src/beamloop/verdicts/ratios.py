@@ -1,6 +1,6 @@
 """The ratio of each metric between two moments, and the standard of proof for calling it."""
 
-from dataclasses import replace
+from msgspec.structs import replace
 
 from beamloop.verdicts.estimate import Estimate, Standard
 from beamloop.verdicts.loss import suspect_share

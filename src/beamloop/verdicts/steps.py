@@ -64,14 +64,20 @@ def _bounds(counts: Counts, steps: list[int]) -> npt.NDArray[np.int64]:
 
 def _series(counts: Counts, steps: list[int], slice_s: float) -> tuple[Series, Floats]:
     """The log of the share, to first order around its local mean, and the variance of a step before each slice."""
-    events, trials, dispersion = counts
-    local = _local_shares(events, trials, _bounds(counts, steps), max(round(LOCAL_S / slice_s), 1))
+    values, noise, jumps = _linearised(*counts, _bounds(counts, steps), max(round(LOCAL_S / slice_s), 1))
+    return Series(values, noise), jumps
+
+
+@kernel(nogil=False)
+def _linearised(
+    events: Floats, trials: Floats, dispersion: float, bounds: npt.NDArray[np.int64], least_reach: int
+) -> tuple[Floats, Floats, Floats]:
+    local = _local_shares(events, trials, bounds, least_reach)
     level, jumps = np.log(local), np.zeros(len(trials))
-    for place in steps:
+    for place in bounds[1:-1]:
         jumps[place] = max(STEP_VARIANCE, (level[place] - level[place - 1]) ** 2)
-    with np.errstate(divide="ignore"):
-        noise = dispersion * np.maximum(1 - local, 0.02) / (local * trials)
-    return Series(level + events / (local * np.maximum(trials, 1e-9)) - 1, noise), jumps
+    noise = dispersion * np.maximum(1 - local, 0.02) / (local * trials)
+    return level + events / (local * np.maximum(trials, 1e-9)) - 1, noise, jumps
 
 
 @kernel(nogil=False)

@@ -5,20 +5,22 @@ distance from the move: quickly if the jet drifts and hits are plentiful, and ha
 filters only learn the noise. Every estimate is a weighted ratio of counts.
 """
 
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from beamloop.model.records import Table
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.loss import Delivery
 from beamloop.verdicts.moves import MOVES, Beliefs, Memory
 from beamloop.verdicts.outcomes import RESOLUTION_WANDER, Outcomes
-from beamloop.verdicts.rates import effective_count, hit_rate
+from beamloop.verdicts.rates import hit_rate
 from beamloop.verdicts.steps import Counts, fit_share
 from beamloop.verdicts.strata import Profile, exposures, mix_of
-from beamloop.verdicts.wander import CRYSTALS, JET, Errors, Floats, WanderModel, mixture, posterior
+from beamloop.verdicts.wander import CRYSTALS, JET, Errors, Floats, WanderModel, effective_count, posterior
 
 # The level at a move rests on no more than this time, unless it takes longer to find this many hits.
 HORIZON_S, HORIZON_HITS = 30.0, 1000
@@ -53,7 +55,7 @@ class Levels:
     ends_at_step: bool = False
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Stretch:
     """Consecutive slices of one epoch."""
 
@@ -66,6 +68,8 @@ class Stretch:
         return len(self.tallies)
 
     def between(self, first: int, end: int) -> "Stretch":
+        if first == 0 and end >= len(self):
+            return self
         sent = self.sent.compress((first <= self.sent["slice"]) & (self.sent["slice"] < end))
         sent["slice"] -= first
         events, trials, dispersion = self.hits
@@ -81,13 +85,14 @@ class Stretch:
         likelihood, steps = fit_share(JET, MOVES.prior(memory), counts, steps, slice_s)
         jet = MOVES.beliefs(memory, likelihood, hits.sum(), effective_count(frames) * slice_s)
         index_rate, resolution = priors
-        if (outcomes := self._outcomes()).has_answers:
+        if (outcomes := self._outcomes).has_answers:
             counts = outcomes.index_counts()
             likelihood, steps = fit_share(CRYSTALS, index_rate, counts, steps, slice_s)
             series = outcomes.resolution_series()
-            fit = CRYSTALS.log_likelihood(
-                series, np.isin(np.arange(len(self)), steps).astype(np.float64), slice_s
-            )
+            jumps = np.zeros(len(self))
+            for place in steps:
+                jumps[place] = 1.0
+            fit = CRYSTALS.log_likelihood(series, jumps, slice_s)
             index_rate, resolution = (
                 posterior(index_rate, likelihood),
                 posterior(resolution, np.exp(fit - fit.max())),
@@ -109,19 +114,22 @@ class Stretch:
         return self.between(max(len(self) - reach, 0), len(self))._levels(noise.without_fear(), weighting)
 
     def _horizon(self, hits: Floats, frames: Floats) -> int:
+        if len(self) * self.slice_s <= HORIZON_S:
+            return len(self)
         with_data = np.cumsum(frames > 0) * self.slice_s
         return 1 + int(
             max(np.searchsorted(with_data, HORIZON_S), np.searchsorted(hits.cumsum(), HORIZON_HITS))
         )
 
+    @cached_property
     def _outcomes(self) -> Outcomes:
         return Outcomes(self.tallies, self.sent, self.hits.dispersion)
 
     def _levels(self, noise: Noise, weighting: "_Mean | _AtMove") -> Levels:
         hits, frames, dispersion = self.hits
-        if not frames.any():
+        if not (n_frames := int(frames.sum())):
             return Levels()
-        guess = (hits.sum() + 0.5) / (frames.sum() + 1)
+        guess = (float(hits.sum()) + 0.5) / (n_frames + 1)
         factors, least = weighting.factors(JET, noise.jet.expected, frames, dispersion * (1 / guess - 1))
         errors = weighting.errors(JET, noise.jet, factors * frames)
         rate, delivery = hit_rate(self.tallies, self.hits, factors, errors)
@@ -130,7 +138,7 @@ class Stretch:
             [mix_of(self.tallies, factors)],
             0.0,
         )
-        if (outcomes := self._outcomes()).has_answers:
+        if (outcomes := self._outcomes).has_answers:
             belief, variance = noise.index_rate, outcomes.sample_dispersion * (1 / outcomes.rate_guess - 1)
             factors, least = weighting.factors(CRYSTALS, belief, outcomes.sampled, variance)
             indexed = outcomes.index_rate(
@@ -139,7 +147,7 @@ class Stretch:
                 lambda weights: weighting.errors(CRYSTALS, _alike(belief), weights),
             )
             # Hits that are still to be indexed can help even when no more frames will.
-            least = min(least, indexed.variance * outcomes.sampled.sum() / max(hits.sum(), 1))
+            least = min(least, indexed.variance * float(outcomes.sampled.sum()) / max(outcomes.hits, 1))
             estimates["index_rate"] = _reducible_to(indexed, least)
             estimates["yield"] = estimates["hit_rate"].times(estimates["index_rate"])
             mixes.append(mix_of(self.tallies, factors))
@@ -156,7 +164,7 @@ class Stretch:
         elif rate.none_seen:
             estimates["yield"] = estimates["hit_rate"]  # No yield can exceed the hit rate.
         seconds = np.count_nonzero(frames) * self.slice_s
-        return Levels(estimates, delivery, tuple(mixes), spread, int(frames.sum()), seconds)
+        return Levels(estimates, delivery, tuple(mixes), spread, n_frames, seconds)
 
 
 class _Mean(NamedTuple):
@@ -170,8 +178,8 @@ class _Mean(NamedTuple):
         return np.ones(len(trials)), np.inf
 
     def errors(self, model: WanderModel, beliefs: Beliefs, weights: Floats, scale: float = 1.0) -> Errors:
-        variances = model.variances_of_mean(effective_count(weights), self.slice_s) * scale**2
-        return Errors(*[mixture(beliefs.cautious, variances)] * 2)
+        variances = model.variances_of_mean(weights, self.slice_s) * scale**2
+        return Errors.of(beliefs.cautious, beliefs.cautious, variances)
 
 
 class _AtMove(NamedTuple):
@@ -189,8 +197,8 @@ class _AtMove(NamedTuple):
         return factors[:: self.direction].copy(), least if self.may_grow else np.inf
 
     def errors(self, model: WanderModel, beliefs: Beliefs, weights: Floats, scale: float = 1.0) -> Errors:
-        variances = model.variances_at_move(weights[:: self.direction], self.slice_s) * scale**2
-        return Errors(mixture(beliefs.expected, variances), mixture(beliefs.feared, variances))
+        variances = model.variances_at_move(weights[:: self.direction].copy(), self.slice_s) * scale**2
+        return Errors.of(beliefs.expected, beliefs.feared, variances)
 
 
 def _alike(belief: Floats) -> Beliefs:

@@ -10,13 +10,13 @@ jets are the ones that cause false verdicts.
 from dataclasses import dataclass
 from typing import NamedTuple, TypeAlias
 
+import msgspec
 import numpy as np
 import numpy.typing as npt
 
 from beamloop.science.jit import kernel
 
 Floats: TypeAlias = npt.NDArray[np.float64]
-Rungs: TypeAlias = npt.NDArray[np.intp]
 
 DRIFT_TIME_S = 25.0  # The correlation time of drift. Real jets have shown 18 to 29 s.
 # Over a gap, drift is taken for a random walk for this long, which allows for a longer correlation time than that.
@@ -27,6 +27,9 @@ SLOW_WANDER_S, BOTH_SLOW_WEIGHT = 2.0, 0.05
 # An average near a move gives a slice less weight the further it lies from the move, on one of these time scales.
 BANDWIDTHS_S = 0.15 * 1.6 ** np.arange(16)
 
+# The rows of a grid's points: the wander's variance and the index of its time, and the drift's walk and variance.
+_WANDER, _TIME, _WALK, _DRIFT = range(4)
+_NEGLIGIBLE = 1e-12  # The weight of a rung.
 _RUNG = np.log(2) / 2
 LADDER = np.exp(np.arange(-42, 3) * _RUNG)
 
@@ -34,10 +37,13 @@ LADDER = np.exp(np.arange(-42, 3) * _RUNG)
 @kernel(nogil=False)
 def mixture(weights: Floats, variances: Floats) -> Floats:
     """Put each weight on the rung that is nearest to its variance."""
-    total = np.zeros(len(LADDER))
+    # Rungs are half an octave apart, so the exponent of the square gives the rung without a logarithm.
+    squares, total = np.empty(len(weights)), np.zeros(len(LADDER))
     for place in range(len(weights)):
-        rung = np.log(max(variances[place], LADDER[0]) / LADDER[0]) / _RUNG
-        total[min(int(rung + 0.5), len(LADDER) - 1)] += weights[place]
+        squares[place] = np.sqrt(2) * max(variances[place] / LADDER[0], 1.0) ** 2
+    bits = squares.view(np.int64)
+    for place in range(len(weights)):
+        total[min((bits[place] >> 52) - 1023, len(LADDER) - 1)] += weights[place]
     return total
 
 
@@ -45,7 +51,7 @@ _SUM_RUNGS = np.rint(np.log(np.add.outer(LADDER, LADDER) / LADDER[0]) / _RUNG).c
 _SUM_RUNGS = _SUM_RUNGS.astype(np.intp)
 
 
-class Errors(NamedTuple):
+class Errors(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Two mixtures for one average."""
 
     expected: Floats
@@ -55,11 +61,20 @@ class Errors(NamedTuple):
 
     def plus(self, other: "Errors") -> "Errors":
         """For the sum, or the difference, of two independent averages."""
-        return Errors(*(_add(own, theirs, _SUM_RUNGS) for own, theirs in zip(self, other, strict=True)))
+        expected = _add(self.expected, other.expected)
+        if self.feared is self.expected and other.feared is other.expected:
+            return Errors(expected, expected)
+        return Errors(expected, _add(self.feared, other.feared))
+
+    @staticmethod
+    def of(expected: Floats, feared: Floats, variances: Floats) -> "Errors":
+        """From two beliefs about the points of a grid, which have these variances."""
+        usual = mixture(expected, variances)
+        return Errors(usual, usual if feared is expected else mixture(feared, variances))
 
     @property
     def variance(self) -> float:
-        return float(self.expected @ LADDER)
+        return float(self.expected.dot(LADDER))
 
 
 class Series(NamedTuple):
@@ -90,6 +105,7 @@ class WanderModel:
         self._times_s = np.array(list(self.times_s))
         self._time_index = np.searchsorted(self._times_s, self.time_s)
         self.walk: Floats = 2 * self.drift**2 / DRIFT_TIME_S  # The variance that drift adds in a second.
+        self._points = np.stack([self.size**2, self._time_index, self.walk, self.drift**2])
         weights = np.einsum("i,j,k", *(list(axis.values()) for axis in axes)).ravel()
         hides_wander = (self.time_s >= SLOW_WANDER_S) & (self.drift >= self.size) & (self.size > self.size[0])
         weights = weights * np.where(hides_wander, BOTH_SLOW_WEIGHT, 1)
@@ -106,34 +122,22 @@ class WanderModel:
 
     def log_likelihood(self, series: Series, jumps: Floats, slice_s: float) -> Floats:
         """Of each grid point. `jumps` is the variance of a step just before each slice, and is mostly zero."""
-        decay, (gain, white) = np.exp(-slice_s / self.time_s), _slice_average(self.time_s, slice_s)
-        white = self.size**2 * white - self.walk * slice_s / 6
-        return _log_likelihoods(*series, jumps, self.size**2 * gain, decay, self.drift**2, white, slice_s)
+        return _log_likelihoods(*series, jumps, self._points, self._times_s, slice_s)
 
     def fading(self, belief: Floats, trials: Floats, noise: float, slice_s: float) -> tuple[Floats, float]:
         """The factors by which slices should count towards the level at a move, and the least variance within reach.
 
         The slices are in order of their distance from the move, and one trial has a counting variance of `noise`.
         """
-        wander = np.asarray(np.bincount(self._time_index, belief * self.size**2), np.float64)
-        walk = float(belief @ self.walk)
-        bandwidth_s = _best_bandwidth(trials, noise, wander, self._times_s, walk, slice_s)
-        # With slices like these for as long as it takes, this is what the best linear filter achieves.
-        roughness = noise * len(trials) * slice_s / trials.sum() + 2 * float(wander @ self._times_s)
-        distances = np.maximum(np.arange(len(trials)) - np.argmax(trials > 0), 0)
-        return np.exp(-slice_s / bandwidth_s * distances) + 1e-9, float(np.sqrt(walk * roughness))
+        return _fading(belief, self._points, self._times_s, trials, noise, slice_s)
 
     def variances_at_move(self, weights: Floats, slice_s: float) -> Floats:
         """For each grid point: how far a weighted average may lie from the level just before its first slice."""
-        shares, walked_s = _noise_shares(weights / weights.sum(), self._times_s, slice_s)
-        return np.asarray(self.size**2 * shares[self._time_index] + self.walk * walked_s)
+        return _variances_at_move(weights, self._points, self._times_s, slice_s)
 
-    def variances_of_mean(self, n_slices: float, slice_s: float) -> Floats:
+    def variances_of_mean(self, weights: Floats, slice_s: float) -> Floats:
         """For each grid point: how far wander takes a mean from the epoch's own mean level. Gaps only lower that."""
-        n, decay = max(n_slices, 1), np.exp(-slice_s / self._times_s)
-        shares = (1 + decay) / (n * (1 - decay)) - 2 * decay * (1 - decay**n) / (n * (1 - decay)) ** 2
-        gain, white = _slice_average(self._times_s, slice_s)
-        return np.asarray(self.size**2 * (gain * shares + white / n)[self._time_index])
+        return _variances_of_mean(weights, self._points, self._times_s, slice_s)
 
 
 JET = WanderModel(
@@ -152,13 +156,59 @@ CRYSTALS = WanderModel(
 
 
 @kernel(nogil=False)
-def _add(first: Floats, second: Floats, sum_rungs: Rungs) -> Floats:
-    total = np.zeros(len(first))
-    for one in range(len(first)):
-        if first[one] > 0:
-            for other in range(len(second)):
-                total[sum_rungs[one, other]] += first[one] * second[other]
+def _add(first: Floats, second: Floats) -> Floats:
+    total, others = np.zeros(len(first)), np.flatnonzero(second > _NEGLIGIBLE)
+    for other in others:
+        for one in range(len(first)):
+            if first[one] > _NEGLIGIBLE:
+                total[_SUM_RUNGS[one, other]] += first[one] * second[other]
     return total
+
+
+@kernel(nogil=False)
+def effective_count(weights: Floats) -> float:
+    """The number of equal weights that would average as well."""
+    return float(weights.sum() ** 2 / (weights * weights).sum())
+
+
+@kernel(nogil=False)
+def _of_each_point(points: Floats, shares: Floats, walked_s: float) -> Floats:
+    variances = np.empty(points.shape[1])
+    for g in range(len(variances)):
+        variances[g] = points[_WANDER, g] * shares[int(points[_TIME, g])] + points[_WALK, g] * walked_s
+    return variances
+
+
+@kernel(nogil=False)
+def _variances_at_move(weights: Floats, points: Floats, times_s: Floats, slice_s: float) -> Floats:
+    shares, walked_s = _noise_shares(weights / weights.sum(), times_s, slice_s)
+    return _of_each_point(points, shares, walked_s)
+
+
+@kernel(nogil=False)
+def _variances_of_mean(weights: Floats, points: Floats, times_s: Floats, slice_s: float) -> Floats:
+    n, decay = max(effective_count(weights), 1.0), np.exp(-slice_s / times_s)
+    shares = (1 + decay) / (n * (1 - decay)) - 2 * decay * (1 - decay**n) / (n * (1 - decay)) ** 2
+    gain, white = _slice_average(times_s, slice_s)
+    return _of_each_point(points, gain * shares + white / n, 0.0)
+
+
+@kernel(nogil=False)
+def _fading(
+    belief: Floats, points: Floats, times_s: Floats, trials: Floats, noise: float, slice_s: float
+) -> tuple[Floats, float]:
+    wander, walk = np.zeros(len(times_s)), 0.0
+    for g in range(len(belief)):
+        wander[int(points[_TIME, g])] += belief[g] * points[_WANDER, g]
+        walk += belief[g] * points[_WALK, g]
+    decay = np.exp(-slice_s / _best_bandwidth(trials, noise, wander, times_s, walk, slice_s))
+    factors, factor, has_begun = np.empty(len(trials)), 1.0, False
+    for index in range(len(trials)):
+        factors[index], has_begun = factor + 1e-9, has_begun or trials[index] > 0
+        factor *= decay if has_begun and factor > 1e-30 else 1.0
+    # With slices like these for as long as it takes, this is what the best linear filter achieves.
+    roughness = noise * len(trials) * slice_s / trials.sum() + 2 * (wander * times_s).sum()
+    return factors, float(np.sqrt(walk * roughness))
 
 
 @kernel(nogil=False)
@@ -210,16 +260,12 @@ def _best_bandwidth(
 
 @kernel(fastmath={"contract", "reassoc", "arcp"})
 def _log_likelihoods(
-    values: Floats,
-    noise: Floats,
-    jumps: Floats,
-    wander: Floats,
-    decay: Floats,
-    drift: Floats,
-    white: Floats,
-    slice_s: float,
+    values: Floats, noise: Floats, jumps: Floats, points: Floats, times_s: Floats, slice_s: float
 ) -> Floats:
     """One Kalman filter for each grid point. Its state is the constant c, the drift d and the wander w."""
+    gains, whites = _slice_average(times_s, slice_s)
+    wander, white = _of_each_point(points, gains, 0.0), _of_each_point(points, whites, -slice_s / 6)
+    decay, drift = np.exp(-slice_s / times_s)[points[_TIME].astype(np.int64)], points[_DRIFT].copy()
     size, slow = len(wander), np.exp(-slice_s / DRIFT_TIME_S)
     c, d, w, misfit, product = np.zeros(size), np.zeros(size), np.zeros(size), np.zeros(size), np.ones(size)
     cc, dd, ww = np.full(size, 100.0), drift.copy(), wander.copy()
