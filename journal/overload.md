@@ -47,7 +47,7 @@ saturated node and one with a slow sync both answer late. The first needs fewer 
 | The same with 2, and no second copy while a node still answers | Slow processors were cured up to three times. A disk answers in groups, so the count never fell |
 | Scaled by the target time over the time of an answer, with a target that rises at the fewest blocks and then decays | Fresh 98 to 100% up to three times. But with a sync of 0.2 s, raw lanes lost 2,122 of 4,800 frames |
 | The same, with blocks paced | No gain |
-| Lenient until more blocks only make answers later (`experiments/lenient_in_flight.py`) | Slow disks: fresh 24 to 78%. Syncs of 0.3 and 0.6 s lost frames |
+| Lenient until more blocks only make answers later | Slow disks: fresh 24 to 78%. Syncs of 0.3 and 0.6 s lost frames |
 | A leap in the limit when answers turn late at once | Slow disks: fresh 25 to 87% |
 | **A raised target is a trial, which ends if answers rise to meet it, and is not made soon after quick answers** | No frame lost with syncs of 0.1 to 0.6 s, after a backlog of 1.5 to 5.6 s. The other figures are in docs/performance.md |
 

@@ -14,7 +14,7 @@ from tests.storage.site import Site, info_for
 def test_at_three_times_capacity_results_stay_fresh_and_what_is_reported_lost_was_not_stored(bottleneck):
     run = Overload(bottleneck, lambda t: 1 / 3 if t < 8 else 1.5, 11, block_frames=8, window_s=2.0)
     assert (run.ages_s() < 1).mean() >= 0.99
-    assert run.saved_share(1, 8) * 3 > (0.7 if bottleneck == "disks" else 0.9)
+    assert run.saved_share(1, 8) * 3 > 0.9
     assert not (run.stored() & run.lost).any()
     assert (run.reduced & run.lost).sum() <= 0.01 * run.lost.sum()
     assert np.median(run.delays_s(10)) < 0.3
@@ -65,19 +65,22 @@ def test_a_block_that_ages_out_at_a_node_is_settled_by_the_answer_or_soon_after(
     assert not outbox.unsettled_blocks
 
 
-def test_disks_that_are_only_slow_to_sync_do_not_limit_the_rate():
+@pytest.mark.parametrize("sync_s", [0.1, 0.2, 0.6])
+def test_disks_that_are_only_slow_to_sync_do_not_limit_the_rate(sync_s):
     site = Site()
 
     async def story():
         await site.start()
         for node in site.edges:
-            site.world.disks[node.name].sync_s = 0.2
-        await site.beam(12, blocks_per_s=400, frames=1)
+            site.world.disks[node.name].sync_s = sync_s
+        await site.beam(6, blocks_per_s=400, frames=1)
         await site.flush()
 
     site.world.run(story())
     assert not site.lost
-    assert max(site.saved_at[frame] - site.offered_at[frame] for frame in range(3600, 4800)) < 0.8
+    # A sync takes up to 1.5 times its mean. A block waits for the one under way, for its own, and once for a probe.
+    assert site.slowest_s() < 3 * 1.5 * sync_s
+    assert max(site.saved_at[frame] - site.offered_at[frame] for frame in range(1600, 2400)) < 4 * sync_s
 
 
 def test_once_records_are_dropped_unsent_frames_are_dropped_before_they_are_reduced():

@@ -104,7 +104,7 @@ def test_the_reducer_rests_only_while_small_blocks_go_raw_and_the_event_loop_is_
     box.frame_bytes = frame_bytes
     for ticket in range(9):
         box.add(Block(ticket, 1, info_for(ticket, 1), None, 0, 0.0))
-    box.short_of_cpu(0.2)
+    box.ticked(0.05, 0.2)
     assert box.take_to_reduce(0.2)
     assert box.assign([channel], 0.2)
     assert (box.take_to_reduce(0.2) is None) == rests

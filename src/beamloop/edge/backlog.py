@@ -6,16 +6,21 @@ as far as it can. All lanes then keep the same stretch of it, without a word bet
 What they have passed over waits, untouched, for spare capacity or for the end of the resend window.
 
 Newest period first can let frames age out that oldest first would save. So when that threatens, only the opening of
-each period goes ahead of the oldest blocks, and at the very last not even that. Once frames are lost whatever the
-order, the newest period goes first again.
+each period goes ahead of the oldest blocks, and at the very last not even that.
+
+Once frames are lost whatever the order, it decides which are kept. A stretch that ended when its time was up would be
+short where hits are many, since they take longer. So the block that lies least deep in its period goes first, in
+whichever period that is. All stretches then end at the same depth, and each new one still goes first until it is there.
 """
 
 import math
 from bisect import insort
 from collections import OrderedDict, deque
 from collections.abc import Iterator
+from itertools import chain, islice, takewhile
 
 from beamloop.edge.block import Block
+from beamloop.edge.pace import PACE_OVER_S, Pace
 from beamloop.model.entries import SLICE_S
 
 # A tenth of it is more than half a slice. It steps through pulse trains of 10 Hz by the golden ratio, so every part of
@@ -29,7 +34,7 @@ TOO_LATE_S, TOO_LATE_SHARE = 0.25, 0.1
 ENOUGH_S = 0.05  # Of work at hand, so that the next stage never waits for the one before.
 OVERLOADED_AFTER_S = 1.0
 QUIET_S = 1.0
-PACE_OVER_S = 1.0
+RECENT_S = 1.0  # With capacity to spare, blocks that are younger go before the oldest.
 
 Period = tuple[int, int]  # A run, and a number within it.
 
@@ -42,13 +47,15 @@ class Backlog:
         self._period_frames, self._opening_frames = PERIOD_S * rate_hz, OPENING_S * rate_hz
         self._periods: list[Period] = []  # Those that have a block, in order.
         self._blocks: dict[Period, OrderedDict[int, Block]] = {}
-        self._period_of: dict[int, Period] = {}  # By ticket.
+        # By ticket: the period, and how many frames into it the block ends.
+        self._places: dict[int, tuple[Period, float]] = {}
+        self._added = Pace()
         self._arriving: Period = (0, 0)  # Of the block that was added last.
         self._taken: deque[tuple[float, int]] = deque()  # When lately, and how many blocks were left.
         self._done_at = self._lost_at = self._losing_since = -math.inf
 
     def __len__(self) -> int:
-        return len(self._period_of)
+        return len(self._places)
 
     def __iter__(self) -> Iterator[Block]:
         return (block for period in self._periods for block in self._blocks[period].values())
@@ -57,10 +64,10 @@ class Backlog:
     def oldest(self) -> Block:
         return self._first_of(self._periods[0])
 
-    @property
-    def least_useful(self) -> Block:
-        """The furthest from the opening of the oldest period."""
-        return self._last_of(self._periods[0])
+    def least_useful(self, now: float) -> Block:
+        """The furthest into its period. If the backlog is shrinking, into the oldest period."""
+        periods = self._periods[:1] if self.gaining(now) else self._periods
+        return max(map(self._last_of, periods), key=self._depth)
 
     def add(self, block: Block) -> None:
         period = block.run, math.floor(int(block.info["frame"][-1]) / self._period_frames)
@@ -68,31 +75,40 @@ class Backlog:
         if period not in self._blocks:
             insort(self._periods, period)
             self._blocks[period] = OrderedDict()
-        self._blocks[period][block.ticket], self._period_of[block.ticket] = block, period
+        self._blocks[period][block.ticket] = block
+        self._places[block.ticket] = period, int(block.info["frame"][-1]) - period[1] * self._period_frames
+        self._added.note(max(block.queued_at, block.offered_at))
 
     def discard(self, ticket: int) -> None:
-        if period := self._period_of.pop(ticket, None):
+        if ticket in self._places:
+            period, _ = self._places.pop(ticket)
             del self._blocks[period][ticket]
             if not self._blocks[period]:
                 del self._blocks[period]
                 self._periods.remove(period)
 
-    def take(self, now: float, *, newest_first: bool = False) -> Block:
-        while self._taken and self._taken[0][0] < now - PACE_OVER_S:
-            self._taken.popleft()
-        if not (newest_first or self._newest_first(now)):
-            block = self.oldest
-        elif (newest := self._periods[-1]) < self._arriving:
-            block = self._last_of(
-                newest
-            )  # There is capacity to spare, and this is the freshest that is left.
-            if now - block.offered_at > LIVE_S and not self.overloaded(now):
-                block = self.oldest
-        else:
-            block = self._first_of(newest)
+    def take(self, now: float, *, overloaded: bool = False) -> Block:
+        """`overloaded`: a later stage is, so this one is as well."""
+        block = self.next(now, overloaded=overloaded)
         self.discard(block.ticket)
         self._taken.append((now, len(self)))
         return block
+
+    def next(self, now: float, *, overloaded: bool = False) -> Block:
+        overloaded = overloaded or self.overloaded(now)
+        if overloaded and not self.gaining(now):
+            return self._shallowest()
+        if not (overloaded or self._newest_first(now)):
+            return self.oldest
+        if (newest := self._periods[-1]) >= self._arriving:
+            return self._first_of(newest)
+        # There is capacity to spare, and this is the freshest that is left.
+        block = self._last_of(newest)
+        return block if overloaded or now - block.offered_at < RECENT_S else self.oldest
+
+    def gaining(self, now: float) -> bool:
+        """Whether blocks have lately been taken as fast as they came."""
+        return self._taken_per_s(now) >= self._added.per_s(now)
 
     def too_late(self, now: float) -> Block | None:
         """A block that is not worth beginning."""
@@ -101,11 +117,15 @@ class Backlog:
 
     def has_enough_before(self, earlier_stage: "Backlog", now: float) -> bool:
         """Whether what that stage would pass on next could only wait here."""
-        if not (self and self.moving(now)):
+        taken_per_s = self._taken_per_s(now)
+        if not self.moving(now) or taken_per_s >= earlier_stage._added.per_s(now):
             return False
-        coming, newest = earlier_stage._periods[-1], self._periods[-1]
-        enough = 1 + len(self._taken) * ENOUGH_S / PACE_OVER_S
-        return coming < newest or (coming == newest and len(self._blocks[newest]) > enough)
+        depth = earlier_stage._depth(earlier_stage.next(now, overloaded=True))
+        ahead = (
+            takewhile(lambda block: self._depth(block) <= depth, blocks.values())
+            for blocks in self._blocks.values()
+        )
+        return any(islice(chain.from_iterable(ahead), 1 + int(taken_per_s * ENOUGH_S), None))
 
     def done(self, now: float) -> None:
         """The work on a block that was taken has ended well."""
@@ -132,8 +152,6 @@ class Backlog:
         oldest_s = now - self.oldest.offered_at
         if oldest_s < LIVE_S:
             return False
-        if self.overloaded(now):
-            return True
         since, left_then = self._taken[0] if self._taken else (now, len(self))
         to_clear_s = len(self) * (now - since) / max(len(self._taken), 1)
         if oldest_s + to_clear_s < URGENT_SHARE * self._window_s:
@@ -143,6 +161,20 @@ class Backlog:
             return False
         opening_end = self._periods[-1][1] * self._period_frames + self._opening_frames
         return bool(self._first_of(self._periods[-1]).info["frame"][0] < opening_end)
+
+    def _shallowest(self) -> Block:
+        """The newest period may be two blocks ahead, so that a steady lane does not keep going back for one."""
+        newest, *older = map(self._first_of, reversed(self._periods))
+        other = min(older, key=self._depth, default=newest)
+        return newest if self._depth(newest) <= self._depth(other) + 2 * len(newest.info) else other
+
+    def _depth(self, block: Block) -> float:
+        return self._places[block.ticket][1]
+
+    def _taken_per_s(self, now: float) -> float:
+        while self._taken and self._taken[0][0] < now - PACE_OVER_S:
+            self._taken.popleft()
+        return len(self._taken) / PACE_OVER_S
 
     def _last_of(self, period: Period) -> Block:
         return next(reversed(self._blocks[period].values()))

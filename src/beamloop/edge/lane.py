@@ -38,7 +38,6 @@ from beamloop.storage.placement import in_order_of_preference
 log = logging.getLogger(__name__)
 
 TICK_S = 0.025
-LATE_TICK_S = 0.01  # A tick that is later than this shows that the event loop is short of CPU.
 SILENCE_S = 2.0
 REDUCER_WITHIN_S = 10.0  # How long `ready` waits for it. The first use on a machine compiles it.
 ALARMS_EVERY_S = 1.0
@@ -169,8 +168,7 @@ class Lane:
                     self._dial(tasks)
                     due = self._host.now() + TICK_S
                     await asyncio.sleep(TICK_S)
-                    if self._host.now() > due + LATE_TICK_S:
-                        self._outbox.short_of_cpu(self._host.now())
+                    self._outbox.ticked(self._host.now() - due, self._host.now())
                     self._read_alarms()
                     self._outbox.find_overdue(self._host.now())
                     self._age_out()
@@ -304,6 +302,7 @@ class Lane:
         now = self._host.now()
         channel.credit_bytes, channel.troubled = answers.credit_bytes, bool(answers.trouble)
         self._outbox.set_rate(answers.rate_hz, now)
+        self._outbox.set_disks(channel.node, answers.sync_s, now, saturated=answers.saturated)
         self._trouble = answers.trouble or ("" if answers.saved else self._trouble)
         if self._threads and answers.news.serial != channel.news_serial:
             channel.news_serial = answers.news.serial

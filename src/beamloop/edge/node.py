@@ -26,6 +26,7 @@ from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.net.calls import expect
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Connection, Host
+from beamloop.storage.commit_times import QUICK_S
 from beamloop.storage.service import Storage
 
 log = logging.getLogger(__name__)
@@ -62,7 +63,7 @@ class Edge:
         self._unsaved_bytes = 0
         self._counts = {"frames_saved_total": 0, "frames_refused_total": 0, "blocks_rejected_total": 0}
         self._rejection = ("", -ALARM_S)
-        self._overloaded_until = 0.0
+        self._overloaded_until = self._sync_s = 0.0
         self.listening = False
 
     @property
@@ -114,7 +115,9 @@ class Edge:
         told, told_at = "", 0.0
         while True:
             await asyncio.sleep(HEARTBEAT_S / 5)
-            if self.trouble != told or self._host.now() >= told_at + HEARTBEAT_S:
+            before_s, self._sync_s = self._sync_s, self._storage.writer.sync_s
+            slower = self._sync_s > before_s + QUICK_S
+            if slower or self.trouble != told or self._host.now() >= told_at + HEARTBEAT_S:
                 told, told_at = self.trouble, self._host.now()
                 self._answer_all()
 
@@ -171,11 +174,9 @@ class Edge:
         rejected: tuple[tuple[int, str], ...] = (),
     ) -> None:
         credit_bytes = sender.answered_bytes + WINDOW_BYTES
-        sender.connection.send(
-            BlockAnswers(
-                credit_bytes, saved, refused, rejected, self.trouble, self._followers.news, self._rate_hz
-            )
-        )
+        saturated = self._storage.log.times.saturated_lately(self._host.now())
+        about_node = self.trouble, self._followers.news, self._rate_hz, self._sync_s, saturated
+        sender.connection.send(BlockAnswers(credit_bytes, saved, refused, rejected, *about_node))
 
 
 def _gather(waiting: list[_Waiting]) -> list[list[_Waiting]]:

@@ -9,14 +9,15 @@ When the reducer falls behind, a node that has room, and no records to take, is 
 """
 
 import math
-from collections import Counter, OrderedDict, defaultdict, deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from operator import attrgetter
 
 from beamloop.edge.backlog import QUIET_S, Backlog
 from beamloop.edge.block import Block
-from beamloop.edge.in_flight import InFlightLimit
+from beamloop.edge.in_flight import InFlightLimit, Load
+from beamloop.edge.pace import Pace
 from beamloop.edge.packing import Packed
 from beamloop.edge.protocol import LaneState
 
@@ -33,6 +34,7 @@ RAW_AFTER_S = 0.1  # Once a block has waited this long for the lane's reducer, b
 SMALL_BLOCK_BYTES = 640 << 10  # Up to this size, a raw block costs no more CPU in all than a reduced one.
 AT_RISK_SHARE = 0.4  # Of the resend window.
 RAW_LATELY_S = 10.0
+LATE_TICK_S = 0.01  # A tick that is later than this shows that the event loop is short of CPU.
 RAW_ONLY_S = 0.5  # How long the reducer rests after the signs that it is in the way.
 PAUSE_AFTER_REFUSAL_S = 0.2
 RECORDS_KEPT_S = 60.0  # Or for the window, if that is longer.
@@ -54,6 +56,7 @@ class Channel:
     same_machine: bool = False  # Whether the node shares the lane's processors.
     unanswered: dict[int, float] = field(default_factory=dict)  # Ticket to the time of sending, oldest first.
     overdue: dict[int, float] = field(default_factory=dict)  # Unanswered too, and already queued again.
+    sizes: dict[int, int] = field(default_factory=dict)  # Of the blocks of both kinds.
     news_serial: int = 0  # Of the latest news from the node.
     state: LaneState = field(default_factory=lambda: LaneState(0))  # As the node was last told.
 
@@ -63,9 +66,10 @@ class Channel:
     def forget(self, ticket: int) -> None:
         self.unanswered.pop(ticket, None)
         self.overdue.pop(ticket, None)
+        self.sizes.pop(ticket, None)
 
     def holds(self, ticket: int) -> bool:
-        return ticket in self.unanswered or ticket in self.overdue
+        return ticket in self.sizes
 
 
 class AwayWindow:
@@ -128,7 +132,8 @@ class Outbox:
         self._to_reduce = Backlog(window_s, self._rate_hz)
         self._fresh = Backlog(window_s, self._rate_hz)  # Never sent.
         self._again: OrderedDict[int, Block] = OrderedDict()  # To be sent again. These go first.
-        self._latency_s = 0.0
+        self._latency_s = self._lateness_s = 0.0
+        self._offers = Pace()
         self._away = AwayWindow()
         self._limits: defaultdict[int, InFlightLimit] = defaultdict(InFlightLimit)  # By node.
         # Too old to send again, but a node may yet save them. Each with the time at which it is given up.
@@ -155,6 +160,7 @@ class Outbox:
         self._held_bytes += block.size_bytes
         self._raw_bytes += block.size_bytes
         self._queue(block, block.offered_at)
+        self._offers.note(block.offered_at)
 
     def set_reducing(self, reducing: bool, now: float) -> None:
         """Whether raw blocks that have not been sent wait for the lane's reducer."""
@@ -167,6 +173,10 @@ class Outbox:
             self._rate_hz = rate_hz
             self._queue_anew(now)
 
+    def set_disks(self, node: int, sync_s: float, now: float, *, saturated: bool) -> None:
+        self._limits[node].saturated = saturated
+        self._limits[node].set_delay(sync_s + self._lateness_s, now)
+
     def take_to_reduce(self, now: float) -> Block | None:
         """Hand it back with `reduced`. Once records are being dropped unsent, only as many are made as can go."""
         if not self._to_reduce or self._raw_only(now):
@@ -174,13 +184,16 @@ class Outbox:
         if self.holding_back(now) and self._fresh.has_enough_before(self._to_reduce, now):
             self._edge_full_until = now + QUIET_S
             return None
-        return self._to_reduce.take(now, newest_first=self.holding_back(now))
+        return self._to_reduce.take(now, overloaded=self.holding_back(now))
 
     def holding_back(self, now: float) -> bool:
         return now < self._edge_full_until
 
-    def short_of_cpu(self, now: float) -> None:
-        self._short_of_cpu_at = now
+    def ticked(self, late_s: float, now: float) -> None:
+        """The lane's event loop woke this late."""
+        self._lateness_s += 0.2 * (min(late_s, MOST_PATIENCE_S) - self._lateness_s)
+        if late_s > LATE_TICK_S:
+            self._short_of_cpu_at = now
 
     def sends_raw(self, now: float) -> bool:
         """Whether the lane has no reducer, or has lately been too slow for some blocks."""
@@ -210,9 +223,9 @@ class Outbox:
         healthy = self.healthy_nodes(now)
         best = min(healthy, default=HOME)
         away = sum(len(channel.unanswered) for channel in self.channels if channel.node != HOME)
-        held = Counter[int]()
+        held = defaultdict[int, Load](Load)
         for channel in self.channels:
-            held[channel.node] += len(channel.unanswered) + len(channel.overdue)
+            held[channel.node] = held[channel.node].plus(len(channel.sizes), sum(channel.sizes.values()))
         assigned = []
         for channel in sorted(idle, key=attrgetter("node")):
             if not channel.open(now) or channel.sent_bytes >= channel.credit_bytes:
@@ -237,7 +250,8 @@ class Outbox:
                 continue
             if block:
                 channel.unanswered[block.ticket] = now
-                held[channel.node] += 1
+                channel.sizes[block.ticket] = size_bytes = self._bytes_to_send(block)
+                held[channel.node] = held[channel.node].plus(1, size_bytes)
                 away += channel.node != HOME
                 assigned.append((channel, block))
         return assigned
@@ -256,7 +270,9 @@ class Outbox:
             self._away.answered(waited_s, now, timely=waited_s < self.patience_s / 2)
         if ticket in self.blocks:
             self._latency_s += 0.05 * (waited_s - self._latency_s)
-        self._limits[channel.node].saved(channel.overdue.pop(ticket, now - waited_s), now)
+        if ticket in channel.sizes:
+            sent_at = channel.overdue.pop(ticket, now - waited_s)
+            self._limits[channel.node].saved(channel.sizes.pop(ticket), sent_at, now)
         self._fresh.done(now)
         if self._reducing and ticket in self._raw:
             self._to_reduce.done(now)
@@ -308,7 +324,7 @@ class Outbox:
 
     def shed(self, now: float) -> Block | None:
         """Drop the least useful block that nobody has begun, but only while others are being saved."""
-        waiting = [backlog.least_useful for backlog in (self._to_reduce, self._fresh) if backlog]
+        waiting = [backlog.least_useful(now) for backlog in (self._to_reduce, self._fresh) if backlog]
         if not (waiting and self._fresh.moving(now)):
             return None
         self._drop(block := min(waiting, key=attrgetter("ticket")), now)
@@ -339,13 +355,21 @@ class Outbox:
             self._again.pop(ticket, None)
         return block
 
-    def _has_room(self, node: int, best: int, held: Counter[int], now: float) -> bool:
+    def _has_room(self, node: int, best: int, held: dict[int, Load], now: float) -> bool:
         """What the best node has no room for goes only to one that is much quicker. Any other shares its trouble."""
         limit, best_limit = self._limits[node], self._limits[best]
-        if limit.reached(held[node], now):
+        if limit.reached(held[node], self._offers.per_s(now), now):
             return False
-        quicker = 2 * limit.answer_s(now) <= best_limit.answer_s(now)
-        return node in (best, HOME) or quicker or not best_limit.reached_lately(now)
+        if node in (best, HOME) or not best_limit.reached_lately(now):
+            return True
+        if answer_s := limit.answer_s(now):
+            return 2 * answer_s <= best_limit.answer_s(now)
+        return not held[node].blocks  # One block finds out.
+
+    def _bytes_to_send(self, block: Block) -> int:
+        if isinstance(block.content, Packed):
+            return block.size_bytes - _BLOCK_BYTES
+        return block.size_bytes or len(block.info) * max(self.frame_bytes, 1)
 
     def _reducer_behind(self, now: float) -> bool:
         """Blocks that are held back wait for the edge nodes, and not for the reducer."""
@@ -409,7 +433,7 @@ class Outbox:
             if now - (oldest := next(iter(blocks.values()))).offered_at > kept_s:
                 return oldest
             if crowded:
-                return backlog.least_useful if backlog and backlog.moving(now) else oldest
+                return backlog.least_useful(now) if backlog and backlog.moving(now) else oldest
         return self._to_reduce.too_late(now) or self._fresh.too_late(now)
 
     def _take_fresh(self, least_wait_s: float, now: float) -> Block | None:

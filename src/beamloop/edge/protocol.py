@@ -86,6 +86,9 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     news: SetupNews = SetupNews()
     # The detector's, by which lanes that are behind choose the same frames. 0: not told.
     rate_hz: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    # What the slower of a block's two disks takes to sync, however little is written. 0: too little to matter.
+    sync_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    saturated: bool = False  # Its disk has lately been short of bandwidth, so more blocks would only wait.
 
 
 class AskSetup(Message, frozen=True):

@@ -10,6 +10,7 @@ import asyncio
 import logging
 from collections import OrderedDict
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import NoReturn
 
 import numpy as np
@@ -20,6 +21,7 @@ from beamloop.net.host import Host
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.commit_times import CommitTimes
 from beamloop.storage.precedence import Precedence
 from beamloop.storage.segment import ENTRY, Segment
 from beamloop.storage.space import Space
@@ -31,6 +33,9 @@ MAX_WAITING_BYTES = 512 << 20  # Beyond it, appends are refused.
 MAX_READ_BATCHES = 256
 MAX_LISTED_BATCHES = 512
 CACHED_INDEXES = 32
+PROBE_NAME = "probe"
+
+_Append = tuple[Sequence[Batch], asyncio.Future[str]]
 
 
 class Log:
@@ -46,8 +51,8 @@ class Log:
         self.disk_error = ""  # While it is set, appends are refused. `upkeep` clears it.
         self.mended_batches = 0
         self.damaged_batches = 0  # Beyond mending.
-        self.sync_s = 0.0
-        self._waiting: list[tuple[Sequence[Batch], asyncio.Future[str]]] = []
+        self.times = CommitTimes()
+        self._waiting: list[_Append] = []
         self._waiting_bytes = 0
         self._arrived = asyncio.Event()
         self._indexes: OrderedDict[str, Table] = OrderedDict()
@@ -59,6 +64,10 @@ class Log:
     @property
     def whole(self) -> BatchSet:
         return self.segments.root.whole
+
+    @property
+    def sync_s(self) -> float:
+        return self.times.mean_s
 
     @property
     def trouble(self) -> str:
@@ -96,13 +105,17 @@ class Log:
                 self.volumes.open_segment = None
             if not self._waiting:
                 continue
-            group, self._waiting = self._waiting, []
+            group = self._next_group()
             batches = [batch for part, _ in group for batch in part]
             reason = self.disk_error or await self._commit(batches)
             self._waiting_bytes -= sum(batch.header.size_bytes for batch in batches)
             for _, failure in group:
                 failure.set_result(reason)
             del group, batches
+            if not reason and self.times.begin_probe(self.host.now()):
+                with suppress(OSError):  # The next commit meets the same fault.
+                    await self.host.offload(self._probe)
+                self.times.end_probe(self.host.now())
 
     async def read(
         self, wanted: BatchSet, *, pixels: bool, max_bytes: int, oldest_first: bool = False
@@ -194,6 +207,18 @@ class Log:
     def _holds(self, batch: Batch) -> bool:
         return batch.header.id in (self.whole if batch.header.whole else self.batches)
 
+    def _next_group(self) -> list[_Append]:
+        """A saturated disk leaves half for the next, so that it has work while the answers bring more."""
+        count = (len(self._waiting) + 1) // 2 if self.times.saturated else len(self._waiting)
+        group, self._waiting = self._waiting[:count], self._waiting[count:]
+        if self._waiting:
+            self._arrived.set()
+        return group
+
+    def _probe(self) -> None:
+        self.host.disk.append(PROBE_NAME, bytes(1))
+        self.host.disk.sync(PROBE_NAME)
+
     async def _commit(self, batches: list[Batch]) -> str:
         volumes = self.volumes
         if (segment := volumes.open_segment) is None:
@@ -210,7 +235,7 @@ class Log:
             return self.disk_error
         if segment is not self.volumes.open_segment:
             return "The disk failed a read of the file that was being written."
-        self.sync_s += 0.1 * (self.host.now() - began - self.sync_s)
+        self.times.committed(self.host.now() - began, self.host.now())
         self.segments.grow(segment, [batch.header for batch in batches])
         self.space.free_bytes -= segment.stored_bytes - stored_bytes
         if segment.size_bytes >= self.space.segment_bytes:

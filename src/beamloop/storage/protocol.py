@@ -117,3 +117,4 @@ class Holdings(Message, frozen=True):
     accepting: bool  # Whether it can store more.
     pulling: bool = False  # It is an archive node that reaches the edge.
     busy: bool = False  # Fresh frames need its processor or its disk, so the archive should ask for little.
+    sync_s: float = 0.0  # What a commit takes however small it is, if that is long enough to matter.

@@ -175,6 +175,7 @@ class Storage:
             not self.log.trouble,
             self.pulling,
             self.log.precedence.archive_should_wait,
+            self.log.times.sync_alone_s(self._host.now()),
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:

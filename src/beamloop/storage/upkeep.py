@@ -17,7 +17,7 @@ from beamloop.errors import Corrupt
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.log import Log
+from beamloop.storage.log import PROBE_NAME, Log
 from beamloop.storage.retention import pinned_bytes, to_merge, to_trim
 from beamloop.storage.segment import Segment
 
@@ -28,7 +28,6 @@ OPEN_PARITY_S = 5.0  # How often a segment that is slow to fill has its parity s
 LONGEST_RETRY_S = 60.0
 FAILURES_BEFORE_ALARM = 4  # Of one chore, in a row.
 BATCHES_A_STEP = 512  # Of a rewrite. Many more at once would stall the loop, and so would collecting them.
-PROBE_NAME = "probe"
 
 
 class Upkeep:

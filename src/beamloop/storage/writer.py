@@ -24,6 +24,8 @@ from beamloop.storage.streams import new_stream
 # writes.
 LEAST_PATIENCE_S = 0.1
 MOST_PATIENCE_S = 2.0
+# While its own disk is saturated, its partner's probably is too. Another has its own partner's copies to write.
+SATURATED_PATIENCE_S = 0.5
 # A full network makes copies late, but they keep coming. A partner that confirms none for this long has stopped.
 SILENCE_S = 0.25
 COPY_TIMEOUT_S = 5.0
@@ -47,6 +49,13 @@ class Writer:
         if self._log.trouble or any(peer.accepting for peer in self._peers.by_name.values()):
             return self._log.trouble
         return "No other node can take a second copy. At least two must be running, with room on their disks."
+
+    @property
+    def sync_s(self) -> float:
+        """What the slower of a batch's two syncs takes, however small the batch is."""
+        first = [self._peers.by_name[name].holdings for name in self._peers.partners()[:1]]
+        own_s = self._log.times.sync_alone_s(self._log.host.now())
+        return max([own_s, *(holdings.sync_s for holdings in first if holdings)])
 
     async def save(self, pieces: Sequence[Records]) -> BatchId:
         """Join pieces of one kind and run into a new batch, and store it."""
@@ -82,7 +91,9 @@ class Writer:
         try:
             await self._log.append(batches)
             # When every copy is slow, the network is full, and more copies would only make that last.
-            patience_s = min(max(3 * self._copy_s, LEAST_PATIENCE_S), MOST_PATIENCE_S)
+            saturated = self._log.times.saturated_lately(self._log.host.now())
+            least_s = SATURATED_PATIENCE_S if saturated else LEAST_PATIENCE_S
+            patience_s = min(max(3 * self._copy_s, least_s), MOST_PATIENCE_S)
             await self._wait_for(first_copy, self._peers.by_name[partners[0]], patience_s)
             if not first_copy.done() or first_copy.exception():
                 failure, at_once = "No node took a second copy", 1 if first_copy.done() else 2
