@@ -118,6 +118,22 @@ def test_a_paused_lane_delays_a_change_but_does_not_stop_it(it):
     it.hutch.run(story)
 
 
+@pytest.mark.parametrize("how", ["paused", "slow to answer"])
+def test_a_slow_lane_does_not_lengthen_the_transition(it, how):
+    async def story():
+        await it.start()
+        if how == "paused":
+            it.hutch.world.pause("lane")
+        else:
+            it.hutch.world.network.extra_delay_s["lane"] = 0.6
+        new = await it.hutch.change(set={"min_peaks": 20})
+        assert it.hutch.seconds_between(0, new) < 0.1
+        if how == "slow to answer":
+            assert await it.reduced() == (True, 0)
+
+    it.hutch.run(story)
+
+
 def test_no_frame_is_missing_after_every_edge_node_was_down_for_30_s(it):
     async def story():
         await it.start(window_s=1.0)

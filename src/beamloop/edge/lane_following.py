@@ -1,7 +1,8 @@
 """An edge node's view of the lanes that reduce their own frames.
 
-A change is loaded, or in force, only once they too have loaded it, or use it. A lane that stays silent is not waited
-for long: its rows carry the version that really made them, so they stay out of verdicts.
+A change is loaded only once they too have loaded it, and the old epoch grows meanwhile. The switch lies in the
+transition, so it waits for them only a moment. That is enough: its news leaves before the new epoch's first frame is
+captured. A lane that still misses it gives its rows the version that really made them, so they stay out of verdicts.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ from beamloop.edge.protocol import LaneState, SetupNews
 from beamloop.net.host import Host
 
 LOAD_WITHIN_S = 10.0
-SWITCH_WITHIN_S = 0.5
+SWITCH_WITHIN_S = 0.02
 
 
 class Followers:
