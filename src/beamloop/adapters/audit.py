@@ -70,9 +70,8 @@ async def audit_cluster(snapshot: Snapshot, progress: Callable[[str], None]) -> 
     with process_pool(count, __name__, "audit") as pool:
 
         async def recount(part: Part, silent: frozenset[str]) -> Recounted:
-            geometries = {
-                name: text for name, text in epoch_map.geometries.items() if name == geometry_name(part.epoch)
-            }
+            names = geometry_name(part.epoch), geometry_name(part.epoch.at_version(0))
+            geometries = {name: text for name, text in epoch_map.geometries.items() if name in names}
             arguments = cluster, host.membership.badge, geometries, part, silent
             return await asyncio.wrap_future(pool.submit(_recount_in_process, *arguments))
 

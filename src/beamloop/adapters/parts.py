@@ -27,7 +27,7 @@ class Part(NamedTuple):
 
 
 def ended_epochs(epoch_map: EpochMap, results: dict[int, Result]) -> list[Epoch]:
-    """Each with the `end_frame` up to which frames belong to it for good."""
+    """Each with the `end_frame` up to which frames belong to it for good, and at its result's indexing version."""
     epochs = []
     for epoch in epoch_map.epochs:
         end_frame = epoch_map.final_end(epoch)
@@ -35,6 +35,8 @@ def ended_epochs(epoch_map: EpochMap, results: dict[int, Result]) -> list[Epoch]
         if later and later[0].run != epoch.run and (result := results.get(epoch.number)):
             # A run's last frames may lie beyond the last reading of its counter.
             end_frame = max(end_frame, result.end_frame or 0)
+        if result := results.get(epoch.number):
+            epoch = epoch.at_version(result.indexing.version)
         epochs.append(replace(epoch, end_frame=end_frame))
     return epochs
 

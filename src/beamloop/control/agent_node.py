@@ -17,6 +17,7 @@ from beamloop.control.steering import CommandDecided, SubmitCommand
 from beamloop.control.store import open_store
 from beamloop.control.store.protocol import SEAL_KEY
 from beamloop.errors import BeamloopError, Refused
+from beamloop.model.indexing import Indexer
 from beamloop.net.calls import Router, keep_trying
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
@@ -64,6 +65,7 @@ class Agent:
     async def _serve(self, lease: Lease) -> None:
         host, cluster = self._host, self._cluster
         sequencer, sequence = await resume(host, cluster, self._store, lease.term)
+        sequencer.on_indexer(Indexer(cluster.indexing.indexer, cluster.indexing.options), host.now())
         if self._cell:
             sequencer.on_cell_file(self._cell, host.now())
         committer = Committer(host, lease, self._witness, sequencer, sequence)

@@ -6,6 +6,9 @@ anywhere from `watermark.frame` on.
 
 The map also holds the geometries that its epochs name, and where their masks and calibrations are stored. Each is
 committed before the first epoch that names it, or with that epoch.
+
+A closed epoch is never written again. When it gets a new indexing version, that is a record of its own, which each
+follower applies to its copy.
 """
 
 import asyncio
@@ -15,10 +18,12 @@ from collections.abc import Callable
 from contextlib import aclosing
 
 import msgspec
+from msgspec.structs import replace
 
 from beamloop.control.store import Store, Writes
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.indexing import Revision
 from beamloop.model.records import BatchId
 from beamloop.net.host import Host
 
@@ -26,6 +31,7 @@ PREFIX = "map/"
 WATERMARK_KEY = PREFIX + "watermark"
 _GEOMETRY_PREFIX = PREFIX + "geometry/"
 _FILE_PREFIX = PREFIX + "file/"
+_REVISION_PREFIX = PREFIX + "revision/"  # It sorts after the epochs.
 # In place of a name: the geometry of the epochs that have no setup, because a release before 0.3 opened them.
 INHERITED = "inherited"
 MAX_GEOMETRY_BYTES = 96 << 10  # Compressed. So a commit of several changes stays within the store's limit.
@@ -44,7 +50,13 @@ def map_writes(epochs: list[Epoch], watermark: Watermark | None) -> dict[str, by
 
 
 def geometry_name(epoch: Epoch) -> str:
-    return epoch.setup.geometry if epoch.setup else INHERITED
+    """Of the one that its hits are indexed with."""
+    return epoch.indexing.geometry or (epoch.setup.geometry if epoch.setup else INHERITED)
+
+
+def revision_writes(order: int, revisions: list[Revision]) -> dict[str, bytes]:
+    """`order` is that of the command behind them."""
+    return {f"{_REVISION_PREFIX}{order:09d}": msgspec.json.encode(revisions)}
 
 
 def geometry_writes(name: str, text: str) -> dict[str, bytes]:
@@ -89,8 +101,8 @@ class EpochMap:
         return epoch
 
     def apply(self, entries: Writes, now: float | None) -> list[Epoch]:
-        """Take in one update of the store. Returns the epochs that are new or have closed, in order."""
-        changed = []
+        """Take in one update of the store. Returns the epochs that are new or have changed, in order."""
+        changed: set[int] = set()
         for key, value in sorted(entries.items()):
             if value is None:
                 continue
@@ -104,14 +116,30 @@ class EpochMap:
                 self.geometries[key.removeprefix(_GEOMETRY_PREFIX)] = zlib.decompress(value).decode()
             elif key.startswith(_FILE_PREFIX):
                 self.files[key.removeprefix(_FILE_PREFIX)] = msgspec.json.decode(value, type=list[BatchId])
+            elif key.startswith(_REVISION_PREFIX):
+                for revision in msgspec.json.decode(value, type=list[Revision]):
+                    changed.update(self._revise(revision))
             elif (epoch := _EPOCH.decode(value)).number == len(self.epochs):
                 self.epochs.append(epoch)
-                changed.append(epoch)
+                changed.add(epoch.number)
             elif self.epochs[epoch.number].end_frame is None and epoch != self.epochs[epoch.number]:
                 self.epochs[epoch.number] = epoch
-                changed.append(epoch)
+                changed.add(epoch.number)
         self.changed.set()
-        return changed
+        return [self.epochs[number] for number in sorted(changed)]
+
+    def _revise(self, revision: Revision) -> list[int]:
+        """Returns the epochs to which it is news."""
+        version = revision.indexing.version
+        numbers = [
+            number for number in revision.epochs if self.epochs[number].indexing.version == version - 1
+        ]
+        for epoch in (self.epochs[number] for number in numbers):
+            superseded = *epoch.superseded, (epoch.indexing, epoch.cell)
+            self.epochs[epoch.number] = replace(
+                epoch, indexing=revision.indexing, cell=revision.cell, superseded=superseded
+            )
+        return numbers
 
     async def follow(
         self, host: Host, store: Store, on_change: Callable[[list[Epoch]], None] | None = None

@@ -105,7 +105,7 @@ class Backlog:
                 batches += _batches_of(page, places[here[~found]])
         q = pieces[-1] if len(pieces) <= 2 else spans_of(np.concatenate(pieces), starts, counts)
         frames, cell = offsets[known] + book.epoch.first_frame, self._tally.reader.cell_of(book.epoch)
-        hits = Hits(book.epoch.run, cell, frames.tolist(), counts[known].tolist(), q)
+        hits = Hits(book.epoch.run, cell, frames.tolist(), counts[known].tolist(), q, book.epoch.indexing)
         return hits, list(dict.fromkeys(batches))
 
     def _ask_for(self, batches: list[BatchId]) -> list[_Round]:

@@ -16,13 +16,14 @@ import numpy as np
 import zstandard
 
 from beamloop.ledger import kernels
-from beamloop.ledger.pages import Pages, by_byte, from_by_byte
+from beamloop.ledger.pages import PLOTS_PAGE, Pages, by_byte, from_by_byte
 from beamloop.ledger.window_order import WindowOrder
 from beamloop.model.entries import SLICE, Grid, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
 
 _FIELDS = SLICE.names or ()
+_OF_OUTCOMES = "refined", "indexed", "multiple", "usable_refined", "usable_indexed"
 _PAGE_POLL_S = 0.001
 # An epoch that grows by more at once holds a leap, though the agent of a release before 0.3 did not mark it.
 MAX_STEP_S = 48 * 3600
@@ -35,6 +36,8 @@ class Findings(msgspec.Struct):
     second_form_share: float = 0.0
     newest_indexed: int = -1  # A frame, whose CRYSTALs follow.
     newest_crystals: bytes = b""
+    cells_superseded: bool = False  # The stored cell histograms are those of an earlier indexing version.
+    earlier: tuple[int, int] = (0, 0)  # The refined and the indexed hits of the last version that had most.
 
 
 class SavedBook(msgspec.Struct, frozen=True):
@@ -65,6 +68,8 @@ class Book:
         self._totals = np.zeros(len(_FIELDS), np.int64)
         self._changed: set[int] = set()
         self._written: set[int] = set()
+        if epoch.indexing.version:
+            pages.revise(epoch.number, epoch.indexing.version)
 
     @classmethod
     def restored(cls, saved: SavedBook, grid: Grid, pages: Pages) -> "Book":
@@ -85,6 +90,21 @@ class Book:
         findings = msgspec.structs.replace(self.findings)
         windows = list(self.windows) if self.sparse else None
         return SavedBook(self.epoch, self.captured, slices.tobytes(), self.notes.tobytes(), findings, windows)
+
+    def revise(self, epoch: Epoch) -> None:
+        """Go on to a new indexing version, of which nothing is counted yet. No page is read, and coverage stays."""
+        self.epoch, totals, findings = epoch, self.totals, self.findings
+        self._pages.revise(epoch.number, epoch.indexing.version)
+        earlier = (
+            findings.earlier
+            if findings.earlier[0] > totals["refined"]
+            else (totals["refined"], totals["indexed"])
+        )
+        self.findings = Findings(findings.conflicts, cells_superseded=True, earlier=earlier)
+        for name in _OF_OUTCOMES:
+            self._slices[name] = self._totals[_FIELDS.index(name)] = 0
+        self._notes["reasons"] = 0
+        self.answered = {index for index in self.answered if not self._slices["hits"][index]}
 
     def squeeze(self) -> bool:
         """Compress the slices until they are next used. Returns whether there was anything to do."""
@@ -215,7 +235,10 @@ class Book:
         return page[first : first + self._slices["captured"][index]]
 
     def page(self, number: int) -> Table | None:
-        return self._pages.get((self.epoch.number, number))
+        page = self._pages.get((self.epoch.number, number))
+        if number == PLOTS_PAGE and self.findings.cells_superseded and page is not None:
+            page["cell"] = 0
+        return page
 
     async def loaded_page(self, number: int) -> Table:
         """Use it before the next await. It always yields, so that a scan of many pages cannot hold up results."""

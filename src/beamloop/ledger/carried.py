@@ -26,14 +26,14 @@ class Carried:
     def __init__(self, tally: Tally, floor: Floor) -> None:
         self._tally = tally
         self._floor = floor
-        self._as_found: dict[int, tuple[int, ...]] = {}  # The published counts of closed, unread epochs.
+        self._as_found: dict[int, Result] = {}  # What was published of closed, unread epochs.
         self._shortfalls: dict[int, _Shortfall] = {}
 
     def begin(self) -> None:
         self._shortfalls = {}
         for number in sorted(self._tally.unread or ()):
             if (old := self._floor.result(number)) and old.end_frame is not None:
-                self._as_found[number] = _counts_of(old)
+                self._as_found[number] = old
 
     def note(self, changes: Changes) -> None:
         for number in changes.keys() & self._shortfalls.keys():
@@ -48,7 +48,9 @@ class Carried:
         if old is None:
             return totals
         counts = np.array([totals[name] for name in _COUNTS])
-        if totals["included"]:
+        if old.indexing.version != book.epoch.indexing.version:
+            counts[_COUNTS.index("indexed")] = old.remote.indexed
+        elif totals["included"]:
             if number not in self._shortfalls:
                 self._shortfalls[number] = _Shortfall(book, self._floor)
             counts += self._shortfalls[number].total
@@ -62,8 +64,9 @@ class Carried:
     def _is_as_found(self, book: Book) -> bool:
         if (found := self._as_found.get(book.epoch.number)) is None:
             return False
-        own = book.totals
-        return all(own[name] == n for name, n in zip(_COUNTS, found, strict=True) if name != "covered")
+        own, counts = book.totals, zip(_COUNTS, _counts_of(found), strict=True)
+        same_version = found.indexing.version == book.epoch.indexing.version
+        return same_version and all(own[name] == n for name, n in counts if name != "covered")
 
 
 def as_published(book: Book, totals: dict[str, int], old: Result | None) -> Shown:
@@ -107,14 +110,20 @@ class _Shortfall:
     """How far a book's counts lie below those of its published windows."""
 
     def __init__(self, book: Book, floor: Floor) -> None:
-        self._book = book
+        self._book, version = book, book.epoch.indexing.version
         self._published = np.zeros((len(book.notes), len(_COUNTS)), np.int64)
         for page in range(0 if book.sparse else -(-len(book.notes) // WINDOWS_A_KEY)):
             if value := floor.values.get(windows_key(book.epoch.number, page)):
                 windows = [it for it in decode_windows(value) if it.second < len(book.notes)]
                 self._published[page * WINDOWS_A_KEY :][: len(windows)] = np.reshape(
                     [
-                        (it.edge.included, it.hits, it.remote.included, it.hits_refined, it.indexed)
+                        (
+                            it.edge.included,
+                            it.hits,
+                            it.remote.included,
+                            it.hits_refined,
+                            it.indexed * (it.indexing_version == version),
+                        )
                         for it in windows
                     ],
                     (-1, len(_COUNTS)),

@@ -61,6 +61,7 @@ def result_above(new: Result, old: Result | None) -> Result:
         missing = min(edge.missing, edge.coverage.captured - edge.coverage.included)
         edge = replace(edge, hits=max(edge.hits, old.edge.hits), missing=missing)
     # Hits that have vanished end as failures, as they do on a ledger that saw them go.
+    same_version = new.indexing.version == old.indexing.version
     refined = edge.hits if new.state == "final" else max(new.remote.hits_refined, old.remote.hits_refined)
     pending = min(new.remote.hits_pending, edge.hits - refined)
     remote = replace(
@@ -69,11 +70,12 @@ def result_above(new: Result, old: Result | None) -> Result:
         hits_refined=refined,
         hits_pending=pending,
         hits_shed=edge.hits - refined - pending,
-        indexed=min(refined, max(new.remote.indexed, old.remote.indexed)),
+        indexed=min(refined, max(new.remote.indexed, old.remote.indexed * same_version)),
     )
     warnings = (*new.warnings, lost_warning(vanished)) if vanished and new.edge.missing else new.warnings
     # A pledge that is gone is made again in a moment.
     done = old.state == "final" and (edge.coverage, edge.hits) == (old.edge.coverage, refined)
+    done &= new.indexing == old.indexing
     state = "final" if done and edge.missing == old.edge.missing else new.state
     return replace(new, state=state, edge=edge, remote=remote, warnings=warnings)
 
@@ -89,7 +91,8 @@ def windows_above(new: list[Window], old: list[Window]) -> list[Window]:
             remote=_higher(a.remote, b.remote),
             hits=max(a.hits, b.hits),
             hits_refined=max(a.hits_refined, b.hits_refined),
-            indexed=max(a.indexed, b.indexed),
+            indexed=max((it.indexing_version, it.indexed) for it in (a, b))[1],
+            indexing_version=max(a.indexing_version, b.indexing_version),
             lost_frames=a.lost_frames if a.edge.included >= b.edge.included else b.lost_frames,
         )
         for a, b in zip(new, old, strict=False)

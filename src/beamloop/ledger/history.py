@@ -276,7 +276,10 @@ class History:
         shown, totals = self._floor.result(book.epoch.number), book.totals
         return shown is None or (
             totals["included"] >= shown.edge.coverage.included
-            and totals["refined"] >= shown.remote.hits_refined
+            and (
+                totals["refined"] >= shown.remote.hits_refined
+                or shown.indexing.version != book.epoch.indexing.version
+            )
         )
 
     def _has_reference(self, number: int) -> bool:

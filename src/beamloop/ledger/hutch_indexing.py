@@ -79,8 +79,9 @@ class HutchIndexing:
                 hits, began = await self._vectors(*chosen), self._host.now()
                 # Noted together, so that the quick outcomes are not counted before the slow ones.
                 resolutions_a = [await _resolution_a(engine, hit) for hit in hits]
-                self._review.note(chosen[0], [hit.frame for hit in hits], resolutions_a)
                 if hits:
+                    frames = [hit.frame for hit in hits]
+                    self._review.note(chosen[0], frames, resolutions_a, hits[0].indexing.version)
                     # A start of the child is no work that a pause must make up for.
                     busy_s = min(self._host.now() - began, HUNG_AFTER_S)
                     self.cost_s += (min(max(busy_s / len(hits), 1e-4), ROUND_S) - self.cost_s) / 4

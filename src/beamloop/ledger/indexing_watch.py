@@ -1,7 +1,7 @@
 """Whether indexing keeps up: the age of the remote results, and the alarm when it has stopped. No I/O."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 
@@ -9,6 +9,8 @@ from beamloop.ledger.book import Book
 from beamloop.ledger.capture_clock import CaptureClock
 from beamloop.refine.protocol import patience_s
 from beamloop.refine.scheduler import RECENT_SLICES
+
+UNAVAILABLE_SHOWN_S = 15.0
 
 
 class RemoteAge:
@@ -38,6 +40,17 @@ class RemoteAge:
         if math.isinf(age_s):  # The clock does not reach back so far.
             age_s = edge_age_s + (end - self._waiting) * book.grid.slice_s
         return round(max(age_s, edge_age_s), 4)
+
+
+def unavailable_alarm(said_at: Mapping[int, float], books: Sequence[Book], now: float) -> str:
+    """`said_at` has, by epoch, when workers last said that they cannot run its indexer."""
+    if not (numbers := sorted(number for number, at in said_at.items() if now < at + UNAVAILABLE_SHOWN_S)):
+        return ""
+    return (
+        f"indexing: the workers cannot run `{books[numbers[0]].epoch.indexing.indexer}`, the indexer of epoch "
+        f"{numbers[0]}, so its hits wait. Install it and restart them. Or name another in the cluster file, restart "
+        "the agents, and run: beamloop reindex"
+    )
 
 
 class IndexingWatch:

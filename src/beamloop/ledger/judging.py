@@ -57,6 +57,21 @@ def _sample_of(book: Book) -> tuple[object, str]:
     return book.epoch.setting.get("sample"), book.epoch.cell
 
 
+def _remote(
+    book: Book,
+    pending: int,
+    index_rate: Interval | None,
+    yield_: Interval | None,
+    resolution_a: Interval | None,
+) -> RemoteResult:
+    totals = book.totals
+    unanswered = totals["hits"] - totals["refined"]
+    pending = min(pending, unanswered)
+    covered = coverage(totals["covered"], book.captured, closed=book.fixed)
+    counts = totals["refined"], pending, unanswered - pending, totals["indexed"]
+    return RemoteResult(covered, *counts, index_rate, yield_, resolution_a)
+
+
 class Judge:
     def __init__(self, tally: Tally, config: VerdictConfig, *, at_hutch: bool = False) -> None:
         self.review = Review(tally.grid, config)
@@ -115,8 +130,7 @@ class Judge:
     def rest_and_wake(self) -> None:
         """Keep samples only for the epochs of the current verdict, and for those that backfill takes next."""
         review, hits, slices, woken = self.review, 0, 0, 0
-        current = review.steady_before(review.newest + 1)
-        recent = 0 if current is None else review.steady_before(current) or 0
+        recent = self._first_of_verdict()
         older = sorted(n for n in (*review.samples, *review.resting) if n < recent and n not in self.withheld)
         for place, number in enumerate(older):
             book = self._books[number]
@@ -146,6 +160,31 @@ class Judge:
         self.review.retire(number)
         self._pending.pop(number)
 
+    def _supersede(self, book: Book) -> None:
+        """It has a new indexing version. Unless the current verdict needs it, it rests until backfill comes near."""
+        review, number = self.review, book.epoch.number
+        if number in review.resting and number not in self.retired:
+            return  # Its turn has come.
+        if number >= self._first_of_verdict():
+            self.retired.pop(number, None)
+        elif number in self.retired or number in review.samples:
+            hit_rate, _, verdict, steps = self.assess(book)
+            self.retired[number] = Assessment(hit_rate, _remote(book, 0, None, None, None), verdict, steps)
+            review.retire(number)
+            review.resting[number] = book
+            self._pending.pop(number, None)
+            self._loading.discard(number)
+
+    def _first_of_verdict(self) -> int:
+        current = self.review.steady_before(self.review.newest + 1)
+        return 0 if current is None else self.review.steady_before(current) or 0
+
+    def has_weighed(self, book: Book) -> bool:
+        """Whether its assessment takes in all that its book holds."""
+        if book.epoch.superseded and book.totals["refined"] == book.totals["hits"]:
+            self.review.catch_up(book.epoch.number)
+        return not self.review.is_superseded(book) and self.review.is_current(book.epoch.number)
+
     def note(self, changes: Changes) -> Changes:
         """Returns the changes, with every other epoch whose assessment may differ because of them."""
         changes = {number: [] for number in sorted(self._loading)} | changes
@@ -163,6 +202,8 @@ class Judge:
             self._unjudged.remove(number)
             changes[number] = affected[number] = list(range(self._books[number].slice_count))
         for number, slices in changes.items():
+            if self.review.is_superseded(self._books[number]):
+                self._supersede(self._books[number])
             if number in self.retired and not slices:
                 continue
             self.retired.pop(number, None)
@@ -215,23 +256,12 @@ class Judge:
 
     def assess(self, book: Book) -> Assessment:
         """By the centre's outcomes."""
-        number, totals = book.epoch.number, book.totals
+        number = book.epoch.number
         if kept := self.retired.get(number):
             return kept._replace(verdict=self.review.own_verdict(number))
         report = self.review.report(number)
         self._pending[number] = report.pending
-        unanswered = totals["hits"] - totals["refined"]
-        pending = min(report.pending, unanswered)
-        remote = RemoteResult(
-            coverage(totals["covered"], book.captured, closed=book.fixed),
-            totals["refined"],
-            pending,
-            unanswered - pending,
-            totals["indexed"],
-            report.index_rate,
-            report.yield_,
-            report.resolution_a,
-        )
+        remote = _remote(book, report.pending, report.index_rate, report.yield_, report.resolution_a)
         return Assessment(report.hit_rate, remote, report.verdict, report.jet_steps)
 
     def best_so_far(self, book: Book) -> int | None:

@@ -4,7 +4,7 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.model.entries import REASON_LOST, Mark
-from beamloop.model.records import Status, Table
+from beamloop.model.records import REASON_BITS, VERSION_SHIFT, Status, Table
 from beamloop.refine.hash_order import NO_KEY, sample_key
 from beamloop.science.jit import kernel
 
@@ -64,16 +64,22 @@ def fold_rows(
 
 
 @kernel()
-def fold_outcomes(page: Table, places: Places, outcomes: Table, news: Places) -> None:
-    """The order is `records.outcome_rank`. Sets `news` to 1 for the first outcome that indexes a frame."""
+def fold_outcomes(page: Table, places: Places, outcomes: Table, version: int, news: Places) -> None:
+    """The order is `records.outcome_rank`. Sets `news` to 1 for the first outcome that indexes a frame.
+
+    None of them may be of a later indexing version than this one.
+    """
     for i in range(len(places)):
         entry, outcome = page[places[i]], outcomes[i]
+        if outcome.reason >> VERSION_SHIFT < version:
+            entry.once_answered = 1
+            continue
         if entry.status and (entry.status, entry.outcome_checksum) <= (outcome.status, outcome.checksum):
             continue
         news[i] = outcome.status == _INDEXED and entry.status != _INDEXED
         entry.status, entry.outcome_checksum = outcome.status, outcome.checksum
-        entry.reason, entry.n_crystals = outcome.reason, outcome.n_crystals
-        entry.resolution_a = outcome.resolution_a
+        entry.reason, entry.n_crystals = outcome.reason & REASON_BITS, outcome.n_crystals
+        entry.resolution_a, entry.version = outcome.resolution_a, version
 
 
 @kernel()
@@ -111,11 +117,13 @@ def measure_samples(
         counts, first = slices[index], index * slice_frames
         threshold, settled, settled_run, covered = NO_KEY, 0, 0, 0
         for place in range(first, first + slice_frames):
-            if page[place].status:
+            if page[place].status or page[place].once_answered:
                 threshold = max(threshold, sample_key(run, first_frame + place))
         for place in range(first, first + slice_frames):
             entry = page[place]
-            if entry.marks and (entry.status or entry.once_blank or not entry.marks & _HIT):
+            if entry.marks and (
+                entry.status or entry.once_answered or entry.once_blank or not entry.marks & _HIT
+            ):
                 settled += 1
                 settled_run += settled_run == place - first
                 covered += sample_key(run, first_frame + place) <= threshold

@@ -48,6 +48,7 @@ async def watch_for_losses(accounts: Accounts, edge_log: LogClient, survey: Surv
             await _mark_all(accounts, newly_lost)
             accounts.following.await_again(newly_lost)
             lost_now = -1  # It was counted before these, which may all be found again by the next look.
+        await _fail_superseded(accounts)
         unsurveyed = reports.lost - surveyed - reports.accepted
         back = away & on_edge
         with suppress(BeamloopError):
@@ -68,19 +69,29 @@ async def watch_for_losses(accounts: Accounts, edge_log: LogClient, survey: Surv
 async def _mark_all(accounts: Accounts, batches: BatchSet) -> None:
     for book in accounts.tally.books[::-1]:
         for number in book.windows[::-1]:
-            places = mark_lost(await book.loaded_page(number), batches)
+            places = mark_lost(await book.loaded_page(number), batches, book.epoch.indexing.version)
             if len(places):
                 accounts.tally.wrote(book, number, places)
                 accounts.fold()
 
 
-def mark_lost(page: Table, batches: BatchSet) -> np.ndarray:
+async def _fail_superseded(accounts: Accounts) -> None:
+    """A lost hit cannot be indexed again, so it fails under its epoch's new version."""
+    for book in [it for it in accounts.tally.books if accounts.reports.lost and it.epoch.superseded]:
+        for place in [] if book.final else np.flatnonzero(book.marked(Mark.LOST)).tolist():
+            page = await book.loaded_page(number := book.windows[place])
+            if len(places := mark_lost(page, accounts.reports.lost, book.epoch.indexing.version)):
+                accounts.tally.wrote(book, number, places)
+                accounts.fold()
+
+
+def mark_lost(page: Table, batches: BatchSet, version: int = 0) -> np.ndarray:
     """Returns the places of the entries whose record lay in one of these batches."""
     lost = stored_in(page, batches)
     page["marks"][lost] |= Mark.LOST.value
     unanswered = lost & (page["marks"] & Mark.HIT.value != 0) & (page["status"] == Status.NONE)
     page["status"][unanswered], page["reason"][unanswered] = Status.FAILED, REASON_LOST
-    page["outcome_checksum"][unanswered] = np.iinfo(np.uint32).max
+    page["outcome_checksum"][unanswered], page["version"][unanswered] = np.iinfo(np.uint32).max, version
     # Blanks leave with the hits, so that the loss cannot bias the hit rate.
     if unanswered.any():
         page["marks"][lost] &= ~np.uint16(Mark.USABLE.value)

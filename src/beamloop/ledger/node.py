@@ -29,7 +29,7 @@ from beamloop.ledger.expiry import keep_expiring
 from beamloop.ledger.floor import PROGRESS_KEY, Floor
 from beamloop.ledger.history import History
 from beamloop.ledger.hutch_indexing import HutchIndexing, OpenEngine, builtin_in_a_child
-from beamloop.ledger.indexing_watch import IndexingWatch
+from beamloop.ledger.indexing_watch import IndexingWatch, unavailable_alarm
 from beamloop.ledger.keeper import Keeper, Overtaken
 from beamloop.ledger.lending import Lending
 from beamloop.ledger.losses import watch_for_losses
@@ -265,6 +265,7 @@ class Ledger:
             self._history.alarm(),
             self._hutch and self._hutch.trouble,
             self._tenure.active and self._indexing.alarm(dispatch, now),
+            unavailable_alarm(self._dispatcher.unavailable, tally.books, now),
             down and f"edge: no word from {', '.join(down)}.",
             conflicts
             and f"identity: {conflicts} records are of another frame than one with the same number.",

@@ -47,6 +47,15 @@ def from_by_byte(data: bytes, dtype: np.dtype[Any]) -> Table:
     return np.frombuffer(data, np.uint8).reshape(dtype.itemsize, -1).T.copy().reshape(-1).view(dtype)
 
 
+def _supersede(key: Key, page: Table, version: int) -> None:
+    """Take out the outcomes of earlier versions. This can be done again at every load, so it need not be saved."""
+    if key[1] != PLOTS_PAGE:
+        old = (page["status"] != 0) & (page["version"] < version)
+        page["once_answered"] |= old
+        for field in ("status", "reason", "n_crystals", "outcome_checksum", "resolution_a"):
+            page[field][old] = 0
+
+
 class Pages:
     def __init__(self, grid: Grid) -> None:
         self.resident: dict[Key, Table] = {}
@@ -55,6 +64,7 @@ class Pages:
         self.cannot_save = False  # The last checkpoint failed.
         self._window_frames = grid.window_frames
         self._wanted: dict[Key, None] = {}
+        self._versions: dict[int, int] = {}  # Of the epochs that have been indexed again.
         self._used: set[Key] = set()
         self._unsaved: dict[Key, int] = {}  # With their sizes.
         self._saving: dict[Key, int] = {}
@@ -80,6 +90,12 @@ class Pages:
     def wrote(self, key: Key) -> None:
         self._unsaved[key] = self.resident[key].nbytes
 
+    def revise(self, epoch: int, version: int) -> None:
+        """From now on, this epoch's entries hold only outcomes of this indexing version."""
+        self._versions[epoch] = version
+        for key in [key for key in self.resident if key[0] == epoch]:
+            _supersede(key, self.resident[key], version)
+
     def to_load(self, most: int) -> list[Key]:
         if self.resident_bytes - self.unsaved_bytes > MAX_CLEAN_BYTES:
             return []
@@ -88,6 +104,8 @@ class Pages:
     def loaded(self, pages: Iterable[tuple[Key, Table]]) -> None:
         for key, page in pages:
             del self._wanted[key]
+            if key[0] in self._versions:
+                _supersede(key, page, self._versions[key[0]])
             self.resident[key] = page
             self._used.add(key)
         if not self._wanted:

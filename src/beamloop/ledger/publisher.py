@@ -13,7 +13,9 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from beamloop.control.epoch_map import INHERITED, geometry_name
 from beamloop.control.store import Writes
+from beamloop.ledger import reindexing
 from beamloop.ledger.accounts import UNKNOWN_AGE_S, Accounts
 from beamloop.ledger.book import Book
 from beamloop.ledger.carried import Carried, as_published, warnings_while_unread
@@ -165,29 +167,41 @@ class Publisher:
     def _raise_result(self, book: Book, *, always: bool) -> None:
         old = self._floor.result(book.epoch.number)
         new = self._result(book, old)
+        if old and old.indexing.version != new.indexing.version:
+            self._due[new.epoch].update(range(self._page_of(max(0, book.slice_count - 1)) + 1))
         if always or old is None or _content(new) != _content(old):
             self._floor.raise_result(replace(new, version=self._floor.version + 1))
 
     def _result(self, book: Book, old: Result | None) -> Result:
         """Never below `old`."""
+        if old is None or old.indexing.version == book.epoch.indexing.version:
+            return result_above(self._newest(book, old), old)
+        ready = not self._tally.is_unread(book.epoch.number) and self._judge.has_weighed(book)
+        return result_above(reindexing.shown(self._newest(book, old), old, book, ready=ready), old)
+
+    def _newest(self, book: Book, old: Result | None) -> Result:
+        """Under the epoch's newest indexing version."""
         number = book.epoch.number
         if self._tally.is_unread(number):
             totals = self._carried.totals(book, old)
             missing = min(old.edge.missing, max(book.captured - totals["included"], 0)) if old else 0
             new = self._composed(book, totals, missing, as_published(book, totals, old))
             best = old.best_epoch if old else None
-            return result_above(replace(new, warnings=warnings_while_unread(book, old), best_epoch=best), old)
+            return replace(new, warnings=warnings_while_unread(book, old), best_epoch=best)
         if number not in self._upheld:
             self._uphold(number)
         totals, shown = book.totals, self._judge.show(book)
         if old and self._carried.stands(book, old):
             shown = as_published(book, totals, old)
-        elif old and shown.hutch is None and number < self._judge.first_recent:
+        elif (
+            old
+            and shown.hutch is None
+            and number < self._judge.first_recent
+            and old.indexing.version == book.epoch.indexing.version
+        ):
             shown = shown._replace(hutch=old.hutch)
         new = self._composed(book, totals, book.missing, shown)
-        return result_above(
-            replace(new, warnings=self._warnings(book), best_epoch=self._judge.best_so_far(book)), old
-        )
+        return replace(new, warnings=self._warnings(book), best_epoch=self._judge.best_so_far(book))
 
     def _composed(self, book: Book, totals: dict[str, int], missing: int, shown: Shown) -> Result:
         epoch = book.epoch
@@ -224,7 +238,8 @@ class Publisher:
             jet_steps=tuple(replace(step, unix_s=clock_time(step.frame)) for step in jet_steps),
             leap=book.sparse,
             cell=self._tally.reader.unit_cell_of(epoch),
-            geometry=epoch.setup.geometry if epoch.setup else "",
+            geometry="" if (name := geometry_name(epoch)) == INHERITED else name,
+            indexing=reindexing.state_of(epoch),
             experiment=self._experiment,
             began_unix_s=clock_time(epoch.first_frame),
             frame_times=epoch.frame_times,
@@ -252,7 +267,7 @@ class Publisher:
         columns = [slices[name] for name in ("covered", "captured", "included", "hits", "refined", "indexed")]
         columns.append(slices["no_beam"] + slices["no_jet"])
         sums = np.add.reduceat(np.stack(columns, axis=1), starts)
-        return [
+        windows = [
             Window(
                 second,
                 first_frame := book.epoch.first_frame + second * grid.window_frames,
@@ -263,6 +278,7 @@ class Publisher:
             )
             for second, (sampled, captured, included, *hits) in enumerate(sums.tolist(), page * WINDOWS_A_KEY)
         ]
+        return reindexing.windows_shown(windows, book, self._floor) if book.epoch.superseded else windows
 
 
 def _content(result: Result) -> Result:

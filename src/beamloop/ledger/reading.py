@@ -10,7 +10,7 @@ import xxhash
 
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig
-from beamloop.control.epoch_map import geometry_name
+from beamloop.control.epoch_map import INHERITED, geometry_name
 from beamloop.errors import Corrupt
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.epochs import Epoch
@@ -56,7 +56,7 @@ class Reader:
     def geometry_text(self, epoch: Epoch) -> str:
         """Empty if the epoch follows the file."""
         text = self.geometries.get(name := geometry_name(epoch), "")
-        if epoch.setup and not text:
+        if name != INHERITED and not text:
             raise Corrupt(f"The epoch map lacks the geometry {name} of epoch {epoch.number}.")
         return text
 
@@ -84,7 +84,9 @@ class Reader:
         return q.astype(np.float32)
 
     def marks(self, records: Records, epoch: Epoch, q: Floats) -> Marks:
-        """`q` holds the `vectors` of these records."""
+        """`q` holds the `vectors` of these records. Indexing an epoch again changes none of its marks."""
+        if geometry_name(opened := epoch.at_version(0)) != geometry_name(epoch):
+            epoch, q = opened, self.vectors(records, opened)
         rows, screener = records.rows, self._screener_for(self.geometry_text(epoch))
         findings = screener.screen(rows, q, distance_of(epoch), self.min_peaks_of(epoch))
         no_beam = rows["monitor"] <= 0

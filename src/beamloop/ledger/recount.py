@@ -17,7 +17,16 @@ from beamloop.ledger.parcel import Parcel
 from beamloop.ledger.reading import Reader
 from beamloop.model.entries import Mark
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import BatchId, Kind, Records, Status, Table, outcome_rank, row_rank
+from beamloop.model.records import (
+    BatchId,
+    Kind,
+    Records,
+    Status,
+    Table,
+    outcome_rank,
+    outcome_version,
+    row_rank,
+)
 from beamloop.model.results import Result
 
 ROWS_AT_ONCE = 200_000
@@ -34,7 +43,7 @@ class Counts(NamedTuple):
 
 class Recount:
     def __init__(self, reader: Reader, epochs: Sequence[Epoch]) -> None:
-        """`epochs` are in order, and each has an `end_frame`."""
+        """`epochs` are in order, and each has an `end_frame` and the indexing version to be counted."""
         self._reader = reader
         self._epochs = epochs
         # For each epoch, by chunk: complements of ranks, for rows and for outcomes. The highest wins, and zero is none.
@@ -82,7 +91,8 @@ class Recount:
                     marks = self._reader.marks(records, epoch, self._reader.vectors(records, epoch))
                     ranks = row_rank(records.rows) << np.uint64(16) | marks
                 else:
-                    ranks = outcome_rank(records.rows)
+                    counts = outcome_version(records.rows) == epoch.indexing.version
+                    ranks = np.where(counts, outcome_rank(records.rows), ~np.uint64(0))
                 numbers, places = np.divmod(frames[first:end] - epoch.first_frame, CHUNK_FRAMES)
                 for low, high in pairwise([0, *(np.flatnonzero(np.diff(numbers)) + 1), len(numbers)]):
                     best = chunks[int(numbers[low])][int(parcel.kind == Kind.OUTCOMES)]

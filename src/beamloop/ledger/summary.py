@@ -16,8 +16,12 @@ def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_inde
     indexed = expected = 0.0
     for other in books:
         counts = other.totals
-        indexed += counts["indexed"]
-        expected += (counts["hits"] - counts["refined"]) * counts["indexed"] / max(1, counts["refined"])
+        # An epoch that is being indexed again counts as before, until the new version has caught up.
+        refined, its = max(
+            (counts["refined"], counts["indexed"]), other.findings.earlier, key=lambda it: it[0]
+        )
+        indexed += its
+        expected += (counts["hits"] - refined) * its / max(1, refined)
     left = max(0.0, target_indexed - indexed - expected)
     # Frames that are lost or go missing now will be in future too.
     usable_hz = rate_hz * totals["usable"] / max(1, totals["included"] + book.missing)

@@ -14,7 +14,7 @@ import numpy as np
 from beamloop.config.cluster import Node
 from beamloop.ledger.accounts import Accounts
 from beamloop.model.entries import Mark
-from beamloop.model.records import BatchId, Kind, Records, Status, Table
+from beamloop.model.records import BatchId, Kind, Records, Status, Table, outcome_version
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import follow
@@ -61,8 +61,11 @@ class Survey:
         }
         async for batch, records in self._read(Kind.OUTCOMES, BatchSet()):
             read.add(batch)
-            for frame, status in records.rows[["frame", "status"]].tolist():
-                if book := tally.locate(records.run, frame):
+            versions = outcome_version(records.rows).tolist()
+            for (frame, status), version in zip(
+                records.rows[["frame", "status"]].tolist(), versions, strict=True
+            ):
+                if (book := tally.locate(records.run, frame)) and book.epoch.indexing.version == version:
                     number, place = divmod(frame - book.epoch.first_frame, size)
                     if (bits := stored.get((book.epoch.number, number))) is not None:
                         bits[place : place + 1] |= 1 << status

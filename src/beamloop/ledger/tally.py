@@ -22,7 +22,7 @@ from beamloop.ledger.reading import Reader
 from beamloop.ledger.vectors import RecentVectors
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.model.records import Author, BatchId, Kind, Records, Table
+from beamloop.model.records import Author, BatchId, Kind, Records, Table, outcome_version
 from beamloop.storage.batchset import BatchSet
 
 MAX_WAITING_BYTES = 256 << 20  # When full, the logs are not read. They keep everything, so only time is lost.
@@ -94,18 +94,26 @@ class Tally:
             self.waiting_bytes += records.rows.nbytes + records.details.nbytes
 
     def chart(self, epochs: Iterable[Epoch], watermark: Watermark | None) -> None:
-        """Take in the epochs that are new or have closed, and the watermark of the same instant."""
+        """Take in the epochs that are new or have changed, and the watermark of the same instant."""
+        revised = set()
         for epoch in epochs:
             if epoch.number == len(self.books):
                 self.books.append(Book(epoch, self.grid, self.pages))
                 if self.unread is not None:
                     self.unread.add(epoch.number)
             _require_same(book := self.books[epoch.number], epoch)
-            if epoch.end_frame is not None or book.epoch.end_frame is None:
+            if epoch.indexing.version > book.epoch.indexing.version:
+                book.revise(epoch)
+                revised.add(epoch.number)
+            elif epoch.indexing.version == book.epoch.indexing.version and (
+                epoch.end_frame is not None or book.epoch.end_frame is None
+            ):
                 book.epoch = epoch
             if epoch.end_frame is not None:
                 book.capture(epoch.end_frame - epoch.first_frame)
             self._touched.add(epoch.number)
+        if revised:
+            self.vectors.forget(revised)
         if self.books:
             newest = self.books[-1]
             if watermark and watermark.run == newest.epoch.run and newest.epoch.end_frame is None:
@@ -218,7 +226,7 @@ class Tally:
             number = (frame - first) // size
             end = int(np.searchsorted(frames, first + min((number + 1) * size, book.captured)))
             page, drawn = book.page(number), book.page(PLOTS_PAGE)
-            if page is None or drawn is None:
+            if page is None or drawn is None or _is_ahead(parcel, parcel.waiting[start:end], book):
                 left.append(parcel.waiting[start:end])
             else:
                 places = frames[start:end] - (first + number * size)
@@ -246,7 +254,7 @@ class Tally:
             if (key := (book.epoch.number, number)) in self.vectors or not self._is_history(book, number):
                 self.vectors.keep(key, page, places, origins, records.rows, q)
         else:
-            kernels.fold_outcomes(page, places, records.rows, news)
+            kernels.fold_outcomes(page, places, records.rows, book.epoch.indexing.version, news)
         return chosen.compress(news)
 
     def _is_history(self, book: Book, window: int) -> bool:
@@ -265,6 +273,7 @@ class Tally:
             plots.draw_peaks(drawn, parcel.records(some), self.reader, book.epoch)
             return
         findings, before = book.findings, int(drawn["cell"].sum())
+        findings.cells_superseded = False
         plots.draw_crystals(drawn, parcel.records(firsts).details, plots.axes_of(self.reader, book.epoch))
         # Looked for again each time that the histograms have grown by a few percent.
         if int(16 * np.log1p(drawn["cell"].sum())) > int(16 * np.log1p(before)):
@@ -272,6 +281,13 @@ class Tally:
         if (frame := int(parcel.rows["frame"][firsts[-1]])) > findings.newest_indexed:
             findings.newest_indexed = frame
             findings.newest_crystals = parcel.records(firsts[-1:]).details.tobytes()
+
+
+def _is_ahead(parcel: Parcel, chosen: kernels.Places, book: Book) -> bool:
+    """Whether these are outcomes of an indexing version that this ledger's map has yet to bring."""
+    if parcel.kind != Kind.OUTCOMES:
+        return False
+    return bool(outcome_version(parcel.rows.take(chosen)).max() > book.epoch.indexing.version)
 
 
 def _require_same(book: Book, epoch: Epoch) -> None:

@@ -4,6 +4,7 @@ They lie in one ring, so memory neither grows nor fragments. What it has lost, t
 """
 
 from collections import OrderedDict
+from collections.abc import Container
 
 import numpy as np
 import numpy.typing as npt
@@ -28,6 +29,10 @@ class RecentVectors:
 
     def __contains__(self, key: Key) -> bool:
         return key in self._starts
+
+    def forget(self, epochs: Container[int]) -> None:
+        for key in [key for key in self._starts if key[0] in epochs]:
+            del self._starts[key]
 
     def keep(self, key: Key, page: Table, places: Places, origins: Table, rows: Table, q: Vectors) -> None:
         """`q` holds the peaks of the rows. Those of a record that is not its entry's winner are left out."""

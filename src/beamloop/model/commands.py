@@ -4,9 +4,11 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from beamloop.model.indexing import Reindex
+
 
 class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """Exactly one of `set`, `step`, `stop` and `confirm` is given."""
+    """Exactly one of `set`, `step`, `stop`, `confirm` and `reindex` is given."""
 
     id: str
     epoch: Annotated[int, msgspec.Meta(ge=-(2**62), le=2**62)]  # The one that the sender believes is current.
@@ -18,6 +20,7 @@ class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     by: str = ""  # Who says they sent it.
     confirm: bool = False  # A person has done what the current epoch waits for.
     experiment: str = ""  # That of the result which showed `epoch`. In any other, only a stop is carried out.
+    reindex: Reindex | None = None
 
 
 class Reply(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -38,3 +41,4 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     state: Literal["rejected", "accepted", "started", "settled", "failed"]
     targets: dict[str, float | str] = {}  # Absolute, also for a `step`.
     failure: str = ""
+    reindexed: tuple[int, ...] = ()  # The epochs that it gave a new indexing version.

@@ -32,6 +32,8 @@ ENTRY = np.dtype(
         ("reason", "u1"),  # records.Reason.
         ("n_crystals", "u1"),
         ("once_blank", "u1"),  # Some record of it is no hit, though that one may not be the winner.
+        ("version", "u1"),  # The indexing version of its outcome.
+        ("once_answered", "u1"),  # It has an outcome of an earlier version, which counts only for coverage.
     ],
     align=True,
 )

@@ -10,6 +10,7 @@ import msgspec
 
 from beamloop.model.clock_time import FrameTimes
 from beamloop.model.header import DetectorHeader
+from beamloop.model.indexing import Indexing
 from beamloop.model.setups import Setup
 
 
@@ -37,6 +38,17 @@ class Epoch(msgspec.Struct, frozen=True):
     distance_unknown: bool = False
     # A transition in which the counter leapt. It may span any number of frames, most of which never existed.
     leap: bool = False
+    indexing: Indexing = Indexing()  # The newest version, whose cell is `cell`.
+    superseded: tuple[tuple[Indexing, str], ...] = ()  # The versions before it, each with its cell.
+
+    def at_version(self, version: int) -> "Epoch":
+        """As it was before any later version."""
+        if version >= len(self.superseded):
+            return self
+        indexing, cell = self.superseded[version]
+        return msgspec.structs.replace(
+            self, indexing=indexing, cell=cell, superseded=self.superseded[:version]
+        )
 
 
 class Watermark(msgspec.Struct, frozen=True):

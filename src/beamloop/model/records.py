@@ -51,12 +51,15 @@ OUTCOME = np.dtype(
     [
         ("frame", "<i8"),
         ("status", "u1"),  # Status.
-        ("reason", "u1"),  # Reason.
+        ("reason", "u1"),  # Reason in the low bits, and the epoch's indexing version above them.
         ("n_crystals", "u1"),
         ("resolution_a", "<f4"),  # Of the first crystal. NaN unless indexed.
         ("checksum", "<u4"),  # Of the crystals. Breaks ties between two outcomes of one hit.
     ]
 )
+
+VERSION_SHIFT = 3
+REASON_BITS, MAX_VERSION = (1 << VERSION_SHIFT) - 1, 255 >> VERSION_SHIFT
 
 # `basis` holds the conventional real-space vectors as rows, in angstrom, in the lab frame.
 CRYSTAL = np.dtype([("basis", "<f4", (3, 3)), ("resolution_a", "<f4"), ("n_indexed", "<u2")])
@@ -85,6 +88,7 @@ class Reason(IntEnum):
     HUNG = 2
     CRASHED = 3
     OTHER_LATTICE = 4  # Only a share of the failures is examined for this; see `refine.engine`.
+    UNAVAILABLE = 5  # The worker cannot run the epoch's indexer. This is never stored.
 
 
 class Kind(IntEnum):
@@ -141,8 +145,13 @@ def row_rank(rows: Table) -> npt.NDArray[np.uint64]:
     return rank
 
 
+def outcome_version(outcomes: Table) -> npt.NDArray[np.uint8]:
+    """Only the outcomes of the indexing version that a result rests on count for it."""
+    return np.asarray(outcomes["reason"] >> VERSION_SHIFT)
+
+
 def outcome_rank(outcomes: Table) -> npt.NDArray[np.uint64]:
-    """Of two outcomes of one hit, the one with the lower rank counts: indexed over failed, then lowest checksum."""
+    """Of two outcomes of one hit and version, the lower rank counts: indexed over failed, then lowest checksum."""
     rank: npt.NDArray[np.uint64] = (outcomes["status"].astype(np.uint64) << np.uint64(32)) | outcomes[
         "checksum"
     ]

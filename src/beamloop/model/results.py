@@ -81,6 +81,7 @@ class Verdict(Snapshot, frozen=True):
     frames: int = 0  # The frames of this epoch that the verdict rests on.
     confidence: float = 0.95  # The least share of moves without effect that never get a direction.
     indexer: Site = "centre"  # Both epochs' figures are this one's.
+    indexing_versions: tuple[int, int] = (0, 0)  # That it rests on: of this epoch, and of the other.
 
 
 class JetStep(Snapshot, frozen=True):
@@ -103,6 +104,18 @@ class UnitCell(Snapshot, frozen=True):
     gamma: float
     lattice_type: str
     centering: str
+
+
+class IndexingState(Snapshot, frozen=True):
+    """The indexing version that a result rests on. The result's `cell` and `geometry` are this version's."""
+
+    version: int = 0
+    indexer: str = ""  # The centre's. Empty if a release before 0.3 opened the epoch.
+    options: tuple[str, ...] = ()
+    next_version: int | None = (
+        None  # While the epoch is being indexed again. It is shown once it has every hit.
+    )
+    next_hits_refined: int = 0
 
 
 class Result(Snapshot, frozen=True):
@@ -134,6 +147,7 @@ class Result(Snapshot, frozen=True):
     indexer: Site = (
         "centre"  # Whose figures to show: the verdict's, or the hutch's while the centre's are stale.
     )
+    indexing: IndexingState = IndexingState()
 
     @property
     def figures(self) -> HutchResult | RemoteResult:
@@ -161,6 +175,7 @@ class Window(Snapshot, frozen=True):
     hits_refined: int
     indexed: int
     lost_frames: int = 0  # Without beam or jet.
+    indexing_version: int = 0  # That of `hits_refined` and `indexed`.
 
 
 class FrameStory(Snapshot, frozen=True):

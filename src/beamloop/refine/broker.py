@@ -194,7 +194,7 @@ class Broker:
             flight.leased_at = now
             flight.holders.append(worker)
         last_try = self._flights[jobs[0].key].tries >= MAX_TRIES
-        for _, hits in groupby((job.hit for job in jobs), lambda hit: (hit.run, hit.cell)):
+        for _, hits in groupby((job.hit for job in jobs), lambda hit: (hit.run, hit.cell, hit.indexing)):
             self.outbox.append((worker.connection, pack_work(list(hits), priority, last_try=last_try)))
         self._review(worker)
 

@@ -15,8 +15,10 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import NoReturn, Protocol
 
+import numpy as np
+
 from beamloop.errors import BeamloopError, Corrupt
-from beamloop.model.records import Records
+from beamloop.model.records import REASON_BITS, Reason, Records, outcome_version
 from beamloop.net.calls import receive_within
 from beamloop.net.host import Connection, Host
 from beamloop.refine.outcome_saver import SAVES_AT_ONCE, OutcomeSaver
@@ -36,6 +38,7 @@ from beamloop.refine.protocol import (
 )
 from beamloop.refine.review import Review
 from beamloop.refine.scheduler import Order, Scheduler
+from beamloop.storage.batch import select_rows
 
 ROUND_S = 0.01  # Between two looks for room and work.
 RETRY_S = (
@@ -141,6 +144,9 @@ class Dispatcher:
         self._saver = OutcomeSaver(backlog.save_outcomes)
         self._pace = Pace()
         self._urgent: list[int] = []
+        self.unavailable: dict[
+            int, float
+        ] = {}  # By epoch: when workers last said that they lack its indexer.
 
     def gauges(self) -> dict[str, float]:
         fetching = sum(lot.count for broker in self._brokers for lot in broker.fetching)
@@ -278,7 +284,30 @@ class Dispatcher:
 
     def _receive(self, broker: _Broker, records: Records) -> None:
         answered = broker.release(records.run, records.rows["frame"].tolist())
+        highest = int(records.rows["reason"].max(initial=0))
+        if highest >= Reason.UNAVAILABLE or any(self._review.version_of(it.epoch) for it in answered):
+            records, answered = self._without_void(records, answered)
+        if not len(records.rows):
+            return
         for order in answered:
             self._put_off(order, CONFIRM_S, absent=False)
         urgent = any(order.priority == Priority.URGENT for order in answered)
         self._saver.add(records, 0.0 if urgent else min(HOLD_COSTS * broker.credit.cost_s, LONGEST_HOLD_S))
+
+    def _without_void(self, records: Records, answered: list[Order]) -> tuple[Records, list[Order]]:
+        """Send again the hits that were answered under another indexing version, or whose indexer could not run."""
+        frames, versions = records.rows["frame"], outcome_version(records.rows)
+        unavailable = records.rows["reason"] & REASON_BITS == Reason.UNAVAILABLE.value
+        counts, kept = np.zeros(len(frames), bool), []
+        for order in answered:
+            its = np.isin(frames, order.frames)
+            good = its & ~unavailable & (versions == self._review.version_of(order.epoch))
+            counts |= good
+            kept.append(order._replace(frames=frames[good].tolist()))
+            if (its & unavailable).any():
+                self.unavailable[order.epoch] = self._host.now()
+            if void := frames[its & ~good].tolist():
+                self._put_off(
+                    order._replace(frames=void), RETRY_S + self._absent[order.epoch] / RETRIES_HZ, absent=True
+                )
+        return records if counts.all() else select_rows(records, np.flatnonzero(counts).tolist()), kept

@@ -60,7 +60,7 @@ class HutchReview:
 
     def __init__(self, centre: Review, config: VerdictConfig | None = None) -> None:
         self._centre = centre
-        self._review = Review(centre.grid, config, self._new_sample)
+        self._review = Review(centre.grid, config, self._new_sample, own_indexer=True)
         self._near = round(NEAR_S / centre.grid.slice_s)
         self._samples: dict[int, HutchSample] = {}
         self._books: dict[int, ExpiringBook] = {}
@@ -79,6 +79,8 @@ class HutchReview:
         self._oldest_sampled = oldest
         changes = {n: (self._books[n], list[int]()) for n in news + overtaken}
         for number, (book, changed) in sorted((changes | {it[0].epoch.number: it for it in books}).items()):
+            if self._review.is_superseded(book):
+                self._forget(number)
             is_over = number < oldest and (
                 number not in self._centre.samples or book.expired >= book.captured
             )
@@ -104,9 +106,9 @@ class HutchReview:
                 return number, frames
         return None
 
-    def note(self, number: int, frames: list[int], resolutions_a: list[float]) -> None:
-        """NaN stands for a hit that was not indexed."""
-        if frames and number in self._samples:
+    def note(self, number: int, frames: list[int], resolutions_a: list[float], version: int = 0) -> None:
+        """NaN stands for a hit that was not indexed. `version` is the indexing version that the hits came with."""
+        if frames and number in self._samples and version == self._review.version_of(number):
             self._samples[number].note(frames, resolutions_a)
             self._unsettled.add(number)
 
@@ -215,6 +217,14 @@ class HutchReview:
         before = None if current is None else self._centre.steady_before(current)
         return [number for number in (current, before) if number is not None]
 
+    def _forget(self, number: int) -> None:
+        """The epoch has a new indexing version. It is sampled anew only if the current verdict needs it."""
+        self._review.forget(number)
+        for known in self._books, self._samples, self._retired, self._findings:
+            known.pop(number, None)
+        self._restored.discard(number)
+        self._unsettled.discard(number)
+
     def _retire(self, number: int) -> None:
         self._review.catch_up(number)
         if findings := self.findings(number):
@@ -244,6 +254,12 @@ class HutchReview:
         return float(np.minimum(own[: len(theirs)], theirs).sum() / size)
 
     def _centre_leads(self, later: int, earlier: int | None) -> bool:
+        if (
+            earlier is not None
+            and self._centre.differences(later, earlier)
+            and not self._review.differences(later, earlier)
+        ):
+            return not (self._review.has_yield(later) and self._review.has_yield(earlier))
         last = self._shown.get(later)
         has_led = last and (last.indexer, last.against) == ("centre", earlier) and "yield" in last.change
         shares = [self._share_answered(later, at_end=False)]

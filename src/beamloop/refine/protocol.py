@@ -23,7 +23,18 @@ import xxhash
 from msgspec import Meta
 
 from beamloop.errors import Corrupt
-from beamloop.model.records import CRYSTAL, OUTCOME, Kind, Reason, Records, Status, Table
+from beamloop.model.indexing import Indexing
+from beamloop.model.records import (
+    CRYSTAL,
+    OUTCOME,
+    REASON_BITS,
+    VERSION_SHIFT,
+    Kind,
+    Reason,
+    Records,
+    Status,
+    Table,
+)
 from beamloop.model.results import REMOTE_STALE_AFTER_S
 from beamloop.net.restarts import Restart
 from beamloop.net.wire import Buffer, Message
@@ -32,7 +43,8 @@ CREDIT_EVERY_S = 0.1
 SILENCE_S = 1.5
 VECTOR_BYTES = 12
 MAX_VECTOR_BYTES = 32 << 20
-MISHAPS = (Reason.HUNG, Reason.CRASHED)  # These say something about a try, and nothing about the peaks.
+# These say something about a try, and nothing about the peaks.
+MISHAPS = (Reason.HUNG, Reason.CRASHED, Reason.UNAVAILABLE)
 
 
 def patience_s(cost_s: float) -> float:
@@ -74,6 +86,7 @@ class Work(Message, frozen=True):
     frames: list[int]
     n_peaks: list[int]
     last_try: bool = False  # Broker to worker: unless this try ends in time, the hit fails.
+    indexing: Indexing = Indexing()  # It names the indexer, and the version that each answer must carry.
 
 
 class Rerank(Message, frozen=True):
@@ -107,20 +120,22 @@ class Hit(NamedTuple):
     frame: int
     cell: str
     q: npt.NDArray[np.float32]
+    indexing: Indexing = Indexing()
 
 
 class Hits(NamedTuple):
-    """Many of one run and cell, with their vectors back to back."""
+    """Many of one run, cell and indexing version, with their vectors back to back."""
 
     run: int
     cell: str
     frames: list[int]
     n_peaks: list[int]
     q: npt.NDArray[np.float32]
+    indexing: Indexing = Indexing()
 
     def each(self) -> list[Hit]:
         return [
-            Hit(self.run, frame, self.cell, self.q[end - count : end])
+            Hit(self.run, frame, self.cell, self.q[end - count : end], self.indexing)
             for frame, count, end in zip(self.frames, self.n_peaks, accumulate(self.n_peaks), strict=True)
         ]
 
@@ -130,17 +145,19 @@ class Answer(NamedTuple):
     reason: Reason  # NONE if there are crystals.
     crystals: Table  # CRYSTAL.
     held_s: float
+    version: int = 0  # Of the indexing that its hit came with.
 
 
 def pack_work(hits: Sequence[Hit], priority: Priority, *, last_try: bool = False) -> tuple[Work, Buffer]:
-    """The hits share one run and one cell. Use as `connection.send(*pack_work(...))`."""
+    """The hits share a run, a cell and an indexing. Use as `connection.send(*pack_work(...))`."""
     frames, counts = [hit.frame for hit in hits], [len(hit.q) for hit in hits]
     q = np.concatenate([hit.q for hit in hits], dtype="<f4")
-    return pack_hits(Hits(hits[0].run, hits[0].cell, frames, counts, q), priority, last_try=last_try)
+    joined = Hits(hits[0].run, hits[0].cell, frames, counts, q, hits[0].indexing)
+    return pack_hits(joined, priority, last_try=last_try)
 
 
 def pack_hits(hits: Hits, priority: Priority, *, last_try: bool = False) -> tuple[Work, Buffer]:
-    return Work(hits.run, hits.cell, priority, hits.frames, hits.n_peaks, last_try), hits.q
+    return Work(hits.run, hits.cell, priority, hits.frames, hits.n_peaks, last_try, hits.indexing), hits.q
 
 
 def unpack_work(work: Work, payload: Buffer) -> list[Hit]:
@@ -152,7 +169,7 @@ def unpack_work(work: Work, payload: Buffer) -> list[Hit]:
     ):
         raise Corrupt("The peak counts of some work do not match its vectors.")
     q = np.frombuffer(payload, "<f4").reshape(-1, 3).copy()
-    return Hits(work.run, work.cell, work.frames, counts, q).each()
+    return Hits(work.run, work.cell, work.frames, counts, q, work.indexing).each()
 
 
 def pack_answers(run: int, answers: Sequence[Answer]) -> tuple[WorkDone, Buffer, Buffer]:
@@ -162,15 +179,22 @@ def pack_answers(run: int, answers: Sequence[Answer]) -> tuple[WorkDone, Buffer,
         (
             frame,
             Status.INDEXED,
-            reason,
+            reason | version << VERSION_SHIFT,
             len(crystals),
             crystals["resolution_a"][0],
             xxhash.xxh32_intdigest(detail),
         )
         if len(crystals)
         # Of two failures, the reason decides, and a mishap counts last.
-        else (frame, Status.FAILED, reason, 0, np.nan, reason + 256 * (reason in MISHAPS))
-        for (frame, reason, crystals, _), detail in zip(answers, details, strict=True)
+        else (
+            frame,
+            Status.FAILED,
+            reason | version << VERSION_SHIFT,
+            0,
+            np.nan,
+            reason + 256 * (reason in MISHAPS),
+        )
+        for (frame, reason, crystals, _, version), detail in zip(answers, details, strict=True)
     ]
     return WorkDone(run, [answer.held_s for answer in answers]), np.array(rows, OUTCOME), b"".join(details)
 
@@ -188,10 +212,16 @@ def unpack_outcomes(done: WorkDone, payload: Buffer) -> Records:
 def unpack_answers(done: WorkDone, payload: Buffer) -> list[Answer]:
     records = unpack_outcomes(done, payload)
     frames, reasons, counts = (records.rows[name].tolist() for name in ("frame", "reason", "n_crystals"))
-    if unknown := set(reasons) - set(Reason):
+    if unknown := {reason & REASON_BITS for reason in reasons} - set(Reason):
         raise Corrupt(f"An outcome has the unknown reason {max(unknown)}.")
     return [
-        Answer(frame, Reason(reason), records.details[end - count : end], held_s)
+        Answer(
+            frame,
+            Reason(reason & REASON_BITS),
+            records.details[end - count : end],
+            held_s,
+            reason >> VERSION_SHIFT,
+        )
         for frame, reason, count, end, held_s in zip(
             frames, reasons, counts, accumulate(counts), done.held_s, strict=True
         )

@@ -22,6 +22,7 @@ from beamloop.refine.sample import Book, Sample, compile_kernels
 from beamloop.verdicts.comparison import Pair, Terms, judge
 from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
 from beamloop.verdicts.history import History, Span
+from beamloop.verdicts.likeness import Indexed
 from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.ratios import STANDARDS
 
@@ -63,8 +64,15 @@ class Review:
     """Keeps a sample for each unfinished epoch, and weighs its tallies when they are next asked for."""
 
     def __init__(
-        self, grid: Grid, config: VerdictConfig | None = None, new_sample: Callable[[Book], Sample] = Sample
+        self,
+        grid: Grid,
+        config: VerdictConfig | None = None,
+        new_sample: Callable[[Book], Sample] = Sample,
+        *,
+        own_indexer: bool = False,
     ) -> None:
+        """With `own_indexer`, its samples' outcomes are not from the indexer that their epochs name."""
+        self._own_indexer = own_indexer
         self._new_sample = new_sample
         self.grid = grid
         self.samples: dict[int, Sample] = {}
@@ -78,6 +86,8 @@ class Review:
     def update(self, book: Book, changed: Iterable[int]) -> None:
         """Take in the slices of an epoch that changed. Call it again, changes or not, until `is_current`."""
         number = book.epoch.number
+        if self.is_superseded(book):
+            self.forget(number)
         self._enter(number, self._span_of(book))
         if number not in self.samples:
             self.resting.pop(number, None)
@@ -93,6 +103,24 @@ class Review:
         overdue = then.updates_since + 1 >= max(UPDATES_PUT_OFF, size)
         if grown or overdue or not self._history.has_evidence(number):
             self._outdated.add(number)
+
+    def version_of(self, number: int) -> int:
+        """The indexing version of the epoch's sample and evidence."""
+        return span.indexed.indexing.version if (span := self._history.spans.get(number)) else 0
+
+    def is_superseded(self, book: Book) -> bool:
+        """Whether its next `update` starts again, under a new indexing version."""
+        number = book.epoch.number
+        return number in self._history.spans and self.version_of(number) != book.epoch.indexing.version
+
+    def forget(self, number: int) -> None:
+        for known in self.samples, self._weighed, self._restored:
+            known.pop(number, None)
+        self._outdated.discard(number)
+        self._history.forget(number)
+
+    def differences(self, number: int, other: int) -> list[str]:
+        return self._history.differences(number, other)
 
     def is_current(self, number: int) -> bool:
         """False while the epoch's report waits for entries from disk."""
@@ -235,6 +263,7 @@ class Review:
             None if first is None or last is None else (first, last),
             epoch.resolution_doubt,
             epoch.header,
+            Indexed.of(epoch).by_any_indexer() if self._own_indexer else Indexed.of(epoch),
         )
 
 

@@ -12,7 +12,8 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.model.records import CRYSTAL, Reason, Table
 from beamloop.net.host import Host
 from beamloop.refine.backlog import Backlog, Job, Key
-from beamloop.refine.engine import Engine, IndexerCrashed, OtherLattice, engine_for
+from beamloop.refine.engine import Engine, IndexerCrashed, OtherLattice
+from beamloop.refine.engines import Engines
 from beamloop.refine.homing import keep_taking, preferred_brokers
 from beamloop.refine.intake import Intake
 from beamloop.refine.plugin_engine import PluginEngine
@@ -25,26 +26,25 @@ log = logging.getLogger(__name__)
 
 async def run(host: Host, cluster: Cluster, node: Node, *, engine: Engine | None = None) -> None:
     brokers = preferred_brokers(cluster, node)
-    engine = engine or engine_for(host, cluster, node)
+    engines = Engines(host, cluster, node, engine)
     try:
-        await engine.prepare()
+        await engines.own.prepare()
         async with asyncio.TaskGroup() as tasks:
-            worker = _Worker(host, engine, node.slots, cluster.indexing.timeout_s, tasks)
+            worker = _Worker(host, engines, node.slots, cluster.indexing.timeout_s, tasks)
             await keep_taking(host, worker.intake, brokers)
     finally:
-        if isinstance(engine, PluginEngine):
-            await engine.close()
+        await engines.close()
 
 
 class _Worker:
     def __init__(
-        self, host: Host, engine: Engine, slots: int, timeout_s: float, tasks: asyncio.TaskGroup
+        self, host: Host, engines: Engines, slots: int, timeout_s: float, tasks: asyncio.TaskGroup
     ) -> None:
         self.backlog = Backlog()
         self.intake = Intake(host, self, self.fill_slots)
         self._slots = Slots(self.backlog, slots, timeout_s)
         self._host = host
-        self._engine = engine
+        self._engines = engines
         self._limit = TimeLimit(timeout_s)
         self._tasks = tasks
         self._tries: dict[Key, asyncio.Task[None]] = {}
@@ -69,7 +69,7 @@ class _Worker:
         for job in self._slots.fill(now):
             self._tries[job.key] = self._tasks.create_task(self._try(job))
 
-    async def _index(self, job: Job) -> Table:
+    async def _index(self, engine: Engine, job: Job) -> Table:
         asked_at: list[float] = []  # The limit is first asked for when the indexer takes the hit.
 
         def limit_s() -> float:
@@ -77,19 +77,23 @@ class _Worker:
             return self._limit.of_try(last=job.last_try)
 
         # Only a plug-in's engine knows when its wait for a child has ended, so it keeps the time itself.
-        if isinstance(self._engine, PluginEngine):
-            crystals = await self._engine.index(job.hit, limit_s)
+        if isinstance(engine, PluginEngine):
+            crystals = await engine.index(job.hit, limit_s)
         else:
             async with within(limit_s):
-                crystals = await self._engine.index(job.hit)
+                crystals = await engine.index(job.hit)
         self._limit.completed(asked_at[0], self._host.now())
         return crystals
 
     async def _try(self, job: Job) -> None:
         began, crystals = self._host.now(), np.empty(0, CRYSTAL)
+        engines, indexer = self._engines, job.hit.indexing.indexer
         try:
-            crystals = await self._index(job)
-            reason = Reason.NONE if len(crystals) else Reason.NO_LATTICE
+            if engine := engines.own if engines.is_own(indexer) else await engines.other(indexer):
+                crystals = await self._index(engine, job)
+                reason = Reason.NONE if len(crystals) else Reason.NO_LATTICE
+            else:
+                reason = Reason.UNAVAILABLE
         except OtherLattice:
             reason = Reason.OTHER_LATTICE
         except TimeoutError:
@@ -103,5 +107,5 @@ class _Worker:
         del self._tries[job.key]
         self._slots.finished(job.key, self._host.now(), reason not in MISHAPS)
         self.backlog.finish(job.key)
-        self.intake.answer(job, Answer(job.hit.frame, reason, crystals, held_s))
+        self.intake.answer(job, Answer(job.hit.frame, reason, crystals, held_s, job.hit.indexing.version))
         self.fill_slots()

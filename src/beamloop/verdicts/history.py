@@ -3,11 +3,12 @@
 import math
 from bisect import bisect_left, insort
 from collections.abc import Iterable
-from functools import lru_cache
+from functools import cache, lru_cache
 from itertools import pairwise
 
 import msgspec
 import zstandard
+from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.header import DetectorHeader
@@ -15,6 +16,7 @@ from beamloop.model.results import Call, Verdict
 from beamloop.verdicts.best import Merit, best_of, merit_of
 from beamloop.verdicts.comparison import MOST_JUMPS, Pair, Terms, judge, jump
 from beamloop.verdicts.evidence import Evidence, Lessons
+from beamloop.verdicts.likeness import Indexed, on_hit_rate_alone
 from beamloop.verdicts.ratios import STANDARDS
 
 UNPACKED_EPOCHS = 96
@@ -34,6 +36,7 @@ class Span(msgspec.Struct, frozen=True):
     unix_s: tuple[float, float] | None  # Of its first frame and its last.
     resolution_doubt: float
     header: DetectorHeader | None
+    indexed: Indexed = Indexed()
 
 
 class History:
@@ -62,6 +65,16 @@ class History:
         self._merits.pop(number, None)
         self._has_yield.pop(number, None)
         self._has_end.pop(number, None)
+
+    def forget(self, number: int) -> None:
+        """Its evidence is of a superseded indexing version."""
+        self.record(number, _NO_EVIDENCE)
+        del self._evidence[number]
+
+    def differences(self, number: int, other: int) -> list[str]:
+        """What the two were not indexed alike with."""
+        known = number in self.spans and other in self.spans
+        return self.spans[number].indexed.differences(self.spans[other].indexed) if known else []
 
     def packed(self, number: int) -> bytes:
         evidence = self._evidence.get(number, _NO_EVIDENCE)
@@ -116,8 +129,10 @@ class History:
             return Verdict(against)
         earlier, later = sorted((number, against))
         last = self.standing.get(later, Verdict())
-        calls: list[Call] = [last[metric] if last.against == earlier else "undecided" for metric in STANDARDS]
         first, second = self.spans[earlier], self.spans[later]
+        versions = second.indexed.indexing.version, first.indexed.indexing.version
+        stands = (last.against, last.indexing_versions) == (earlier, versions)
+        calls: list[Call] = [last[metric] if stands else "undecided" for metric in STANDARDS]
         # An error of the geometry that is the same in both epochs cancels.
         same_error = (first.header, first.resolution_doubt) == (second.header, second.resolution_doubt)
         terms = Terms(
@@ -128,11 +143,22 @@ class History:
             is_open=second.is_open,
         )
         moves = self._moves(earlier, later)
-        return self._judge(self._pair(earlier, later), moves if len(moves) > 1 else (), terms, self._config)
+        verdict = self._judge(
+            self._pair(earlier, later), moves if len(moves) > 1 else (), terms, self._config
+        )
+        if differences := self.differences(earlier, later):
+            verdict = on_hit_rate_alone(verdict, differences)
+        if any(versions):
+            verdict = replace(
+                verdict, indexing_versions=versions if number == later else (versions[1], versions[0])
+            )
+        return verdict
 
     def best(self, among: Iterable[int]) -> int | None:
-        merits = {}
-        for number in sorted(filter(self.is_steady, among)):
+        """Of those that were indexed like the newest."""
+        merits, steady = {}, sorted(filter(self.is_steady, among))
+        unlike = cache(lambda indexed: indexed.differences(self.spans[steady[-1]].indexed))
+        for number in (n for n in steady if not unlike(self.spans[n].indexed)):
             if number not in self._merits:
                 self._merits[number] = merit_of(self.evidence(number))
             if merit := self._merits[number]:
@@ -147,11 +173,13 @@ class History:
         return sum(each.log_value for each in jumps if each) * (1 if number > against else -1)
 
     def _moves(self, earlier: int, later: int) -> tuple[Pair, ...]:
-        """From one epoch to the other, by way of the steady ones with data. Nothing if those are too many."""
+        """From one epoch to the other, by way of the steady ones with data. Nothing if they are too many or unlike."""
         route = [later]
         while route[0] > earlier and len(route) <= MOST_JUMPS:
             route.insert(0, max(self.reference_of(route[0]) or 0, earlier))
-        return tuple(self._pair(*ends) for ends in pairwise(route)) if route[0] == earlier else ()
+        if route[0] != earlier or any(self.differences(*ends) for ends in pairwise(route)):
+            return ()
+        return tuple(self._pair(*ends) for ends in pairwise(route))
 
     def _pair(self, earlier: int, later: int) -> Pair:
         """The gap is the longer of what the frames and the clock say: a detector may pause, or a clock be wrong."""

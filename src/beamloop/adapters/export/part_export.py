@@ -75,13 +75,15 @@ class PartExporter:
         geometry = source.map.geometries.get(geometry_name(epoch), "")
         known = geometry_known(epoch, source.map, source.cluster.instrument)
         number = part.number if part.divided else None
-        return Subject(source.cluster, epoch, number, geometry, known, self._pixels)
+        opened = source.map.geometries.get(geometry_name(epoch.at_version(0)), "")
+        screened = opened if opened != geometry else ""
+        return Subject(source.cluster, epoch, number, geometry, known, self._pixels, screened_with=screened)
 
     def _basis(self, part: Part, subject: Subject) -> Basis:
         reader, result = self._source.reader, self._source.results.get(part.epoch.number)
         geometry = subject.geometry or reader.geometry_from("").text()
         facts = _RELEASE, subject.stem, subject.geometry_known, geometry, reader.cell_of(part.epoch)
-        counts = (0, 0, 0, 0)
+        counts, version = (0, 0, 0, 0), part.epoch.indexing.version
         if result:
             counts = (
                 result.edge.coverage.included,
@@ -89,7 +91,7 @@ class PartExporter:
                 result.remote.hits_refined,
                 result.remote.indexed,
             )
-        meaning = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(facts))
+        meaning = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode((*facts, version)))
         return Basis(meaning, self._pixels, (part.end_frame, *counts), self._source.silent)
 
     async def _write(

@@ -29,6 +29,9 @@ class Subject(msgspec.Struct, frozen=True):
     pixels: bool
     energy_varies: bool = False
     most_peaks: int = 0
+    screened_with: str = (
+        ""  # The geometry that the epoch opened with, if it has been indexed again with another.
+    )
 
     @property
     def epoch_stem(self) -> str:
@@ -59,7 +62,10 @@ class Renderer:
         self.geometry.require_complete()
         self.geometry_text = geometry_text(self.geometry, subject.energy_varies)
         self.format = ChunkFormat(self.geometry_text, subject.cell())
-        self._subject, self._screener = subject, Screener(self.geometry)
+        screened = reader.geometry_from(subject.screened_with or subject.geometry).supplied(
+            distance_of(epoch)
+        )
+        self._subject, self._screened, self._screener = subject, screened, Screener(screened)
         self._min_peaks = reader.min_peaks_of(epoch)
 
     def render(self, hits: Hits, first_event: int) -> Rendered:
@@ -68,7 +74,12 @@ class Renderer:
             np.isnan(rows["photon_ev"]), np.float64(self.geometry.photon_ev), rows["photon_ev"]
         )
         q = self.geometry.q(peaks["fs"], peaks["ss"], None, np.repeat(photon_ev, rows["n_peaks"]))
-        findings = self._screener.screen(rows, q, None, self._min_peaks)
+        screened = q
+        if self._subject.screened_with:
+            screened = self._screened.q(
+                peaks["fs"], peaks["ss"], None, np.repeat(rows["photon_ev"], rows["n_peaks"])
+            )
+        findings = self._screener.screen(rows, screened, None, self._min_peaks)
         crystals = [
             StreamCrystal(basis, limit_a)
             for basis, limit_a in zip(

@@ -7,6 +7,7 @@ import msgspec
 from beamloop.adapters.export.folder import put
 from beamloop.adapters.export.render import Subject
 from beamloop.adapters.export.source import Source
+from beamloop.control.epoch_map import geometry_name
 from beamloop.errors import BeamloopError
 
 FOLDER = "reduction"  # Many epochs share each of the files in it.
@@ -29,6 +30,12 @@ class SetupWriter:
             "run": epoch.run,
             "setting": epoch.setting,
             "geometry_known": subject.geometry_known,
+        }
+        description["indexing"] = {
+            "version": epoch.indexing.version,
+            "indexer": epoch.indexing.indexer.name,
+            "options": epoch.indexing.indexer.options,
+            "geometry": geometry_name(epoch),
         }
         if setup:
             files = {

@@ -19,7 +19,7 @@ from beamloop.config.cluster import machine_of
 from beamloop.deploy.machine import is_here
 from beamloop.errors import BeamloopError
 from beamloop.ledger.reading import reader_for
-from beamloop.model.records import PEAK, BatchId, Kind, RowFlag, Table
+from beamloop.model.records import PEAK, BatchId, Kind, RowFlag, Table, outcome_version
 from beamloop.science.photons import Array
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
@@ -109,6 +109,8 @@ class Source:
                     chosen = (part.first_frame <= rows["frame"]) & (rows["frame"] < part.end_frame)
                     if lot.records.kind == Kind.FRAMES:
                         chosen &= rows["flags"] & RowFlag.HIT.value != 0
+                    elif lot.records.kind == Kind.OUTCOMES:
+                        chosen &= outcome_version(rows) == part.epoch.indexing.version
                     winners.add_lot(lot, chosen)
 
             await self._ranges.read(await self._ranges.locate(part.request), take)

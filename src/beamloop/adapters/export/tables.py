@@ -50,7 +50,8 @@ def _cells(result: Result, rate_hz: float, knobs: list[str]) -> list[tuple[str, 
         for suffix, part in (("", "value"), ("_low", "low"), ("_high", "high")):
             cells.append((name + suffix, round(interval[part], 6) if interval else None))
         cells.append((f"{metric}_verdict", result.verdict[metric]))
-    return [*cells, ("warnings", " | ".join(result.warnings)), ("indexer", result.indexer)]
+    cells += [("warnings", " | ".join(result.warnings)), ("indexer", result.indexer)]
+    return [*cells, ("indexing_version", result.indexing.version)]
 
 
 def _inert(value: object) -> object:

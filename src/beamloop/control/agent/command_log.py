@@ -5,6 +5,7 @@ started, so a successor sends it again. A motor record cannot, so a successor ne
 agent that may still send it has stood down.
 """
 
+from collections.abc import Callable
 from typing import Literal
 
 import msgspec
@@ -19,6 +20,7 @@ from beamloop.control.steering import command_key
 from beamloop.errors import InputError
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch
+from beamloop.model.indexing import Reindex
 
 
 class CommandLog:
@@ -54,9 +56,15 @@ class CommandLog:
         return bool(self._unwritten)
 
     def decide(
-        self, command: Command, sender: str, turn: rules.Turn, earlier: Decision | None, now: float
+        self,
+        command: Command,
+        sender: str,
+        turn: rules.Turn,
+        earlier: Decision | None,
+        now: float,
+        plan: Callable[[Reindex], tuple[int, ...]],
     ) -> Reply:
-        """`earlier` is the decision already made under this id."""
+        """`earlier` is the decision already made under this id. `plan` gives the epochs to index again, or raises."""
         stored = Command(command.id[: rules.MAX_TEXT_CHARS], command.epoch)
         try:
             rules.check_size(command)
@@ -66,6 +74,7 @@ class CommandLog:
                     return earlier.reply
                 raise InputError(f"The id {command.id!r} was used for another command. Choose a new id.")
             targets = self._targets(command, rules.check_turn(command, turn))
+            reindexed = plan(command.reindex) if command.reindex else ()
         except InputError as error:
             current = turn.epoch.number if turn.epoch else None
             reply = Reply("rejected", stored.id, reason=str(error), epoch=current)
@@ -85,8 +94,12 @@ class CommandLog:
         head.order += 1
         head.commanded = head.commanded | targets
         reply = Reply("accepted", command.id, head.order)
-        head.move = self._log(command, sender, reply, "started" if command.confirm else "accepted", targets)
-        words = command_words(head.move, head.setting)
+        if reindexed:
+            decision = self._log(command, sender, reply, "settled", {}, reindexed)
+        else:
+            state: Literal["started", "accepted"] = "started" if command.confirm else "accepted"
+            head.move = decision = self._log(command, sender, reply, state, targets)
+        words = command_words(decision, head.setting)
         head.recent_changes = with_change(head.recent_changes, command.epoch, words)
         return reply
 
@@ -142,12 +155,14 @@ class CommandLog:
         command: Command,
         sender: str,
         reply: Reply,
-        state: Literal["rejected", "accepted", "started"],
+        state: Literal["rejected", "accepted", "started", "settled"],
         targets: Setting,
+        reindexed: tuple[int, ...] = (),
     ) -> Decision:
         self._head.decisions += 1
+        sender = sender[: rules.MAX_TEXT_CHARS]
         self._unwritten.append(
-            Decision(self._head.decisions, command, sender[: rules.MAX_TEXT_CHARS], reply, state, targets)
+            Decision(self._head.decisions, command, sender, reply, state, targets, reindexed=reindexed)
         )
         return self._unwritten[-1]
 

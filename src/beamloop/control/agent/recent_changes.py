@@ -34,6 +34,8 @@ def command_words(decision: Decision, before: Setting) -> str:
     who = (command.by or "A client") + (f" at {machine}" if machine else "")
     if command.stop:
         return f"{who} stopped the motors"
+    if command.reindex:
+        return f"{who} had {len(decision.reindexed)} epochs indexed again"
     if command.confirm:
         return f"{who} confirmed a change by hand"
     return f"{who} moved {moves_words(before, decision.targets)}"

@@ -41,7 +41,8 @@ def check_size(command: Command) -> None:
         raise InputError(f"Ids, names and values have at most {MAX_TEXT_CHARS} characters.")
     if len(values) > MAX_KNOBS:
         raise InputError(f"A command moves at most {MAX_KNOBS} knobs.")
-    if len(msgspec.json.encode(command.cell)) > MAX_CELL_BYTES:
+    cells = command.cell, command.reindex and command.reindex.cell
+    if any(len(msgspec.json.encode(cell)) > MAX_CELL_BYTES for cell in cells):
         raise InputError(f"A cell file has at most {MAX_CELL_BYTES} bytes.")
     if any(not isinstance(value, str) and not math.isfinite(value) for value in values):
         raise InputError("A value must be a finite number.")
@@ -58,8 +59,8 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
             f"The earlier command {command.after!r} has not been decided. "
             "Send that one again, then this one under a new id."
         )
-    if bool(command.set) + bool(command.step) + command.stop + command.confirm != 1:
-        raise InputError("Give exactly one of `set`, `step`, `stop` and `confirm`.")
+    if bool(command.set) + bool(command.step) + command.stop + command.confirm + bool(command.reindex) != 1:
+        raise InputError("Give exactly one of `set`, `step`, `stop`, `confirm` and `reindex`.")
     if (epoch := turn.epoch) is None:
         raise InputError("There is no epoch yet. Arm the detector first.")
     if command.epoch != epoch.number:

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.control import reduction
+from beamloop.control.agent import corrections
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import CommandLog
 from beamloop.control.agent.evidence import Span, differing, unmoved
@@ -30,11 +31,12 @@ from beamloop.control.agent.rules import Turn
 from beamloop.control.agent.settling import settle
 from beamloop.control.agent.state import HEAD_KEY, Change, Changes, Head, Order
 from beamloop.control.agent.timeline import Timeline
-from beamloop.control.epoch_map import map_writes
+from beamloop.control.epoch_map import map_writes, revision_writes
 from beamloop.control.instrument import MAX_SERIES, KnobReading, Series, Setting
 from beamloop.control.reduction import StoredSetup
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.indexing import Indexer, Reindex
 
 SERIES_WAITS_S = 1.0  # At most, from the beginning of a rest that is being confirmed.
 INHERITED_LAG_S = 3600.0  # Nobody knows how old the count is that a predecessor left.
@@ -42,6 +44,9 @@ BLIND_S = 2.0  # After so long without a readback, frames are counted in a trans
 STILL_WITHIN_S = 0.2  # Only so recent a readback proves that a stop is not needed.
 CAUGHT_UP_S = 0.06  # Two beats. What the watermark trails by beyond the lags goes to the next transition.
 EDITED = "reduction: The edge nodes have started with another geometry, mask, calibration or threshold."
+EDITED_INDEXER = (
+    "indexer: The cluster file names another indexer, or other options, than the epoch before had."
+)
 EDITED_GEOMETRY = (
     "reduction: The geometry file had been edited, and came into force together with this change."
 )
@@ -55,6 +60,7 @@ class Sequencer:
         self.timeline = timeline
         self.catalogue = catalogue
         self.changes = Changes()
+        self._cluster = cluster
         self._config = config = cluster.instrument
         self._log = CommandLog(cluster, head, agent, now)
         self._counted_at = self._read_at = self._steady_since = now
@@ -162,7 +168,15 @@ class Sequencer:
         order, still = self.head.order, now - self._vouched_at <= STILL_WITHIN_S
         changes = told_since(self.head.recent_changes, command.epoch)
         turn = Turn(self.timeline.epoch, self.head.move, after_decided, still, changes)
-        reply = self._log.decide(command, sender, turn, earlier, now)
+        planned: list[corrections.Correction] = []
+
+        def plan(request: Reindex) -> tuple[int, ...]:
+            planned.append(corrections.plan(request, self._cluster, self.catalogue, self.head.cell_on_file))
+            return tuple(sorted(number for it in planned[0].revisions for number in it.epochs))
+
+        reply = self._log.decide(command, sender, turn, earlier, now, plan)
+        if planned:
+            self._correct(planned[0], command.id, now)
         if self.head.order > order and (move := self.head.move):
             self._accepted_in, self.head.move_stamp = self.changes.newest + 1, self._stamp
             self._rests.expect(move.targets)
@@ -235,10 +249,33 @@ class Sequencer:
             head.cell_on_file = cell
             self._write(now)
 
+    def on_indexer(self, indexer: Indexer, now: float) -> None:
+        """At the start of a tenure. Earlier epochs keep the one that they have."""
+        if indexer != (old := self.head.indexer):
+            if old.name:
+                self.end_outdated_epoch(now)
+            self.head.indexer = indexer
+            if old.name and self.steady:
+                self._begin("steady", "hand", self.head.setting, EDITED_INDEXER)
+            self._write(now)
+
     def on_unblocked(self, now: float) -> None:
         if self.head.blocked_by:
             self.head.blocked_by = ""
             self._write(now)
+
+    def _correct(self, correction: corrections.Correction, cause: str, now: float) -> None:
+        """Only closed epochs get a new version. The one that opens goes on from what the last has become."""
+        catalogue = self.catalogue
+        for name, text in correction.geometries.items():
+            catalogue.keep(name, text)
+        self.timeline.end()
+        writes = map_writes(self.timeline.take_unwritten(), None)
+        writes = catalogue.with_geometries(writes | revision_writes(self.head.order, correction.revisions))
+        catalogue.note_all()
+        self.head.cell = catalogue.epochs[-1].cell
+        self._begin("steady", cause, self.head.setting)
+        self._write(now, writes)
 
     def _adopt(self, new: reduction.Reduction, stored: StoredSetup | None) -> dict[str, bytes]:
         """Returns what must be written with it."""
@@ -374,8 +411,10 @@ class Sequencer:
         self, kind: Literal["steady", "transition"], cause: str, setting: Setting, *warnings: str
     ) -> None:
         head, version = self.head, self.head.reduction.version_of(self.head.reduction.digest)
+        setup = head.reduction.setup
+        indexing = replace(self.catalogue.indexing_under(setup), indexer=head.indexer)
         epoch = Epoch(
-            0, kind, 0, 0, None, setting, version, head.cell, cause, warnings, setup=head.reduction.setup
+            0, kind, 0, 0, None, setting, version, head.cell, cause, warnings, setup=setup, indexing=indexing
         )
         self.timeline.begin(epoch)
         self.catalogue.note(epoch)
@@ -384,5 +423,6 @@ class Sequencer:
 
     def _write(self, now: float, more: dict[str, bytes] | None = None) -> None:
         mark = self.watermark(now)
-        writes = map_writes(self.timeline.take_unwritten(), mark) | self._log.take_writes() | (more or {})
+        writes = self.catalogue.with_geometries(map_writes(self.timeline.take_unwritten(), mark))
+        writes |= self._log.take_writes() | (more or {})
         self.changes.add(Change(writes | {HEAD_KEY: msgspec.json.encode(self.head)}, mark, now))

@@ -73,8 +73,8 @@ def _wrong_moves(record: Record, accepted: dict[str, Json]) -> Iterator[str]:
         any(line["request"].get("stop") for line in accepted.values()),
     )
     for name, line in accepted.items():
-        if line["request"].get("set", {}).keys() & REDUCTION_KNOBS:
-            continue  # It goes to the edge nodes, and the instrument never hears of it.
+        if line["request"].get("set", {}).keys() & REDUCTION_KNOBS or "reindex" in line["request"]:
+            continue  # The instrument never hears of it.
         # A command that a fault catches between being started and being sent is failed, never repeated.
         if name not in moved and not stopped and not record.faulty(line["sent_t"] - 3, line["reply_t"] + 3):
             yield f"{name} was accepted, and nothing moved"

@@ -1,0 +1,153 @@
+"""Which epochs a command to index again takes in, and what each of them gets. Pure.
+
+A correction replaces one old value: that of the current epoch or, if that has been put right by other means, the one
+before it. It applies to all epochs with that geometry or indexer, and to those of the current sample with that cell.
+A command that names its epochs changes only those, and only by what it gives. Either way they get the indexer in force.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from beamloop.config.cluster import Cluster
+from beamloop.control.agent.catalogue import Catalogue, layout_of, moved_like
+from beamloop.control.epoch_map import MAX_GEOMETRY_BYTES, geometry_name, geometry_writes
+from beamloop.errors import InputError
+from beamloop.model.epochs import Epoch
+from beamloop.model.indexing import Indexing, Reindex, Revision
+from beamloop.model.records import MAX_VERSION
+from beamloop.model.setups import content_name
+from beamloop.science.cell import parse_cell
+from beamloop.science.geometry import Geometry, parse_geometry
+
+MAX_GEOMETRIES = 48  # With the limit on their bytes, this keeps a correction within one commit.
+NOTHING_TO_DO = (
+    "That would change nothing: the epochs have this indexer, geometry and cell already. To index some again all the "
+    "same, name them. Where the distance is a knob or stands under [detector], correct it by `coffset`, not `clen`."
+)
+
+
+class Correction(NamedTuple):
+    revisions: list[Revision]
+    geometries: dict[str, str]  # The texts that they name.
+
+
+class _Target(NamedTuple):
+    """A geometry, and the one that it corrects."""
+
+    geometry: Geometry
+    old: Geometry
+    layout: str
+
+
+def plan(request: Reindex, cluster: Cluster, catalogue: Catalogue, cell_on_file: str) -> Correction:
+    """Raises `InputError` if it cannot be done, or would change nothing."""
+    epochs = catalogue.epochs
+    named = None if request.epochs is None else _named(request.epochs, epochs)
+    current, in_force = epochs[-1], request == Reindex()
+    cell = current.cell if request.cell is None else parse_cell(request.cell).text()
+    target = None
+    if request.geometry is not None:
+        target = _checked(request.geometry, (named or epochs)[-1], cluster, catalogue)
+    elif in_force and (geometry := catalogue.geometry_of(current)):
+        target = _Target(geometry, geometry, catalogue.layout_of(current))
+
+    def cell_of(epoch: Epoch) -> Hashable:
+        return (text := epoch.cell or cell_on_file) and parse_cell(text).text()
+
+    def indexer_of(epoch: Epoch) -> Hashable:
+        return epoch.indexing.indexer if epoch.indexing.indexer.name else current.indexing.indexer
+
+    if named:
+        new_geometry, new_cell, chosen = named, named * (request.cell is not None), named
+    else:
+        new_geometry = _with_old(epochs, catalogue.layout_of, target.layout) if target else []
+        alike = [it for it in epochs if it.setting.get("sample") == current.setting.get("sample")]
+        wanted = cell_of(replace(current, cell=cell))
+        new_cell = _with_old(alike, cell_of, wanted) if in_force or request.cell is not None else []
+        chosen = _with_old(epochs, indexer_of, current.indexing.indexer) * in_force + new_geometry + new_cell
+    with_geometry, with_cell = ({it.number for it in each} for each in (new_geometry, new_cell))
+    groups, texts = defaultdict[tuple[Indexing, str], list[int]](list), dict[str, str]()
+    for epoch in (epochs[number] for number in sorted({it.number for it in chosen})):
+        if epoch.indexing.version == MAX_VERSION:
+            raise InputError(
+                f"Epoch {epoch.number} has been indexed again {MAX_VERSION} times, which is the most."
+            )
+        indexing = replace(
+            epoch.indexing, version=epoch.indexing.version + 1, indexer=current.indexing.indexer
+        )
+        if target and epoch.number in with_geometry:
+            if (name := geometry_name(epoch)) not in texts:
+                texts[name] = _text_for(epoch, target, catalogue)
+            indexing = replace(indexing, geometry=content_name(texts[name].encode()), layout=target.layout)
+        groups[indexing, cell if epoch.number in with_cell else epoch.cell].append(epoch.number)
+    if not groups:
+        raise InputError(NOTHING_TO_DO)
+    revisions = [Revision(tuple(numbers), *key) for key, numbers in groups.items()]
+    geometries = {content_name(text.encode()): text for text in texts.values()}
+    sizes = [len(packed) for it in geometries.items() for packed in geometry_writes(*it).values()]
+    sizes += [len(it.cell) for it in revisions]
+    if len(geometries) > MAX_GEOMETRIES or sum(sizes) > 4 * MAX_GEOMETRY_BYTES:
+        raise InputError(
+            "These epochs have too many different geometries for one command. Name fewer at a time."
+        )
+    return Correction(revisions, geometries)
+
+
+def _named(numbers: Sequence[int], epochs: Sequence[Epoch]) -> list[Epoch]:
+    if not numbers:
+        raise InputError("The list of epochs is empty. Name some, or leave it out.")
+    if unknown := [number for number in numbers if not 0 <= number < len(epochs)]:
+        raise InputError(f"There is no epoch {unknown[0]}. The newest is {len(epochs) - 1}.")
+    return [epochs[number] for number in sorted(set(numbers))]
+
+
+def _with_old(epochs: Sequence[Epoch], value_of: Callable[[Epoch], Hashable], new: Hashable) -> list[Epoch]:
+    """Those with the newest value that is not `new`. None if a later one was corrected already, so that repeating a
+    command does not reach further and further back."""
+    for epoch in reversed(epochs):
+        if (old := value_of(epoch)) != new:
+            return [it for it in epochs if value_of(it) == old]
+        if value_of(epoch.at_version(0)) != new:
+            break
+    return []
+
+
+def _checked(text: str, newest: Epoch, cluster: Cluster, catalogue: Catalogue) -> _Target:
+    """`newest` is the epoch for whose distance and photon energy the text is written."""
+    try:
+        geometry = parse_geometry(text).without_maps()
+    except InputError as error:
+        raise InputError(f"The geometry cannot be used: {error}") from None
+    old = _stored(newest, catalogue)
+    is_set = "distance_mm" in cluster.instrument.knobs or cluster.detector.distance_mm is not None
+    geometry = geometry.supplied(
+        old.distance_mm if is_set or geometry.distance_mm is None else None,
+        old.photon_ev if cluster.detector.photon_ev is not None or geometry.photon_ev is None else None,
+    )
+    if (layout := layout_of(geometry)) != layout_of(old):
+        return _Target(geometry, old, layout)
+    if (geometry.distance_mm, geometry.photon_ev) == (old.distance_mm, old.photon_ev):
+        return _Target(geometry, old, catalogue.layout_of(newest))
+    # Here a new distance or energy is a correction and no move, so it gets a layout of its own.
+    return _Target(geometry, old, content_name(geometry.text().encode()))
+
+
+def _text_for(epoch: Epoch, target: _Target, catalogue: Catalogue) -> str:
+    own = _stored(epoch, catalogue)
+    if own.shape != target.geometry.shape:
+        raise InputError(
+            f"The geometry describes frames of {target.geometry.shape[0]} x {target.geometry.shape[1]} pixels, and "
+            f"those of epoch {epoch.number} have {own.shape[0]} x {own.shape[1]}."
+        )
+    geometry = moved_like(target.geometry, target.old, own)
+    geometry.require_complete()
+    return geometry.text()
+
+
+def _stored(epoch: Epoch, catalogue: Catalogue) -> Geometry:
+    if (geometry := catalogue.geometry_of(epoch)) is None:
+        raise InputError(f"The geometry of epoch {epoch.number} is not stored yet. Try again in a moment.")
+    return geometry

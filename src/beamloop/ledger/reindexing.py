@@ -1,0 +1,60 @@
+"""What viewers see of an epoch that is being indexed again. No I/O.
+
+Its book counts only the new version, from nothing. Its result keeps the figures that were published until that version
+has answered every hit, and then changes in one step. So it never mixes two versions, and no count of answers falls.
+"""
+
+from msgspec.structs import replace
+
+from beamloop.ledger.book import Book
+from beamloop.ledger.floor import Floor, coverage
+from beamloop.model.epochs import Epoch
+from beamloop.model.results import IndexingState, Result, Window
+
+_ON_OUTCOMES = "second_cell:", "indexer:"
+
+
+def state_of(epoch: Epoch) -> IndexingState:
+    return IndexingState(epoch.indexing.version, epoch.indexing.indexer.name, epoch.indexing.indexer.options)
+
+
+def shown(new: Result, old: Result, book: Book, *, ready: bool) -> Result:
+    """`old` is of an earlier version than `new`, whose figures are `ready` if they take in all of its book."""
+    totals = book.totals
+    if ready and (totals["refined"] == totals["hits"] or not (old.remote.hits_refined or old.hutch)):
+        return new
+    # The floor adds the old counts of hits, and the old coverage.
+    nothing = replace(new.remote.coverage, included=0)
+    warnings = [it for it in new.warnings if not it.startswith(_ON_OUTCOMES)]
+    return replace(
+        new,
+        state="closed",
+        remote=replace(old.remote, coverage=nothing, hits_pending=0, age_s=new.remote.age_s, stale=False),
+        hutch=old.hutch,
+        indexer=old.indexer,
+        verdict=old.verdict,
+        jet_steps=old.jet_steps,
+        warnings=(*warnings, *(it for it in old.warnings if it.startswith(_ON_OUTCOMES))),
+        cell=old.cell,
+        geometry=old.geometry,
+        indexing=replace(
+            old.indexing, next_version=new.indexing.version, next_hits_refined=totals["refined"]
+        ),
+    )
+
+
+def windows_shown(windows: list[Window], book: Book, floor: Floor) -> list[Window]:
+    """They change over with their epoch's result. Until then the floor supplies what rests on outcomes."""
+    result, version = floor.result(book.epoch.number), book.epoch.indexing.version
+    if result is None or result.indexing.version == version:
+        return [replace(it, indexing_version=version) for it in windows]
+    return [
+        replace(
+            it,
+            remote=coverage(0, it.remote.captured, closed=True),
+            hits_refined=0,
+            indexed=0,
+            indexing_version=result.indexing.version,
+        )
+        for it in windows
+    ]

@@ -1,0 +1,43 @@
+"""Indexing versions: which indexer, geometry and cell an epoch's hits are indexed with.
+
+An epoch opens under version 0, and each time that it is indexed again it gets the next. Every outcome carries the
+version that made it, and only the outcomes of one version are ever counted together.
+"""
+
+import msgspec
+
+
+class Indexer(msgspec.Struct, frozen=True, omit_defaults=True):
+    """As under `[indexing]`. No name: a release before 0.3 opened the epoch, and each worker uses its own."""
+
+    name: str = ""
+    options: tuple[str, ...] = ()
+
+    def __str__(self) -> str:
+        return " ".join((self.name, *self.options))
+
+
+class Indexing(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One version of one epoch. The cell stands beside it."""
+
+    version: int = 0
+    indexer: Indexer = Indexer()
+    geometry: str = ""  # The name of a corrected geometry. Empty: the one that the frames were reduced with.
+    # Names where the panels lie. Geometries that share it differ only by moves: of the distance, or the photon energy.
+    layout: str = ""
+
+
+class Reindex(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """What a command asks to be indexed again. See `control.agent.corrections` for what is left out."""
+
+    geometry: str | None = None  # The text of a geometry file.
+    cell: str | None = None  # The text of a cell file.
+    epochs: tuple[int, ...] | None = None
+
+
+class Revision(msgspec.Struct, frozen=True):
+    """The next version of some closed epochs, as the epoch map stores it."""
+
+    epochs: tuple[int, ...]
+    indexing: Indexing
+    cell: str

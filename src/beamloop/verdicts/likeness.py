@@ -1,0 +1,58 @@
+"""Whether two epochs were indexed alike. If not, what differs in their outcomes need not be the effect of a move."""
+
+from functools import lru_cache
+
+import msgspec
+from msgspec.structs import replace
+
+from beamloop.model.epochs import Epoch
+from beamloop.model.indexing import Indexer, Indexing
+from beamloop.model.results import Verdict
+from beamloop.model.setups import content_name
+from beamloop.science.cell import parse_cell
+
+NOT_COMPARABLE = "Not comparable"
+
+
+class Indexed(msgspec.Struct, frozen=True):
+    """What an epoch's evidence was indexed with. Whatever is empty is not known, and is like any other."""
+
+    indexing: Indexing = Indexing()
+    sample: str = ""
+    cell: str = ""  # A digest.
+
+    @classmethod
+    def of(cls, epoch: Epoch) -> "Indexed":
+        return cls(epoch.indexing, str(epoch.setting.get("sample", "")), cell_name(epoch.cell))
+
+    def by_any_indexer(self) -> "Indexed":
+        return replace(self, indexing=replace(self.indexing, indexer=Indexer()))
+
+    def differences(self, other: "Indexed") -> list[str]:
+        """Two samples may each have their own cell, since that is part of the move."""
+        ours, theirs = self.indexing, other.indexing
+        layouts_known = (ours.layout and theirs.layout) or ours.geometry or theirs.geometry
+        differs = {
+            "indexers": ours.indexer.name and theirs.indexer.name and ours.indexer != theirs.indexer,
+            "geometries": layouts_known and ours.layout != theirs.layout,
+            "cells": self.sample == other.sample and self.cell and other.cell and self.cell != other.cell,
+        }
+        return [name for name, it in differs.items() if it]
+
+
+@lru_cache(maxsize=64)
+def cell_name(text: str) -> str:
+    """The same for all ways of writing one cell."""
+    return text and content_name(parse_cell(text).text().encode())
+
+
+def on_hit_rate_alone(verdict: Verdict, differences: list[str]) -> Verdict:
+    return Verdict(
+        verdict.against,
+        verdict.hit_rate,
+        headline=NOT_COMPARABLE,
+        change={metric: ratio for metric, ratio in verdict.change.items() if metric == "hit_rate"},
+        detail=f"The two epochs were indexed with different {' and '.join(differences)}, so only their hit rates are "
+        "compared. `beamloop reindex` indexes earlier epochs again, with what is in force now.",
+        frames=verdict.frames,
+    )
