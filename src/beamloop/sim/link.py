@@ -6,12 +6,15 @@ packet shows as TCP would show it: its connection stalls for one more round trip
 
 import asyncio
 import random
+import socket
 from collections import deque
 from collections.abc import Callable
-from contextlib import AsyncExitStack, closing
-from typing import Literal
+from contextlib import ExitStack, closing
+from functools import partial
+from typing import Literal, cast
 
 import msgspec
+import numpy as np
 
 from beamloop.model.addresses import split_address
 from beamloop.net.sockets import listening_socket
@@ -21,6 +24,7 @@ CHUNK_S = 0.0003  # A fast link takes larger chunks, or the relay's own work wou
 PACKET_BYTES = 9000
 BUFFER_S = 0.1  # At the rate that the link starts with. A slower link takes longer to empty it.
 RECEIVE_WINDOW_BYTES = 32 << 20
+_SLAB_BYTES = 4 << 20
 
 Way = Literal["edge_to_remote", "remote_to_edge"]
 
@@ -85,9 +89,58 @@ class Bottleneck:
                 self._arrived.clear()
 
 
-async def _carry(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, bottleneck: Bottleneck) -> None:
+class _Memory:
+    """Where the bytes of all connections wait. They are read into it and sent from it, and not copied in between."""
+
+    def __init__(self) -> None:
+        self._free = memoryview(b"")
+
+    def room(self, size: int) -> memoryview:
+        if len(self._free) < min(size, CHUNK_BYTES):
+            self._free = np.empty(_SLAB_BYTES, np.uint8).data
+        return self._free[:size]
+
+    def take(self, size: int) -> memoryview:
+        """The start of the latest `room`, which has been filled."""
+        taken, self._free = self._free[:size], self._free[size:]
+        return taken
+
+
+class _End(asyncio.BufferedProtocol):
+    """A socket of the relay. What it reads is to cross `bottleneck`."""
+
+    def __init__(self, memory: _Memory, bottleneck: Bottleneck) -> None:
+        self.bottleneck, self._memory = bottleneck, memory
+        self._chunks = asyncio.Queue[memoryview]()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._memory.room(self.bottleneck.chunk_bytes)
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._chunks.put_nowait(self._memory.take(nbytes))
+        if self._chunks.qsize() > 1:
+            self.transport.pause_reading()
+
+    def eof_received(self) -> bool:
+        self.connection_lost(None)
+        return True
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._chunks.put_nowait(memoryview(b""))
+
+    async def read(self) -> memoryview:
+        """Empty at the end."""
+        if self._chunks.empty() and not self.transport.is_closing():
+            self.transport.resume_reading()
+        return await self._chunks.get()
+
+
+async def _carry(source: _End, target: asyncio.Transport) -> None:
     """One direction of one connection, up to and including its end."""
-    chunks: deque[bytes] = deque()
+    chunks: deque[memoryview] = deque()
     arrivals: asyncio.Queue[float] = asyncio.Queue()
 
     async def deliver() -> None:
@@ -95,22 +148,18 @@ async def _carry(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, bot
         while True:
             if (wait_s := await arrivals.get() - clock()) > 0.0005:
                 await asyncio.sleep(wait_s)
-            if not (chunk := chunks.popleft()) or writer.is_closing():
+            if not chunks[0] or target.is_closing():
                 raise EOFError
-            writer.write(chunk)
+            target.write(chunks.popleft())
 
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(deliver())
-        chunk = b"start"
-        while chunk:
-            while writer.transport.get_write_buffer_size() > RECEIVE_WINDOW_BYTES:
+        size = 1
+        while size:
+            while target.get_write_buffer_size() > RECEIVE_WINDOW_BYTES:
                 await asyncio.sleep(0.01)
-            try:
-                chunk = await reader.read(bottleneck.chunk_bytes)
-            except OSError:
-                chunk = b""
-            chunks.append(chunk)
-            await bottleneck.enter(len(chunk), arrivals.put_nowait)
+            chunks.append(await source.read())
+            await source.bottleneck.enter(size := len(chunks[-1]), arrivals.put_nowait)
 
 
 class Link:
@@ -119,30 +168,40 @@ class Link:
 
     async def run(self, to_hutch: dict[str, str], to_centre: dict[str, str]) -> None:
         """Each route is a real address, and the address of its door on this side of the link."""
-        async with AsyncExitStack() as doors:
-            for routes, there, back in (
-                (to_hutch, self.inward, self.outward),
-                (to_centre, self.outward, self.inward),
-            ):
-                for target, door in routes.items():
-                    doors.callback((await _open_door(door, target, there, back)).close)
+        memory = _Memory()
+        with ExitStack() as doors:
             async with asyncio.TaskGroup() as tasks:
+                for routes, there, back in (
+                    (to_hutch, self.inward, self.outward),
+                    (to_centre, self.outward, self.inward),
+                ):
+                    for target, door in routes.items():
+                        listener = doors.enter_context(listening_socket(door))
+                        ends = partial(_End, memory, there), partial(_End, memory, back)
+                        tasks.create_task(_serve_door(listener, target, *ends))
                 tasks.create_task(self.inward.run())
                 await self.outward.run()
 
 
-async def _open_door(door: str, target: str, there: Bottleneck, back: Bottleneck) -> asyncio.Server:
-    async def relay(near_reader: asyncio.StreamReader, near_writer: asyncio.StreamWriter) -> None:
+async def _serve_door(
+    listener: socket.socket, target: str, near_end: Callable[[], _End], far_end: Callable[[], _End]
+) -> None:
+    loop = asyncio.get_running_loop()
+
+    async def relay(sock: socket.socket) -> None:
         try:
-            with closing(near_writer):
-                far_reader, far_writer = await asyncio.open_connection(
-                    *split_address(target), limit=there.chunk_bytes
-                )
-                with closing(far_writer):
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            _, near = await loop.connect_accepted_socket(near_end, sock)
+            with closing(near.transport):
+                _, far = await loop.create_connection(far_end, *split_address(target))
+                with closing(far.transport):
                     async with asyncio.TaskGroup() as both:
-                        both.create_task(_carry(near_reader, far_writer, there))
-                        both.create_task(_carry(far_reader, near_writer, back))
+                        both.create_task(_carry(near, far.transport))
+                        both.create_task(_carry(far, near.transport))
         except* (OSError, EOFError):
             pass
 
-    return await asyncio.start_server(relay, sock=listening_socket(door), limit=there.chunk_bytes)
+    async with asyncio.TaskGroup() as relays:
+        while True:
+            sock, _ = await loop.sock_accept(listener)
+            relays.create_task(relay(sock))

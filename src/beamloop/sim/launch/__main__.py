@@ -9,7 +9,7 @@ from pathlib import Path
 from beamloop.config.file import read_cluster
 from beamloop.deploy.joining import as_member, found_if_alone
 from beamloop.deploy.logs import starts_of
-from beamloop.deploy.process import run_process, suit_memory_to
+from beamloop.deploy.process import keep_freed_memory, run_process, suit_memory_to
 from beamloop.deploy.roles import program_of
 from beamloop.errors import InputError
 from beamloop.sim.launch.conditions import Routes, Told
@@ -31,6 +31,7 @@ async def _run_link(folder: Path) -> None:
 
 def _main(cluster_file: str, folder: str, name: str, substitutes: str = "") -> None:
     if name == "link":
+        keep_freed_memory()
         run_process(name, lambda: _run_link(Path(folder)))
         return
     cluster = read_cluster(Path(cluster_file))

@@ -1,5 +1,6 @@
 """What the rig tells its processes. It travels in files, so a fault outlasts a restart, as a real one would."""
 
+import os
 import time
 from pathlib import Path
 from typing import Generic, TypeVar
@@ -37,7 +38,7 @@ class Told(Generic[T]):
     """Call it for what `tell` wrote last."""
 
     def __init__(self, path: Path, kind: type[T]) -> None:
-        self._path, self._kind = path, kind
+        self._path, self._decode = os.fspath(path), msgspec.json.Decoder(kind).decode
         self._read()
 
     def __call__(self) -> T:
@@ -47,4 +48,9 @@ class Told(Generic[T]):
 
     def _read(self) -> None:
         self._read_at = time.monotonic()
-        self._value = msgspec.json.decode(self._path.read_bytes(), type=self._kind)
+        # Every process does this a hundred times a second, and a file object would cost several times as much.
+        descriptor = os.open(self._path, os.O_RDONLY)
+        try:
+            self._value = self._decode(os.read(descriptor, os.fstat(descriptor).st_size))
+        finally:
+            os.close(descriptor)

@@ -33,7 +33,7 @@ class FaultyDisk(FolderDisk):
         super().append(name, *parts)
 
     def sync(self, name: str) -> None:
-        size = (self.folder / name).stat().st_size
+        size = os.stat(self._path(name)).st_size  # noqa: PTH116
         self._wait_for_sync()
         super().sync(name)
         self._note(name, size)
