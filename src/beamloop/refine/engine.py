@@ -6,19 +6,17 @@ import zlib
 from functools import lru_cache
 from typing import Protocol
 
-import numpy as np
-
 from beamloop.config.cluster import Cluster, Node
 from beamloop.errors import BeamloopError
-from beamloop.model.records import CRYSTAL, Table
+from beamloop.model.records import Table
 from beamloop.net.host import Host
 from beamloop.refine.plugin_engine import IndexerCrashed, PluginEngine
 from beamloop.refine.protocol import Hit
 
-__all__ = ["Engine", "IndexerCrashed", "OtherLattice", "engine_for"]
+__all__ = ["BuiltinEngine", "Engine", "IndexerCrashed", "OtherLattice", "engine_for"]
 
 _SURVEY_ONE_IN = (
-    8  # Of the hits that fail, these are searched for any lattice at all. It takes a few milliseconds.
+    8  # Of the hits that fail, these are searched for any lattice at all. It takes as long as they did.
 )
 
 
@@ -49,8 +47,9 @@ class BuiltinEngine:
         from beamloop.science.indexing import Indexer
 
         self._host = host
-        self._threads = min(slots, len(os.sched_getaffinity(0)))
-        self._cores = asyncio.Semaphore(self._threads)
+        threads = min(slots, len(os.sched_getaffinity(0)))
+        self.in_place = threads == 1  # Then `index` never waits.
+        self._cores = asyncio.Semaphore(threads)
         self._first = Indexer(read_cell(cluster.path(cluster.indexing.cell)))
         self._indexer_for = lru_cache(8)(lambda text: Indexer(parse_cell(text)))
 
@@ -58,18 +57,18 @@ class BuiltinEngine:
         await self._host.offload(self._first.warm_up)
 
     async def index(self, hit: Hit) -> Table:
-        if self._threads == 1:
+        if self.in_place:
             return self._index(hit)  # Waking a thread, and being woken by it, would take half as long again.
         async with self._cores:
             return await self._host.offload(self._index, hit)
 
     def _index(self, hit: Hit) -> Table:
         indexer = self._indexer_for(hit.cell)
-        crystals = indexer.index(hit.q)
+        crystals = indexer.records(hit.q)
         if (
-            not crystals
+            not len(crystals)
             and zlib.crc32(hit.q.tobytes()) % _SURVEY_ONE_IN == 0
             and indexer.has_any_lattice(hit.q)
         ):
             raise OtherLattice
-        return np.array([(it.basis, it.resolution_a, len(it.peaks)) for it in crystals], CRYSTAL)
+        return crystals

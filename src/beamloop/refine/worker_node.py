@@ -12,7 +12,7 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.model.records import CRYSTAL, Reason, Table
 from beamloop.net.host import Host
 from beamloop.refine.backlog import Backlog, Job, Key
-from beamloop.refine.engine import Engine, IndexerCrashed, OtherLattice
+from beamloop.refine.engine import BuiltinEngine, Engine, IndexerCrashed, OtherLattice
 from beamloop.refine.engines import Engines
 from beamloop.refine.homing import keep_taking, preferred_brokers
 from beamloop.refine.intake import Intake
@@ -79,6 +79,9 @@ class _Worker:
         # Only a plug-in's engine knows when its wait for a child has ended, so it keeps the time itself.
         if isinstance(engine, PluginEngine):
             crystals = await engine.index(job.hit, limit_s)
+        elif isinstance(engine, BuiltinEngine) and engine.in_place:  # No timer could interrupt it.
+            asked_at.append(self._host.now())
+            crystals = await engine.index(job.hit)
         else:
             async with within(limit_s):
                 crystals = await engine.index(job.hit)

@@ -123,17 +123,19 @@ class Catalog:
 
     def grow(self, segment: Segment, headers: Sequence[Header]) -> None:
         """These batches now lie at the end of its file."""
-        growth, stored_bytes = Group(0), segment.stored_bytes
+        stored_bytes, size_bytes, pixel_bytes = segment.stored_bytes, segment.size_bytes, segment.pixel_bytes
         for header in headers:
             segment.grow(header)
-            growth.batches.add(header.id)
-            if header.whole:
-                growth.whole.add(header.id)
-            growth.size_bytes += header.size_bytes
-            growth.pixel_bytes += header.pixel_bytes
-        growth.stored_bytes = segment.stored_bytes - stored_bytes
+        stored_bytes = segment.stored_bytes - stored_bytes
+        names = [(header.id, header.whole) for header in headers]
         for group in self._path_to(segment):
-            group.include(growth)
+            for name, whole in names:
+                group.batches.add(name)
+                if whole:
+                    group.whole.add(name)
+            group.size_bytes += segment.size_bytes - size_bytes
+            group.pixel_bytes += segment.pixel_bytes - pixel_bytes
+            group.stored_bytes += stored_bytes
 
     def shrunk(self, segment: Segment, lost: BatchSet) -> None:
         for group in reversed(self._path_to(segment)):

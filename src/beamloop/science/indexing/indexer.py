@@ -3,30 +3,37 @@
 The answer depends only on the cell and the set of peaks. The work for one frame is bounded, whatever they are.
 """
 
+import math
 from dataclasses import dataclass
+from typing import TypeAlias
 
 import numpy as np
 import numpy.typing as npt
 
 from beamloop.errors import InputError
+from beamloop.model.records import CRYSTAL, Table
 from beamloop.science.cell import Cell, cell_parameters
 from beamloop.science.indexing.algebra import Floats
-from beamloop.science.indexing.lattice import Lattice
+from beamloop.science.indexing.lattice import Lattice, Tables
 from beamloop.science.indexing.solve import solve
 from beamloop.science.indexing.survey import is_periodic
-from beamloop.science.jit import kernel
+from beamloop.science.jit import kernel, step
 from beamloop.science.resolution import resolution_a
 
 MAX_CRYSTALS = 6
 MAX_PEAKS = 4000  # Beyond these, the ones at the highest resolution are ignored.
 _MAX_Q = 2.5  # In 1/angstrom. No detector reaches it.
 
+Places: TypeAlias = npt.NDArray[np.intp]
+
+_resolution_a = step()(resolution_a)
+
 
 @dataclass(frozen=True, slots=True)
 class Crystal:
     basis: Floats  # The refined conventional vectors as rows, in angstrom, so that hkl = q @ basis.T.
     resolution_a: float  # 95% of the indexed peaks lie at a lower resolution.
-    peaks: npt.NDArray[np.intp]  # Which of the given peaks it explains.
+    peaks: Places  # Which of the given peaks it explains.
 
     @property
     def cell(self) -> Floats:
@@ -44,18 +51,20 @@ class Indexer:
 
     def index(self, q: npt.ArrayLike) -> list[Crystal]:
         """`q` is (n, 3), in 1/angstrom, with the beam along +z. The crystal with the most peaks comes first."""
-        vectors, lengths, usable = self._usable(q)
-        bases, owners = solve(vectors.take(usable, axis=0), self._lattice.tables, self._max_crystals)
-        crystals = []
-        for number in range(len(bases)):
-            peaks = usable[owners == number]
-            crystals.append(Crystal(bases[number], resolution_a(lengths[peaks]), peaks))
-        return sorted(crystals, key=lambda crystal: -len(crystal.peaks))
+        table, bases, owners = self._solved(q)
+        return [
+            Crystal(basis, float(row["resolution_a"]), np.flatnonzero(owners == number))
+            for number, (row, basis) in enumerate(zip(table, bases, strict=False))
+        ]
+
+    def records(self, q: npt.ArrayLike) -> Table:
+        """The same crystals as `index` gives, as they are stored."""
+        return self._solved(q)[0]
 
     def has_any_lattice(self, q: npt.ArrayLike) -> bool:
         """Whether the peaks lie on a lattice of whatever cell. It tells a second crystal form from noise."""
-        vectors, _, usable = self._usable(q)
-        return is_periodic(vectors[usable])
+        vectors = _as_vectors(q)
+        return is_periodic(vectors[_usable(vectors, self._lattice.spacing)[0]])
 
     def warm_up(self) -> None:
         """Load the kernels, or on the first use after installing, compile them."""
@@ -63,26 +72,84 @@ class Indexer:
         self.index(q := hkl @ np.linalg.inv(self._lattice.reduced).T)
         self.has_any_lattice(q)
 
-    def _usable(self, q: npt.ArrayLike) -> tuple[Floats, Floats, npt.NDArray[np.intp]]:
-        """The vectors, their lengths, and which to use, from the shortest on."""
-        vectors = np.ascontiguousarray(q, np.float64) if np.size(q) else np.empty((0, 3))
-        if vectors.ndim != 2 or vectors.shape[1] != 3:
-            raise InputError(f"Scattering vectors must have the shape (n, 3), not {vectors.shape}.")
-        lengths = np.sqrt(np.einsum("ij,ij->i", vectors, vectors))
-        return (
-            vectors,
-            lengths,
-            _distinct(vectors, lengths, lengths.argsort()[:MAX_PEAKS], self._lattice.spacing),
+    def _solved(self, q: npt.ArrayLike) -> tuple[Table, Floats, Places]:
+        vectors, most, lattice = _as_vectors(q), self._max_crystals, self._lattice
+        table, bases, owners = (
+            np.empty(most, CRYSTAL),
+            np.empty((most, 3, 3)),
+            np.empty(len(vectors), np.intp),
         )
+        return table[: _index(vectors, lattice.tables, lattice.spacing, table, bases, owners)], bases, owners
 
 
-@kernel(nogil=False)
-def _distinct(
-    q: Floats, lengths: Floats, order: npt.NDArray[np.intp], spacing: float
-) -> npt.NDArray[np.intp]:
-    """Leave out what cannot be a reflection of its own: a peak by the beam, or a part of another peak."""
-    kept, count = np.empty(len(order), np.intp), 0
-    for peak in order:
+def _as_vectors(q: npt.ArrayLike) -> Floats:
+    vectors = np.array(q, np.float64, order="C")
+    if not vectors.size:
+        return vectors.reshape(0, 3)
+    if vectors.ndim != 2 or vectors.shape[1] != 3:
+        raise InputError(f"Scattering vectors must have the shape (n, 3), not {vectors.shape}.")
+    return vectors
+
+
+@kernel()
+def _index(q: Floats, lattice: Tables, spacing: float, table: Table, bases: Floats, owners: Places) -> int:
+    """Fills in the crystals, largest first, and the number of each peak's, or -1. Returns how many there are.
+
+    It is one call, since each numpy call around it cost a tenth of a clean hit.
+    """
+    usable, lengths = _usable(q, spacing)
+    chosen = np.empty((len(usable), 3))
+    for place in range(len(usable)):
+        for i in range(3):
+            chosen[place, i] = q[usable[place], i]
+    found, found_owners = solve(chosen, lattice, len(table))
+    sizes, own_lengths = np.zeros(len(found)), np.empty(len(usable))
+    for owner in found_owners:
+        if owner >= 0:
+            sizes[owner] -= 1
+    owners[:] = -1
+    for number, crystal in enumerate(_rising(sizes)):
+        count = 0
+        for place, peak in enumerate(usable):
+            if found_owners[place] == crystal:
+                owners[peak], own_lengths[count] = number, lengths[peak]
+                count += 1
+        row = table[number]
+        row["resolution_a"], row["n_indexed"] = _resolution_a(own_lengths[:count]), count
+        for i in range(3):
+            for j in range(3):
+                row["basis"][i, j] = bases[number, i, j] = found[crystal, i, j]
+    return len(found)
+
+
+@kernel()
+def _rising(keys: Floats) -> Places:
+    """The order that sorts them, ties as they came. A Shell sort: numba's own takes seconds to compile."""
+    order, gap = np.empty(len(keys), np.intp), len(keys)
+    for place in range(len(keys)):
+        order[place] = place
+    while gap > 1:
+        gap = gap // 3 | 1
+        for place in range(gap, len(keys)):
+            moved, at = order[place], place
+            while at >= gap and (keys[order[at - gap]], order[at - gap]) > (keys[moved], moved):
+                order[at], at = order[at - gap], at - gap
+            order[at] = moved
+    return order
+
+
+@kernel()
+def _usable(q: Floats, spacing: float) -> tuple[Places, Floats]:
+    """Which peaks to use, from the shortest on, and the lengths of all.
+
+    It leaves out what cannot be a reflection of its own: a peak by the beam, or a part of another peak.
+    """
+    lengths = np.empty(len(q))
+    for peak in range(len(q)):
+        length = math.sqrt(q[peak, 0] ** 2 + q[peak, 1] ** 2 + q[peak, 2] ** 2)
+        lengths[peak] = length if length < _MAX_Q else _MAX_Q
+    kept, count = np.empty(len(q), np.intp), 0
+    for peak in _rising(lengths)[:MAX_PEAKS]:
         alone = 0.7 * spacing < lengths[peak] < _MAX_Q
         back = count - 1
         while alone and back >= 0 and lengths[peak] - lengths[kept[back]] < spacing / 4:
@@ -96,4 +163,4 @@ def _distinct(
             back -= 1
         kept[count] = peak
         count += alone
-    return kept[:count]
+    return kept[:count], lengths
