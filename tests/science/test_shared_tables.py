@@ -1,40 +1,78 @@
-"""Equal tables share one file in memory, and a bad file or folder costs only the sharing."""
+"""Equal tables share their memory, which goes with its last user. Trouble costs only the sharing."""
+
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
+import xxhash
 
-from beamloop.science import shared_tables
 from beamloop.science.shared_tables import shared
 
-TABLE = np.linspace(0, 1, 1 << 16, dtype=np.float32).reshape(2, -1)
+OWNER = """
+import sys
+import numpy as np
+from beamloop.science.shared_tables import shared
+table = shared(np.load(sys.argv[1]))
+print("mapped", flush=True)
+input()
+"""
 
 
 @pytest.fixture
-def folder(tmp_path, monkeypatch):
-    monkeypatch.setattr(shared_tables, "FOLDER", tmp_path)
-    return tmp_path
+def table():
+    return np.random.default_rng().random((2, 1 << 15), np.float32)
 
 
-def test_equal_tables_have_one_file_which_goes_once_nobody_uses_it(folder):
-    first, second = shared(TABLE), shared(TABLE.copy())
-    [file] = folder.iterdir()
+@pytest.fixture
+def owner(table, tmp_path):
+    np.save(tmp_path / "table.npy", table)
+    command = [sys.executable, "-c", OWNER, tmp_path / "table.npy"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline() == b"mapped\n"
+        yield process
+        process.kill()
+
+
+def inodes(table, process="self"):
+    lines = Path(f"/proc/{process}/maps").read_text().splitlines()
+    return {line.split()[4] for line in lines if xxhash.xxh3_128_hexdigest(table) in line}
+
+
+def is_left_behind(table):
+    names = " ".join([*os.listdir("/dev/shm"), Path("/proc/net/unix").read_text()])
+    return xxhash.xxh3_128_hexdigest(table) in names
+
+
+def test_equal_tables_have_one_file_which_goes_once_nobody_uses_it(table):
+    first, second = shared(table), shared(table.copy())
+    assert len(inodes(table)) == 1
     first[0, 0] = 7
-    assert np.array_equal(second, TABLE) and not second.flags.owndata
-    del first
-    other = shared(TABLE + 1)
-    assert file.exists()
-    del second
-    assert np.array_equal(shared(TABLE + 1), other)
-    assert not file.exists()
+    assert np.array_equal(second, table) and not second.flags.owndata
+    del first, second
+    assert not inodes(table) and not is_left_behind(table)
 
 
-@pytest.mark.parametrize("size_bytes", [10, TABLE.nbytes])
-def test_a_spoilt_file_is_never_used(folder, size_bytes):
-    shared(TABLE)
-    next(folder.iterdir()).write_bytes(bytes(size_bytes))
-    assert np.array_equal(shared(TABLE), TABLE)
+def test_a_paused_process_shares_its_table_and_a_killed_one_leaves_nothing(table, owner):
+    owner.send_signal(signal.SIGSTOP)
+    mapped = shared(table)
+    assert inodes(table) == inodes(table, owner.pid) != set()
+    owner.kill()
+    owner.wait()
+    assert np.array_equal(mapped, table)
+    assert not is_left_behind(table)
 
 
-def test_without_the_folder_the_table_stays_as_it_is(folder):
-    folder.rmdir()
-    assert shared(TABLE) is TABLE
+@pytest.mark.parametrize("size_bytes", [10, 1 << 18])
+def test_a_spoilt_file_is_never_used(table, owner, size_bytes):
+    [file] = (link for link in Path(f"/proc/{owner.pid}/fd").iterdir() if "memfd" in os.readlink(link))
+    file.write_bytes(bytes(size_bytes))
+    assert shared(table) is table
+
+
+def test_without_anonymous_files_the_table_stays_as_it_is(table, monkeypatch):
+    monkeypatch.setattr(os, "memfd_create", lambda name: os.open("/nonexistent", os.O_RDWR))
+    assert shared(table) is table
