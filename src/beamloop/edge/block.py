@@ -18,4 +18,5 @@ class Block:
     fingerprint: bytes = b""  # Of the pixels when they were offered.
     queued_at: float = 0.0  # Since when it could have been sent.
     rejections: int = 0
+    deaths: int = 0  # How many nodes ended their connection just after it was sent to them raw.
     irreducible: bool = False  # The lane's reducer failed on it. A node tries too, and says what is wrong.

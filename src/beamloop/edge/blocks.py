@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Iterator, Sequence
+from functools import cache
 from typing import Any, Protocol
 
 import numpy as np
@@ -11,6 +12,8 @@ from beamloop.edge.packing import Pixels
 from beamloop.edge.protocol import CompressedFrame
 from beamloop.model.records import Records, Table
 from beamloop.net.wire import as_bytes
+
+HUNG_AFTER_S = 10.0  # A block takes the reducer under half a second.
 
 _LARGE_FRAME_BYTES = 1 << 20  # Smaller frames are stacked, which costs less than finding each.
 _SAMPLES = 31
@@ -40,10 +43,18 @@ def fingerprint(pixels: Pixels) -> bytes:
         return pixels[:, 0, :_SAMPLES].tobytes() + spread.tobytes()
     parts: list[bytes] = []
     for frame in pixels:
-        values = as_bytes(frame.data) if isinstance(frame, CompressedFrame) else frame.diagonal()
-        head = values if isinstance(frame, CompressedFrame) else frame[0]
-        parts += head[:_SAMPLES].tobytes(), values[:: len(values) // _SAMPLES + 1].tobytes()
+        if isinstance(frame, CompressedFrame):
+            values = as_bytes(frame.data)
+            parts += values[:_SAMPLES].tobytes(), values[:: len(values) // _SAMPLES + 1].tobytes()
+        else:
+            parts.append(frame.flat[_sampled(*frame.shape)].tobytes())
     return b"".join(parts)
+
+
+@cache
+def _sampled(rows: int, columns: int) -> npt.NDArray[np.intp]:
+    diagonal = np.arange(0, side := min(rows, columns), side // _SAMPLES + 1) * (columns + 1)
+    return np.concatenate([np.arange(min(columns, _SAMPLES)), diagonal])
 
 
 def _stacks(pixels: Pixels) -> Iterator[npt.NDArray[Any] | list[npt.NDArray[Any]]]:

@@ -5,10 +5,13 @@ import traceback
 from pathlib import Path
 from typing import Any
 
+from beamloop.edge.blocks import HUNG_AFTER_S
 from beamloop.edge.packing import unpack, unpack_records
 from beamloop.edge.protocol import REDUCER_FAILED, FrameBlock, LaneState, RecordBlock
 from beamloop.edge.reduction import LiveReducer
 from beamloop.errors import BeamloopError, Corrupt, InputError
+from beamloop.model.records import Records
+from beamloop.net.computing import compute
 from beamloop.net.wire import Message, Packet
 from beamloop.storage.batch import MAX_BATCH_BYTES
 
@@ -35,7 +38,7 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
             live.give_version(records := unpack_records(block, packet.payload), block.digest)
         else:
             with threads:
-                records = live.reduce(block.run, *unpack(block, packet.payload))
+                records = _reduce_in_time(live, block, packet.payload)
         if len(records.bulk) > MAX_BATCH_BYTES:
             raise InputError("These frames are too large to store together. Send fewer at a time.")
     except Exception as error:
@@ -45,6 +48,16 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
         # After the checksum, so that one frame that two lanes have sent is still seen to be the same.
         records.rows["lane"] = block.lane
     return Packet(ReducedBlock(block.ticket, len(packet.payload), records, overloaded=block.overloaded))
+
+
+def _reduce_in_time(live: LiveReducer, block: FrameBlock, payload: memoryview) -> Records:
+    try:
+        return compute(lambda: live.reduce(block.run, *unpack(block, payload))).result(HUNG_AFTER_S)
+    except TimeoutError:
+        raise InputError(
+            f"{REDUCER_FAILED} on a block of lane {block.lane} in run {block.run}: it had not finished after "
+            f"{HUNG_AFTER_S:.0f} s. Restart this node if a core stays busy, and please report this as a bug."
+        ) from None
 
 
 def _reason_for(error: Exception, block: FrameBlock | RecordBlock) -> str:

@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Node
 from beamloop.edge import setup_transfer
 from beamloop.edge.block import Block
-from beamloop.edge.blocks import fingerprint, reduce_block
+from beamloop.edge.blocks import HUNG_AFTER_S, fingerprint, reduce_block
 from beamloop.edge.dialling import Dialling
 from beamloop.edge.lane_reducer import Build, LaneReducer
 from beamloop.edge.outbox import Channel, Outbox
@@ -42,6 +42,10 @@ SILENCE_S = 2.0
 REDUCER_WITHIN_S = 10.0  # How long `ready` waits for it. The first use on a machine compiles it.
 ALARMS_EVERY_S = 1.0
 SHED = "They came faster than frames could be saved, and newer ones went first."
+_DEADLY = (
+    "Three edge nodes in a row died while they had these frames, which may have crashed the reducer. "
+    "If the nodes' logs show a crash, please report this as a bug."
+)
 _OVERWRITTEN = (
     "Their pixels were changed while the lane was using them. Leave them alone until they are settled."
 )
@@ -193,12 +197,15 @@ class Lane:
                 self._offered.clear()
                 await self._offered.wait()
             try:
-                records, raw_bytes = await self._host.offload(_reduced, self._reducer.reducer, block)
+                async with asyncio.timeout(HUNG_AFTER_S) as patience:
+                    records, raw_bytes = await self._host.compute(_reduced, self._reducer.reducer, block)
                 self._outbox.frame_bytes = raw_bytes // len(block.info)
             except _Overwritten:
                 self._give_up(block, _OVERWRITTEN)
                 continue
             except Exception as error:
+                if patience.expired():
+                    self._reducer.note_hang(block)
                 log.debug("sending a block raw, after %r", error)
                 records = None
             self._age_out()  # Pixels are to be trusted only within the window.
@@ -253,7 +260,8 @@ class Lane:
                         self._hear(channel, expect(await receive_within(connection, SILENCE_S), BlockAnswers))
         finally:
             self._idle.pop(channel, None)
-            self._outbox.closed(channel)
+            for block in self._outbox.closed(channel, self._host.now()):
+                self._lose(block, _DEADLY)
             del self._connections[channel]
             if all(other.node != place for other in self._connections):
                 self._reducer.hear(place, None)

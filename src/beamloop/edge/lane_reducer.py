@@ -6,10 +6,13 @@ uses it only if the digests agree. Without the right reducer it sends raw frames
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable, Sequence
 from typing import Any, NoReturn
 
 from beamloop.config.cluster import Node
+from beamloop.edge.block import Block
+from beamloop.edge.blocks import HUNG_AFTER_S
 from beamloop.edge.protocol import SetupNews
 from beamloop.edge.setup_transfer import Described, fetch_setup
 from beamloop.errors import Corrupt, InputError, Refused, Unreachable
@@ -18,6 +21,7 @@ from beamloop.net.host import Host
 log = logging.getLogger(__name__)
 
 RETRY_S = 0.5
+HANG_ALARM_S = 600.0
 
 Build = Callable[[Described], Any]
 
@@ -34,6 +38,7 @@ class LaneReducer:
         self._unfetched: set[int] = set()  # No node gave these at the last try.
         self._contents: dict[str, bytes] = {}  # The files of the latest, since most changes keep them.
         self._wanted = asyncio.Event()
+        self._hang, self._hang_told_until = "", -math.inf
 
     @property
     def reducer(self) -> Any:
@@ -49,7 +54,15 @@ class LaneReducer:
         if failure := self._failures.get(self._using):
             return [f"frames: A lane sends raw frames, which is slow, because it has no reducer: {failure}"]
         own: Callable[[], list[str]] = getattr(self.reducer, "alarms", list)
-        return own()
+        return [*own(), self._hang] if self._host.now() < self._hang_told_until else own()
+
+    def note_hang(self, block: Block) -> None:
+        self._hang = (
+            f"frames: A lane's reducer had not finished the block from frame {block.info['frame'][0]} of run "
+            f"{block.run} after {HUNG_AFTER_S:.0f} s. Restart the lane if a core stays busy, and please report this."
+        )
+        self._hang_told_until = self._host.now() + HANG_ALARM_S
+        log.warning(self._hang)
 
     def hear(self, place: int, news: SetupNews | None) -> None:
         """None: the node is out of reach. The latest order counts, and of equal ones the preferred node's."""

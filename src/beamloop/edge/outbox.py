@@ -41,6 +41,8 @@ RECORDS_KEPT_S = 60.0  # Or for the window, if that is longer.
 _BLOCK_BYTES = 1024  # What a reduced block takes besides its payload.
 USUAL_RATE_HZ = 1000.0  # Until a node has told the detector's.
 ANSWER_AWAITED_S = 2.0  # For a block that aged out while a node had it.
+MOST_DEATHS = 3
+SUSPECT_PAUSE_S = 0.25  # Before the last try, so that nodes that died together count as no more than two.
 TRIES_BEFORE_REJECTION = 3  # A block that was cut short on its way looks like one of the wrong size.
 
 
@@ -134,6 +136,7 @@ class Outbox:
         self._again: OrderedDict[int, Block] = OrderedDict()  # To be sent again. These go first.
         self._latency_s = self._lateness_s = 0.0
         self._offers = Pace()
+        self._suspects: deque[tuple[float, int]] = deque()  # When each ticket may have its last try.
         self._away = AwayWindow()
         self._limits: defaultdict[int, InFlightLimit] = defaultdict(InFlightLimit)  # By node.
         # Too old to send again, but a node may yet save them. Each with the time at which it is given up.
@@ -293,13 +296,26 @@ class Outbox:
                 return self.remove(ticket)
         return None
 
-    def closed(self, channel: Channel) -> None:
+    def closed(self, channel: Channel, now: float) -> list[Block]:
+        """Returns the blocks that are given up, because a raw block that crashes one node would crash them all."""
         self.channels.remove(channel)
+        deadly = []
         for ticket in [*channel.unanswered, *channel.overdue]:
+            if ticket in channel.unanswered and (block := self._raw.get(ticket)):
+                block.deaths += 1
+                if block.deaths >= MOST_DEATHS:
+                    deadly.append(block)
+                    self.remove(ticket)
+                elif block.deaths == MOST_DEATHS - 1:
+                    self._suspects.append((now + SUSPECT_PAUSE_S, ticket))
+                    continue
             self._enqueue(ticket)
+        return deadly
 
     def find_overdue(self, now: float) -> None:
         """A node that is still answering is only busy, and a second copy of its work would not help."""
+        if self._suspects and now >= self._suspects[0][0]:
+            self._enqueue(self._suspects.popleft()[1])  # One at a time, so that the others are cleared.
         for channel in self.channels:
             silent = self._limits[channel.node].answered_at < now - self.patience_s
             deadline = now - (self.patience_s if silent else MOST_PATIENCE_S)

@@ -91,6 +91,9 @@ class Host(Protocol):
     async def offload(self, function: Callable[..., T], *arguments: Any) -> T:
         """Run blocking work on another thread."""
 
+    async def compute(self, function: Callable[..., T], *arguments: Any) -> T:
+        """Like `offload`, for work that keeps a core busy. If it hangs, the caller can give up on it."""
+
     async def is_local(self, address: str) -> bool:
         """Whether host:port is on this machine. Nothing is sent to it."""
 

@@ -17,6 +17,7 @@ from beamloop.errors import BeamloopError, InputError, NotListening, Unreachable
 from beamloop.model.addresses import split_address
 from beamloop.net import handshake
 from beamloop.net.bulk import Attach, open_bulk
+from beamloop.net.computing import compute
 from beamloop.net.corruption import note_corruption
 from beamloop.net.credentials import Credentials
 from beamloop.net.digesting import DigestingConnection
@@ -72,6 +73,9 @@ class RealHost:
 
     async def offload(self, function: Callable[..., T], *arguments: Any) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
+
+    async def compute(self, function: Callable[..., T], *arguments: Any) -> T:
+        return await asyncio.wrap_future(compute(function, *arguments))
 
     def route(self, address: str) -> str:
         """Where to dial in order to reach `address`."""

@@ -58,6 +58,9 @@ class VirtualHost:
             self._check_alive()
             self.disk.finish_syncs(deferred)
 
+    async def compute(self, function: Callable[..., T], *arguments: Any) -> T:
+        return await self.offload(function, *arguments)
+
     async def is_local(self, address: str) -> bool:
         return self._world.owners.get(address) == self.name
 

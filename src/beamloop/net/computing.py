@@ -1,0 +1,48 @@
+"""Threads for long computations, which the caller may give up on.
+
+A thread cannot be stopped. So one that hangs takes no other's place, and does not keep the process from ending.
+"""
+
+import os
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
+from functools import partial
+from queue import SimpleQueue
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+_Tasks = SimpleQueue[tuple[Future[Any], Callable[[], Any]]]
+
+_idle: list[_Tasks] = []  # Latest last, since that thread's memory is the warmest.
+os.register_at_fork(after_in_child=_idle.clear)
+
+
+def compute(function: Callable[..., T], *arguments: Any) -> Future[T]:
+    """It begins at once, so the caller must bound how many it waits for."""
+    try:
+        tasks = _idle.pop()
+    except IndexError:
+        threading.Thread(target=_work, args=[tasks := _Tasks()], name="compute", daemon=True).start()
+    future = Future[T]()
+    future.set_running_or_notify_cancel()
+    tasks.put((future, partial(function, *arguments)))
+    return future
+
+
+def _work(tasks: _Tasks) -> None:
+    # It would otherwise take the core from the thread that woke it, which still holds the GIL.
+    with suppress(OSError):
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    while True:
+        future, work = tasks.get()
+        try:
+            settle = partial(future.set_result, work())
+        except BaseException as error:
+            settle = partial(future.set_exception, error)
+        del work  # It may hold a sender's frames.
+        _idle.append(tasks)
+        settle()
+        del future, settle

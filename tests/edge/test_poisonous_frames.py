@@ -1,0 +1,90 @@
+"""A frame on which the reducer hangs, or which crashes its process, costs its block and little else."""
+
+import asyncio
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from beamloop.edge import intake
+from tests.edge.test_reducing_lanes import Detector, spotted
+from tests.storage.site import EveryThirdHits, Site
+
+POISON = 13
+
+
+def poisoned(monkeypatch, effect):
+    reduce = EveryThirdHits.reduce
+
+    def reduce_or_not(self, run, frames, info):
+        if POISON in info["frame"]:
+            effect()
+        return reduce(self, run, frames, info)
+
+    monkeypatch.setattr(EveryThirdHits, "reduce", reduce_or_not)
+
+
+def test_a_node_gives_up_on_a_block_that_hangs_its_only_thread(monkeypatch):
+    ended = threading.Event()
+    poisoned(monkeypatch, lambda: ended.wait(20))
+    monkeypatch.setattr(intake, "HUNG_AFTER_S", 0.5)
+    site = Site(threads=1)
+
+    async def story():
+        await site.start(lanes=1, window_s=float("inf"))
+        await site.beam(0.2)
+        await site.flush()
+
+    site.world.run(story())
+    ended.set()
+    assert (len(site.saved_at), list(site.lost)) == (36, [12, 13, 14, 15])
+    assert "had not finished" in site.lost[POISON]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_block_that_crashes_nodes_is_given_up_after_three(monkeypatch, seed):
+    site, crashed, poisonous = Site(seed, edges=6), [], []
+    poisoned(monkeypatch, lambda: poisonous.append(True))
+    reduce_packet = intake.reduce_packet
+
+    def crashing(live, threads, packet):
+        reduced = reduce_packet(live, threads, packet)
+        if poisonous:
+            poisonous.clear()
+            crashed.append(live._host.name)
+            asyncio.get_running_loop().call_soon(site.world.kill, crashed[-1])
+        return reduced
+
+    monkeypatch.setattr("beamloop.edge.node.reduce_packet", crashing)
+
+    async def story():
+        await site.start(lanes=1)
+        await site.beam(2)
+        await site.flush()
+
+    site.world.run(story())
+    assert len(crashed) == 3
+    assert "crashed the reducer" in site.lost[POISON]
+    assert len(site.lost) <= 8 and len(site.saved_at) + len(site.lost) == 400
+
+
+def test_a_lane_goes_on_reducing_after_all_its_threads_have_hung(tmp_path, monkeypatch):
+    it = Detector(tmp_path, monkeypatch)
+
+    async def story():
+        await it.start(threads=1)
+        compute, it.host.compute = it.host.compute, lambda *_: asyncio.Event().wait()
+        it.offer(spotted())
+        await asyncio.sleep(11)
+        it.host.compute = compute
+        assert await it.reduced() == (True, 16)
+        assert any("from frame 0 of run 1" in alarm for alarm in it.lane._reducer.alarms())
+
+    it.hutch.run(story)
+    assert (it.raw, it.saved, list(it.lost)) == ([], [1], [0])
+
+
+def test_a_thread_that_hangs_does_not_keep_its_program_from_ending():
+    program = "import threading; from beamloop.net.computing import compute; compute(threading.Event().wait)"
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
