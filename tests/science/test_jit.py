@@ -3,6 +3,7 @@ import subprocess
 import sys
 
 PROGRAM = """
+from numba.core.event import install_recorder
 from beamloop.science.jit import kernel
 
 @kernel()
@@ -15,7 +16,8 @@ def outer(x):
 
 print("imported", flush=True)
 input()
-print(outer(20), len(outer.stats.cache_misses))
+with install_recorder("numba:run_pass") as passes:
+    print(outer(20), int(bool(passes.buffer)))
 """
 
 
@@ -42,6 +44,7 @@ def inner(x, factor):
 """
 CALLER = """
 import numba
+from numba.core.event import install_recorder
 from beamloop.science.jit import kernel
 from callee import inner
 from ordinary import OFFSET, helper
@@ -50,7 +53,10 @@ from ordinary import OFFSET, helper
 def outer(x):
     return inner(x, 2) + inner(x, 3) + OFFSET
 
-print(outer(1), len(outer.stats.cache_misses), len(inner.signatures), outer.stats.cache_path)
+with install_recorder("numba:compile") as compiles:
+    result = outer(1)
+begun = [event.data["dispatcher"].py_func.__name__ for _, event in compiles.buffer if event.is_start]
+print(result, begun.count("outer"), begun.count("inner"), outer.dispatcher.stats.cache_path)
 assert numba.config.CACHE_DIR.endswith("cache")
 """
 

@@ -43,7 +43,7 @@ def inodes(table, process="self"):
 
 
 def is_left_behind(table):
-    names = " ".join([*os.listdir("/dev/shm"), Path("/proc/net/unix").read_text()])
+    names = " ".join([*map(str, Path("/dev/shm").iterdir()), Path("/proc/net/unix").read_text()])
     return xxhash.xxh3_128_hexdigest(table) in names
 
 
@@ -68,7 +68,7 @@ def test_a_paused_process_shares_its_table_and_a_killed_one_leaves_nothing(table
 
 @pytest.mark.parametrize("size_bytes", [10, 1 << 18])
 def test_a_spoilt_file_is_never_used(table, owner, size_bytes):
-    [file] = (link for link in Path(f"/proc/{owner.pid}/fd").iterdir() if "memfd" in os.readlink(link))
+    [file] = (link for link in Path(f"/proc/{owner.pid}/fd").iterdir() if "memfd" in link.readlink().name)
     file.write_bytes(bytes(size_bytes))
     assert shared(table) is table
 

@@ -4,7 +4,6 @@ from itertools import groupby
 
 import numpy as np
 import pytest
-from numba.core.dispatcher import Dispatcher
 from scipy.signal import lfilter
 
 from beamloop.config.verdicts import VerdictConfig
@@ -292,8 +291,8 @@ def test_no_kernel_is_compiled_after_the_warm_up():
     assert hand.report().verdict.hit_rate == "better"
     for module in (estimate, hash_order, outcomes, rates, sample, steps, strata, wander):
         for name, kernel in vars(module).items():
-            if isinstance(kernel, Dispatcher) and name != "resolution_code":
-                assert len(kernel.signatures) <= 1, name
+            if hasattr(kernel, "dispatcher") and name != "resolution_code":
+                assert len(kernel.dispatcher.signatures) <= 1, name
 
 
 def test_slow_lanes_that_lose_more_in_one_epoch_leave_a_twofold_change_visible():

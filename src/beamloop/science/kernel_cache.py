@@ -77,22 +77,12 @@ def _short(*parts: object) -> str:
 
 
 @contextmanager
-def turn_to_compile(folder: Path, name: str, signature: object) -> Iterator[None]:
-    """Of the processes that need a kernel together, one compiles it, and the others then find it in the cache.
-
-    One that has been compiled before is loaded without waiting. The lock is for all of a kernel's signatures, because
-    they share an index.
-    """
-    compiled = folder / f"{name}-{_short(str(signature))}.compiled"
-    if compiled.exists():
-        yield
-        return
+def turn_to_compile(folder: Path, name: str) -> Iterator[None]:
+    """The lock is for all of a kernel's signatures, because they share an index."""
     with ExitStack() as turn:
         with suppress(OSError):  # Without a lock, compiling only takes longer.
             _wait_for(turn.enter_context((folder / f"{name}.lock").open("ab")).fileno())
         yield
-        with suppress(OSError):
-            compiled.touch()
 
 
 def _wait_for(lock: int) -> None:

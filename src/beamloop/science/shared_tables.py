@@ -42,7 +42,7 @@ def _offer(name: str, content: memoryview) -> mmap.mmap | None:
     """None if another is offering it. The offer lasts as long as the mapping."""
     with ExitStack() as undo:
         sign = undo.enter_context(socket.socket(socket.AF_UNIX))
-        with open(os.memfd_create(name), "r+b") as file:
+        with os.fdopen(os.memfd_create(name), "r+b") as file:
             file.write(content)
             file.flush()
             mapping = mmap.mmap(
@@ -65,7 +65,7 @@ def _find(name: str, size_bytes: int) -> mmap.mmap:
         process, user, _ = _PEER.unpack(asking.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER.size))
     for link in Path(f"/proc/{process}/fd").iterdir() if user == os.getuid() else ():
         with suppress(FileNotFoundError):
-            if os.readlink(link).startswith(f"/memfd:{name}"):
+            if link.readlink().name.startswith(f"memfd:{name}"):
                 with link.open("rb") as file:
                     return mmap.mmap(file.fileno(), size_bytes, access=mmap.ACCESS_COPY)
     raise FileNotFoundError(name)
