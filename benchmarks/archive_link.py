@@ -11,11 +11,11 @@ import time
 import uvloop
 from storage_rig import fill, in_ms, intact_on, parse_options, storage_rig, time_calls
 
-from beamloop.archive.shares import held_twice
 from beamloop.net.access import host_in
 from beamloop.net.calls import Caller, Done
 from beamloop.sim.link import LinkState
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.drain import held_twice
 from beamloop.storage.protocol import Probe
 
 

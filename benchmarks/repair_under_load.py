@@ -22,7 +22,6 @@ import numpy as np
 from edge_throughput import run_lane, scenario_for
 from storage_rig import fill, in_ms, parse_options
 
-from beamloop.archive.shares import held_twice
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.net.access import folder_of, host_in
@@ -30,6 +29,7 @@ from beamloop.net.calls import Caller
 from beamloop.sim.site import Secrets, write_site
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
+from beamloop.storage.drain import held_twice
 from beamloop.storage.protocol import AskHoldings, Holdings
 
 BATCH_BYTES = 150_000

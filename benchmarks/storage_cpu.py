@@ -20,7 +20,6 @@ import uvloop
 from storage_rig import in_ms, intact_on, parse_options, records_of, time_calls
 
 from beamloop.archive.node import Archive
-from beamloop.archive.shares import held_twice
 from beamloop.config.file import read_cluster
 from beamloop.deploy import process
 from beamloop.deploy.layout import free_addresses, local_nodes
@@ -31,6 +30,7 @@ from beamloop.sim.scenario import parse_scenario
 from beamloop.sim.site import Secrets, write_site
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import follow
+from beamloop.storage.drain import held_twice
 from beamloop.storage.service import Storage
 
 PERIOD_S = 0.015

@@ -11,9 +11,9 @@ import time
 
 from storage_rig import fill, in_ms, intact_on, parse_options, records_of, storage_rig, time_calls
 
-from beamloop.archive.shares import held_twice
 from beamloop.net.access import host_in
 from beamloop.storage.client import LogClient
+from beamloop.storage.drain import held_twice
 
 
 async def main(options):

@@ -12,6 +12,7 @@ from beamloop.control.agent.witness import SEQUENCE_KEY
 from beamloop.control.store import Store, open_store
 from beamloop.deploy.experiments import check_one_experiment, chosen_cluster
 from beamloop.deploy.layout import free_addresses
+from beamloop.deploy.members import present_members
 from beamloop.deploy.waking import keepers_of, lies_here, moved, reading_address, survey, woken
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.ledger.published import RESULTS_PREFIX, decode_result
@@ -44,12 +45,16 @@ async def open_cluster(
     """Of the experiment that the file names, or of an earlier one. Nodes of any other are never read."""
     cluster = chosen_cluster(cluster_file, experiment)
     check_one_experiment(cluster)
+    cluster = (await present_members(cluster)).applied_to(cluster)
     running, refusals = await survey(cluster, keepers_of(cluster))
     if any(node.role != "archive" for node in running):
         yield await _snapshot(host_in(cluster, name), cluster)
         return
     stopped = [node for node in keepers_of(cluster) if node not in running]
     as_served = moved(cluster, {node.name: reading_address(node) for node in stopped})
+    while (changed := (await present_members(as_served)).applied_to(cluster)) != cluster:
+        cluster, stopped = changed, [node for node in keepers_of(changed) if node not in running]
+        as_served = moved(cluster, {node.name: reading_address(node) for node in stopped})
     served, _ = await survey(as_served, as_served.nodes("store"))
     if not served and all(lies_here(cluster, node) for node in stopped):
         cluster = moved(cluster, dict(zip((node.name for node in stopped), free_addresses(), strict=False)))

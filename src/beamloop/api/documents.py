@@ -8,7 +8,9 @@ from beamloop.api.wording import Headline
 from beamloop.model.results import Interval, Result
 from beamloop.net.restarts import Restart
 
-NodeState = Literal["ready", "standby", "starting", "silent", "stuck", "left"]
+NodeState = Literal[
+    "ready", "standby", "starting", "silent", "stuck", "left", "joining", "draining", "retired"
+]
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -21,7 +23,8 @@ class NodeReport(msgspec.Struct, frozen=True):
     """One node's health, or that of `count` workers in the same state.
 
     Only workers are `stuck` (they hold hits and answer none) or have `left` (they are not in the cluster file, and
-    have gone in the last ten minutes).
+    have gone in the last ten minutes). An edge or archive node is `joining` while it is being added, `draining` while
+    its batches are copied to others, and `retired` once it can be switched off.
     """
 
     name: str
@@ -31,6 +34,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     alarms: tuple[str, ...] = ()
     restarts: tuple[Restart, ...] = ()  # Those of the last hour, newest first.
     count: int = 1
+    waits_for: str = ""  # What a node that is joining or draining waits for.
 
 
 class Instrument(msgspec.Struct, frozen=True):

@@ -4,17 +4,21 @@ import asyncio
 import math
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from beamloop.api.coalesce import Coalescer
 from beamloop.api.documents import NodeReport, NodeState
 from beamloop.api.workers import worker_reports
 from beamloop.config.cluster import Cluster
+from beamloop.config.members import Stage
 from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller
 from beamloop.net.experiment import OtherExperiment
-from beamloop.net.health import Health, HealthRequest
+from beamloop.net.health import Health, HealthRequest, Progress
 from beamloop.net.host import Host
 
 ANSWER_WITHIN_S = 0.7
+RETIRED_WITHIN_S = 0.2  # It is usually switched off, and must not hold up every look.
 REUSE_FOR_S = 0.5
 
 
@@ -22,13 +26,8 @@ class Monitor:
     """Asks the nodes that have a port. The brokers among them answer for the workers, each of which is listed."""
 
     def __init__(self, host: Host, cluster: Cluster) -> None:
-        self._host = host
-        addresses: dict[tuple[str, str], str] = {
-            (node.name, node.role): node.health_address for node in cluster.node
-        }
-        for place, address in enumerate(cluster.instrument.counters):
-            addresses[f"detector{place or ''}", "gateway"] = address
-        self._callers = {named: Caller(host, address) for named, address in addresses.items() if address}
+        self._host, self._cluster, self._members = host, cluster, host.membership.members
+        self._callers: dict[str, Caller] = {}  # By address.
         self._listed_workers = [node.name for node in cluster.nodes("worker")]
         self._reports: list[NodeReport] = []
         self._asked_s = -math.inf
@@ -43,25 +42,60 @@ class Monitor:
 
     async def _ask_all(self) -> list[NodeReport]:
         if self._host.now() > self._asked_s + REUSE_FOR_S:
-            answers = await asyncio.gather(*map(self._ask, self._callers.values()))
-            workers = [
-                worker for health in answers if isinstance(health, Health) for worker in health.workers
-            ]
+            answers: dict[tuple[str, str], Health | tuple[str, ...]] = {}
+            # An answer may name nodes that were not known.
+            while unasked := {named: it for named, it in self._addresses().items() if named not in answers}:
+                answers |= zip(
+                    unasked, await asyncio.gather(*map(self._ask, unasked, unasked.values())), strict=True
+                )
+            healths = [health for health in answers.values() if isinstance(health, Health)]
+            workers = [worker for health in healths for worker in health.workers]
+            progress = {name: it for health in healths for name, it in health.progress.items()}
+            reports = map(_report, answers, answers.values())
             self._reports = [
-                *map(_report, self._callers, answers),
+                *(_staged(it, self._members.known.stage(it.name), progress.get(it.name)) for it in reports),
                 *worker_reports(self._listed_workers, workers),
             ]
             self._asked_s = self._host.now()
         return self._reports
 
-    async def _ask(self, caller: Caller) -> Health | tuple[str, ...]:
+    def _addresses(self) -> dict[tuple[str, str], str]:
+        """By name and role."""
+        nodes = self._members.known.with_all(self._cluster).node
+        addresses: dict[tuple[str, str], str] = {
+            (node.name, node.role): node.health_address for node in nodes
+        }
+        for place, address in enumerate(self._cluster.instrument.counters):
+            addresses[f"detector{place or ''}", "gateway"] = address
+        return {named: address for named, address in addresses.items() if address}
+
+    async def _ask(self, named: tuple[str, str], address: str) -> Health | tuple[str, ...]:
         """Without an answer, the alarms that say why."""
+        caller = self._callers.setdefault(address, Caller(self._host, address))
+        retired = self._members.known.stage(named[0]) == Stage.RETIRED
         try:
-            return await caller.call(HealthRequest(), Health, timeout_s=ANSWER_WITHIN_S)
+            health = await caller.call(
+                HealthRequest(), Health, timeout_s=RETIRED_WITHIN_S if retired else ANSWER_WITHIN_S
+            )
         except OtherExperiment as error:
             return (f"experiment: {error}",)
         except BeamloopError:
             return ()
+        if named[1] in ("edge", "agent"):
+            self._members.learn(health.members)
+        return health
+
+
+def _staged(report: NodeReport, stage: Stage, progress: Progress | None) -> NodeReport:
+    if stage == Stage.ACTIVE:
+        return report
+    if stage == Stage.RETIRED:
+        alarms = tuple(alarm for alarm in report.alarms if alarm.startswith("retired:"))
+        return NodeReport(report.name, report.role, "retired", alarms=alarms)
+    progress = progress or Progress()
+    left = {} if progress.left_batches is None else {"drain_left_batches": progress.left_batches}
+    state: NodeState = "draining" if stage.is_leaving else "joining"
+    return replace(report, state=state, gauges=report.gauges | left, waits_for=progress.waits_for)
 
 
 def _report(named: tuple[str, str], health: Health | tuple[str, ...]) -> NodeReport:

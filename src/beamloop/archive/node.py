@@ -6,21 +6,25 @@ any break. The edge is told only of batches that two archive nodes have both rep
 
 import asyncio
 import itertools
+from collections.abc import ValuesView
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import NoReturn
 
-from beamloop.archive.shares import fetches_for, held_twice, share_of
+from beamloop.archive.shares import fetches_for, share_of
 from beamloop.archive.window import Window
 from beamloop.config.cluster import Cluster, Node
+from beamloop.control.members.protocol import hear_members
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.model.records import BatchId
 from beamloop.net.calls import Caller, Done, expect, keep_trying
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
+from beamloop.net.members import ByNode
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.drain import held_twice
 from beamloop.storage.peers import poll_period_s
 from beamloop.storage.protocol import (
     AskHoldings,
@@ -57,10 +61,12 @@ class Archive:
         self._host = host
         self._name = node.name
         self.storage = Storage(host, node, cluster.nodes("archive"))
-        self._sources = [
-            _Source(Caller(host, one.address), Caller(host, one.address, bulk=True))
-            for one in cluster.nodes("edge")
-        ]
+        self._members = host.membership.members
+        self._edges = ByNode(
+            self._members,
+            cluster.nodes("edge"),
+            lambda one: _Source(Caller(host, one.address), Caller(host, one.address, bulk=True)),
+        )
         self._window = Window()
         self._claimed = BatchSet()  # About to be fetched, crossing, or being saved.
         self._turn = asyncio.Lock()
@@ -70,17 +76,23 @@ class Archive:
         self._pull_after = 0.0
 
     async def run(self) -> None:
-        with ExitStack() as stack:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.storage.run())
+            await self.storage.opened.wait()
+            tasks.create_task(self._edges.run_each(self._serve))
+            tasks.create_task(keep_trying(self._restore))
+            await self._probe_forever(tasks)
+
+    @property
+    def _sources(self) -> ValuesView[_Source]:
+        return self._edges.values()
+
+    async def _serve(self, source: _Source) -> None:
+        source.holdings = None
+        with closing(source.questions), closing(source.pixels):
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self.storage.run())
-                await self.storage.opened.wait()
-                for source in self._sources:
-                    stack.enter_context(closing(source.questions))
-                    stack.enter_context(closing(source.pixels))
-                    tasks.create_task(self._poll(source))
-                    tasks.create_task(keep_trying(partial(self._pull, source)))
-                tasks.create_task(keep_trying(self._restore))
-                await self._probe_forever(tasks)
+                tasks.create_task(self._poll(source))
+                tasks.create_task(keep_trying(partial(self._pull, source)))
 
     def health(self) -> Health:
         at_edge = BatchSet.union(source.holdings.whole for source in self._sources if source.holdings)
@@ -93,12 +105,11 @@ class Archive:
         alarms = self.storage.alarms()
         if not self.storage.pulling:
             alarms.append("link: No edge node answers. Their disks fill until it is back.")
-        return Health(
-            not self.storage.writer.trouble, gauges=self.storage.gauges() | gauges, alarms=tuple(alarms)
-        )
+        return Health(not self.storage.trouble, gauges=self.storage.gauges() | gauges, alarms=tuple(alarms))
 
     def _held_twice(self) -> BatchSet:
-        return held_twice([self.storage.log.whole, *(one.whole for _, one in self.storage.peers.answering())])
+        own = [self.storage.log.whole] if self._members.known.stage(self._name).is_read else []
+        return held_twice([*own, *(one.whole for _, one in self.storage.peers.answering())])
 
     def _wanted_from(self, source: _Source) -> BatchSet:
         storage = self.storage
@@ -137,6 +148,7 @@ class Archive:
             try:
                 question = AskHoldings(archived=self._held_twice())
                 source.holdings = await source.questions.call(question, Holdings, timeout_s=ASK_TIMEOUT_S)
+                self._members.learn(source.holdings.members)
             except BeamloopError:
                 source.holdings = None
                 source.pixels.close()
@@ -229,10 +241,11 @@ class Archive:
 
 
 async def run(host: Host, cluster: Cluster, node: Node) -> None:
-    if len(cluster.nodes("archive")) < 2:
+    if len(cluster.nodes("archive")) < 2 and not host.membership.members.known.entry(node.name):
         raise InputError(
             "The archive keeps two copies, but the cluster file has one archive node. Add another."
         )
     archive = Archive(host, cluster, node)
     answer_health(archive.storage.router, archive.health)
+    hear_members(archive.storage.router, host, archive.storage.log)
     await archive.run()

@@ -19,14 +19,6 @@ def share_of(name: str, pullers: Sequence[str], batches: BatchSet) -> BatchSet:
     return of_streams(batches, lambda stream: pullers[writer_place(stream) % len(pullers)] == name)
 
 
-def held_twice(holdings: Iterable[BatchSet]) -> BatchSet:
-    once, twice = BatchSet(), BatchSet()
-    for held in holdings:
-        twice.update(once & held)
-        once.update(held)
-    return twice
-
-
 def fetches_for(
     sizes: Iterable[tuple[BatchId, int]], window_bytes: float
 ) -> Iterator[tuple[list[BatchId], int]]:

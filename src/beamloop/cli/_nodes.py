@@ -9,17 +9,18 @@ from beamloop.api.documents import NodeReport
 from beamloop.cli._render import plain
 
 _TROUBLES = {"silent": "silent", "stuck": "stuck (holding hits and answering none)", "starting": "starting"}
+_CHANGING = ("joining", "draining")
 
 
 def node_view(nodes: Sequence[NodeReport]) -> RenderableType:
-    expected = [node for node in nodes if node.state != "left"]
+    expected = [node for node in nodes if node.state not in ("left", "retired", *_CHANGING)]
     well = [node for node in expected if node.state in ("ready", "standby") and not node.alarms]
     lines = [Text(f"{_count(well):,} of {_count(expected):,} nodes are well."), _worker_line(nodes)]
     for state, words in _TROUBLES.items():
         if names := [node.name for node in nodes if node.state == state]:
             lines.append(plain(f"! {words}: {', '.join(names)}", "bold red"))
     lines += [plain(f"! {node.name}: {alarm}", "bold yellow") for node in nodes for alarm in node.alarms]
-    return Group(*lines, *_restart_lines(nodes))
+    return Group(*lines, *_change_lines(nodes), *_restart_lines(nodes))
 
 
 def _count(nodes: Sequence[NodeReport]) -> int:
@@ -38,6 +39,15 @@ def _worker_line(nodes: Sequence[NodeReport]) -> Text:
     if left := [node.name for node in nodes if node.state == "left"]:
         words += f" Left in the last ten minutes: {', '.join(left)}."
     return plain(words)
+
+
+def _change_lines(nodes: Sequence[NodeReport]) -> Iterator[Text]:
+    for node in nodes:
+        if node.state in _CHANGING:
+            waiting = f", and waits for {node.waits_for}" if node.waits_for else ""
+            yield plain(f"{node.name} is {node.state}{waiting}.", "yellow")
+    if retired := [node.name for node in nodes if node.state == "retired" and not node.alarms]:
+        yield plain(f"Retired, and safe to switch off: {', '.join(retired)}.")
 
 
 def _restart_lines(nodes: Sequence[NodeReport]) -> Iterator[Text]:

@@ -19,11 +19,16 @@ _USUAL = Path("cluster.toml")
 def new(name: str, cluster_file: ClusterFile = _USUAL) -> None:
     """Make the cluster file name a new, empty experiment. The data of the last one is kept."""
     from beamloop.config.cluster import machine_of
+    from beamloop.config.file import read_cluster
     from beamloop.deploy.experiments import start_next
 
-    cluster = start_next(cluster_file, name)
+    before, cluster = read_cluster(cluster_file), start_next(cluster_file, name)
     print(f"{cluster_file} now names the experiment {name}. Its data will be in {cluster.experiment_folder}.")
-    if len(set(map(machine_of, cluster.node))) > 1:
+    if cluster.node != before.node:
+        print(
+            "It now lists the nodes that were added, and not those that were retired. Copy it to every machine."
+        )
+    elif len(set(map(machine_of, cluster.node))) > 1:
         print("Run this command on every machine, or copy the file there.")
     print(
         f"Then run `beamloop up {cluster_file}`, and start any gateway, sender and worker of your own again."

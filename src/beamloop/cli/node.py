@@ -18,20 +18,28 @@ def node(
     log_only: Annotated[bool, typer.Option("--log-only", hidden=True)] = False,
 ) -> None:
     """Run one node in the foreground, with its log on standard error."""
+    import asyncio
     import os
     import socket
 
     from beamloop.config.cluster import REMOTE_ROLES, Node
     from beamloop.config.file import read_cluster
+    from beamloop.config.members import Stage
     from beamloop.deploy.joining import as_member, found_if_alone
     from beamloop.deploy.logs import starts_of
+    from beamloop.deploy.members import earlier_experiments, present_members
     from beamloop.deploy.process import run_process, suit_memory_to
     from beamloop.deploy.roles import program_of, reader_of
     from beamloop.errors import InputError
-    from beamloop.net.access import host_in
+    from beamloop.net.access import host_in, members_here
 
     cluster = read_cluster(cluster_file)
-    of_role = [listed for listed in cluster.node if listed.role == role]
+    known = members_here(cluster)
+    unlisted = role in ("edge", "archive") and all(listed.name != name for listed in cluster.node)
+    if name and unlisted and (not known.entry(name) or known.stage(name) == Stage.RETIRED):
+        known = asyncio.run(present_members(cluster))
+    everyone = known.with_all(cluster)
+    of_role = [listed for listed in everyone.node if listed.role == role]
     matching = [listed for listed in of_role if name in (None, listed.name)]
     if role == "worker" and not (name and matching):
         matching = [Node(name or f"{socket.gethostname()}-{os.getpid()}", "worker", slots=slots)]
@@ -41,10 +49,13 @@ def node(
     if len(matching) != 1:
         raise InputError(f"Say which {role} to run: --name {' or '.join(listed.name for listed in of_role)}.")
     chosen = matching[0]
-    found_if_alone(cluster, chosen)
-    host = host_in(cluster, chosen.name, chosen.role in REMOTE_ROLES)
+    if chosen in cluster.node:
+        found_if_alone(everyone, chosen)
+    host = host_in(everyone, chosen.name, chosen.role in REMOTE_ROLES)
+    host.membership.members.learn(known)
+    host.membership.members.earlier_experiments = earlier_experiments(cluster, chosen.name)
     run = reader_of(cluster, chosen.role) if log_only else program_of(chosen.role)
-    starts = starts_of(cluster, chosen.name) if chosen in cluster.node else None
+    starts = starts_of(cluster, chosen.name) if chosen in everyone.node else None
     folder = None if role == "worker" else host.folder
     suit_memory_to(chosen.role)
     run_process(chosen.name, lambda: as_member(run, host, cluster, chosen), folder, starts)

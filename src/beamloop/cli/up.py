@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 STORE_ALARMS_EVERY_S = 3.0
+MEMBERS_EVERY_S = 1.0
 
 
 def up(
@@ -23,22 +24,32 @@ def up(
     """Start this machine's nodes, and start again any that ends. Ctrl-C stops them all."""
     import asyncio
     import sys
+    from contextlib import suppress
 
     from beamloop.config.cluster import machine_of
     from beamloop.deploy.experiments import check_one_experiment, keep_cluster_file
     from beamloop.deploy.machine import nodes_on
+    from beamloop.deploy.members import present_members, to_run
     from beamloop.deploy.process import run_process
     from beamloop.deploy.supervisor import GATEWAY, Supervisor
+    from beamloop.errors import InputError
+    from beamloop.net.access import members_here
 
     supervisor = Supervisor(cluster_file)
-    nodes = nodes_on(supervisor.cluster, machine)
+    cluster, members = supervisor.cluster, supervisor.members
+    try:
+        nodes = nodes_on(to_run(cluster, members.known), machine)
+    except InputError:
+        members.learn(asyncio.run(present_members(cluster)))
+        nodes = nodes_on(to_run(cluster, members.known), machine)
     check_one_experiment(supervisor.cluster)
 
     async def supervise() -> None:
-        async with supervisor:
+        async with supervisor, asyncio.TaskGroup() as tasks:
             keep_cluster_file(supervisor.cluster)
             print(f"Starting {', '.join(node.name for node in nodes)}. Logs: {supervisor.logs}", flush=True)
             supervisor.start_all(nodes)
+            tasks.create_task(keep_starting_added_nodes())
             if gateway:
                 arguments = [*gateway.split(), str(supervisor.cluster_file)]
                 supervisor.start(GATEWAY, [sys.executable, "-m", "beamloop", "gateway", *arguments])
@@ -46,6 +57,24 @@ def up(
             await supervisor.wait_ready(timeout_s=float("inf"), progress=say_waiting, with_results=False)
             print("Ready. Ctrl-C stops every node.", flush=True)
             await keep_saying_store_alarms()
+
+    async def keep_starting_added_nodes() -> None:
+        """The nodes here keep the list up to date in their folders."""
+        members.learn(await present_members(cluster))
+        seen, running = None, nodes
+        while True:
+            if members.known is not seen:
+                seen, wanted = members.known, []
+                with suppress(InputError):
+                    wanted = await asyncio.to_thread(nodes_on, to_run(cluster, seen), machine)
+                for node in (node for node in running if node not in wanted):
+                    await supervisor.stop(node.name)
+                if new := [node for node in wanted if node not in running]:
+                    print(f"Starting {', '.join(node.name for node in new)}.", flush=True)
+                    supervisor.start_all(new)
+                running = wanted
+            await asyncio.sleep(MEMBERS_EVERY_S)
+            members.learn(members_here(cluster))
 
     async def keep_saying_store_alarms() -> None:
         """Nothing works without the store, and `status` may not either. An alarm that passes at once is left out."""

@@ -1,14 +1,20 @@
 """Reading and writing the cluster file."""
 
+import re
 import tomllib
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 
-from beamloop.config.cluster import Cluster, Role
+from beamloop.config.cluster import Cluster, Node, Role
 from beamloop.errors import InputError
 
 _NEEDED: dict[Role, int] = {"edge": 2, "store": 1, "agent": 1, "ledger": 1, "api": 1}
+# From its heading to its last key, so that a comment above the next table stays.
+_NODE_TABLE = re.compile(
+    r"^[ \t]*\[\[ *node *\]\].*\n(?:(?:[ \t]*(?:#.*)?\r?\n)*[ \t]*[^\[#\s].*\n)*", re.MULTILINE
+)
 
 
 def read_cluster(path: Path) -> Cluster:
@@ -35,3 +41,24 @@ def read_cluster(path: Path) -> Cluster:
 def write_cluster(cluster: Cluster, path: Path) -> None:
     """Relative paths in `cluster` will be read as relative to the file."""
     path.write_bytes(msgspec.toml.encode(cluster))
+
+
+def write_nodes(nodes: Sequence[Node], path: Path) -> None:
+    """Make the file list these nodes. Where each has a `[[node]]` table, the rest of the text stays as it is."""
+    listed = {node.name for node in read_cluster(path).node}
+    if listed == (names := {node.name for node in nodes}):
+        return
+    text = path.read_bytes().decode("utf-8-sig") + "\n"
+
+    def kept(table: re.Match[str]) -> str:
+        return table[0] if tomllib.loads(table[0])["node"][0]["name"] in names else ""
+
+    if _NODE_TABLE.search(text):
+        added = (f"[[node]]\n{msgspec.toml.encode(it).decode()}\n" for it in nodes if it.name not in listed)
+        edited = (_NODE_TABLE.sub(kept, text) + "".join(added)).encode()
+    else:
+        edited = msgspec.toml.encode(tomllib.loads(text) | {"node": nodes})
+    try:
+        path.write_bytes(edited)
+    except OSError as error:
+        raise InputError(f"Cannot write {path}: {error.strerror}.") from None

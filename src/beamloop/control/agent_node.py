@@ -13,6 +13,8 @@ from beamloop.control.agent.restoring import restore
 from beamloop.control.agent.tenure import Tenure, resume
 from beamloop.control.agent.witness import Witness
 from beamloop.control.lease import Lease, lead
+from beamloop.control.members.protocol import hear_members
+from beamloop.control.members.steward import Steward
 from beamloop.control.steering import CommandDecided, SubmitCommand
 from beamloop.control.store import open_store
 from beamloop.control.store.protocol import SEAL_KEY
@@ -42,6 +44,7 @@ class Agent:
         self._store = stack.enter_context(closing(open_store(host, cluster)))
         self._sealed_store = stack.enter_context(closing(open_store(host, cluster, restoring=True)))
         self._witness = stack.enter_context(closing(Witness(host, cluster.nodes("edge"))))
+        self._steward = Steward(host, cluster, stack)
         self._devices = Devices(host, cluster.instrument)
         # Each epoch keeps its cell. Without the file here, epochs follow whichever one the ledger has.
         cell_file = cluster.path(cluster.indexing.cell)
@@ -53,12 +56,15 @@ class Agent:
         router = Router()
         router.call(SubmitCommand, self._submit)
         answer_health(router, self._health)
+        hear_members(router, self._host)
+        self._steward.register(router)
         async with (
             self._host.listen(address, router),
             self._devices.connected(),
             asyncio.TaskGroup() as tasks,
         ):
             tasks.create_task(self._keep_restoring())
+            tasks.create_task(self._steward.run())
             tasks.create_task(keep_trying(self._read_ahead, READ_AHEAD_EVERY_S))
             await lead(self._host, self._store, LEASE, self._serve, self._cluster.nodes("agent"))
 
@@ -103,4 +109,7 @@ class Agent:
         tenure = self._tenure
         alarms = tuple(filter(None, [self._seal_trouble, *(tenure.alarms() if tenure else ())]))
         gauges = {"commands_total": float(tenure.sequencer.head.decisions)} if tenure else {}
-        return Health(active=tenure is not None, gauges=gauges, alarms=alarms)
+        members, progress = self._host.membership.members.known, self._steward.progress
+        return Health(
+            active=tenure is not None, gauges=gauges, alarms=alarms, members=members, progress=progress
+        )

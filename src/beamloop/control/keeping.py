@@ -12,10 +12,12 @@ import msgspec
 import xxhash
 
 from beamloop.config.cluster import Node
+from beamloop.config.members import MemberList
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.epochs import Watermark
 from beamloop.net.calls import Caller, Router
 from beamloop.net.host import Host
+from beamloop.net.members import ByNode
 from beamloop.net.wire import Message
 from beamloop.storage.placement import in_order_of_preference
 
@@ -52,6 +54,8 @@ class Keeper:
         router.call(KeepWatermark, self._keep)
 
     async def _keep(self, request: KeepWatermark, _: memoryview) -> WatermarkKept:
+        if request.watermark and (reason := self._host.membership.members.refusal(self._host.name)):
+            raise Refused(reason)
         try:
             # A write goes on when its caller hangs up, and must keep its turn until it ends.
             return WatermarkKept(await asyncio.shield(self._raise_to(request.watermark)))
@@ -95,14 +99,19 @@ def _checksum(text: bytes) -> bytes:
     return xxhash.xxh3_64_hexdigest(text, seed=FORMAT_VERSION).encode()
 
 
+def _in_line(known: MemberList, edges: Sequence[Node]) -> list[Node]:
+    active = known.active(edges)
+    return [node for first in active[:1] for node in (first, *in_order_of_preference(first, active))]
+
+
 class Keepers:
     """The agent's end. Nodes that fail go to the back of the line."""
 
     def __init__(self, host: Host, edges: Sequence[Node]) -> None:
-        self._callers = {node.name: Caller(host, node.address) for node in edges}
-        self._line = [
-            node.name for first in edges[:1] for node in (first, *in_order_of_preference(first, edges))
-        ]
+        members = host.membership.members
+        self._callers = ByNode(members, edges, lambda node: Caller(host, node.address))
+        self._line = ByNode(members, edges, lambda node: node, _in_line)
+        self._failed: dict[str, None] = {}  # The latest comes last.
         self._calls: dict[str, asyncio.Task[bool]] = {}
 
     async def keep(self, mark: Watermark) -> None:
@@ -113,7 +122,9 @@ class Keepers:
         answered: set[asyncio.Task[bool]] = set()
         while wanted > 0:
             if not answered or not waiting:
-                idle = [name for name in self._line if name not in self._calls and name not in asked]
+                line = [name for name in self._line if name not in self._failed]
+                line += [name for name in self._failed if name in self._line]
+                idle = [name for name in line if name not in self._calls and name not in asked]
                 for name in idle[:ASKED_AT_ONCE]:
                     asked.add(name)
                     waiting.add(call := asyncio.create_task(self._tell(name, mark)))
@@ -131,18 +142,23 @@ class Keepers:
     async def ask(self, name: str) -> Watermark | None:
         return (await self._callers[name].call(KeepWatermark(None), WatermarkKept, timeout_s=1.0)).watermark
 
+    async def keep_again(self, holders: Sequence[str]) -> None:
+        """Put the newest that any of these holds on two nodes that stay."""
+        if mark := newest(*[await self.ask(name) for name in holders if name in self._callers]):
+            await self.keep(mark)
+
     def close(self) -> None:
         for call in self._calls.values():
             call.cancel()
-        for caller in self._callers.values():
+        for caller in self._callers.ever():
             caller.close()
 
     async def _tell(self, name: str, mark: Watermark) -> bool:
         try:
             await self._callers[name].call(KeepWatermark(mark), WatermarkKept, timeout_s=TIMEOUT_S)
         except BeamloopError:
-            self._line.remove(name)
-            self._line.append(name)
+            self._failed.pop(name, None)
+            self._failed[name] = None
             return False
         finally:
             del self._calls[name]

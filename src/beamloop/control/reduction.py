@@ -24,6 +24,7 @@ from beamloop.model.records import BatchId, reduction_version
 from beamloop.model.setups import Setup
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
+from beamloop.net.members import ByNode
 from beamloop.net.wire import Message
 
 KEY = "reduction"
@@ -135,21 +136,22 @@ class Reducers:
     """The agent's end. A node that does not answer a load is not waited for, nor asked again."""
 
     def __init__(self, host: Host, edges: Sequence[Node]) -> None:
-        self._callers = {node.name: Caller(host, node.address) for node in edges}
+        self._callers = ByNode(host.membership.members, edges, lambda node: Caller(host, node.address))
+        self._silent: set[str] = set()
         self._digests: dict[str, int] = {}  # What each node that answered said last.
 
     async def load(self, reduction: Reduction, *, use: bool) -> int:
         """Returns the digest on which the live nodes agree, or raises `Refused` with what they said."""
-        request, busy = LoadReduction(reduction, use), set(self._callers)
-        answers = await asyncio.gather(*(self._ask(name, request, busy) for name in self._callers))
-        digests = {name: it for name, it in zip(self._callers, answers, strict=True) if isinstance(it, int)}
+        names = [name for name in self._callers if name not in self._silent]
+        request, busy = LoadReduction(reduction, use), set(names)
+        answers = await asyncio.gather(*(self._ask(name, request, busy) for name in names))
+        digests = {name: it for name, it in zip(names, answers, strict=True) if isinstance(it, int)}
         self._digests = digests
         if refusal := next((it for it in answers if isinstance(it, Refused)), None):
             raise refusal
         if not digests:
             raise Refused("No edge node answers.")
-        for name in self._callers.keys() - digests.keys():
-            self._callers.pop(name).close()
+        self._silent.update(set(names) - digests.keys())
         first, digest = next(iter(digests.items()))
         if others := [name for name in digests if digests[name] != digest]:
             raise Refused(
@@ -169,10 +171,9 @@ class Reducers:
                 return None
 
         request = LoadReduction(reduction, use=True)
-        answers = await asyncio.gather(*map(ask, self._callers.values()))
-        self._digests = {
-            name: it for name, it in zip(self._callers, answers, strict=True) if isinstance(it, int)
-        }
+        names = [name for name in self._callers if name not in self._silent]
+        answers = await asyncio.gather(*(ask(self._callers[name]) for name in names))
+        self._digests = {name: it for name, it in zip(names, answers, strict=True) if isinstance(it, int)}
         digests = Counter(self._digests.values())
         # One node with other settings decides nothing, and the next that starts may bring them into force.
         alone = answers.count(None) == len(answers) - 1 and reduction.digest not in (0, *digests)
@@ -193,7 +194,7 @@ class Reducers:
         raise Unreachable(f"The geometry, mask and calibration could not be stored. {trouble}")
 
     def close(self) -> None:
-        for caller in self._callers.values():
+        for caller in self._callers.ever():
             caller.close()
 
     async def _ask(self, name: str, request: LoadReduction, busy: set[str]) -> int | Refused | None:

@@ -15,9 +15,10 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import DEFAULT_EXPERIMENT, EXPERIMENTS_FOLDER, Cluster
-from beamloop.config.file import read_cluster, write_cluster
+from beamloop.config.file import read_cluster, write_cluster, write_nodes
+from beamloop.deploy.members import nodes_in_service
 from beamloop.errors import InputError
-from beamloop.net.access import experiments_here
+from beamloop.net.access import experiments_here, members_here
 from beamloop.net.stamps import experiments_of, files_in, prevailing
 
 KEPT_FILE = ".cluster.toml"  # The cluster file that the experiment last ran with.
@@ -39,9 +40,8 @@ class Experiment(msgspec.Struct, frozen=True):
 def chosen_cluster(cluster_file: Path, name: str | None) -> Cluster:
     """An earlier experiment has the nodes and settings that it last ran with, and today's credentials."""
     current = read_cluster(cluster_file)
-    if name is None or name == current.experiment:
-        return current
-    return _as_it_ran(current, name)
+    chosen = current if name is None or name == current.experiment else _as_it_ran(current, name)
+    return members_here(chosen).applied_to(chosen)
 
 
 def keep_cluster_file(cluster: Cluster) -> None:
@@ -59,7 +59,7 @@ def check_one_experiment(cluster: Cluster) -> None:
 
 
 def start_next(cluster_file: Path, name: str) -> Cluster:
-    """Makes the file name the new experiment, and leaves the rest of its text as it is."""
+    """Makes the file name the new experiment and the nodes now in service, and leaves the rest of its text as it is."""
     current = read_cluster(cluster_file)
     following = replace(current, experiment=name)
     if experiments_here(_as_it_ran(current, name)):
@@ -73,13 +73,14 @@ def start_next(cluster_file: Path, name: str) -> Cluster:
             )
         if not (current.experiment_folder / KEPT_FILE).exists():
             keep_cluster_file(current)
+        write_nodes(nodes_in_service(current, members_here(current)), cluster_file)
         text, line = cluster_file.read_bytes().decode("utf-8-sig"), f'experiment = "{name}"'
         edited, count = _KEY.subn(line, text, count=1)
         try:
             cluster_file.write_bytes((edited if count else f"{line}\n{text}").encode())
         except OSError as error:
             raise InputError(f"Cannot write {cluster_file}: {error.strerror}.") from None
-    return following
+    return read_cluster(cluster_file)
 
 
 def list_experiments(current: Cluster) -> list[Experiment]:

@@ -20,6 +20,7 @@ from beamloop.net.access import experiments_here, folder_of
 from beamloop.net.disk import FolderDisk
 from beamloop.net.health import JOINING_GAUGE, Health, HealthRequest
 from beamloop.net.host import Connection, Host
+from beamloop.net.members_file import keep_members_saved
 from beamloop.net.stamps import STAMP_SUFFIX, new_identity, prevailing, stamp_among
 
 log = logging.getLogger(__name__)
@@ -31,9 +32,14 @@ _ROLES_WITH_DATA = ("edge", "archive", "store", "ledger")
 
 async def as_member(role: Run, host: Host, cluster: Cluster, node: Node, **keywords: object) -> None:
     """Join the experiment, then run `role`. A worker keeps nothing, and takes the experiment from its broker."""
-    if node.role != "worker":
-        await _Joining(host, cluster, node).run()
-    await role(host, cluster, node, **keywords)
+    if node.role == "worker":
+        return await role(host, cluster, node, **keywords)
+    await _Joining(host, host.membership.members.known.applied_to(cluster), node).run()
+    saving = asyncio.create_task(keep_members_saved(host))
+    try:
+        await role(host, cluster, node, **keywords)
+    finally:
+        saving.cancel()
 
 
 def found_if_alone(cluster: Cluster, node: Node) -> None:

@@ -12,7 +12,10 @@ def nodes_on(cluster: Cluster, machine: str | None) -> list[Node]:
     here = [machine] if machine else list(filter(is_here, machines))
     if nodes := [node for node in cluster.node if machine_of(node) in here]:
         return nodes
-    raise InputError(f"No node belongs on this machine. Choose with --machine, from: {', '.join(machines)}.")
+    raise InputError(
+        f"No node belongs on this machine. Choose with --machine, from: {', '.join(machines)}. "
+        "For a new machine, run `beamloop cluster add` first."
+    )
 
 
 def is_here(machine: str) -> bool:

@@ -28,7 +28,7 @@ async def _serve_log(host: Host, cluster: Cluster, node: Node) -> None:
     from beamloop.storage.service import Storage
 
     storage = Storage(host, node, cluster.nodes(node.role))
-    answer_health(storage.router, Health)
+    answer_health(storage.router, lambda: Health(members=host.membership.members.known))
     await storage.run()
 
 

@@ -46,6 +46,7 @@ class Supervisor:
         self._commands: dict[str, Sequence[str]] = {}
         self._keepers: dict[str, asyncio.Task[None]] = {}
         self._host = host_in(self.cluster, "supervisor")
+        self.members = self._host.membership.members
 
     async def __aenter__(self) -> Self:
         self.logs.mkdir(parents=True, exist_ok=True)
@@ -123,7 +124,8 @@ class Supervisor:
         An API node has no results until the detector is first armed. Without `with_results`, it only has to answer,
         and nodes that can learn their experiment only from machines that are not up yet are not waited for.
         """
-        waiting = [node for node in self.cluster.node if node.name in self.processes and node.address]
+        nodes = self.members.known.with_all(self.cluster).node
+        waiting = [node for node in nodes if node.name in self.processes and node.address]
         deadline, self._gave_up = time.monotonic() + timeout_s, ""
         explain_at = time.monotonic() + _EXPLAIN_EVERY_S
         while waiting:

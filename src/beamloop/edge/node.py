@@ -8,12 +8,14 @@ saved, the node says so and lanes go elsewhere.
 import asyncio
 import logging
 import threading
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import NoReturn
 
 from beamloop.config.cluster import Cluster, Node
+from beamloop.config.members import MemberList
 from beamloop.control.keeping import Keeper
+from beamloop.control.members.protocol import hear_members
 from beamloop.control.reduction import LoadReduction, StoreSetup
 from beamloop.edge.blocks import Reduces
 from beamloop.edge.intake import ReducedBlock, reduce_packet
@@ -46,6 +48,7 @@ class _Sender:
     connection: Connection
     received_bytes: int = 0
     answered_bytes: int = 0
+    members: MemberList = field(default_factory=MemberList)  # What it was last told.
 
 
 _Waiting = tuple[_Sender, ReducedBlock]
@@ -127,9 +130,10 @@ class Edge:
         if reason and self._host.now() < rejected_at + ALARM_S:
             alarms.append(f"frames: {reason}")
         return Health(
-            ready=self.listening and not self.trouble,
+            ready=self.listening and (bool(self._storage.log.closed) or not self.trouble),
             gauges={**self._storage.gauges(), **self._counts, "unsaved_bytes": self._unsaved_bytes},
             alarms=tuple(alarms),
+            members=self._host.membership.members.known,
         )
 
     async def _save(self, batch: list[_Waiting]) -> None:
@@ -176,7 +180,11 @@ class Edge:
         credit_bytes = sender.answered_bytes + WINDOW_BYTES
         saturated = self._storage.log.times.saturated_lately(self._host.now())
         about_node = self.trouble, self._followers.news, self._rate_hz, self._sync_s, saturated
-        sender.connection.send(BlockAnswers(credit_bytes, saved, refused, rejected, *about_node))
+        known = self._host.membership.members.known
+        members, sender.members = (None if known == sender.members else known), known
+        sender.connection.send(
+            BlockAnswers(credit_bytes, saved, refused, rejected, *about_node, members=members)
+        )
 
 
 def _gather(waiting: list[_Waiting]) -> list[list[_Waiting]]:
@@ -211,6 +219,7 @@ async def run(
     storage.router.call(AskSetupFile, setups.answer_file)
     digest = partial(reduce_packet, live, threading.Semaphore(node.threads))
     Keeper(host, storage.router)
+    hear_members(storage.router, host, storage.log)
     async with asyncio.TaskGroup() as tasks:
         # It serves its log, and takes second copies, while the reducer is still being prepared.
         tasks.create_task(storage.run())

@@ -6,6 +6,7 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 import numpy.typing as npt
 
+from beamloop.config.members import MemberList
 from beamloop.model.setups import Setup
 from beamloop.net.wire import Buffer, Message
 
@@ -89,6 +90,7 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     # What the slower of a block's two disks takes to sync, however little is written. 0: too little to matter.
     sync_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     saturated: bool = False  # Its disk has lately been short of bandwidth, so more blocks would only wait.
+    members: MemberList | None = None  # The nodes that were added or retired, whenever that is news here.
 
 
 class AskSetup(Message, frozen=True):

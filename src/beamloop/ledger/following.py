@@ -12,6 +12,7 @@ from beamloop.ledger.reports import Reports
 from beamloop.model.records import BatchId, Records
 from beamloop.net.calls import keep_trying
 from beamloop.net.host import Host
+from beamloop.net.members import ByNode
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import follow
 
@@ -31,23 +32,23 @@ class Following:
         full: Callable[[], bool],
     ) -> None:
         self.pause_s = float(np.interp(len(nodes), *NODES_AND_PAUSES_S))
+        self.nodes = ByNode(host.membership.members, nodes, lambda node: node)
         self.deferred = BatchSet()  # Batches that count, and that `history` fetches instead.
         self._host = host
-        self._nodes = nodes
         self._reports = reports
         self._take = take
         self._full = full
-        self._heard_at = {node.name: host.now() for node in nodes}
+        self._heard_at = dict.fromkeys(self.nodes, host.now())
         self._current: set[str] = set()  # Nodes that have sent all they held, since they were last dialled.
         self._repeat: set[str] = set()
 
     def down(self) -> list[str]:
         now = self._host.now()
-        return [name for name, heard_at in self._heard_at.items() if now - heard_at > DOWN_AFTER_S]
+        return [name for name in self.nodes if now - self._heard_at.get(name, now) > DOWN_AFTER_S]
 
     def sight(self) -> int:
         """How many nodes this ledger is reading."""
-        return 0 if self._full() else len(self._nodes) - len(self.down())
+        return 0 if self._full() else len(self.nodes) - len(self.down())
 
     def caught_up(self) -> bool:
         """Whether most nodes answer, and all that do have sent all they held, but for the deferred batches.
@@ -55,8 +56,8 @@ class Following:
         Silence never means complete.
         """
         down = self.down()
-        waited_for, current = self._heard_at.keys() - down, self._current - self._repeat
-        return 2 * len(down) <= len(self._nodes) and waited_for <= current and not self._full()
+        waited_for, current = set(self.nodes).difference(down), self._current - self._repeat
+        return 2 * len(down) <= len(self.nodes) and waited_for <= current and not self._full()
 
     def vouch(self, batches: BatchSet) -> None:
         self._repeat.update(self._reports.vouch(batches))
@@ -91,9 +92,15 @@ class Following:
 
     async def run(self) -> None:
         self.start_afresh()
-        async with asyncio.TaskGroup() as tasks:
-            for node in self._nodes:
-                tasks.create_task(keep_trying(partial(self._follow, node)))
+        await self.nodes.run_each(self._keep_following)
+
+    async def _keep_following(self, node: Node) -> None:
+        self._heard_at[node.name] = self._host.now()
+        try:
+            await keep_trying(partial(self._follow, node))
+        finally:
+            self._heard_at.pop(node.name, None)
+            self._current.discard(node.name)
 
     async def _follow(self, node: Node) -> None:
         name, reports = node.name, self._reports

@@ -11,7 +11,7 @@ import logging
 import math
 import sys
 from bisect import bisect_right
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing, suppress
 from itertools import accumulate
 
@@ -30,6 +30,7 @@ from beamloop.ledger.survey import of_kind
 from beamloop.model.records import Author, BatchId, Kind, Records
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
+from beamloop.net.members import ByNode
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 
@@ -55,6 +56,7 @@ class History:
         self.in_doubt = True  # The store may have forgotten commits. A tenure that knows better clears it.
         self._host = host
         self._nodes = cluster.nodes("edge")
+        self._members = host.membership.members
         self._accounts = accounts
         self._tally = accounts.tally
         self._following = accounts.following
@@ -112,13 +114,13 @@ class History:
         if not self.reading:
             return
         began = self._host.now()
-        callers = {node.name: Caller(self._host, node.address) for node in self._nodes}
+        callers = ByNode(self._members, self._nodes, lambda node: Caller(self._host, node.address))
         try:
             await self._read(callers, lambda: of_kind(self._following.deferred, Kind.WITNESS))
             await self._read(callers, self._following.deferred.copy, backwards=True)
             await self._read(callers, self._following.deferred.copy, forwards=True)
         finally:
-            for caller in callers.values():
+            for caller in callers.ever():
                 caller.close()
         if self._following.deferred:
             self._following.undefer()
@@ -149,7 +151,7 @@ class History:
 
     async def _read(
         self,
-        callers: dict[str, Caller],
+        callers: Mapping[str, Caller],
         wanted: Callable[[], BatchSet],
         *,
         backwards: bool = False,
@@ -164,7 +166,7 @@ class History:
                 return
             held = await self._held()
             available = batches & BatchSet.union(held.values())
-            all_there = available == batches or len(held) >= len(self._nodes) - 1
+            all_there = available == batches or len(held) >= len(callers) - 1
             with (
                 suppress(Unreachable),
                 closing(Merge(Reading(callers, held, self._position.of, backwards), available)) as merge,

@@ -19,6 +19,7 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.control.epoch_map import WATERMARK_KEY
 from beamloop.control.lease import lead
+from beamloop.control.members.protocol import hear_members
 from beamloop.control.store import Store, open_store
 from beamloop.errors import Corrupt, Unreachable
 from beamloop.ledger import published
@@ -151,7 +152,7 @@ class Ledger:
         self._hutch = accounts.judge.hutch and HutchIndexing(
             host, accounts.judge.hutch, Backlog(accounts.tally, edge_log), open_engine
         )
-        self._rivals = Rivals(host, _others(cluster, node), len(cluster.nodes("edge")), floor, self._fitness)
+        self._rivals = Rivals(host, _others(cluster, node), accounts.following.nodes, floor, self._fitness)
         self._history = History(host, cluster, accounts, edge_log, floor)
         self._tenure = tenure = Tenure(
             host, store, node.address, accounts, floor, self._history, self._rivals, self._dispatcher
@@ -163,6 +164,7 @@ class Ledger:
     async def run(self) -> None:
         host, accounts, router = self._host, self._accounts, Router()
         answer_health(router, self._health)
+        hear_members(router, host)
         self._desk.register(router)
         self._keeper.register(router)
         self._rivals.register(router)

@@ -4,7 +4,7 @@ Safety never rests on an answer to the first. One that does not answer is simply
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Sized
 from contextlib import suppress
 
 import msgspec
@@ -54,7 +54,7 @@ class Rivals:
         self,
         host: Host,
         addresses: Sequence[str],
-        edge_nodes: int,
+        edge_nodes: Sized,
         floor: Floor,
         fitness: Callable[[], Fitness],
     ) -> None:
@@ -97,7 +97,7 @@ class Rivals:
     async def _compare(self) -> tuple[str, bool]:
         """Why another ledger is fitter, if one is, and whether that is worth a handover."""
         own = self._own()
-        if own.sight == self._edge_nodes and own.age_s <= LAGGING_S:
+        if own.sight == len(self._edge_nodes) and own.age_s <= LAGGING_S:
             return "", False
         others = [expect(packet, Fitness) for packet in await self._ask(AskFitness(), Fitness)]
         own = self._own()

@@ -79,7 +79,7 @@ class Survey:
 
     async def _read(self, kind: Kind, skipped: BatchSet) -> AsyncIterator[tuple[BatchId, Records]]:
         read = skipped.copy()
-        for node in self._nodes:
+        for node in self._host.membership.members.known.read(self._nodes):
             async with aclosing(follow(self._host, node, read, [kind])) as deliveries:
                 async for batches, caught_up in deliveries:
                     for batch, records in batches:

@@ -1,24 +1,45 @@
 """How a member of a cluster, or a tool that works on it, reaches the nodes."""
 
 import hmac
+from dataclasses import dataclass
 from pathlib import Path
 
 from beamloop.config.cluster import REMOTE_ROLES, Cluster
+from beamloop.config.members import MemberList
 from beamloop.net.credentials import Credentials
 from beamloop.net.experiment import Membership
+from beamloop.net.members import Members
+from beamloop.net.members_file import FILE, members_in
 from beamloop.net.ranks import Rank
 from beamloop.net.real import RealHost
 from beamloop.net.stamps import experiments_of, prevailing, upgraded_identity
 
 
-def credentials_of(cluster: Cluster) -> Credentials | None:
+@dataclass(frozen=True)
+class Across:
+    """`addresses_across`, with those of the nodes that are added while the process runs."""
+
+    cluster: Cluster
+    members: Members
+    remote: bool
+
+    def __contains__(self, address: object) -> bool:
+        return address in addresses_across(self.members.known.with_all(self.cluster), self.remote)
+
+
+def credentials_of(cluster: Cluster, members: Members | None = None) -> Credentials | None:
     if not cluster.credentials:
         return None
-    return Credentials(cluster.path(cluster.credentials), centre=addresses_across(cluster, remote=False))
+    return Credentials(cluster.path(cluster.credentials), centre=Across(cluster, members or Members(), False))
 
 
 def folder_of(cluster: Cluster, name: str) -> Path:
     return cluster.experiment_folder / name
+
+
+def members_here(cluster: Cluster) -> MemberList:
+    """The changes to the cluster file's nodes that those on this machine have saved."""
+    return members_in(path.parent for path in cluster.experiment_folder.glob(f"*/{FILE}"))
 
 
 def experiments_here(cluster: Cluster) -> dict[Path, str]:
@@ -26,7 +47,7 @@ def experiments_here(cluster: Cluster) -> dict[Path, str]:
     credentials = credentials_of(cluster)
     shared = credentials.secrets[Rank.WORKER] if credentials else b""
     digest = hmac.digest(shared, b"upgraded " + cluster.experiment_path.encode(), "sha256")
-    folders = (folder_of(cluster, node.name) for node in cluster.node)
+    folders = (folder_of(cluster, node.name) for node in members_here(cluster).with_all(cluster).node)
     return experiments_of(folders, upgraded_identity(cluster.experiment_path, digest))
 
 
@@ -34,7 +55,10 @@ def membership_of(cluster: Cluster, name: str) -> Membership:
     """A node's own folder decides. Any other process goes by the folders on its machine, if there are any."""
     credentials, here = credentials_of(cluster), experiments_here(cluster)
     secret = credentials.secrets[credentials.rank] if credentials else b""
-    return Membership(cluster.experiment_path, here.get(folder_of(cluster, name)) or prevailing(here), secret)
+    experiment = here.get(folder_of(cluster, name)) or prevailing(here)
+    membership = Membership(cluster.experiment_path, experiment, secret)
+    membership.members.learn(members_here(cluster))
+    return membership
 
 
 def addresses_across(cluster: Cluster, remote: bool) -> frozenset[str]:
@@ -48,7 +72,8 @@ def addresses_across(cluster: Cluster, remote: bool) -> frozenset[str]:
 
 
 def host_in(cluster: Cluster, name: str, remote: bool = False) -> RealHost:
-    credentials = credentials_of(cluster)
+    membership = membership_of(cluster, name)
+    credentials = credentials_of(cluster, membership.members)
     remote = remote or (credentials is not None and credentials.rank < Rank.HUTCH)
-    far = addresses_across(cluster, remote)
-    return RealHost(name, folder_of(cluster, name), credentials, far, membership_of(cluster, name))
+    far = Across(cluster, membership.members, remote)
+    return RealHost(name, folder_of(cluster, name), credentials, far, membership)

@@ -6,7 +6,7 @@ import ipaddress
 import os
 import secrets
 import ssl
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -22,7 +22,7 @@ _VALID_DAYS = 3650
 @dataclass(frozen=True)
 class Credentials:
     folder: Path
-    centre: frozenset[str] = frozenset()  # The addresses of nodes that need not know the hutch's secret.
+    centre: Container[str] = frozenset()  # The addresses of nodes that need not know the hutch's secret.
 
     @cached_property
     def rank(self) -> Rank:

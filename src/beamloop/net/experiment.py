@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.errors import Unreachable
+from beamloop.net.members import Members
 
 ALARM_FOR_S = 30.0
 _MAX_REMEMBERED = 8
@@ -51,6 +52,7 @@ class Membership:
         self.badge = Badge(experiment, data)
         # Called with the address and experiment of each peer that agrees, while this process knows none of its own.
         self.on_introduced: Callable[[str, str], None] = lambda _, experiment: self.enter(experiment)
+        self.members = Members()
         self._secret = secret
         self._refused: dict[Badge, tuple[float, str]] = {}
 

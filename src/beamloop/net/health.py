@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from beamloop.config.members import MemberList
 from beamloop.net.calls import Router
 from beamloop.net.corruption import corruption_alarms
 from beamloop.net.restarts import Restart, recent_restarts
@@ -27,6 +28,13 @@ class WorkerHealth(msgspec.Struct, frozen=True):
     restarts: tuple[Restart, ...] = ()
 
 
+class Progress(msgspec.Struct, frozen=True):
+    """Of a node that is being added or retired."""
+
+    waits_for: str = ""  # Empty once it may go on to its next stage.
+    left_batches: int | None = None  # That need a copy before it can be retired.
+
+
 class Health(Message, frozen=True):
     ready: bool = True  # It has caught up, and can do its job.
     active: bool = True  # False for a standby.
@@ -34,6 +42,10 @@ class Health(Message, frozen=True):
     alarms: tuple[str, ...] = ()
     restarts: tuple[Restart, ...] = ()  # `answer_health` fills them in.
     workers: tuple[WorkerHealth, ...] = ()  # Only a broker has any.
+    members: MemberList | None = None  # From an edge node or an agent.
+    progress: dict[
+        str, Progress
+    ] = {}  # From an agent, by the name of each node that is being added or retired.
 
 
 def answer_health(router: Router, report: Callable[[], Health]) -> None:

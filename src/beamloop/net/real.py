@@ -4,7 +4,7 @@ import asyncio
 import logging
 import socket
 import time
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Callable, Container
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, closing
 from functools import cached_property
@@ -45,7 +45,7 @@ class RealHost:
         name: str,
         folder: Path | None = None,
         credentials: Credentials | None = None,
-        far: Collection[str] = (),
+        far: Container[str] = (),
         membership: Membership | None = None,
     ) -> None:
         self.name = name

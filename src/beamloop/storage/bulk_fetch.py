@@ -37,7 +37,7 @@ class BulkFetcher:
     ) -> None:
         self._host, self._callers, self._ask_holdings = host, callers, holdings
         self._holders: defaultdict[int, dict[str, BatchSet]] = defaultdict(dict)  # By stream.
-        self._late_at = dict.fromkeys(callers, -math.inf)
+        self._late_at = defaultdict[str, float](lambda: -math.inf)
         self._surveyed_at = -math.inf
         self._surveying = asyncio.Lock()
 
@@ -86,7 +86,7 @@ class BulkFetcher:
                     key=lambda holder: max(self._late_at[holder[0]], prompt_since),
                 )
             for name, held in holders:
-                if name not in names and batch in held:
+                if name not in names and batch in held and name in self._callers:
                     asked[batch] = (*names, name)
                     shares[name].append(batch)
                     break

@@ -2,13 +2,16 @@
 
 import asyncio
 from collections.abc import AsyncGenerator, Callable, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 from beamloop.config.cluster import Node
+from beamloop.config.members import Stage
 from beamloop.errors import BeamloopError, Corrupt, Refused
 from beamloop.model.records import BatchId, Kind, Records
 from beamloop.net.calls import Caller, expect, receive_within, session
 from beamloop.net.host import Host
+from beamloop.net.members import ByNode
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.bulk_fetch import CALL_TIMEOUT_S, BulkFetcher
@@ -53,19 +56,25 @@ async def follow(
     async with session(host, node.address, FollowLog(have, tuple(kinds), pause_s)) as connection:
         while True:
             packet = await receive_within(connection, SILENCE_S)
-            caught_up = expect(packet, Followed).caught_up
-            yield Delivery(
-                [(batch.header.id, batch.records()) for batch in parse_all(packet.payload, wanted)], caught_up
-            )
+            followed = expect(packet, Followed)
+            if node.role == "edge":
+                host.membership.members.learn(followed.members)
+            batches = [(batch.header.id, batch.records()) for batch in parse_all(packet.payload, wanted)]
+            yield Delivery(batches, followed.caught_up)
 
 
 class LogClient:
-    """Calls may run concurrently. Each turns to another node when one is slow, silent or refuses."""
+    """Calls may run concurrently. Each turns to another node when one is slow, silent or refuses.
+
+    `nodes` are those of the cluster file. It follows the changes to them that the host knows of.
+    """
 
     def __init__(self, host: Host, nodes: Sequence[Node]) -> None:
-        self._callers = {node.name: Caller(host, node.address) for node in nodes}
+        self._members = host.membership.members
+        self._nodes = ByNode(self._members, nodes, lambda node: node)
+        self._callers = ByNode(self._members, nodes, lambda node: Caller(host, node.address))
         self._savers = host.random.sample(
-            list(self._callers), len(nodes)
+            list(self._callers), len(self._callers)
         )  # The last that succeeded comes first.
         self.fetch_many = BulkFetcher(host, self._callers, self.holdings).fetch
 
@@ -80,9 +89,9 @@ class LogClient:
         async def save_on(name: str) -> BatchSaved:
             return await self._callers[name].call(SaveBatch(), BatchSaved, *parts, timeout_s=CALL_TIMEOUT_S)
 
-        name, saved = await first_success(
-            self._savers, save_on, hedge_after_s, "No node could save two copies"
-        )
+        names = dict.fromkeys([*self._savers, *self._callers])
+        savers = [name for name in names if self._members.known.stage(name) == Stage.ACTIVE]
+        name, saved = await first_success(savers, save_on, hedge_after_s, "No node could save two copies")
         self._savers = [name, *(other for other in self._savers if other != name)]
         return saved.batch
 
@@ -115,15 +124,22 @@ class LogClient:
     async def holdings(self, timeout_s: float = 1.0) -> dict[str, Holdings | None]:
         """What each node holds now, by name. None means unknown."""
 
-        async def ask(caller: Caller) -> Holdings | None:
-            try:
-                return await caller.call(AskHoldings(), Holdings, timeout_s=timeout_s)
-            except BeamloopError:
-                return None
+        answers: dict[str, Holdings | None] = {}
 
-        answers = await asyncio.gather(*map(ask, self._callers.values()))
-        return dict(zip(self._callers, answers, strict=True))
+        async def ask(name: str) -> None:
+            answers[name] = None
+            with suppress(BeamloopError):
+                answers[name] = held = await self._callers[name].call(
+                    AskHoldings(), Holdings, timeout_s=timeout_s
+                )
+                if self._nodes[name].role == "edge":
+                    self._members.learn(held.members)
+
+        # An answer may name nodes that were not known.
+        while unasked := [name for name in self._callers if name not in answers]:
+            await asyncio.gather(*map(ask, unasked))
+        return {name: answers[name] for name in self._callers}
 
     def close(self) -> None:
-        for caller in self._callers.values():
+        for caller in self._callers.ever():
             caller.close()

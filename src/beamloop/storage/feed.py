@@ -3,6 +3,7 @@
 import asyncio
 from typing import NoReturn
 
+from beamloop.config.members import MemberList
 from beamloop.net.host import Connection
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
@@ -19,6 +20,7 @@ class Feed:
         self._log = log
         self._kinds, self._pause_s = request.kinds, request.pause_s
         self._done = request.have
+        self._told = MemberList()
         self._live: list[Batch] = []
         self._live_bytes = 0
         self._arrived = asyncio.Event()
@@ -31,8 +33,11 @@ class Feed:
                 batches = self._take_live()
                 if backlog := of_streams(self._log.batches - self._done, self._follows):
                     batches += await self._take_old(backlog)
+                known = self._log.host.membership.members.known
+                news, self._told = (None if known == self._told else known), known
                 connection.send(
-                    Followed(caught_up=not backlog), *(part for batch in batches for part in batch.stored)
+                    Followed(caught_up=not backlog, members=news),
+                    *(part for batch in batches for part in batch.stored),
                 )
                 if not backlog:
                     await asyncio.sleep(self._pause_s)

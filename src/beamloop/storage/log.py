@@ -72,7 +72,16 @@ class Log:
     @property
     def trouble(self) -> str:
         """Why frames should go elsewhere for now. Empty if nothing is wrong."""
-        return self.disk_error or self.space.trouble
+        return self.closed or self.disk_error or self.space.trouble
+
+    @property
+    def closed(self) -> str:
+        """Why it takes no batches although nothing is wrong. Empty unless its node is joining or leaving."""
+        return self.host.membership.members.refusal(self.host.name)
+
+    @property
+    def writing(self) -> bool:
+        return self._waiting_bytes > 0
 
     async def open(self) -> None:
         self.space.free_bytes = await self.host.offload(self.host.disk.free_bytes)
@@ -87,7 +96,11 @@ class Log:
             return
         size_bytes = sum(batch.header.size_bytes for batch in new)
         frames = any(batch.header.kind == Kind.FRAMES for batch in new)
-        if reason := self.disk_error or self.space.refusal(self._waiting_bytes + size_bytes, frames=frames):
+        if (
+            reason := self.closed
+            or self.disk_error
+            or self.space.refusal(self._waiting_bytes + size_bytes, frames=frames)
+        ):
             raise Refused(reason)
         if self._waiting_bytes > MAX_WAITING_BYTES:
             raise Refused("The disk is too slow for what it is given.")

@@ -7,9 +7,11 @@ from dataclasses import dataclass
 from typing import NoReturn
 
 from beamloop.config.cluster import Node
+from beamloop.config.members import MemberList, Stage
 from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
+from beamloop.net.members import ByNode, Members
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.placement import in_order_of_preference, separation
 from beamloop.storage.protocol import AskHoldings, CopyBatches, CopyFromArchive, Holdings
@@ -29,6 +31,7 @@ def poll_period_s(n_nodes: int) -> float:
 class Peer:
     node: Node
     copies: Caller  # Carries only second copies that a lane is waiting for.
+    members: Members
     holdings: Holdings | None = None  # Its last answer.
     asked_at: float = 0.0  # When that was asked for.
     reachable: bool = False
@@ -37,17 +40,21 @@ class Peer:
 
     @property
     def accepting(self) -> bool:
-        return self.reachable and self.holdings is not None and self.holdings.accepting
+        willing = self.reachable and self.holdings is not None and self.holdings.accepting
+        return willing and self.members.known.stage(self.node.name) == Stage.ACTIVE
 
 
 class Peers:
     def __init__(self, host: Host, node: Node, nodes: Sequence[Node]) -> None:
         self._host, self._node = host, node
         self.copy_request = CopyFromArchive() if node.role == "archive" else CopyBatches()
-        self.by_name = {
-            other.name: Peer(other, Caller(host, other.address), asked_at=host.now())
-            for other in in_order_of_preference(node, nodes)
-        }
+        members = host.membership.members
+        self.by_name = ByNode(
+            members,
+            nodes,
+            lambda other: Peer(other, Caller(host, other.address), members, asked_at=host.now()),
+            self._in_order,
+        )
 
     def partners(self) -> list[str]:
         """Best first. The order changes only when a peer fails, which keeps what each holds in few ranges."""
@@ -76,24 +83,40 @@ class Peers:
 
     def vouched_for(self, peers: Iterable[Peer]) -> BatchSet | None:
         """All that these hold. None while one that has never answered may yet do so."""
-        now = self._host.now()
-        recent = [peer for peer in peers if peer.reachable or now < peer.asked_at + GRACE_S]
+        recent = list(filter(self.is_believed, peers))
         known = [peer.holdings.batches for peer in recent if peer.holdings]
         return BatchSet.union(known) if len(known) == len(recent) else None
+
+    def is_believed(self, peer: Peer) -> bool:
+        return peer.reachable or self._host.now() < peer.asked_at + GRACE_S
 
     def shun(self, name: str) -> None:
         self.by_name[name].shunned_until = self._host.now() + SHUN_S
 
     async def run(self) -> None:
-        await asyncio.gather(*map(self._poll, self.by_name.values()))
+        await self.by_name.run_each(self._poll)
+
+    def _in_order(self, known: MemberList, nodes: Sequence[Node]) -> list[Node]:
+        active = known.active(nodes)
+        preferred = in_order_of_preference(
+            self._node, active if self._node in active else [*active, self._node]
+        )
+        return preferred + [
+            other for other in known.read(nodes) if other not in active and other != self._node
+        ]
 
     async def _poll(self, peer: Peer) -> NoReturn:
-        period_s = poll_period_s(len(self.by_name))
+        peer.holdings, peer.reachable, peer.asked_at = (
+            None,
+            False,
+            self._host.now(),
+        )  # It may be back from retirement.
         with closing(Caller(self._host, peer.node.address)) as caller, closing(peer.copies):
             while True:
                 asked_at = self._host.now()
                 try:
                     holdings = await caller.call(AskHoldings(), Holdings, timeout_s=POLL_TIMEOUT_S)
+                    peer.members.learn(holdings.members)
                     if peer.holdings and not peer.reachable:
                         self.shun(peer.node.name)  # It is busy starting, or with what piled up meanwhile.
                     peer.holdings, peer.asked_at, peer.reachable = holdings, asked_at, True
@@ -101,4 +124,4 @@ class Peers:
                     if peer.reachable:
                         peer.copies.close()
                     peer.reachable = False
-                await asyncio.sleep(period_s * self._host.random.uniform(0.8, 1.2))
+                await asyncio.sleep(poll_period_s(len(self.by_name)) * self._host.random.uniform(0.8, 1.2))

@@ -8,6 +8,7 @@ from typing import Annotated
 
 import msgspec
 
+from beamloop.config.members import MemberList
 from beamloop.errors import Corrupt
 from beamloop.model.records import BatchId, Kind
 from beamloop.net.wire import Message, SelfChecking
@@ -73,6 +74,7 @@ class FollowLog(Message, frozen=True):
 
 class Followed(Message, frozen=True):
     caught_up: bool
+    members: MemberList | None = None  # Whenever it differs from what this session was last told.
 
 
 class AskRange(Message, frozen=True):
@@ -118,3 +120,4 @@ class Holdings(Message, frozen=True):
     pulling: bool = False  # It is an archive node that reaches the edge.
     busy: bool = False  # Fresh frames need its processor or its disk, so the archive should ask for little.
     sync_s: float = 0.0  # What a commit takes however small it is, if that is long enough to matter.
+    members: MemberList | None = None

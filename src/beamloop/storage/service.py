@@ -11,6 +11,7 @@ from beamloop.net.calls import Answer, Done, Router
 from beamloop.net.host import Connection, Host
 from beamloop.storage.batch import MAX_BATCH_BYTES, Batch, parse_all, select_rows
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.drain import Drain
 from beamloop.storage.endorsing import Endorser
 from beamloop.storage.feed import Feed
 from beamloop.storage.frame_index import FrameIndex
@@ -49,14 +50,16 @@ MAX_FETCH_BYTES = 32 << 20  # A reply ends with the batch that passes this.
 
 class Storage:
     def __init__(self, host: Host, node: Node, nodes: Sequence[Node]) -> None:
-        """`nodes` are all of this tier, `node` included."""
+        """`nodes` are all that the cluster file lists of this tier. They lack `node` if it was added since."""
+        nodes, self._members = nodes or [node], host.membership.members
         self._host = host
         self._node = node
         self.log = Log(host, None if node.disk_gib is None else int(node.disk_gib * 2**30))
         self.peers = Peers(host, node, nodes)
-        self.writer = Writer(self.log, self.peers, nodes.index(node))
+        self.writer = Writer(self.log, self.peers, self._members.known.ever(nodes).index(node))
         self._upkeep = Upkeep(self.log)
         self.repair = Repair(self.log, self.peers, self._upkeep, self.writer)
+        self._drain = Drain(self.log, self.peers, self._upkeep)
         self._endorser = None if node.role == "archive" else Endorser(self.log, self.writer)
         self._frame_index = FrameIndex(self.log)
         self.pulling = False
@@ -85,11 +88,17 @@ class Storage:
             tasks.create_task(self.peers.run())
             tasks.create_task(self._upkeep.run())
             tasks.create_task(self.repair.run())
+            tasks.create_task(self._drain.run())
             tasks.create_task(self._frame_index.run())
             if self._endorser:
                 tasks.create_task(self._endorser.endorse())
             share = ARCHIVE_SHARE if self._node.role == "archive" else EDGE_SHARE
             tasks.create_task(Scrub(self.log, share).run())
+
+    @property
+    def trouble(self) -> str:
+        """What is wrong, if nothing can be saved. That a node is joining or leaving is no trouble."""
+        return self.log.disk_error if self.log.closed else self.writer.trouble
 
     def gauges(self) -> dict[str, float]:
         return {
@@ -107,8 +116,8 @@ class Storage:
         }
 
     def alarms(self) -> list[str]:
-        alarms = [f"disk: {self.writer.trouble}"] if self.writer.trouble else []
-        alarms += self._upkeep.alarms()
+        alarms = [f"disk: {self.trouble}"] if self.trouble else []
+        alarms += self._upkeep.alarms() + self._drain.alarms()
         if self.log.volumes.unreadable:
             alarms.append(
                 f"disk: {len(self.log.volumes.unreadable)} files cannot be read. Check or replace the disk."
@@ -176,6 +185,7 @@ class Storage:
             self.pulling,
             self.log.precedence.archive_should_wait,
             self.log.times.sync_alone_s(self._host.now()),
+            members=self._members.known,
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:

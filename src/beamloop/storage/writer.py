@@ -59,8 +59,8 @@ class Writer:
 
     async def save(self, pieces: Sequence[Records]) -> BatchId:
         """Join pieces of one kind and run into a new batch, and store it."""
-        if self._log.disk_error:
-            raise Refused(self._log.disk_error)
+        if reason := self._log.closed or self._log.disk_error:
+            raise Refused(reason)
         name = BatchId(self._streams[pieces[0].kind], next(self._sequences[pieces[0].kind]))
         if pieces[0].kind == Kind.WITNESS:
             (whole,) = pieces

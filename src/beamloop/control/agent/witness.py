@@ -96,7 +96,20 @@ class Witness:
 
     async def gather(self) -> tuple[Testimony, str | None]:
         """Reads all edge nodes but at most one, so one of any two copies. Also returns the name of that one."""
-        silent = {node.name: node for node in self._edges}
+        members = self._host.membership.members
+        while True:
+            known = members.known
+            silent = await self._read_most(known.read(self._edges))
+            # An answer may have named other nodes, or a batch may have moved to one that was read before.
+            if members.known is known:
+                break
+        if len(silent) > 1:
+            raise Unreachable(f"It waits for all but one of the edge nodes {', '.join(silent)}.")
+        return self._testimony, next(iter(silent), None)
+
+    async def _read_most(self, edges: Sequence[Node]) -> list[str]:
+        """Returns the names of those that were not read."""
+        silent = {node.name: node for node in edges}
         began = self._host.now()
 
         async def read(node: Node) -> None:
@@ -107,14 +120,12 @@ class Witness:
                 await asyncio.sleep(RETRY_S)
 
         async with asyncio.TaskGroup() as tasks:
-            reading = [tasks.create_task(read(node)) for node in self._edges]
+            reading = [tasks.create_task(read(node)) for node in edges]
             while silent and self._host.now() < began + (GIVE_UP_S if len(silent) > 1 else WAIT_FOR_ALL_S):
                 await asyncio.sleep(RETRY_S / 5)
             for task in reading:
                 task.cancel()
-        if len(silent) > 1:
-            raise Unreachable(f"It waits for all but one of the edge nodes {', '.join(silent)}.")
-        return self._testimony, next(iter(silent), None)
+        return list(silent)
 
     def close(self) -> None:
         self._log.close()

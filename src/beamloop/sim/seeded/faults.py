@@ -12,7 +12,7 @@ from beamloop.sim.checks.record import Json
 from beamloop.sim.virtual import World
 
 _STOPPING = ("kill", "power_loss", "pause", "wipe", "rollback", "corrupt", "blackout")
-_DESTROYING = ("wipe", "rollback", "corrupt")
+DESTROYING = ("wipe", "rollback", "corrupt")
 _OTHERS = (
     "partition",
     "cut_in",
@@ -43,7 +43,7 @@ class Faults:
         self.log: list[Json] = []
         self._world, self._cluster, self._random = world, cluster, world.random
         self._stopped: set[str] = set()
-        self._destroyed: set[Role] = set()
+        self.destroyed: set[Role] = set()
         # Each run allows a part of the kinds, so that rare combinations are not drowned by the others.
         self._kinds = focus.kinds or self._random.sample(_STOPPING + _OTHERS, self._random.randint(2, 10))
         self._targets = [node for node in cluster.node if node.role in focus.roles or not focus.roles]
@@ -97,7 +97,7 @@ class Faults:
         await asyncio.sleep(early_s)
         snapshot = world.disks[node.name].snapshot()
         await asyncio.sleep(wait_s - early_s)
-        if kind in _DESTROYING and node.role in self._destroyed:
+        if kind in DESTROYING and node.role in self.destroyed:
             kind = "power_loss"
         await self._strike(kind, node, snapshot, (0.05, 0.3, 1.0, 3.0))
 
@@ -134,8 +134,8 @@ class Faults:
         # The store's file stands in for SQLite or etcd, which do their own checking.
         if kind == "corrupt" and node.role != "store":
             world.disks[node.name].flip_bits(self._random, self._random.choice((1, 5, 50)))
-        if kind in _DESTROYING and node.role in ("edge", "archive"):
-            self._destroyed.add(node.role)
+        if kind in DESTROYING and node.role in ("edge", "archive"):
+            self.destroyed.add(node.role)
         self._stopped.update(names)
         yield
         self._stopped.difference_update(names)

@@ -27,6 +27,7 @@ from beamloop.sim.checks import Record, Report, judge
 from beamloop.sim.checks.check import breaches
 from beamloop.sim.checks.record import Json
 from beamloop.sim.seeded.beamline import Detector
+from beamloop.sim.seeded.changes import CHANGES_FROM, Changes
 from beamloop.sim.seeded.clients import Clients
 from beamloop.sim.seeded.faults import Faults, Focus
 from beamloop.sim.seeded.geometries import FIRST_FILE, FOLDER, Geometries
@@ -103,7 +104,7 @@ class _Run:
             late_prob=world.random.choice((0, 0.05)),
         )
         self._disasters, self._index_s = 0, 0.03
-        if seed >= HARSH_FROM:
+        if HARSH_FROM <= seed < CHANGES_FROM or (seed >= CHANGES_FROM and seed % 2):
             self._disasters = world.random.choice((1, 1, 2, 3))
             self._index_s = world.random.choice((0.03, 0.03, 0.3))
             self._traffic = replace(
@@ -111,12 +112,14 @@ class _Run:
                 late_prob=world.random.choice((0.02, 0.1)),
                 late_max_s=world.random.choice((1.0, 4.0, 8.0)),
             )
-        world.link.remote = {node.name for node in cluster.node if node.role in REMOTE_ROLES}
+        self._changes = changes = Changes(world, cluster)
+        world.link.remote = {node.name for node in changes.everyone.node if node.role in REMOTE_ROLES}
         self._detector = Detector(world, cluster, self._traffic)
         self._clients = Clients(world, cluster)
         self._historian = Historian(world, self._clients.feeds)
-        self._faults = Faults(world, cluster, focus)
-        self._geometries = Geometries(world, cluster)
+        self._faults = Faults(world, changes.everyone, focus)
+        changes.reserve(self._faults)
+        self._geometries = Geometries(world, changes.everyone)
         self._sources = BadSources(world, cluster, self._detector)
         self._stranger = Stranger(world, cluster)
         self._stuck: list[str] = []
@@ -157,6 +160,7 @@ class _Run:
             breaches("Promise 3: no past epoch or window steps backwards", self._historian.breaches),
             breaches("An epoch keeps its geometry", self._geometries.breaches()),
             *self._sources.checks(saved),
+            *self._changes.checks(),
             breaches(
                 "Experiments never mix", self._stranger.breaches([it["result"] for it in record.results])
             ),
@@ -168,6 +172,7 @@ class _Run:
         return judge(script, record, more), record
 
     async def _program(self, node: Node, host: Host) -> None:
+        await self._changes.until_started(host, node)
         run, substitutes = program_of(node.role), dict[str, Any]()
         match node.role:
             case "store":
@@ -185,7 +190,7 @@ class _Run:
 
     async def _story(self) -> list[Json]:
         world, clients, detector = self._world, self._clients, self._detector
-        for node in self._cluster.node:
+        for node in self._changes.everyone.node:
             world.start(node.name, partial(self._program, node))
         world.host("detector").spawn(detector.run())
         for viewer, mean_connection_s in (("steady", 30.0), ("restless", 0.3)):
@@ -197,6 +202,7 @@ class _Run:
             async with asyncio.timeout(TROUBLE_S + DRAIN_S), asyncio.TaskGroup() as trouble:
                 trouble.create_task(self._faults.run(TROUBLE_S, self._disasters))
                 trouble.create_task(self._meddle())
+                trouble.create_task(self._changes.run(self._faults, TROUBLE_S))
                 trouble.create_task(self._stranger.visit(self._faults, TROUBLE_S))
                 trouble.create_task(self._sources.run(TROUBLE_S, self._faults.log))
                 trouble.create_task(self._geometries.change(clients, self._faults, TROUBLE_S))
@@ -262,7 +268,7 @@ class _Run:
         holders: defaultdict[tuple[int, int], dict[Role, set[str]]] = defaultdict(lambda: defaultdict(set))
         hits: set[tuple[int, int]] = set()
         outcomes: dict[tuple[int, int], int] = {}
-        for node in (*self._cluster.nodes("edge"), *self._cluster.nodes("archive")):
+        for node in self._changes.keepers():
             segments = [
                 data
                 for name, data in self._world.disks[node.name].snapshot().items()

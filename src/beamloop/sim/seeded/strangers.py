@@ -37,7 +37,9 @@ async def run_stamped(
 ) -> None:
     """As `beamloop node` does on a machine of its own."""
     stamp = stamp_among(world.disks[host.name].files, host.name)
+    members = host.membership.members
     host.membership = Membership(cluster.experiment_path, stamp)
+    host.membership.members = members
     await as_member(role, host, cluster, node, **keywords)
 
 
@@ -79,11 +81,11 @@ class Stranger:
         if len(named) != 1 or named & {"", _EXPERIMENT}:
             yield f"folders and results name the experiments {sorted(named)}"
         for name, stamp in stamps.items():
-            if self._batch in (held := self._batches_on(name)):
+            if self._batch in (held := batches_on(self._world, name)):
                 yield f"{name} holds the stranger's frames"
             if held and not stamp:
                 yield f"{name} holds records, but has no stamp"
-        if taken := self._batches_on(NAME) - {self._batch}:
+        if taken := batches_on(self._world, NAME) - {self._batch}:
             yield f"the stranger holds {len(taken)} batches of this experiment"
 
     def _fill_disk(self) -> None:
@@ -93,7 +95,8 @@ class Stranger:
         segment = b"".join(Batch.of(self._batch, [records]).parts())
         self._world.disks[NAME].restore({_EXPERIMENT + STAMP_SUFFIX: b"", segment_name(0, 1): segment})
 
-    def _batches_on(self, name: str) -> set[BatchId]:
-        files = self._world.disks[name].snapshot()
-        segments = (data for file, data in files.items() if file.endswith(SEGMENT_SUFFIX))
-        return {batch.header.id for data in segments for _, batch in intact_batches(data)}
+
+def batches_on(world: World, name: str) -> set[BatchId]:
+    files = world.disks[name].snapshot()
+    segments = (data for file, data in files.items() if file.endswith(SEGMENT_SUFFIX))
+    return {batch.header.id for data in segments for _, batch in intact_batches(data)}

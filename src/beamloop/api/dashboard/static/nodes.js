@@ -3,7 +3,7 @@
 import { byId, count, duration, element, setText } from "./page.js";
 
 const DAY_S = 86400;
-const LOOKS = { ready: ["✓", "better"], standby: ["○", "undecided"], starting: ["…", "mixed"], silent: ["✕", "worse"], stuck: ["✕", "worse"], left: ["○", "quiet"] };
+const LOOKS = { ready: ["✓", "better"], standby: ["○", "undecided"], starting: ["…", "mixed"], silent: ["✕", "worse"], stuck: ["✕", "worse"], left: ["○", "quiet"], joining: ["…", "mixed"], draining: ["…", "mixed"], retired: ["○", "quiet"] };
 const MOST_NAMES = 6;
 
 const names = (nodes) => `${nodes.slice(0, MOST_NAMES).map(({ name }) => name).join(", ")}${nodes.length > MOST_NAMES ? " and more" : ""}`;
@@ -14,6 +14,8 @@ function restartText({ name, restarts }) {
   const often = shown.length > 1 ? `, ${shown.length} times in the last hour` : "";
   return `↻ ${name} ${deaths.length ? "died and came back" : "was restarted"} ${duration(shown[0].ago_s)} ago${often}.`;
 }
+
+const changeText = ({ name, state, waits_for }) => `… ${name} is ${state}${waits_for && `, and waits for ${waits_for}`}.`;
 
 export function showNodes(nodes) {
   const gauges = (role, name) => nodes.filter((node) => node.role === role && name in node.gauges).map((node) => node.gauges[name]);
@@ -31,14 +33,16 @@ export function showNodes(nodes) {
   )));
   const alarms = nodes.flatMap(({ name, alarms }) => alarms.map((alarm) => `⚠ ${name}: ${alarm}`));
   const restarted = nodes.filter(({ restarts }) => restarts.length);
+  const changes = nodes.filter(({ state }) => state === "joining" || state === "draining").map(changeText);
   byId("nodes").replaceChildren(
     ...nodes.map(({ name, state }) => element("span", { className: LOOKS[state][1] }, `${LOOKS[state][0]} ${name}${state === "ready" ? "" : ` ${state}`}`)),
+    ...changes.map((change) => element("p", { className: "quiet" }, change)),
     ...alarms.map((alarm) => element("p", { className: "toned mixed" }, alarm)),
     ...restarted.map((node) => element("p", { className: "quiet" }, restartText(node))),
   );
   const inState = (...states) => nodes.filter(({ state }) => states.includes(state));
   const list = (label, state) => inState(state).length && `${label}: ${names(inState(state))}.`;
-  const trouble = [list("✕ Silent", "silent"), list("✕ Stuck", "stuck"), list("… Starting", "starting"), alarms[0]].filter(Boolean);
+  const trouble = [list("✕ Silent", "silent"), list("✕ Stuck", "stuck"), list("… Starting", "starting"), alarms[0], ...changes].filter(Boolean);
   const died = restarted.filter(({ restarts }) => restarts.some((restart) => restart.died));
   const answering = sum(0, ...inState("ready", "standby").map((node) => node.count));
   const well = [

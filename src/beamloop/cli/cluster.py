@@ -1,0 +1,111 @@
+"""`beamloop cluster`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+if TYPE_CHECKING:
+    from beamloop.control.members.protocol import AddNode, ChangeBegun, RetireNode
+
+cluster = typer.Typer(help="Add or retire an edge or archive node while frames flow.", no_args_is_help=True)
+
+ClusterFile = Annotated[Path, typer.Argument(metavar="CLUSTER.toml")]
+Wait = Annotated[bool, typer.Option(help="Wait until it is done. The change goes on either way.")]
+_USUAL = Path("cluster.toml")
+_SAY_EVERY_S = 2.0
+
+
+@cluster.command()
+def add(
+    name: str,
+    role: Annotated[str, typer.Option(help="edge or archive.")],
+    address: Annotated[str, typer.Option(metavar="HOST:PORT", help="It takes the next port too.")],
+    cluster_file: ClusterFile = _USUAL,
+    machine: Annotated[str | None, typer.Option(help="Where `up` starts it, if not on HOST.")] = None,
+    rack: Annotated[str | None, typer.Option(help="Nodes that fail together.")] = None,
+    threads: Annotated[int, typer.Option(min=1, help="Edge: blocks reduced at once.")] = 2,
+    disk_gib: Annotated[float | None, typer.Option(help="The most that it may store.")] = None,
+    wait: Wait = True,
+) -> None:
+    """Add a node, or take back one that is leaving or has left. `beamloop up` on its machine starts it."""
+    import msgspec
+
+    from beamloop.config.cluster import Node
+    from beamloop.control.members.protocol import AddNode
+    from beamloop.control.members.rules import ROLES
+    from beamloop.errors import InputError
+
+    if role not in ROLES:
+        raise InputError(f"--role must be {' or '.join(ROLES)}. Other nodes are added in the cluster file.")
+    keys = {"machine": machine, "rack": rack, "threads": threads, "disk_gib": disk_gib}
+    try:
+        node = msgspec.convert({"name": name, "role": role, "address": address} | keys, Node)
+    except msgspec.ValidationError as error:
+        raise InputError(f"{error}.") from None
+    _change(cluster_file, AddNode(node), wait)
+    print(f"{name} is in service." if wait else f"{name} is being added. `beamloop status` shows how far.")
+
+
+@cluster.command()
+def retire(
+    name: str,
+    cluster_file: ClusterFile = _USUAL,
+    dead: Annotated[bool, typer.Option("--dead", help="It is gone for good, with its records.")] = False,
+    wait: Wait = True,
+) -> None:
+    """Give a node nothing new, and copy all that it holds until two other nodes have it."""
+    from beamloop.control.members.protocol import RetireNode
+
+    begun = _change(cluster_file, RetireNode(name, dead), wait)
+    if wait:
+        print(f"{name} is retired, and safe to switch off.")
+    else:
+        print(f"Leave {name} as it is until `beamloop status` says that it is retired.")
+    if begun.earlier_experiments:
+        print(
+            f"Keep its disk: it also has records of {', '.join(begun.earlier_experiments)}, which were not moved. "
+            "docs/operating.md says how to move them."
+        )
+
+
+@cluster.command()
+def save(cluster_file: ClusterFile = _USUAL) -> None:
+    """Write the nodes that were added or retired into the cluster file."""
+    from beamloop.config.file import read_cluster, write_nodes
+    from beamloop.deploy.members import nodes_in_service, present_members
+    from beamloop.deploy.process import run_to_end
+
+    listed = read_cluster(cluster_file)
+    nodes = nodes_in_service(listed, run_to_end("cluster", lambda: present_members(listed)))
+    write_nodes(nodes, cluster_file)
+    names = ", ".join(node.name for node in nodes if node.role in ("edge", "archive"))
+    print(f"The edge and archive nodes of {cluster_file} are {names}.")
+
+
+def _change(cluster_file: Path, request: "AddNode | RetireNode", wait: bool) -> "ChangeBegun":
+    from beamloop.config.cluster import machine_of
+    from beamloop.config.file import read_cluster
+    from beamloop.config.members import Stage
+    from beamloop.control.members.client import begin, finish
+    from beamloop.deploy.process import run_to_end
+    from beamloop.net.access import host_in
+
+    listed = read_cluster(cluster_file)
+    host, said = host_in(listed, "cluster"), ("", -_SAY_EVERY_S)
+
+    def say(reason: str) -> None:
+        nonlocal said
+        if reason != said[0] and host.now() > said[1] + _SAY_EVERY_S:
+            said = reason, host.now()
+            print(f"Waiting for {reason}.", flush=True)
+
+    async def change() -> "ChangeBegun":
+        begun = await begin(host, listed, request)
+        if begun.entry.stage == Stage.INVITED:
+            print(f"Run `beamloop up` on {machine_of(begun.entry.node)}, unless it runs there.", flush=True)
+        if wait:
+            await finish(host, listed, begun.entry, say)
+        return begun
+
+    return run_to_end("cluster", change)

@@ -1,0 +1,90 @@
+"""The changes to a cluster's edge and archive nodes since its file was written. No I/O.
+
+A node's entry only ever moves forwards. So any two lists can be merged, in any order and any number of times, and a
+list that is old or comes from a rolled-back disk undoes nothing.
+"""
+
+from collections.abc import Iterable, Sequence
+from enum import IntEnum
+
+import msgspec
+from msgspec.structs import replace
+
+from beamloop.config.cluster import Cluster, Node
+
+
+class Stage(IntEnum):
+    INVITED = 0  # It has not answered yet, and nobody waits for it.
+    JOINING = 1  # Its log is read, and it is given nothing.
+    ACTIVE = 2
+    DRAINING = 3  # Its log is read, and it is given nothing.
+    DEAD = 4  # Draining, but the operator has said that it need not answer.
+    RETIRED = 5
+
+    @property
+    def is_read(self) -> bool:
+        return Stage.INVITED < self < Stage.RETIRED
+
+    @property
+    def is_leaving(self) -> bool:
+        return Stage.ACTIVE < self < Stage.RETIRED
+
+
+class Member(msgspec.Struct, frozen=True):
+    node: Node
+    stage: Stage
+    turn: int = 0  # Rises each time that the node is added, so one that has left can come back.
+
+    @property
+    def rank(self) -> tuple[int, int, bytes]:
+        """Of two entries for one name, the greater counts."""
+        return self.turn, self.stage, msgspec.json.encode(self.node)
+
+
+class MemberList(msgspec.Struct, frozen=True):
+    """A node of the cluster file that has no entry is active."""
+
+    entries: tuple[Member, ...] = ()  # In the order of their names.
+
+    def merged(self, entries: Iterable[Member]) -> "MemberList":
+        by_name = {entry.node.name: entry for entry in self.entries}
+        for entry in entries:
+            known = by_name.setdefault(entry.node.name, entry)
+            if entry != known and entry.rank > known.rank:
+                by_name[entry.node.name] = entry
+        return MemberList(tuple(by_name[name] for name in sorted(by_name)))
+
+    def includes(self, *entries: Member) -> bool:
+        """Whether it has come at least as far as these."""
+        return self.merged(entries) == self
+
+    def entry(self, name: str) -> Member | None:
+        return next((entry for entry in self.entries if entry.node.name == name), None)
+
+    def stage(self, name: str) -> Stage:
+        return entry.stage if (entry := self.entry(name)) else Stage.ACTIVE
+
+    def ever(self, nodes: Sequence[Node]) -> list[Node]:
+        """`nodes`, which are a cluster file's, and then the others that were ever added in one of their roles."""
+        roles, names = {node.role for node in nodes}, {node.name for node in nodes}
+        added = (entry.node for entry in self.entries)
+        return [*nodes, *(node for node in added if node.role in roles and node.name not in names)]
+
+    def read(self, nodes: Sequence[Node]) -> list[Node]:
+        """Those whose logs must be read in place of those of `nodes`."""
+        return [node for node in self.ever(nodes) if self.stage(node.name).is_read]
+
+    def active(self, nodes: Sequence[Node]) -> list[Node]:
+        """Those that take new batches in place of `nodes`."""
+        return [node for node in self.ever(nodes) if self.stage(node.name) == Stage.ACTIVE]
+
+    def with_all(self, cluster: Cluster) -> Cluster:
+        """With every node that was ever added or retired."""
+        names = {node.name for node in cluster.node}
+        added = (entry.node for entry in self.entries if entry.node.name not in names)
+        return replace(cluster, node=(*cluster.node, *added))
+
+    def applied_to(self, cluster: Cluster) -> Cluster:
+        """With only the nodes whose logs are read."""
+        nodes = self.with_all(cluster).node
+        return replace(cluster, node=tuple(node for node in nodes if self.stage(node.name).is_read))

@@ -1,0 +1,62 @@
+"""What the operator asks of an agent, and what an agent tells the nodes. Only the hutch may send any of it."""
+
+import msgspec
+
+from beamloop.config.cluster import Node
+from beamloop.config.members import Member, MemberList
+from beamloop.net.calls import Router
+from beamloop.net.host import Host
+from beamloop.net.wire import Message
+from beamloop.storage.log import Log
+
+
+class AddNode(Message, frozen=True):
+    node: Node
+
+
+class RetireNode(Message, frozen=True):
+    name: str
+    dead: bool = False
+
+
+class ChangeBegun(Message, frozen=True):
+    """The change is in the control store, and goes on without the operator. It may have been made before."""
+
+    entry: Member
+    earlier_experiments: tuple[str, ...] = ()  # Whose records lie on that node too, and are not moved.
+
+
+class TellMembers(Message, frozen=True):
+    members: MemberList
+
+
+class Room(msgspec.Struct, frozen=True):
+    capacity_bytes: int  # For batches, used or not.
+    pinned_bytes: int  # What trimming could not free.
+
+
+class MembersTold(Message, frozen=True):
+    name: str
+    known: MemberList
+    saved: MemberList
+    room: Room | None = None  # Of a node with a log.
+    writing: bool = False  # It has taken batches that it does not report yet.
+    earlier_experiments: tuple[str, ...] = ()
+
+
+def hear_members(router: Router, host: Host, log: Log | None = None) -> None:
+    members = host.membership.members
+
+    async def answer(request: TellMembers, _: memoryview) -> MembersTold:
+        members.learn(request.members)
+        room, writing = (_room_of(log), log.writing) if log else (None, False)
+        return MembersTold(
+            host.name, members.known, members.saved, room, writing, members.earlier_experiments
+        )
+
+    router.call(TellMembers, answer)
+
+
+def _room_of(log: Log) -> Room:
+    whole_bytes = log.space.used_bytes + log.space.room_bytes
+    return Room(whole_bytes - log.space.reserve_bytes, int(log.space.pinned_share * whole_bytes))

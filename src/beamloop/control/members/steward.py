@@ -1,0 +1,194 @@
+"""Takes each node that is added or retired through its stages, and keeps every node told of the list.
+
+Every agent runs one, and none needs the lease: each step is a compare-and-swap on the list in the control store, made
+on evidence that any other can gather again. The store only puts changes in order. The nodes keep the list too, and a
+store that has lost it gets it back from them.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack, closing, suppress
+from typing import NoReturn
+
+import msgspec
+from msgspec.structs import replace
+
+from beamloop.config.cluster import Cluster, Node
+from beamloop.config.members import Member, MemberList, Stage
+from beamloop.control.keeping import Keepers
+from beamloop.control.members import rules
+from beamloop.control.members.protocol import AddNode, ChangeBegun, MembersTold, RetireNode, TellMembers
+from beamloop.control.store import open_store
+from beamloop.errors import BeamloopError, Refused
+from beamloop.net.calls import Caller, Router
+from beamloop.net.health import Progress
+from beamloop.net.host import Host
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.protocol import AskHoldings, Holdings
+
+log = logging.getLogger(__name__)
+
+MEMBERS_KEY = "members"
+STEP_EVERY_S = 0.3
+IDLE_EVERY_S = 3.0
+ANSWER_WITHIN_S = 1.5
+_TOLD_ROLES = ("edge", "archive", "ledger", "agent")
+
+
+class Steward:
+    """`progress` says what each change that is under way waits for."""
+
+    def __init__(self, host: Host, cluster: Cluster, stack: ExitStack) -> None:
+        self.progress: dict[str, Progress] = {}
+        self._host, self._cluster, self._stack = host, cluster, stack
+        self._members = host.membership.members
+        # A store that was lost stays sealed until every edge node answers, so a dead one is retired past the seal.
+        self._store = stack.enter_context(closing(open_store(host, cluster, restoring=True)))
+        self._callers: dict[str, Caller] = {}
+        self._earlier: dict[
+            Member, BatchSet
+        ] = {}  # What its tier held when a node had stopped taking batches.
+
+    def register(self, router: Router) -> None:
+        router.call(AddNode, self._add)
+        router.call(RetireNode, self._retire)
+
+    async def run(self) -> NoReturn:
+        while True:
+            known = self._members.known
+            with suppress(BeamloopError):
+                await self._step()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(STEP_EVERY_S if self.progress else IDLE_EVERY_S):
+                    await self._members.changed_from(known)
+
+    async def _add(self, request: AddNode, _: memoryview) -> ChangeBegun:
+        await self._tell_all()
+        return ChangeBegun(await self._decide(lambda known: rules.added(self._cluster, known, request.node)))
+
+    async def _retire(self, request: RetireNode, _: memoryview) -> ChangeBegun:
+        name, answers = request.name, await self._tell_all()
+        entry = await self._decide(lambda it: rules.retired(self._cluster, it, name, request.dead, answers))
+        return ChangeBegun(entry, answers[name].earlier_experiments if name in answers else ())
+
+    async def _decide(self, choose: Callable[[MemberList], Member]) -> Member:
+        """Commit the entry that `choose` gives for the newest list. Nobody hears of it before that."""
+        while True:
+            stored = await self._read_store()
+            entry = choose(known := self._members.known)
+            if not entry.turn and entry.stage == Stage.ACTIVE:
+                return entry
+            if await self._write_store(stored, changed := known.merged([entry])):
+                self._members.learn(changed)
+                return entry
+
+    async def _read_store(self) -> bytes | None:
+        if stored := await self._store.get(MEMBERS_KEY):
+            self._members.learn(msgspec.json.decode(stored, type=MemberList))
+        return stored
+
+    async def _write_store(self, stored: bytes | None, members: MemberList) -> bool:
+        text = msgspec.json.encode(members)
+        return text == stored or await self._store.commit({MEMBERS_KEY: stored}, {MEMBERS_KEY: text})
+
+    async def _step(self) -> None:
+        known = self._members.known
+        changing = [it for it in known.entries if it.stage not in (Stage.ACTIVE, Stage.RETIRED)]
+        self._earlier = {entry: held for entry, held in self._earlier.items() if entry in changing}
+        answers = await self._tell_all(_TOLD_ROLES if changing else ("edge",))
+        self.progress = {it.node.name: await self._waiting(it, known, answers) for it in changing}
+        stored = await self._read_store()
+        if self._members.known.entries:
+            await self._write_store(stored, self._members.known)
+        for entry in changing:
+            if not self.progress[entry.node.name].waits_for:
+                await self._advance(entry, known)
+
+    async def _advance(self, entry: Member, judged_by: MemberList) -> None:
+        stage = Stage.RETIRED if entry.stage.is_leaving else Stage(entry.stage + 1)
+
+        def choose(known: MemberList) -> Member:
+            if known != judged_by:
+                raise Refused("The list has changed since the nodes were asked.")
+            return replace(entry, stage=stage)
+
+        await self._decide(choose)
+        log.info("%s is now %s", entry.node.name, stage.name.lower())
+
+    async def _waiting(self, entry: Member, known: MemberList, answers: rules.Answers) -> Progress:
+        node = entry.node
+        if entry.stage != Stage.DEAD and node.name not in answers:
+            return Progress(f"{node.name} to answer at {node.address}")
+        if entry.stage == Stage.INVITED:
+            return Progress()
+        edges = [it for it in known.read(self._cluster.nodes("edge")) if known.stage(it.name) != Stage.DEAD]
+        if unaware := rules.unaware_of(entry, edges, answers):
+            return Progress(f"{', '.join(unaware)} to save the new list of nodes")
+        if entry.stage == Stage.JOINING:
+            return Progress()
+        if node.name in answers and answers[node.name].writing:
+            return Progress("its last writes")
+        return await self._draining(entry, known)
+
+    async def _draining(self, entry: Member, known: MemberList) -> Progress:
+        name, tier = entry.node.name, known.applied_to(self._cluster).nodes(entry.node.role)
+        held = await self._holdings(tier)
+        staying = [it.name for it in known.active(tier)]
+        # Two that answer are proof enough for what a live node holds. What a dead one held, only all can tell.
+        if silent := [it for it in (staying if entry.stage == Stage.DEAD else [name]) if it not in held]:
+            return Progress(f"{', '.join(silent)} to answer")
+        everything = BatchSet.union(it.batches for it in held.values())
+        left = rules.short_of_copies(
+            held.get(name),
+            self._earlier.setdefault(entry, everything),
+            [held[it] for it in staying if it in held],
+            [it for holder, it in held.items() if holder not in staying],
+        )
+        if left:
+            return Progress(f"{len(left):,} batches to have two copies on other nodes", len(left))
+        if entry.node.role == "edge" and not await self._watermark_moved(list(held)):
+            return Progress("two other edge nodes to save the watermark")
+        return Progress()
+
+    async def _watermark_moved(self, holders: Sequence[str]) -> bool:
+        with closing(Keepers(self._host, self._cluster.nodes("edge"))) as keepers, suppress(BeamloopError):
+            await keepers.keep_again(holders)
+            return True
+        return False
+
+    async def _tell_all(self, roles: Sequence[str] = _TOLD_ROLES) -> dict[str, MembersTold]:
+        known = self._members.known
+        nodes = [
+            node
+            for node in known.with_all(self._cluster).node
+            if node.role in roles and node.name != self._host.name
+        ]
+
+        async def tell(node: Node) -> MembersTold | None:
+            with suppress(BeamloopError):
+                told = await self._caller(node).call(
+                    TellMembers(known), MembersTold, timeout_s=ANSWER_WITHIN_S
+                )
+                if node.role != "archive":
+                    self._members.learn(told.known)
+                return told if told.name == node.name else None
+            return None
+
+        # A retired node that comes back hears of it from the peers that it asks.
+        answers = await asyncio.gather(*(tell(it) for it in nodes if known.stage(it.name) != Stage.RETIRED))
+        return {answer.name: answer for answer in answers if answer}
+
+    async def _holdings(self, nodes: Sequence[Node]) -> dict[str, Holdings]:
+        async def ask(node: Node) -> Holdings | None:
+            with suppress(BeamloopError):
+                return await self._caller(node).call(AskHoldings(), Holdings, timeout_s=ANSWER_WITHIN_S)
+            return None
+
+        answers = await asyncio.gather(*map(ask, nodes))
+        return {node.name: held for node, held in zip(nodes, answers, strict=True) if held}
+
+    def _caller(self, node: Node) -> Caller:
+        if node.address not in self._callers:
+            self._callers[node.address] = self._stack.enter_context(closing(Caller(self._host, node.address)))
+        return self._callers[node.address]
