@@ -39,6 +39,7 @@ def table_for(options, rate_hz):
     table["detector"]["resend_window_s"] = 1.0
     table["link"]["mbit_s"] = 100_000
     table["checks"] = {"min_saved_share": 1.0, "min_fresh_share": 0.99, "backfill_complete": True}
+    table["nodes"]["archive"] = options.archives
     if options.threads:
         table["nodes"]["edge_cores"] = options.threads
     if options.fault == "kill":
@@ -161,6 +162,7 @@ if __name__ == "__main__":
         "hits": 0.02,
         "seconds": 30.0,
         "edges": 8,
+        "archives": 2,
         "workers": 4,
         "viewers": 8,
         "store": "sqlite",

@@ -24,9 +24,9 @@ class Dispatch:
     def finished(self) -> bool:
         return self._next_tick >= self._truth.timing.end_tick and not len(self._waiting)
 
-    @property
-    def next_due_s(self) -> float:
-        return float(self._waiting["due_s"][0]) if len(self._waiting) else math.inf
+    def due_s(self, count: int) -> float:
+        """When this many more frames are due."""
+        return float(self._waiting["due_s"][count - 1]) if len(self._waiting) >= count else math.inf
 
     def skip_to(self, now_s: float) -> None:
         """For a lane that starts late: what its memory held is gone."""

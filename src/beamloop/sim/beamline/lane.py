@@ -27,6 +27,8 @@ Render: TypeAlias = Callable[[Table], Image | list[Image]]
 
 # Each block costs both ends about a millisecond, whatever its size. An edge node saves only every 15 ms anyway.
 TICK_S = 0.012
+LEAST_TICK_S = 0.004
+_TIMER_S = 0.0005  # Timers are rounded to a millisecond.
 BLOCK_BYTES = 8 << 20
 LARGE_BLOCKS_PER_S = 400  # Over all lanes. Fewer cost time to the viewer, and more run into each lane's GIL.
 FEWEST_LARGE_FRAMES = 4
@@ -72,11 +74,14 @@ class SimulatedLane:
                 self._ready = True
                 while True:
                     self._offer(self._dispatch.take(self._now_s(), len(self._runs)))
-                    await asyncio.sleep(
-                        max(TICK_S, min(self._dispatch.next_due_s - self._now_s(), 2 * TICK_S))
-                    )
+                    await asyncio.sleep(self._pause_s())
         finally:
             self._instrument.close()
+
+    def _pause_s(self) -> float:
+        """Frames wait for a tick, unless they fill a block sooner."""
+        first_s, full_s = (self._dispatch.due_s(count) - self._now_s() for count in (1, self._block_frames))
+        return min(max(TICK_S, min(first_s, 2 * TICK_S)), max(LEAST_TICK_S, full_s + _TIMER_S))
 
     def _now_s(self) -> float:
         return self._host.now() + self._clock_offset_s
