@@ -118,7 +118,7 @@ class Overload:
 
         disk.append, disk.sync = counted, timed
 
-    def _slow_intake(self, address):
+    def _slow_intake(self, address, work):
         """One thread reduces what all connections bring."""
         listener, turn = self.world.listeners[address], asyncio.Lock()
 
@@ -129,13 +129,22 @@ class Overload:
                 packet = await receive()
                 if records := getattr(packet.message, "records", None):
                     async with turn:
-                        await asyncio.sleep(self._processor_s(self.hit[records.rows["frame"]]))
+                        await work(self.hit[records.rows["frame"]])
                 return packet
 
             connection.receive = slowly
             await listener.handler(connection)
 
         self.world.listeners[address] = listener._replace(handler=handler)
+
+    def _prepare(self, node):
+        if self._bottleneck == "disks":
+            self._slow_disk(self.world.disks[node.name])
+        if self._bottleneck == "nodes":
+            self._slow_intake(node.second_address, lambda hit: asyncio.sleep(self._processor_s(hit)))
+
+    def _at_first_frame(self):
+        """For subclasses."""
 
     async def _story(self):
         world = self.world
@@ -147,10 +156,7 @@ class Overload:
             world.start(node.name, partial(edge.run, cluster=cluster, node=node, reducer=reducer))
         await asyncio.sleep(1)
         for number, node in enumerate(self.nodes):
-            if self._bottleneck == "disks":
-                self._slow_disk(world.disks[node.name])
-            if self._bottleneck == "nodes":
-                self._slow_intake(node.second_address)
+            self._prepare(node)
             host = world.host(f"lane{number}")
             if self._bottleneck == "lanes" and not self.MAY_GO_RAW:
                 host.is_local = AsyncMock(return_value=True)
@@ -167,6 +173,7 @@ class Overload:
             self.lanes.append(lane)
             host.spawn(lane.run())
         await asyncio.sleep(1)
+        self._at_first_frame()
         self._began, pixels = world.now(), np.zeros((self._block_frames, 16, 16), np.uint16)
         for block, number in enumerate(self._lane_of):
             await asyncio.sleep(self._began + (block + 1) * self._block_frames / RATE_HZ - world.now())

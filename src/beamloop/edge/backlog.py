@@ -27,6 +27,7 @@ from beamloop.model.entries import SLICE_S
 # a train is kept equally often.
 PERIOD_S = 0.3618
 OPENING_S = 0.8 * SLICE_S
+FRESH_STRETCH_S, NEARLY_SHARE = 0.56 * SLICE_S, 0.5
 LIVE_S = 0.3  # A lane that is less behind than this takes blocks as they came.
 URGENT_SHARE, LAST_MOMENT_SHARE = 0.5, 0.8  # Of the resend window.
 # While blocks are being lost, none is begun this close to the end of its window, since the work would be in vain.
@@ -45,6 +46,7 @@ class Backlog:
     def __init__(self, window_s: float, rate_hz: float) -> None:
         self._window_s = window_s
         self._period_frames, self._opening_frames = PERIOD_S * rate_hz, OPENING_S * rate_hz
+        self._enough_frames = FRESH_STRETCH_S * rate_hz
         self._periods: list[Period] = []  # Those that have a block, in order.
         self._blocks: dict[Period, OrderedDict[int, Block]] = {}
         # By ticket: the period, and how many frames into it the block ends.
@@ -89,15 +91,23 @@ class Backlog:
 
     def take(self, now: float, *, overloaded: bool = False) -> Block:
         """`overloaded`: a later stage is, so this one is as well."""
-        block = self.next(now, overloaded=overloaded)
-        self.discard(block.ticket)
-        self._taken.append((now, len(self)))
-        return block
+        return self._take(self.next(now, overloaded=overloaded), now)
+
+    def take_unless_it_can_wait(self, now: float) -> Block | None:
+        """Only what has just been queued, or is near the end of its window."""
+        if now - (block := self._last_of(self._periods[-1])).queued_at < RECENT_S:
+            first = self._first_of(self._periods[-1])
+            return self._take(first if now - first.queued_at < RECENT_S else block, now)
+        urgent = now - self.oldest.offered_at > LAST_MOMENT_SHARE * self._window_s
+        return self._take(self.oldest, now) if urgent else None
 
     def next(self, now: float, *, overloaded: bool = False) -> Block:
         overloaded = overloaded or self.overloaded(now)
-        if overloaded and not self.gaining(now):
-            return self._shallowest()
+        if not self.gaining(now):
+            if block := self._nearly_enough():
+                return block
+            if overloaded:
+                return self._shallowest()
         if not (overloaded or self._newest_first(now)):
             return self.oldest
         if (newest := self._periods[-1]) >= self._arriving:
@@ -161,6 +171,19 @@ class Backlog:
             return False
         opening_end = self._periods[-1][1] * self._period_frames + self._opening_frames
         return bool(self._first_of(self._periods[-1]).info["frame"][0] < opening_end)
+
+    def _take(self, block: Block, now: float) -> Block:
+        self.discard(block.ticket)
+        self._taken.append((now, len(self)))
+        return block
+
+    def _nearly_enough(self) -> Block | None:
+        """The next block of the period that has just ended, if a few more would make its stretch count as fresh."""
+        run, number = self._arriving
+        if (run, number - 1) not in self._blocks:
+            return None
+        block = self._first_of((run, number - 1))
+        return block if NEARLY_SHARE < self._depth(block) / self._enough_frames < 1 else None
 
     def _shallowest(self) -> Block:
         """The newest period may be two blocks ahead, so that a steady lane does not keep going back for one."""

@@ -28,7 +28,7 @@ from beamloop.edge.dialling import Dialling
 from beamloop.edge.lane_reducer import Build, LaneReducer
 from beamloop.edge.outbox import Channel, Outbox
 from beamloop.edge.packing import Packed, Pixels, pack, pack_records
-from beamloop.edge.protocol import MAX_FRAMES_A_BLOCK, BlockAnswers, LaneState
+from beamloop.edge.protocol import BEHIND_TOLD_EVERY_S, MAX_FRAMES_A_BLOCK, BlockAnswers, LaneState
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.calls import expect, keep_trying, receive_within
@@ -94,7 +94,7 @@ class Lane:
         self._offered = asyncio.Event()
         self._connections: dict[Channel, Connection] = {}
         self._alarms: tuple[str, ...] = ()
-        self._alarms_read_at = -math.inf
+        self._alarms_read_at = self._told_behind_at = -math.inf
         self._dialling = Dialling([node.threads for node in self._nodes])
         self._conversations: list[list[asyncio.Task[NoReturn]]] = [[] for _ in self._nodes]
         self._used: set[int] = set()  # The nodes that were given a block since the last tick.
@@ -174,6 +174,7 @@ class Lane:
                     await asyncio.sleep(TICK_S)
                     self._outbox.ticked(self._host.now() - due, self._host.now())
                     self._read_alarms()
+                    self._tell_if_behind()
                     self._outbox.find_overdue(self._host.now())
                     self._age_out()
                     self._hand_out()
@@ -231,6 +232,15 @@ class Lane:
         if self._host.now() >= self._alarms_read_at + ALARMS_EVERY_S:
             self._alarms, self._alarms_read_at = tuple(self._reducer.alarms()), self._host.now()
             self._follow()
+
+    def _tell_if_behind(self) -> None:
+        """The nodes on this machine then put off what can wait."""
+        now = self._host.now()
+        if self._outbox.reducer_behind(now) and now >= self._told_behind_at + BEHIND_TOLD_EVERY_S:
+            self._told_behind_at = now
+            for channel, connection in self._connections.items():
+                if channel.same_machine:
+                    connection.send(replace(channel.state, behind=True))
 
     def _dial(self, tasks: asyncio.TaskGroup) -> None:
         now, in_use = self._host.now(), self._outbox.nodes_in_use() | self._used
@@ -309,6 +319,7 @@ class Lane:
     def _hear(self, channel: Channel, answers: BlockAnswers) -> None:
         now = self._host.now()
         channel.credit_bytes, channel.troubled = answers.credit_bytes, bool(answers.trouble)
+        channel.crowded = answers.crowded
         self._outbox.set_rate(answers.rate_hz, now)
         self._outbox.set_disks(channel.node, answers.sync_s, now, saturated=answers.saturated)
         self._trouble = answers.trouble or ("" if answers.saved else self._trouble)

@@ -20,7 +20,14 @@ from beamloop.control.reduction import LoadReduction, StoreSetup
 from beamloop.edge.blocks import Reduces
 from beamloop.edge.intake import ReducedBlock, reduce_packet
 from beamloop.edge.lane_following import Followers
-from beamloop.edge.protocol import HEARTBEAT_S, AskSetup, AskSetupFile, BlockAnswers, LaneState
+from beamloop.edge.protocol import (
+    BEHIND_TOLD_EVERY_S,
+    HEARTBEAT_S,
+    AskSetup,
+    AskSetupFile,
+    BlockAnswers,
+    LaneState,
+)
 from beamloop.edge.reduction import LiveReducer, Load
 from beamloop.edge.setup_transfer import SetupServer
 from beamloop.edge.setups import SetupSaver, require_storable
@@ -66,7 +73,7 @@ class Edge:
         self._unsaved_bytes = 0
         self._counts = {"frames_saved_total": 0, "frames_refused_total": 0, "blocks_rejected_total": 0}
         self._rejection = ("", -ALARM_S)
-        self._overloaded_until = self._sync_s = 0.0
+        self._overloaded_until = self._crowded_until = self._sync_s = 0.0
         self.listening = False
 
     @property
@@ -85,6 +92,9 @@ class Edge:
                 packet = await connection.receive()
                 if isinstance(packet.message, LaneState):
                     self._followers.hear(sender, packet.message)
+                    if packet.message.behind:
+                        self._crowded_until = self._host.now() + 2 * BEHIND_TOLD_EVERY_S
+                        self._storage.log.precedence.note_shortage()
                     continue
                 block = expect(packet, ReducedBlock)
                 if sender.received_bytes >= sender.answered_bytes + WINDOW_BYTES:
@@ -178,12 +188,23 @@ class Edge:
         rejected: tuple[tuple[int, str], ...] = (),
     ) -> None:
         credit_bytes = sender.answered_bytes + WINDOW_BYTES
-        saturated = self._storage.log.times.saturated_lately(self._host.now())
-        about_node = self.trouble, self._followers.news, self._rate_hz, self._sync_s, saturated
         known = self._host.membership.members.known
         members, sender.members = (None if known == sender.members else known), known
+        now = self._host.now()
         sender.connection.send(
-            BlockAnswers(credit_bytes, saved, refused, rejected, *about_node, members=members)
+            BlockAnswers(
+                credit_bytes,
+                saved,
+                refused,
+                rejected,
+                self.trouble,
+                self._followers.news,
+                self._rate_hz,
+                self._sync_s,
+                saturated=self._storage.log.times.saturated_lately(now),
+                crowded=now < self._crowded_until,
+                members=members,
+            )
         )
 
 

@@ -38,6 +38,7 @@ LATE_TICK_S = 0.01  # A tick that is later than this shows that the event loop i
 RAW_ONLY_S = 0.5  # How long the reducer rests after the signs that it is in the way.
 PAUSE_AFTER_REFUSAL_S = 0.2
 RECORDS_KEPT_S = 60.0  # Or for the window, if that is longer.
+ROOMY_SHARE = 0.8  # Of the lane's memory. Beyond it no record can wait.
 _BLOCK_BYTES = 1024  # What a reduced block takes besides its payload.
 USUAL_RATE_HZ = 1000.0  # Until a node has told the detector's.
 ANSWER_AWAITED_S = 2.0  # For a block that aged out while a node had it.
@@ -56,6 +57,7 @@ class Channel:
     paused_until: float = 0.0
     troubled: bool = True  # Until the node says otherwise.
     same_machine: bool = False  # Whether the node shares the lane's processors.
+    crowded: bool = False  # The node says that a lane on its machine is behind with reducing.
     unanswered: dict[int, float] = field(default_factory=dict)  # Ticket to the time of sending, oldest first.
     overdue: dict[int, float] = field(default_factory=dict)  # Unanswered too, and already queued again.
     sizes: dict[int, int] = field(default_factory=dict)  # Of the blocks of both kinds.
@@ -221,7 +223,7 @@ class Outbox:
     def assign(self, idle: Iterable[Channel], now: float) -> list[tuple[Channel, Block]]:
         """A block for each of these channels that should send one now. From here on those count as sent."""
         ready = bool(self._fresh or self._again)
-        if not (ready or self._reducer_behind(now)):
+        if not (ready or self.reducer_behind(now)):
             return []
         healthy = self.healthy_nodes(now)
         best = min(healthy, default=HOME)
@@ -244,11 +246,13 @@ class Outbox:
             if raw:
                 block, self._sent_unreduced_at = self._to_reduce.take(now), now
             elif channel.node in healthy:
-                take = self._take_again if self._again else self._take_fresh
-                block = take(0 if channel.node == best else SPILL_AFTER_S, now)
+                wait_s = 0 if channel.node == best else SPILL_AFTER_S
+                block = (
+                    self._take_again(wait_s, now) if self._again else self._take_fresh(channel, wait_s, now)
+                )
             elif channel.node == HOME and (not healthy or not self._away.admits(away, now)):
                 # Nobody can do better, so it keeps getting new blocks, and is busy once its disk wakes.
-                block = self._take_fresh(0, now)
+                block = self._take_fresh(channel, 0, now)
             else:
                 continue
             if block:
@@ -387,7 +391,7 @@ class Outbox:
             return block.size_bytes - _BLOCK_BYTES
         return block.size_bytes or len(block.info) * max(self.frame_bytes, 1)
 
-    def _reducer_behind(self, now: float) -> bool:
+    def reducer_behind(self, now: float) -> bool:
         """Blocks that are held back wait for the edge nodes, and not for the reducer."""
         waited_s = now - self._to_reduce.oldest.offered_at if self._to_reduce else 0.0
         return waited_s > RAW_AFTER_S and not self.holding_back(now)
@@ -397,13 +401,13 @@ class Outbox:
         loop is late, reducing only takes time from sending. A slow path leaves the loop idle, which ends this.
         """
         lately = now < min(self._sent_unreduced_at, self._short_of_cpu_at) + RAW_ONLY_S
-        return lately and self._reducer_behind(now) and not self._large_blocks()
+        return lately and self.reducer_behind(now) and not self._large_blocks()
 
     def _may_take_unreduced(self, channel: Channel, now: float) -> bool:
         """Whatever is ready to be sent goes first. A large block costs the lane's own machine more raw than reduced,
         so it goes there only if its frames are small and at risk, and not once frames keep being lost anyway.
         """
-        if self._fresh or self._again or not self._reducer_behind(now):
+        if self._fresh or self._again or not self.reducer_behind(now):
             return False
         if not (channel.same_machine and self._large_blocks()):
             return True
@@ -452,9 +456,13 @@ class Outbox:
                 return backlog.least_useful(now) if backlog and backlog.moving(now) else oldest
         return self._to_reduce.too_late(now) or self._fresh.too_late(now)
 
-    def _take_fresh(self, least_wait_s: float, now: float) -> Block | None:
+    def _take_fresh(self, channel: Channel, least_wait_s: float, now: float) -> Block | None:
+        """Pixels are kept for seconds, and records for a minute. So old records leave the processors to a reducer."""
         if not self._fresh or now - self._fresh.oldest.queued_at < least_wait_s:
             return None
+        crowded = channel.crowded or (channel.same_machine and self.reducer_behind(now))
+        if crowded and self._reducing and self._held_bytes < ROOMY_SHARE * self._max_bytes:
+            return self._fresh.take_unless_it_can_wait(now)
         return self._fresh.take(now)
 
     def _take_again(self, least_wait_s: float, now: float) -> Block | None:

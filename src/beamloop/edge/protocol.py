@@ -11,6 +11,7 @@ from beamloop.model.setups import Setup
 from beamloop.net.wire import Buffer, Message
 
 HEARTBEAT_S = 0.25
+BEHIND_TOLD_EVERY_S = 0.1
 MAX_FRAMES_A_BLOCK = 4096
 MAX_RUN = (1 << 31) - 1
 REDUCER_FAILED = "The reducer failed"  # Begins the reason for a block that may have only one bad frame.
@@ -68,10 +69,11 @@ class SetupNews(msgspec.Struct, frozen=True, array_like=True):
 
 
 class LaneState(Message, frozen=True):
-    """Sent whenever it changes, by a lane that can reduce frames."""
+    """Sent by a lane that can reduce frames: whenever it changes, and every `BEHIND_TOLD_EVERY_S` while `behind`."""
 
     followed: int  # The `serial` of the latest news that it has acted on.
     alarms: tuple[str, ...] = ()
+    behind: bool = False  # Its reducer is, and it shares this node's machine.
 
 
 class BlockAnswers(Message, frozen=True, omit_defaults=True):
@@ -90,6 +92,7 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     # What the slower of a block's two disks takes to sync, however little is written. 0: too little to matter.
     sync_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     saturated: bool = False  # Its disk has lately been short of bandwidth, so more blocks would only wait.
+    crowded: bool = False  # A lane on its machine is behind with reducing, so old records should wait.
     members: MemberList | None = None  # The nodes that were added or retired, whenever that is news here.
 
 
