@@ -6,6 +6,7 @@ import numpy as np
 from scipy.spatial.transform import Rotation
 
 from beamloop.science.cell import Cell
+from beamloop.science.geometry_refinement import Pattern
 
 WAVELENGTH_A = 1.3
 INCOMING = np.array([0, 0, 1 / WAVELENGTH_A])
@@ -80,3 +81,11 @@ def weak_pattern(random, cell, **options):
     return random.permutation(
         np.concatenate([q, scattered(random, n // 3, options.get("resolution_a", 3.0))])
     ), basis
+
+
+def on_detector(q, distance_mm, error_mm=(0, 0, 0)):
+    """The pattern of these vectors on a flat detector, as told by a geometry that lacks the shift `error_mm`."""
+    q = np.asarray(q, float)
+    per_angstrom = -(q**2).sum() / (2 * q[:, 2].sum())
+    rays = q + np.array([0, 0, per_angstrom])
+    return Pattern(rays * distance_mm / rays[:, 2:] - error_mm, per_angstrom)

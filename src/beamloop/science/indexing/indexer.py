@@ -49,6 +49,11 @@ class Indexer:
         self._max_crystals = max_crystals
         self._lattice = Lattice(cell)
 
+    @property
+    def spacing(self) -> float:
+        """Between the nearest points of the reciprocal lattice, in 1/angstrom."""
+        return self._lattice.spacing
+
     def index(self, q: npt.ArrayLike) -> list[Crystal]:
         """`q` is (n, 3), in 1/angstrom, with the beam along +z. The crystal with the most peaks comes first."""
         table, bases, owners = self._solved(q)

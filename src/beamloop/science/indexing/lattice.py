@@ -54,7 +54,7 @@ class Lattice:
             self.reduced,
             cell.basis @ np.linalg.inv(self.reduced),
             np.concatenate(
-                [[_SCALE_SIGMA * np.eye(3)], _SYMMETRIC_SIGMA * symmetric, _ASYMMETRIC_SIGMA * _all_strains()]
+                [[_SCALE_SIGMA * np.eye(3)], _SYMMETRIC_SIGMA * symmetric, _ASYMMETRIC_SIGMA * all_strains()]
             ),
             np.array([route.shapes for route in routes]),
             np.array([route.to_reduced for route in routes]),
@@ -97,7 +97,7 @@ def _without_equivalents(changes: Floats, rotations: Floats) -> Floats:
     )
 
 
-def _all_strains() -> Floats:
+def all_strains() -> Floats:
     units = np.eye(9).reshape(9, 3, 3)[[0, 4, 8, 1, 2, 5]]
     strains = units + units.transpose(0, 2, 1)
     return np.asarray(strains / np.linalg.norm(strains, axis=(1, 2), keepdims=True))
@@ -106,7 +106,7 @@ def _all_strains() -> Floats:
 def _symmetric_strains(reduced: Floats, rotations: Floats) -> Floats:
     """An orthonormal basis of the strains that every rotation of the lattice leaves as they are."""
     turns = np.linalg.inv(reduced) @ rotations @ reduced
-    averaged = np.einsum("rij,sjk,rlk->sil", turns, _all_strains(), turns) / len(turns)
+    averaged = np.einsum("rij,sjk,rlk->sil", turns, all_strains(), turns) / len(turns)
     _, weights, directions = np.linalg.svd(averaged.reshape(6, 9), full_matrices=False)
     return np.asarray(directions[weights > 0.5].reshape(-1, 3, 3))
 

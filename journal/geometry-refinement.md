@@ -1,0 +1,33 @@
+# Measuring the beam centre and the distance
+
+On the real CPV peaks, a centre 4 pixels off left 85% indexed and 8 pixels left 4%. A distance 3% off shrank the cell without a word. Refining against
+indexed crystals is standard, but it needs some, so the hard part is to start when nothing indexes.
+
+## Finding the centre roughly
+
+| Option | Why it was or was not taken |
+|---|---|
+| Sharpen the virtual powder pattern | Not built. Protein rings overlap beyond the first few orders, and 200 hits put few peaks there |
+| Index a few hits on a grid of centres | Not built. The indexer bears about a quarter of the lattice spacing, which is 1 pixel on a coarse detector. By estimate, 15 pixels then take 1,000 grid points, each paying for failed searches |
+| **Index each hit as seen from one of its own peaks** | A diffracted ray can be taken as the incident one, and a wrong centre turns all rays alike to first order. So the unchanged indexer finds the lattice with no grid, and the lattice predicts where the beam may be. Crystals vote |
+
+The first order fails beyond about 0.03 rad, and the indexer's cell tolerance beyond 2.5% of distance, so there is still a coarse grid of starts. It is
+walked from the middle, and the first start usually ends it. With the distance 7% off, a few lucky crystals agreed on the centre at a start whose
+distance indexed nothing, so the voters now also give the distance at which they have the given volume.
+
+**A wrong guess.** We first searched only if under 15% of the hits indexed, thinking that a wrong centre indexes nothing. But a centre that is off by
+about one lattice spacing indexes 15 to 50% of them, with every index off by one, and the fit converges there happily. On CPV the offered centre was then
+18 pixels wrong in most trials with errors up to 15 pixels. With the vote always taken unless 80% index, and the better of the two fits kept, the worst
+of 200 trials was 0.22 pixels.
+
+## Telling the distance from the cell
+
+At small angles the two are one unknown. They differ in the depth of the Ewald sphere: a distance that is 1% off, with the cell scaled to match, leaves a 1% strain along
+the beam. No shared cell can have that in every orientation. So the fit leaves the cell free, and the distance never leans on the given one. Its
+standard error was 0.006 to 0.02% with 200 hits. The answer says "distance or cell" only when the cell is off and the error of the distance covers that.
+
+## When to offer a correction
+
+Statistical errors are tiny, 0.005 pixels, so nearly every real geometry is "significantly" wrong. The authors' CPV geometry is 0.22 pixels and 0.2% from
+our optimum, and the same frames index at both. So a correction must also exceed 0.4 pixels or 0.5%. None of 100 right geometries was offered one.
+Made-up peaks show a bias of the distance of 0.03%, about twice its standard error. We did not find its cause, and it lies far below that threshold.
