@@ -33,5 +33,16 @@ constant imported from an ordinary module was not watched at all.
 | A folder for each module, set through `numba.config.CACHE_DIR` while its kernels are defined | Chosen |
 
 The folder's name holds the CPU and a digest of the module's text, of the modules whose kernels it imports, and of the values of the
-numbers, enumerations and types of record that it imports. Turns are taken in a wrapper around each kernel's `compile` method. Should numba stop calling
-that, processes would compile side by side again, but none would run outdated code.
+numbers, enumerations and types of record that it imports.
+
+## Turns without numba's private methods
+
+Turns were first taken in a wrapper around each dispatcher's `compile`, which numba does not document. Now a listener to its public `compile` event
+stops a compilation that begins out of turn, and the call is made again under the lock, where it searches the cache a second time. Steps are overloads,
+which numba compiles once for all values of a constant argument. Rows and peaks are the same as before. The price is that a step is compiled
+once for callers that are inlined and once for the others: the reducer's first compilation took 30 s against 25, side by side on a busy machine.
+
+| Tried | Outcome |
+|---|---|
+| Do without the option `_nrt=False` | Counting references made 256 x 256 frames eight times slower: 665 microseconds against 75 to 90. It stays. numba shows it in the docstring of `register_jitable`, and numba now has an upper bound |
+| Overloads for the kernels with `inline="always"` too | numba warns that its own checks fail. They are plain dispatchers |

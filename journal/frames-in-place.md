@@ -45,6 +45,9 @@ The pipeline then held 62% of the reducer's rate in one run of two, and saved 69
 remains is the 8 to 9 cores of the other roles. At 60% hits it saved only 15 and 23%. There the lanes, which also draw each hit, took 16 ms a
 frame or more against the reducer's 7.6 to 11.5, and we did not get to profile that.
 
+The shared tables were at first files in `/dev/shm`, which outlived their users. Deleting them on exit would not cover a kill. They are now anonymous files, found
+through an abstract socket, and the kernel frees both. If the process that made one ends, its users keep it, and later processes share a second copy.
+
 ## A lane that is short of CPU
 
 At first such a lane lost frames while the edge nodes were idle, which 0.2.2 did not: the audit lost 40% with three lanes in one starved process. Now a
