@@ -17,7 +17,7 @@ from beamloop.errors import BeamloopError
 GROUPS = {
     "To try it": ("demo", "replay", "index"),
     "During a shift": ("status", "watch", "steer", "try", "epochs", "compare", "export", "audit"),
-    "To run a beamline": ("init", "experiment", "calibrate", "up", "node", "gateway", "pv"),
+    "To run a beamline": ("init", "experiment", "cluster", "calibrate", "up", "node", "gateway", "pv"),
     "To test it": ("drill", "simulate"),
 }
 PYTHON_NAMES = {"try": "trial"}  # For a command whose name is a keyword.

@@ -29,11 +29,11 @@ from beamloop.edge.lane_reducer import Build, LaneReducer
 from beamloop.edge.outbox import Channel, Outbox
 from beamloop.edge.packing import Packed, Pixels, pack, pack_records
 from beamloop.edge.protocol import BEHIND_TOLD_EVERY_S, MAX_FRAMES_A_BLOCK, BlockAnswers, LaneState
+from beamloop.edge.ranking import ranked
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.calls import expect, keep_trying, receive_within
 from beamloop.net.host import Connection, Host
-from beamloop.storage.placement import in_order_of_preference
 
 log = logging.getLogger(__name__)
 
@@ -83,8 +83,10 @@ class Lane:
         """
         if not edge_nodes:
             raise InputError("A lane needs edge nodes to send to. Add at least two to the cluster file.")
-        home = edge_nodes[number % len(edge_nodes)]
-        self._nodes = [home, *in_order_of_preference(home, edge_nodes)]
+        self._members, self._rank = host.membership.members, partial(ranked, listed=edge_nodes, number=number)
+        self._ranked_by = self._members.known
+        self._nodes = self._rank(self._ranked_by)
+        home = self._nodes[0]
         self._host = host
         self._number = number % (1 << 16)
         self._on_saved, self._on_lost = on_saved, on_lost
@@ -169,6 +171,7 @@ class Lane:
                 for _ in range(self._threads):
                     tasks.create_task(self._reduce_forever())
                 while True:
+                    self._rank_again()
                     self._dial(tasks)
                     due = self._host.now() + TICK_S
                     await asyncio.sleep(TICK_S)
@@ -241,6 +244,20 @@ class Lane:
             for channel, connection in self._connections.items():
                 if channel.same_machine:
                     connection.send(replace(channel.state, behind=True))
+
+    def _rank_again(self) -> None:
+        """After a node was added or retired. What is under way to a node that changes its place is sent again."""
+        if self._members.known is self._ranked_by:
+            return
+        self._ranked_by, before = self._members.known, list(self._nodes)
+        self._nodes[:] = self._rank(self._ranked_by)  # The reducer has the same list.
+        for place, running in enumerate(self._conversations):
+            if before[place] != self._nodes[place]:
+                self._outbox.forget_node(place)
+                while running:
+                    running.pop().cancel()
+        self._conversations += [[] for _ in self._nodes[len(before) :]]
+        self._dialling = Dialling([node.threads for node in self._nodes])
 
     def _dial(self, tasks: asyncio.TaskGroup) -> None:
         now, in_use = self._host.now(), self._outbox.nodes_in_use() | self._used
@@ -320,6 +337,7 @@ class Lane:
         now = self._host.now()
         channel.credit_bytes, channel.troubled = answers.credit_bytes, bool(answers.trouble)
         channel.crowded = answers.crowded
+        self._members.learn(answers.members)
         self._outbox.set_rate(answers.rate_hz, now)
         self._outbox.set_disks(channel.node, answers.sync_s, now, saturated=answers.saturated)
         self._trouble = answers.trouble or ("" if answers.saved else self._trouble)

@@ -178,6 +178,10 @@ class Outbox:
             self._rate_hz = rate_hz
             self._queue_anew(now)
 
+    def forget_node(self, node: int) -> None:
+        """Another node has taken this place."""
+        self._limits.pop(node, None)
+
     def set_disks(self, node: int, sync_s: float, now: float, *, saturated: bool) -> None:
         self._limits[node].saturated = saturated
         self._limits[node].set_delay(sync_s + self._lateness_s, now)

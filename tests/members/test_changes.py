@@ -1,0 +1,254 @@
+"""Edge and archive nodes, a store and two stewards in virtual time. No process is ever given a new cluster file."""
+
+import asyncio
+from contextlib import ExitStack, asynccontextmanager, closing
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from beamloop.api.monitor import Monitor
+from beamloop.archive import node as archive
+from beamloop.config.cluster import Node
+from beamloop.control import store_node
+from beamloop.control.agent.witness import Entry, Witness
+from beamloop.control.keeping import Keepers
+from beamloop.control.members.client import begin, discover, finish
+from beamloop.control.members.protocol import AddNode, RetireNode, hear_members
+from beamloop.control.members.steward import Steward
+from beamloop.edge import node as edge
+from beamloop.errors import Refused
+from beamloop.ledger.following import Following
+from beamloop.ledger.reports import Reports
+from beamloop.model.epochs import Watermark
+from beamloop.net.calls import Router
+from beamloop.net.health import Health, answer_health
+from beamloop.net.members_file import FILE, decode_members, keep_members_saved
+from beamloop.sim.store import VirtualFile
+from beamloop.storage.batchset import BatchSet
+from tests.storage.site import EveryThirdHits, Site
+
+
+def node_of(name):
+    return Node(name, name.rstrip("0123456789"), f"{name}:1", threads=1)
+
+
+class ChangingSite(Site):
+    def __init__(self, **keywords):
+        super().__init__(**keywords)
+        control = map(node_of, ("store0", "agent0", "agent1"))
+        self.cluster = replace(self.cluster, node=(*self.cluster.node, *control))
+
+    async def start(self, lanes=None):
+        await super().start(lanes)
+        for node in self.cluster.node:
+            self.world.kill(node.name)
+            self.world.start(node.name, partial(self._run, node))
+        await asyncio.sleep(5)
+
+    async def change(self, request):
+        host = self.world.host("operator")
+        async with asyncio.timeout(60):
+            await finish(host, self.cluster, (await begin(host, self.cluster, request)).entry, lambda _: None)
+
+    async def add(self, name):
+        self.world.start(name, partial(self._run, node_of(name)))
+        await self.change(AddNode(node_of(name)))
+
+    async def retire(self, name, dead=False):
+        await self.change(RetireNode(name, dead))
+        self.world.kill(name)
+
+    def copies_on(self, *names):
+        return self.fewest_copies([node_of(name) for name in names])
+
+    @asynccontextmanager
+    async def under_load(self):
+        beam = asyncio.create_task(self.beam(1000))
+        await asyncio.sleep(1)
+        yield
+        await asyncio.sleep(1)
+        beam.cancel()
+        await self.flush()
+        assert not self.lost
+
+    async def _run(self, node, host):
+        members = host.membership.members
+        members.learn(decode_members(host.disk.snapshot().get(FILE, b"")))
+        while node not in members.known.with_all(self.cluster).node:
+            await discover(host, self.cluster)
+            await asyncio.sleep(0.1)
+        host.spawn(keep_members_saved(host))
+        if node.role == "edge":
+            await edge.run(host, self.cluster, node, reducer=EveryThirdHits())
+        elif node.role == "archive":
+            await archive.run(host, self.cluster, node)
+        elif node.role == "store":  # With no agent in its file, it needs none to open it.
+            await store_node.run(host, replace(self.cluster, node=(node,)), node, file=VirtualFile(host.disk))
+        else:
+            steward, router = Steward(host, self.cluster, ExitStack()), Router()
+            steward.register(router)
+            hear_members(router, host)
+            answer_health(router, lambda: Health(members=members.known, progress=steward.progress))
+            async with host.listen(node.address, router):
+                await steward.run()
+
+
+def test_every_edge_node_is_replaced_under_load():
+    site = ChangingSite(edges=2)
+
+    async def story():
+        await site.start()
+        async with site.under_load():
+            await site.add("edge2")
+            await site.add("edge3")
+            await site.retire("edge0")
+            assert site.copies_on("edge1", "edge2", "edge3") == 2
+            await site.retire("edge1")
+            assert site.copies_on("edge2", "edge3") == 2
+
+    site.world.run(story())
+    assert site.copies_on("edge2", "edge3") == 2
+    assert site.slowest_s() < 0.3
+
+
+@pytest.mark.parametrize("archives", [0, 2])
+def test_the_archive_is_replaced_or_begun_under_load(archives):
+    site = ChangingSite(archives=archives)
+
+    async def story():
+        await site.start()
+        async with site.under_load():
+            await asyncio.gather(site.add("archive2"), site.add("archive3"))
+            for node in site.archives:
+                held = {it for it, holders in site.holders(site.archives).items() if len(holders) == 2}
+                await site.retire(node.name)
+                holders = site.holders(
+                    [node_of(f"archive{n}") for n in range(4) if f"archive{n}" in site.world.hosts]
+                )
+                assert min(len(holders[frame]) for frame in held) >= 2
+        await asyncio.sleep(5)
+
+    site.world.run(story())
+    assert site.copies_on("archive2", "archive3") == 2
+
+
+def test_a_dead_node_of_two_is_replaced():
+    site = ChangingSite(edges=2)
+
+    async def story():
+        await site.start()
+        await site.beam(1)
+        await site.flush()
+        site.world.power_loss("edge0")
+        await site.add("edge2")
+        with pytest.raises(Refused, match="--dead"):
+            await site.retire("edge0")
+        await site.retire("edge0", dead=True)
+
+    site.world.run(story())
+    assert site.copies_on("edge1", "edge2") == 2
+
+
+def test_of_two_retirements_at_once_only_one_is_taken():
+    site = ChangingSite()
+
+    async def story():
+        await site.start()
+        files = [replace(site.cluster, node=(site.cluster.named(f"agent{n}"),)) for n in range(2)]
+        commands = (begin(site.world.host("operator"), files[n], RetireNode(f"edge{n}")) for n in range(2))
+        return await asyncio.gather(*commands, return_exceptions=True)
+
+    assert sorted(type(it).__name__ for it in site.world.run(story())) == ["ChangeBegun", "Refused"]
+
+
+def test_a_change_outlasts_the_command_the_store_and_the_agents():
+    site = ChangingSite()
+
+    async def story():
+        await site.start()
+        async with site.under_load():
+            await begin(site.world.host("operator"), site.cluster, RetireNode("edge0"))
+            await asyncio.sleep(0.1)
+            for name in "store0", "agent0", "agent1":
+                site.world.wipe(name)
+                site.world.start(name)
+            await asyncio.sleep(10)
+        monitor = Monitor(host := site.world.host("api"), site.cluster)
+        host.spawn(monitor.run())
+        return {it.name: it.state for it in await monitor.reports()}
+
+    assert site.world.run(story())["edge0"] == "retired"
+    assert site.copies_on("edge1", "edge2") == 2
+
+
+def test_status_says_what_is_left_and_adding_the_node_takes_it_back():
+    site = ChangingSite()
+
+    async def story():
+        await site.start()
+        await site.beam(1)
+        site.world.partition(["edge0"], ["edge1", "edge2"])
+        await begin(site.world.host("operator"), site.cluster, RetireNode("edge0"))
+        await asyncio.sleep(2)
+        monitor = Monitor(host := site.world.host("api"), site.cluster)
+        host.spawn(monitor.run())
+        report = next(it for it in await monitor.reports() if it.name == "edge0")
+        assert report.state == "draining"
+        assert report.waits_for.startswith(f"{report.gauges['drain_left_batches']} batches")
+        site.world.heal()
+        await site.change(AddNode(site.edges[0]))
+        before = len(list(site.batches_on("edge0")))
+        await site.beam(2)
+        assert len(list(site.batches_on("edge0"))) > before
+
+    site.world.run(story())
+
+
+def test_nodes_that_were_only_cut_off_hand_over_what_they_saved_after_their_retirement():
+    site = ChangingSite(edges=4)
+
+    async def story():
+        await site.start()
+        site.world.partition(["edge0", "edge1", "detector"], ["edge2", "edge3", "agent0", "agent1"])
+        async with site.under_load():
+            await asyncio.gather(*(site.change(RetireNode(f"edge{n}", dead=True)) for n in range(2)))
+        assert site.copies_on("edge2", "edge3") == 0
+        site.world.heal()
+        await asyncio.sleep(10)
+
+    site.world.run(story())
+    assert site.copies_on("edge2", "edge3") == 2
+
+
+def test_readers_that_missed_the_changes_find_what_only_new_nodes_hold():
+    site, taken, mark = ChangingSite(edges=2), set(), Watermark(1, 7, 7, 0.0, 3)
+
+    async def story():
+        await site.start(lanes=4)
+        with closing(Keepers(site.world.host("writer"), site.edges)) as keepers:
+            await keepers.keep(mark)
+        await site.add("edge2")
+        await site.add("edge3")
+        await site.retire("edge0")
+        site.world.kill("edge1")
+        await discover(writer := site.world.host("writer"), replace(site.cluster, node=(node_of("edge2"),)))
+        await Witness(writer, site.edges).save(Entry(1, 1, 1, {}))
+        await site.beam(1)
+        await site.flush()
+        site.world.start("edge0")
+        testimony, _ = await Witness(site.world.host("late agent"), site.edges).gather()
+        assert (testimony.watermark, len(testimony.after(0))) == (mark, 1)
+
+        def take(_, records):
+            taken.update(records.rows["frame"].tolist() if records.rows.dtype.names else ())
+
+        following = Following(
+            host := site.world.host("late ledger"), site.edges, Reports(BatchSet()), take, bool
+        )
+        host.spawn(following.run())
+        while not following.caught_up():
+            await asyncio.sleep(0.001)
+
+    site.world.run(story())
+    assert taken == set(site.saved_at) != set()
