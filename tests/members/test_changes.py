@@ -252,3 +252,39 @@ def test_readers_that_missed_the_changes_find_what_only_new_nodes_hold():
 
     site.world.run(story())
     assert taken == set(site.saved_at) != set()
+
+
+def test_retired_nodes_that_come_back_empty_are_told_so():
+    site = ChangingSite(edges=2)
+
+    async def story():
+        await site.start()
+        await asyncio.gather(site.add("edge2"), site.add("edge3"))
+        await asyncio.gather(site.retire("edge0"), site.retire("edge1"))
+        for node in site.edges:
+            site.world.wipe(node.name)
+            site.world.start(node.name)
+        await asyncio.sleep(8)
+        assert all(site.world.hosts[it.name].membership.members.refusal(it.name) for it in site.edges)
+
+    site.world.run(story())
+
+
+def test_a_retired_node_does_not_send_back_pixels_that_the_others_have_trimmed():
+    site = ChangingSite(archives=2, disk_gib=2**-10)
+
+    async def story():
+        await site.start()
+        await site.beam(2)
+        await site.retire("edge0")
+        await site.beam(30)
+        await asyncio.sleep(5)
+        assert site.fewest_copies(site.edges[1:]) == 0
+        site.world.start("edge0")
+        monitor = Monitor(host := site.world.host("api"), site.cluster)
+        host.spawn(monitor.run())
+        for _ in range(20):
+            await asyncio.sleep(0.3)
+            assert not next(it for it in await monitor.reports() if it.name == "edge0").alarms
+
+    site.world.run(story())

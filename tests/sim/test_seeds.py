@@ -6,12 +6,14 @@ import sys
 
 import pytest
 
+from beamloop.sim.seeded.changes import CHANGES_FROM
 from beamloop.sim.seeded.run import HARSH_FROM
 from beamloop.sim.seeded.sweep import failures_of
 
 # 22929 once ended a ledger that was renewing its results. In 3942 and 8903 a knob is turned twice during a move.
 # In the last two, coverage once fell when the store and the ledgers were lost together.
 SEEDS = [*range(8), 22929, 3942, 8903, HARSH_FROM + 8, HARSH_FROM + 19]
+SEEDS += [CHANGES_FROM, CHANGES_FROM + 1]  # Nodes are added and retired.
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -54,7 +54,7 @@ class _Scrape:
 
 def _node_metrics(nodes: Sequence[NodeReport]) -> Iterator[Metric]:
     families: dict[str, CounterMetricFamily | GaugeMetricFamily] = {}
-    for node in nodes:
+    for node in (node for node in nodes if node.state != "retired"):
         values = node.gauges | {
             "node_up": node.state != "silent",
             "node_ready": node.state in ("ready", "standby"),

@@ -17,7 +17,6 @@ from beamloop.storage.log import Log
 from beamloop.storage.peers import POLL_S, Peer, Peers
 from beamloop.storage.placement import in_order_of_preference
 from beamloop.storage.repair import ARCHIVED_CHUNK_BYTES, COPY_TIMEOUT_S
-from beamloop.storage.upkeep import Upkeep
 
 CHUNK_BYTES = 2 * ARCHIVED_CHUNK_BYTES  # Frames that share a sync with these wait until they are written.
 ROUND_S = 5.0  # Then the peers' holdings are compared again.
@@ -35,8 +34,8 @@ def held_twice(holdings: Iterable[BatchSet]) -> BatchSet:
 class Drain:
     """Idle on a node that has not been told to leave."""
 
-    def __init__(self, log: Log, peers: Peers, upkeep: Upkeep) -> None:
-        self._log, self._peers, self._upkeep = log, peers, upkeep
+    def __init__(self, log: Log, peers: Peers) -> None:
+        self._log, self._peers = log, peers
         self._host, self._members = log.host, log.host.membership.members
         self._left = 0
 
@@ -62,7 +61,9 @@ class Drain:
         """Gives each batch that needs it one more copy. Pixels go along unless the archive has them twice."""
         whole = {peer: peer.holdings.whole for peer in staying if peer.holdings}
         held = {peer: peer.holdings.batches for peer in staying if peer.holdings}
-        with_pixels = self._log.whole - self._upkeep.archived - held_twice(whole.values())
+        # The archive tells a retired node nothing.
+        archived = BatchSet.union(peer.holdings.archived for peer in staying if peer.holdings)
+        with_pixels = self._log.whole - archived - held_twice(whole.values())
         without = self._log.batches - with_pixels - held_twice(held.values())
         self._left = len(with_pixels) + len(without)
         async with asyncio.TaskGroup() as copies:

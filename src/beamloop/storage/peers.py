@@ -116,7 +116,8 @@ class Peers:
                 asked_at = self._host.now()
                 try:
                     holdings = await caller.call(AskHoldings(), Holdings, timeout_s=POLL_TIMEOUT_S)
-                    peer.members.learn(holdings.members)
+                    if peer.node.role == "edge":
+                        peer.members.learn(holdings.members)
                     if peer.holdings and not peer.reachable:
                         self.shun(peer.node.name)  # It is busy starting, or with what piled up meanwhile.
                     peer.holdings, peer.asked_at, peer.reachable = holdings, asked_at, True

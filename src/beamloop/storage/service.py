@@ -59,7 +59,7 @@ class Storage:
         self.writer = Writer(self.log, self.peers, self._members.known.ever(nodes).index(node))
         self._upkeep = Upkeep(self.log)
         self.repair = Repair(self.log, self.peers, self._upkeep, self.writer)
-        self._drain = Drain(self.log, self.peers, self._upkeep)
+        self._drain = Drain(self.log, self.peers)
         self._endorser = None if node.role == "archive" else Endorser(self.log, self.writer)
         self._frame_index = FrameIndex(self.log)
         self.pulling = False

@@ -1,4 +1,4 @@
-"""What the operator asks of an agent, and what an agent tells the nodes. Only the hutch may send any of it."""
+"""What the operator asks of an agent, and what an agent tells the nodes. Only the hutch can change the list."""
 
 import msgspec
 
@@ -30,6 +30,10 @@ class TellMembers(Message, frozen=True):
     members: MemberList
 
 
+class AskMembers(Message, frozen=True):
+    """For an archive node. It cannot tell the hutch from the centre, so it learns only from the edge nodes."""
+
+
 class Room(msgspec.Struct, frozen=True):
     capacity_bytes: int  # For batches, used or not.
     pinned_bytes: int  # What trimming could not free.
@@ -47,14 +51,16 @@ class MembersTold(Message, frozen=True):
 def hear_members(router: Router, host: Host, log: Log | None = None) -> None:
     members = host.membership.members
 
-    async def answer(request: TellMembers, _: memoryview) -> MembersTold:
-        members.learn(request.members)
+    async def answer(request: TellMembers | AskMembers, _: memoryview) -> MembersTold:
+        if isinstance(request, TellMembers):
+            members.learn(request.members)
         room, writing = (_room_of(log), log.writing) if log else (None, False)
         return MembersTold(
             host.name, members.known, members.saved, room, writing, members.earlier_experiments
         )
 
     router.call(TellMembers, answer)
+    router.call(AskMembers, answer)
 
 
 def _room_of(log: Log) -> Room:

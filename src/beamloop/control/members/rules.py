@@ -117,5 +117,6 @@ def short_of_copies(
     twice = held_twice(held.batches for held in staying)
     if leaving is None:
         return (earlier & existing) - twice
-    pixels = leaving.whole - leaving.archived - held_twice(held.whole for held in staying)
+    archived = BatchSet.union(held.archived for held in staying)
+    pixels = leaving.whole - archived - held_twice(held.whole for held in staying)
     return (((earlier & existing) | leaving.batches) - twice) | pixels

@@ -18,7 +18,14 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control.keeping import Keepers
 from beamloop.control.members import rules
-from beamloop.control.members.protocol import AddNode, ChangeBegun, MembersTold, RetireNode, TellMembers
+from beamloop.control.members.protocol import (
+    AddNode,
+    AskMembers,
+    ChangeBegun,
+    MembersTold,
+    RetireNode,
+    TellMembers,
+)
 from beamloop.control.store import open_store
 from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Caller, Router
@@ -55,6 +62,11 @@ class Steward:
         router.call(RetireNode, self._retire)
 
     async def run(self) -> NoReturn:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_telling())
+            await self._keep_stepping()
+
+    async def _keep_stepping(self) -> NoReturn:
         while True:
             known = self._members.known
             with suppress(BeamloopError):
@@ -96,7 +108,7 @@ class Steward:
         known = self._members.known
         changing = [it for it in known.entries if it.stage not in (Stage.ACTIVE, Stage.RETIRED)]
         self._earlier = {entry: held for entry, held in self._earlier.items() if entry in changing}
-        answers = await self._tell_all(_TOLD_ROLES if changing else ("edge",))
+        answers = await self._tell_all() if changing else {}
         self.progress = {it.node.name: await self._waiting(it, known, answers) for it in changing}
         stored = await self._read_store()
         if self._members.known.entries:
@@ -157,26 +169,32 @@ class Steward:
             return True
         return False
 
-    async def _tell_all(self, roles: Sequence[str] = _TOLD_ROLES) -> dict[str, MembersTold]:
+    async def _keep_telling(self) -> NoReturn:
+        """For nodes that come back, retired ones included. An agent that has lost the list hears it this way too."""
+        while True:
+            known = self._members.known
+            roles = ("edge", "ledger", "agent") if known.entries else ("edge",)
+            await self._tell([node for node in known.with_all(self._cluster).node if node.role in roles])
+            await asyncio.sleep(IDLE_EVERY_S)
+
+    async def _tell_all(self) -> dict[str, MembersTold]:
         known = self._members.known
-        nodes = [
-            node
-            for node in known.with_all(self._cluster).node
-            if node.role in roles and node.name != self._host.name
-        ]
+        nodes = (node for node in known.with_all(self._cluster).node if node.role in _TOLD_ROLES)
+        return await self._tell([node for node in nodes if known.stage(node.name) != Stage.RETIRED])
+
+    async def _tell(self, nodes: Sequence[Node]) -> dict[str, MembersTold]:
+        known = self._members.known
 
         async def tell(node: Node) -> MembersTold | None:
+            request = AskMembers() if node.role == "archive" else TellMembers(known)
             with suppress(BeamloopError):
-                told = await self._caller(node).call(
-                    TellMembers(known), MembersTold, timeout_s=ANSWER_WITHIN_S
-                )
+                told = await self._caller(node).call(request, MembersTold, timeout_s=ANSWER_WITHIN_S)
                 if node.role != "archive":
                     self._members.learn(told.known)
                 return told if told.name == node.name else None
             return None
 
-        # A retired node that comes back hears of it from the peers that it asks.
-        answers = await asyncio.gather(*(tell(it) for it in nodes if known.stage(it.name) != Stage.RETIRED))
+        answers = await asyncio.gather(*(tell(it) for it in nodes if it.name != self._host.name))
         return {answer.name: answer for answer in answers if answer}
 
     async def _holdings(self, nodes: Sequence[Node]) -> dict[str, Holdings]:
