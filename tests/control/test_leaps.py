@@ -25,7 +25,7 @@ class Leaping(Bench):
         assert all(0 <= unix_s + 100 < 200 for it in epochs for _, unix_s in it.frame_times)
 
 
-@pytest.mark.parametrize("size", [10**9, 2**32, 2**60])
+@pytest.mark.parametrize("size", [700 * RATE_HZ, 10**9, 2**32, 2**60])
 @pytest.mark.parametrize("when", ["steady", "moving", "failover"])
 def test_a_leap_lies_in_one_transition_and_the_work_goes_on(size, when):
     bench = Leaping(counter_lag_s=0.1)
@@ -60,6 +60,35 @@ def test_a_wild_reading_that_passes_is_not_followed(size, for_s):
         assert bench.map.final_end(steady) > (for_s + 0.8) * RATE_HZ
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("size", [0, 2000 * RATE_HZ])
+def test_after_a_long_stop_of_all_agents_the_frames_of_that_time_are_no_leap(size):
+    bench = Bench(agents=1, edges=2)
+
+    async def story():
+        await asyncio.sleep(1)
+        others = [node.name for node in bench.cluster.node if node.role != "store"]
+        for name in [*others, "client"]:
+            bench.world.pause(name)
+        bench.world.kill("agent0")
+        await asyncio.sleep(700)
+        bench.instrument.extra = lambda series: replace(series, captured=series.captured + size)
+        bench.world.start("agent0")
+        for name in [*others, "client"]:
+            bench.world.resume(name)
+        await bench.until(lambda: bench.map.watermark.frame > 700 * RATE_HZ)
+        assert any(epoch.leap for epoch in bench.map.epochs) == bool(size)
+
+    bench.check = lambda: None  # The truth knows nothing of the leap.
+    bench.run(story)
+
+
+def test_a_counter_that_is_far_on_at_the_first_start_gets_a_transition_that_takes_no_room():
+    bench = Leaping()
+    bench.offset = 3000 * RATE_HZ
+    bench.run(lambda: asyncio.sleep(1))
+    assert [epoch.number for epoch in bench.map.epochs if epoch.leap] == [0]
 
 
 def test_a_counter_that_keeps_leaping_does_not_flood_the_map():

@@ -1,4 +1,4 @@
-"""When an epoch's frames were captured, by the agent's wall clock. It is for people to read, and decides nothing."""
+"""When an epoch's frames were captured, by the agent's wall clock. It never chooses a frame's epoch."""
 
 from collections.abc import Sequence
 

@@ -1,5 +1,6 @@
 """Gives frames their clock times, from the detector's counter and its rate."""
 
+import math
 from collections.abc import Callable
 
 from beamloop.model.clock_time import FrameTimes, unix_time_of
@@ -19,6 +20,11 @@ class Dating:
 
     def starting_at(self, frame: int, captured: int) -> FrameTimes:
         return ((frame, round(self._unix_time() - (captured - frame) / self._rate_hz, 3)),)
+
+    def age_s(self, epoch: Epoch, frame: int) -> float:
+        """How long ago the counter stood at this frame. Infinite for an epoch that was stored without clock times."""
+        unix_s = unix_time_of(epoch.frame_times, frame, self._rate_hz)
+        return math.inf if unix_s is None else max(self._unix_time() - unix_s, 0.0)
 
     def after_leap(self, epoch: Epoch, captured: int) -> FrameTimes:
         """The numbers just below the counter are of frames that were taken a moment ago."""

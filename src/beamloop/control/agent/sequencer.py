@@ -67,6 +67,7 @@ class Sequencer:
         # Readings asked for before this may still show the knobs as they were before the latest order, change or rest.
         self._trusted_from = now + config.readback_lag_s
         self._series_ended = self._counted = False
+        self._inherited_count_at = now - timeline.count_age_s()
         self._series_waits_until = now
         self._vouched_at = -math.inf
         self._stamp = head.stamp  # Of the latest reading.
@@ -294,7 +295,7 @@ class Sequencer:
         timeline = self.timeline
         if series.captured > MAX_FRAME:
             series = replace(series, captured=timeline.counts.captured, warnings=(BEYOND_RANGE,))
-        unread_s = span.received - self._counted_at if self._counted else math.inf
+        unread_s = span.received - (self._counted_at if self._counted else self._inherited_count_at)
         step = self._leaps.judge(series.captured - timeline.counts.captured, unread_s, span.received)
         if step == "doubted":
             return False

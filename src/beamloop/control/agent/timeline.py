@@ -47,6 +47,10 @@ class Timeline:
     def open(self) -> bool:
         return self.epoch is not None and self.epoch.end_frame is None
 
+    def count_age_s(self) -> float:
+        """Since the counter last rose, by the epoch's clock times. They are all that a predecessor leaves of that."""
+        return self._dating.age_s(self.epoch, self.counts.captured) if self.epoch else 0.0
+
     def advance(self, frame: int | None) -> None:
         if frame is not None:
             self.frame = max(self.frame, frame)
