@@ -19,6 +19,7 @@ from beamloop.net.access import host_in
 from beamloop.net.calls import Router
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.feed import until_next_delivery_s
 from beamloop.storage.protocol import (
     AskHoldings,
     BatchSaved,
@@ -45,11 +46,10 @@ def serve_live_logs(cluster, options, lane_of, block_frames, began):
 
     async def feed(place, request, connection):
         followers[place] = connection
-        await asyncio.sleep(request.pause_s * place / len(nodes))
         while followers[place] is connection:
             batches, unsent[place] = unsent[place], []
             connection.send(Followed(True), b"".join(batches))
-            await asyncio.sleep(max(request.pause_s, 0.005))
+            await asyncio.sleep(until_next_delivery_s(time.time(), max(request.pause_s, 0.005)))
 
     async def save(place, _, payload):
         return BatchSaved(store(place, Batch.parse(payload).records()))

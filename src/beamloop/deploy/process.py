@@ -78,6 +78,9 @@ def keep_freed_memory() -> None:
 def suit_memory_to(role: str) -> None:
     if role in ("edge", "archive"):  # Each batch of pixels that they receive or read gets a new buffer.
         keep_freed_memory()
+    if role == "ledger":  # Each fold takes megabytes and thousands of objects, and frees them all again.
+        keep_freed_memory()
+        gc.set_threshold(20_000)
 
 
 async def _until_signalled(program: Callable[[], Coroutine[Any, Any, T]]) -> T:

@@ -2,13 +2,16 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import chain
 
 import numpy as np
 import numpy.typing as npt
 
 from beamloop.ledger.capture_clock import Place
+from beamloop.ledger.kernels import Places
 from beamloop.ledger.vectors import spans_of
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records, Table
+from beamloop.science.jit import kernel
 
 ORIGIN = np.dtype([("stream", "<i8"), ("sequence", "<u4"), ("row", "<u4"), ("first_detail", "<u4")])
 
@@ -41,16 +44,12 @@ class Parcel:
     def joined(cls, records: Records, ids: list[BatchId], n_rows: list[int]) -> "Parcel":
         """`records` are those of these batches, back to back."""
         kind, run, rows, details = records.kind, records.run, records.rows, records.details
-        sizes = np.array(n_rows)
-        first_rows = np.repeat(np.cumsum(sizes) - sizes, sizes)
         counts = rows[_DETAIL_COUNT[kind]]
         starts = np.cumsum(counts, dtype=np.int64) - counts
         origins = np.empty(len(rows), ORIGIN)
-        origins["stream"], origins["sequence"] = np.repeat(
-            np.array([*zip(*ids, strict=True)], np.int64), sizes, axis=1
+        _locate(
+            np.fromiter(chain.from_iterable(ids), np.int64, 2 * len(ids)), np.array(n_rows), starts, origins
         )
-        origins["row"] = np.arange(len(rows)) - first_rows
-        origins["first_detail"] = starts - starts[first_rows]
         return cls(kind, run, ids, rows, origins, details, starts, np.argsort(rows["frame"], kind="stable"))
 
     @property
@@ -68,3 +67,15 @@ class Parcel:
         counts = rows[_DETAIL_COUNT[self.kind]].astype(np.int64)
         details = spans_of(self.details, self.detail_starts[places], counts)
         return Records(self.kind, self.run, rows, details)
+
+
+@kernel(nogil=False)
+def _locate(ids: Places, n_rows: Places, detail_starts: Places, origins: Table) -> None:
+    """`ids` holds each batch's stream and then its sequence number."""
+    first = 0
+    for batch in range(len(n_rows)):
+        for row in range(min(n_rows[batch], len(origins) - first)):
+            origin = origins[first + row]
+            origin.stream, origin.sequence, origin.row = ids[2 * batch], ids[2 * batch + 1], row
+            origin.first_detail = detail_starts[first + row] - detail_starts[first]
+        first += n_rows[batch]

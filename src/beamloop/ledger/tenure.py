@@ -24,7 +24,7 @@ from beamloop.refine.dispatch import Dispatcher
 log = logging.getLogger(__name__)
 
 RETRY_S = 0.02
-COMMIT_WITHIN_S = 0.06  # A commit follows each watermark, or this much silence.
+COMMIT_WITHIN_S = 0.06  # A commit follows each watermark that may bring news, or else this much time.
 PENDING_EVERY_S = 0.5
 SECOND_REPORT_S = 0.15  # A batch that is just being saved is reported twice within this.
 UNREAD_AT_ONCE = 100  # Results of unread epochs that are renewed without a pause.
@@ -150,6 +150,7 @@ class Tenure:
         while True:
             accounts.map.changed.clear()
             accounts.fold()
+            epochs = len(accounts.tally.books)
             writes = self._publisher.prepare()
             try:
                 await lease.commit(writes)
@@ -161,6 +162,14 @@ class Tenure:
             with suppress(TimeoutError):
                 async with asyncio.timeout(COMMIT_WITHIN_S):
                     await accounts.map.changed.wait()
+                    while self._awaits_delivery() and len(accounts.tally.books) == epochs:
+                        accounts.map.changed.clear()
+                        await accounts.map.changed.wait()
+
+    def _awaits_delivery(self) -> bool:
+        """Many edge nodes deliver less often than the watermark moves, and in between there is nothing to count."""
+        accounts = self._accounts
+        return accounts.following.pause_s > COMMIT_WITHIN_S and not accounts.tally.waiting_bytes
 
     async def _outlast(self, lease: Lease) -> None:
         """Wait until a commit whose fate is unknown has landed, or never can. Viewers' ages rest on that order."""

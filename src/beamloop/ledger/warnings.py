@@ -44,16 +44,16 @@ def lost_warning(frames: int) -> str:
 
 def _on_screening(book: Book) -> Iterator[str]:
     """A fault that began a moment ago is a small share of a long epoch, so the last seconds are judged too."""
+    seen = np.flatnonzero(book.notes["marked"][:, FINDINGS_SHIFT:].any(axis=0))
     totals = book.totals
     rejected = book.marked(Finding.NOT_A_CRYSTAL << FINDINGS_SHIFT)
     first = max(0, len(rejected) - RECENT_WINDOWS)
     recent = book.slices[first * book.grid.window_slices :]
-    for finding in Finding:
+    for finding in [Finding(1 << bit) for bit in seen.tolist()]:
         if finding in _NEED_THE_DISTANCE and not knows_its_setting(book):
             continue
         counts = book.marked(finding << FINDINGS_SHIFT)
-        if not (count := int(counts.sum())):
-            continue
+        count = int(counts.sum())
         found = warnings_for({finding: count}, totals["included"], totals["hits"] + int(rejected.sum()))
         if not found and book.epoch.end_frame is None:
             frames, hits = int(recent["included"].sum()), int(recent["hits"].sum() + rejected[first:].sum())

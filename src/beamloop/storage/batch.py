@@ -23,6 +23,10 @@ MAX_BATCH_BYTES = 200 << 20
 
 _FIELDS = struct.Struct("<4sHB?qqqIII4xQQ")
 HEADER_BYTES = _FIELDS.size + 8
+_READ_FIELDS = struct.Struct(
+    "<4sHBxqqqIII4xQ8x8s"
+)  # Those that a reader of tables needs, and their checksum.
+_ROW_BYTES = {kind.value: (kind, ROW_TYPE[kind].itemsize, DETAIL_TYPE[kind].itemsize) for kind in ROW_TYPE}
 _DETAIL_COUNT = {Kind.FRAMES: "n_peaks", Kind.OUTCOMES: "n_crystals"}
 
 
@@ -148,15 +152,14 @@ class Batch(NamedTuple):
         return Records(header.kind, header.run, rows, details, bulk)
 
 
-def parse_all(data: Buffer, wanted: Callable[[BatchId], bool] = lambda _: True) -> Iterator[Batch]:
+def parse_all(data: Buffer) -> Iterator[Batch]:
     """Batches that lie back to back, as in a packet."""
     view = as_bytes(data)
     while view:
         header = Header.unpack(view)
         if len(view) < header.size_bytes:
             raise Corrupt(f"Batch {header.id} is cut short.")
-        if wanted(header.id):
-            yield Batch.parse(view, header)
+        yield Batch.parse(view, header)
         view = view[header.size_bytes :]
 
 
@@ -170,31 +173,63 @@ class Lot(NamedTuple):
 
 def parse_lots(data: Buffer) -> list[Lot]:
     """As `parse_all`, for readers of a whole shift. With no objects for each batch, it is several times as fast."""
-    data, at, digest = bytes(data), 0, xxhash.xxh3_64_intdigest
-    found = defaultdict[tuple[int, int], list[tuple[tuple[int, int], bytes, bytes]]](list)
-    while at < len(data):
-        if len(header := data[at : at + HEADER_BYTES]) < HEADER_BYTES:
-            raise Corrupt("A batch's header is cut short.")
-        _, version, kind, _, stream, sequence, run, n_row, n_detail, n_pixel, checksum, _ = (
-            _FIELDS.unpack_from(header)
-        )
-        if version != VERSION or kind not in ROW_TYPE or xxhash.xxh3_64_digest(header[:-8]) != header[-8:]:
-            Header.unpack(header)  # It raises the error that fits.
-        table = data[at + HEADER_BYTES : at + HEADER_BYTES + n_row + n_detail]
-        if digest(table) != checksum:
-            raise Corrupt(f"Batch {BatchId(stream, sequence)} is cut short or fails its checksum.")
-        found[kind, run].append(((stream, sequence), table[:n_row], table[n_row:]))
-        at += HEADER_BYTES + len(table) + n_pixel
+    found = defaultdict[tuple[Kind, int], list[tuple[tuple[int, int], memoryview, memoryview]]](list)
+    for batch, kind, run, rows, details, _ in _checked_parts(data):
+        found[kind, run].append((batch, rows, details))
     lots = []
     for (kind, run), parts in found.items():
-        batches, rows, details = zip(*parts, strict=True)
-        row_type, detail_type = ROW_TYPE[Kind(kind)], DETAIL_TYPE[Kind(kind)]
-        if any(len(it[1]) % row_type.itemsize or len(it[2]) % detail_type.itemsize for it in parts):
-            raise Corrupt("A batch does not hold whole rows.")
-        tables = np.frombuffer(b"".join(rows), row_type), np.frombuffer(b"".join(details), detail_type)
-        n_rows = [len(part) // row_type.itemsize for part in rows]
-        lots.append(Lot(Records(Kind(kind), run, *tables), list(batches), n_rows))
+        batches, all_rows, all_details = zip(*parts, strict=True)
+        row_type, detail_type = ROW_TYPE[kind], DETAIL_TYPE[kind]
+        tables = (
+            np.frombuffer(b"".join(all_rows), row_type),
+            np.frombuffer(b"".join(all_details), detail_type),
+        )
+        n_rows = [len(part) // row_type.itemsize for part in all_rows]
+        lots.append(Lot(Records(kind, run, *tables), list(batches), n_rows))
     return lots
+
+
+def parse_records(
+    data: Buffer, wanted: Callable[[BatchId], bool] | None = None
+) -> list[tuple[BatchId, Records]]:
+    """The `records` of `parse_all`, in a third of the time. A ledger reads thousands of batches a second."""
+    view = np.frombuffer
+    return [
+        (batch, Records(kind, run, view(rows, ROW_TYPE[kind]), view(details, DETAIL_TYPE[kind]), pixels))
+        for batch, kind, run, rows, details, pixels in _checked_parts(data, wanted)
+    ]
+
+
+def _checked_parts(
+    data: Buffer, wanted: Callable[[BatchId], bool] | None = None
+) -> Iterator[tuple[BatchId, Kind, int, memoryview, memoryview, bytes | memoryview]]:
+    """Each batch's id, kind and run, and the bytes of its rows, details and pixels. The pixels are not checked."""
+    view, end, digest = as_bytes(data), 0, xxhash.xxh3_64_intdigest
+    size = len(view)
+    while (at := end) < size:
+        if (start := at + HEADER_BYTES) > size:
+            raise Corrupt("A batch's header is cut short.")
+        magic, version, number, stream, sequence, run, n_row, n_detail, n_pixel, checksum, sealed = (
+            _READ_FIELDS.unpack_from(view, at)
+        )
+        if (
+            (magic, version) != (MAGIC, VERSION)
+            or number not in _ROW_BYTES
+            or xxhash.xxh3_64_digest(view[at : start - 8]) != sealed
+        ):
+            Header.unpack(view[at:start])  # It raises the error that fits.
+        batch, middle = BatchId(stream, sequence), start + n_row
+        end = (table_end := middle + n_detail) + n_pixel
+        if end > size:
+            raise Corrupt(f"Batch {batch} is cut short.")
+        if wanted is None or wanted(batch):
+            kind, row_bytes, detail_bytes = _ROW_BYTES[number]
+            if digest(view[start:table_end]) != checksum:
+                raise Corrupt(f"Batch {batch} fails its checksum.")
+            if n_row % row_bytes or n_detail % detail_bytes:
+                raise Corrupt(f"Batch {batch} does not hold whole rows.")
+            pixels = view[table_end:end] if n_pixel else b""
+            yield batch, kind, run, view[start:middle], view[middle:table_end], pixels
 
 
 def select_rows(records: Records, chosen: Sequence[int]) -> Records:

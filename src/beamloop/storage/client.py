@@ -12,7 +12,7 @@ from beamloop.model.records import BatchId, Kind, Records
 from beamloop.net.calls import Caller, expect, receive_within, session
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
-from beamloop.storage.batch import Batch, parse_all
+from beamloop.storage.batch import Batch, parse_all, parse_records
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.bulk_fetch import CALL_TIMEOUT_S, BulkFetcher
 from beamloop.storage.hedge import first_success
@@ -59,8 +59,7 @@ async def follow(
             followed = expect(packet, Followed)
             if node.role == "edge":
                 host.membership.members.learn(followed.members)
-            batches = [(batch.header.id, batch.records()) for batch in parse_all(packet.payload, wanted)]
-            yield Delivery(batches, followed.caught_up)
+            yield Delivery(parse_records(packet.payload, wanted), followed.caught_up)
 
 
 class LogClient:

@@ -15,6 +15,14 @@ MAX_LIVE_BYTES = 16 << 20  # A follower that is further behind gets the rest fro
 BACKLOG_CHUNK_BYTES = 1 << 20
 
 
+def until_next_delivery_s(unix_s: float, pause_s: float) -> float:
+    """All nodes deliver at the same ticks of the wall clock, so that a follower of many wakes and folds once for all.
+
+    Nothing but its processor time rests on their clocks agreeing. A timer may fire early, so a near tick is left out.
+    """
+    return pause_s and pause_s / 8 + (-unix_s - pause_s / 8) % pause_s
+
+
 class Feed:
     def __init__(self, log: Log, request: FollowLog) -> None:
         self._log = log
