@@ -7,6 +7,7 @@ still in the ledger's backlog, and will be sent again.
 import asyncio
 from collections import defaultdict
 from collections.abc import Callable
+from itertools import count
 from typing import Protocol
 
 from beamloop.errors import Corrupt, Refused
@@ -34,6 +35,9 @@ GATHER_COSTS, LEAST_GATHER_S, LONGEST_GATHER_S = 0.005, 0.003, 0.025
 # Where no verdict waits. A packet costs both ends more than a quick hit takes to index, and brings another in return.
 UNHURRIED_GATHER_S = 0.012
 _LONGEST_ROUND_TRIP_S = 0.5  # Credit does not grow beyond this, or a stall would breed a long queue.
+SAME_CREDIT_EVERY_S = 0.45  # Well within `SILENCE_S`.
+_FIRST_CREDITS = 10  # They are all sent, since their echoes measure the round trip.
+_NEWS_FACTOR, _NEWS_COST_S = 1.3, 0.002  # A larger change of the hits or the cost is sent at once.
 
 
 class Taker(Protocol):
@@ -48,7 +52,11 @@ class Taker(Protocol):
 
 
 class Intake:
-    def __init__(self, host: Host, taker: Taker, changed: Callable[[], None]) -> None:
+    def __init__(
+        self, host: Host, taker: Taker, changed: Callable[[], None], *, one_of_many: bool = False
+    ) -> None:
+        """`one_of_many` sends few credits that say nothing new. A broker would spend most of its time on those."""
+        self._one_of_many = one_of_many
         self._host = host
         self._taker = taker
         self._changed = changed
@@ -88,8 +96,11 @@ class Intake:
         self._unsent.clear()
 
     async def _offer(self, giver: Connection) -> None:
-        while True:
-            giver.send(self._taker.credit(self._round_trips_s[giver], self._host.now()))
+        sent = None
+        for turn in count():
+            credit = self._taker.credit(self._round_trips_s[giver], self._host.now())
+            if not self._one_of_many or turn < _FIRST_CREDITS or sent is None or _is_due(credit, sent):
+                giver.send(sent := credit)
             await asyncio.sleep(CREDIT_EVERY_S)
 
     async def _listen(self, giver: Connection) -> None:
@@ -114,3 +125,11 @@ class Intake:
                 case _:
                     raise Corrupt(f"Expected work, but the peer sent {type(message).__name__}.")
             self._changed()
+
+
+def _is_due(new: WorkCredit, old: WorkCredit) -> bool:
+    fewer, more = sorted((new.hits, old.hits))
+    is_news = (
+        new.slots != old.slots or more > _NEWS_FACTOR * fewer or abs(new.cost_s - old.cost_s) > _NEWS_COST_S
+    )
+    return is_news or new.stamp > old.stamp + SAME_CREDIT_EVERY_S

@@ -41,7 +41,7 @@ class _Worker:
         self, host: Host, engines: Engines, slots: int, timeout_s: float, tasks: asyncio.TaskGroup
     ) -> None:
         self.backlog = Backlog()
-        self.intake = Intake(host, self, self.fill_slots)
+        self.intake = Intake(host, self, self.fill_slots, one_of_many=True)
         self._slots = Slots(self.backlog, slots, timeout_s)
         self._host = host
         self._engines = engines
