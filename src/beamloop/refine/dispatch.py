@@ -187,6 +187,8 @@ class Dispatcher:
                 self._take_back_due()
                 # The emptiest broker chooses first, so that a trickle of work is spread over all of them.
                 for broker in sorted(self._brokers, key=lambda each: each.count / max(each.credit.hits, 1)):
+                    if not self._again and not self._scheduler.has_work():
+                        break
                     for epoch, frames, priority in self._choose(broker, began):
                         self._pace.allowed -= len(frames)
                         run = self._review.samples[epoch].book.epoch.run
@@ -234,7 +236,8 @@ class Dispatcher:
 
     def _not_outstanding(self, run: int, frames: list[int]) -> list[int]:
         """A hit that is so slow that its sample has moved on is chosen again, while a broker still has it."""
-        held = set[int]().union(*(broker.hits[run].keys() & frames for broker in self._brokers))
+        chosen = set(frames)
+        held = set[int]().union(*(broker.hits[run].keys() & chosen for broker in self._brokers))
         return [frame for frame in frames if frame not in held] if held else frames
 
     def _put_off(self, order: Order, delay_s: float, absent: bool) -> None:

@@ -27,6 +27,7 @@ from beamloop.verdicts.tally import TALLY, count_slice, resolution_code
 
 # Beyond this many tickets, most of them answered, the front moves past the others. Those then count as inherited.
 MAX_SENT = 100_000
+SLICES_A_SEARCH = 1024
 
 _INCLUDED, _HIT, _USABLE = Mark.INCLUDED.value, Mark.HIT.value, Mark.USABLE.value
 
@@ -78,8 +79,9 @@ class Sample:
         self._by_row = [
             np.zeros(0, TALLY)
         ]  # Tables with a row for each kept slice. The first holds the tallies.
-        self._reach = np.zeros(0, _REACH)
+        self._reach = np.zeros(0, _REACH)  # By row too, but of no use to another ledger.
         self._pending, self._waiting = np.zeros(0, np.int32), np.zeros(0, np.int32)
+        self._first_waiting = 0  # No slice before it has a waiting hit.
         self._stale: set[int] = set()  # Slices whose tally is out of date.
         self._holes: set[int] = set()  # Slices that may have inherited hits which nobody is indexing.
         # By slice, one for every frame: 0 is none. Kept only while one of them is in `sent`.
@@ -123,6 +125,19 @@ class Sample:
         """False while some entries are awaited from disk."""
         return not self._stale
 
+    def oldest_waiting(self, most: int) -> list[int]:
+        """The first slices that have waiting hits. The work does not grow with the epoch's finished part."""
+        found, start = list[int](), self._first_waiting
+        while start < self._size and len(found) < most:
+            found += (start + np.flatnonzero(self.waiting[start : start + SLICES_A_SEARCH] > 0)).tolist()
+            start += SLICES_A_SEARCH
+            self._first_waiting = found[0] if found else min(start, self._size)
+        return found[:most]
+
+    def has_waiting(self) -> bool:
+        first = self._first_waiting
+        return first < self._size and bool(self._waiting[first] > 0 or self.oldest_waiting(1))
+
     def is_pending(self, frame: int) -> bool:
         if (tickets := self._tickets.get(index := self.book.slice_of(frame))) is None:
             return False
@@ -131,6 +146,10 @@ class Sample:
         return bool(place >= 0 and not self._sent[place]["status"])
 
     def pending_among(self, frames: list[int]) -> list[int]:
+        if frames and not self.book.sparse:
+            first, last = self.book.slice_of(min(frames)), self.book.slice_of(max(frames))
+            if not self.pending[max(first, 0) : last + 1].any():
+                return []
         return list(filter(self.is_pending, frames))
 
     def saved_tallies(self) -> bytes:
@@ -141,6 +160,7 @@ class Sample:
         """Start from a predecessor's work, so that slices that have not changed since need not be read."""
         self._restore(saved)
         self.waiting[:] = self.book.slices["hits"] - self.book.slices["refined"]
+        self._first_waiting = 0
         slices = self.book.slices[indices := self.kept.indices(self._size)]
         differs = (self.tallies["unanswered"] > 0) | (self.tallies["frames"] != slices["usable"])
         for own, theirs in (
@@ -167,6 +187,7 @@ class Sample:
                 self._count(index, entries)
                 self._stale.remove(index)
         self._waiting[touched] = slices["hits"][touched] - slices["refined"][touched] - self._pending[touched]
+        self._first_waiting = min([self._first_waiting, *touched[:1].tolist()])
 
     def take(self, index: int, count: int) -> list[int]:
         """The next frames of a slice's sample, at most `count`. None while its entries are awaited from disk."""
@@ -178,7 +199,8 @@ class Sample:
         if not len(rows := next_rows(entries, keys, tickets, self._front, count)):
             return []
         self._tickets[index], self._sent = tickets, _at_least(self._sent, self._n_sent + len(rows))
-        _give_tickets(self._sent, self._n_sent, self._front, self._reach, index, entries, keys, tickets, rows)
+        reach = self._reach_of(index)
+        _give_tickets(self._sent, self._n_sent, self._front, reach, index, entries, keys, tickets, rows)
         self._n_sent += len(rows)
         self._pending[index] += len(rows)
         self._waiting[index] -= len(rows)
@@ -212,15 +234,19 @@ class Sample:
         if not self.kept.fits(size):
             before, self.kept = self.kept.indices(self._size), KeptSlices(size)
             self._keep_rows(np.isin(before, self.kept.indices(size)))
-        self._size, known = size, len(self._reach)
-        self._by_row = [_at_least(table, size - self.kept.dropped) for table in self._by_row]
-        if size > known:
-            self._reach, self._pending, self._waiting = (
-                _at_least(each, size) for each in (self._reach, self._pending, self._waiting)
-            )
-            self._reach[known:] = NO_KEY
+        self._size, known, rows = size, len(self._reach), size - self.kept.dropped
+        self._by_row = [_at_least(table, rows) for table in self._by_row]
+        self._reach = _at_least(self._reach, rows)
+        self._reach[known:] = NO_KEY
+        self._pending, self._waiting = _at_least(self._pending, size), _at_least(self._waiting, size)
+
+    def _reach_of(self, index: int) -> Table:
+        """A view of one row. A slice that is not kept is in no tally, so nothing is remembered of it."""
+        row = self.kept.row_of(index)
+        return self._reach[row : row + 1] if row >= 0 else np.full(1, NO_KEY, _REACH)
 
     def _keep_rows(self, staying: npt.NDArray[np.bool_]) -> None:
+        self._reach = self._reach[: len(staying)].compress(staying)
         for table in self._by_row:
             rows = table[: len(staying)].compress(staying, axis=0)
             table[: len(rows)], table[len(rows) : len(staying)] = rows, 0
@@ -245,15 +271,16 @@ class Sample:
         tickets = self._tickets[index]
         keys = sample_keys(self.book.epoch.run, self.book.first_frame_of(index), len(tickets))
         highest = keys[(tickets > 0) & (tickets < front)].max()
-        self._reach["inherited"][index] = max(self._reach["inherited"][index], highest)
+        inherited = self._reach_of(index)["inherited"]
+        inherited[0] = max(inherited[0], highest)
 
     def _count(self, index: int, entries: Table) -> None:
         first_frame = self.book.first_frame_of(index)
         keys = sample_keys(self.book.epoch.run, first_frame, len(entries))
         highest = highest_answered(entries, keys)
-        taken, inherited = self._reach[index].item()
+        taken, inherited = (reach := self._reach_of(index)).item()
         if highest > taken:
-            self._reach[index] = inherited = highest
+            reach[0] = inherited = highest
         tickets = self._tickets.get(index, _NO_TICKETS)
         tallied, any_held = _tallied(entries, keys, inherited, tickets, self._front, self._sent)
         if (row := self.kept.row_of(index)) >= 0:
@@ -283,7 +310,8 @@ def _at_least(array: Table, size: int) -> Table:
     if len(array) >= size:
         return array
     grown = np.zeros((max(size, 2 * len(array)), *array.shape[1:]), array.dtype)
-    grown[: len(array)] = array
+    if array.view(np.uint8).any():  # Memory that is never written takes no room.
+        grown[: len(array)] = array
     return grown
 
 
@@ -302,9 +330,9 @@ def _give_tickets(
     for offset in range(len(rows)):
         row, place = rows[offset], sent[start + offset]
         place["slice"], place["status"], place["resolution"] = index, 0, 0
-        place["usable"] = entries[row]["marks"] & _USABLE != 0 and keys[row] > reach[index]["inherited"]
+        place["usable"] = entries[row]["marks"] & _USABLE != 0 and keys[row] > reach[0]["inherited"]
         tickets[row] = front + start + offset
-        reach[index]["taken"] = max(reach[index]["taken"], keys[row])
+        reach[0]["taken"] = max(reach[0]["taken"], keys[row])
 
 
 @kernel()

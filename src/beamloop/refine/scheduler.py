@@ -56,7 +56,7 @@ class Scheduler:
 
         The hits count as pending from now on, so the caller must see them answered.
         """
-        if most <= 0 or not any(sample.waiting.any() for sample in self._review.samples.values()):
+        if most <= 0 or not self.has_work():
             return []
         urgent, sampled, backfilled = (outstanding[priority] for priority in Priority)
         room, focus = min(credit - urgent, most), self.urgent_epochs()
@@ -75,6 +75,9 @@ class Scheduler:
         orders += self._backfill(room, Priority.BACKFILL, stalled)
         return [order for order in orders if order.frames]
 
+    def has_work(self) -> bool:
+        return any(sample.has_waiting() for sample in self._review.samples.values())
+
     def urgent_epochs(self) -> list[int]:
         """The epochs that a verdict is waiting for."""
         review, current = self._review, self._current()
@@ -89,7 +92,7 @@ class Scheduler:
         if (
             against in review.samples
             and _is_thin(reference := review.samples[against])
-            and reference.waiting.any()
+            and reference.has_waiting()
         ):
             return [against, current]
         return [current]
@@ -125,7 +128,7 @@ class Scheduler:
             if room <= 0 or slices_left <= 0:
                 break
             sample, frames = self._review.samples[number], list[int]()
-            for index in np.flatnonzero(sample.waiting > 0)[:slices_left].tolist():
+            for index in sample.oldest_waiting(slices_left):
                 if len(frames) == room:
                     break
                 frames += sample.take(index, room - len(frames))
@@ -158,6 +161,8 @@ def _spread(sample: Sample, room: int, hits_a_slice: int) -> list[int]:
     columns = (column[thinnest].tolist() for column in (indices, waiting, hits))
     heap = [(-left / size, -index, left, size) for index, left, size in zip(*columns, strict=True)]
     counts: dict[int, int] = {}
+    if sum(left for _, _, left, _ in heap) <= room:
+        counts, heap = {-key: left for _, key, left, _ in heap}, []
     while heap and room:
         _, key, left, size = heapq.heappop(heap)
         counts[-key] = counts.get(-key, 0) + 1
