@@ -7,6 +7,7 @@ from beamloop.ledger.pages import Pages
 from beamloop.model.entries import Grid, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Status
+from beamloop.storage.batchset import BatchSet
 
 GRID = Grid.at(10_000)
 BLANK = (Mark.INCLUDED | Mark.USABLE).value
@@ -48,7 +49,7 @@ class Hand:
     def spill(self):
         """Put the entries out of reach, as if on disk, and return them."""
         spilled, self.pages.resident = self.pages.resident, {}
-        self.pages.stored.update(spilled)
+        self.pages.stored.update(BatchSet.of(spilled))
         return spilled
 
     def report(self):

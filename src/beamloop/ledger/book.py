@@ -25,6 +25,7 @@ from beamloop.model.records import Table
 _FIELDS = SLICE.names or ()
 _OF_OUTCOMES = "refined", "indexed", "multiple", "usable_refined", "usable_indexed"
 _PAGE_POLL_S = 0.001
+CHUNK_SLICES = 2000
 # An epoch that grows by more at once holds a leap, though the agent of a release before 0.3 did not mark it.
 MAX_STEP_S = 48 * 3600
 
@@ -43,7 +44,7 @@ class Findings(msgspec.Struct):
 class SavedBook(msgspec.Struct, frozen=True):
     epoch: Epoch
     captured: int
-    slices: bytes
+    slices: list[bytes]  # Compressed, `CHUNK_SLICES` in each.
     notes: bytes
     findings: Findings
     windows: list[int] | None = None  # Of a sparse epoch.
@@ -63,7 +64,9 @@ class Book:
         self._pages = pages
         self._order = WindowOrder() if epoch.leap else None
         self._open: Table | None = np.zeros(0, SLICE)
-        self._squeezed = b""  # The slices, while `_open` is None.
+        # The slices again, compressed. A checkpoint of a long epoch need only renew the chunks that have changed.
+        self._chunks: list[bytes] = []
+        self._outdated_chunks: set[int] = set()
         self._notes = np.zeros(0, kernels.NOTES)
         self._totals = np.zeros(len(_FIELDS), np.int64)
         self._changed: set[int] = set()
@@ -75,7 +78,7 @@ class Book:
     def restored(cls, saved: SavedBook, grid: Grid, pages: Pages) -> "Book":
         book = cls(saved.epoch, grid, pages)
         book.captured, book.findings = saved.captured, saved.findings
-        book._open = np.frombuffer(bytearray(saved.slices), SLICE)
+        book._open, book._chunks = None, list(saved.slices)
         book._notes = np.frombuffer(bytearray(saved.notes), kernels.NOTES)
         book._order = None if saved.windows is None else WindowOrder(saved.windows)
         book._totals = _sums(book._slices)
@@ -86,10 +89,10 @@ class Book:
         return book
 
     def saved(self) -> SavedBook:
-        slices = self._slices[: len(self.notes) * self.grid.window_slices]
+        self._renew_chunks()
         findings = msgspec.structs.replace(self.findings)
         windows = list(self.windows) if self.sparse else None
-        return SavedBook(self.epoch, self.captured, slices.tobytes(), self.notes.tobytes(), findings, windows)
+        return SavedBook(self.epoch, self.captured, self._chunks[:], self.notes.tobytes(), findings, windows)
 
     def revise(self, epoch: Epoch) -> None:
         """Go on to a new indexing version, of which nothing is counted yet. No page is read, and coverage stays."""
@@ -103,6 +106,7 @@ class Book:
         self.findings = Findings(findings.conflicts, cells_superseded=True, earlier=earlier)
         for name in _OF_OUTCOMES:
             self._slices[name] = self._totals[_FIELDS.index(name)] = 0
+        self._outdated_chunks.update(range(len(self._chunks)))
         self._notes["reasons"] = 0
         self.answered = {index for index in self.answered if not self._slices["hits"][index]}
 
@@ -110,14 +114,28 @@ class Book:
         """Compress the slices until they are next used. Returns whether there was anything to do."""
         if self._open is None or not len(self._open):
             return False
-        # Copied, because zstandard keeps the room that the worst case would have needed.
-        self._squeezed, self._open = bytes(memoryview(zstandard.compress(by_byte(self._open).data, 1))), None
+        self._renew_chunks()
+        self._open = None
         return True
+
+    def _renew_chunks(self) -> None:
+        size = len(self.notes) * self.grid.window_slices
+        count, unsettled = -(-size // CHUNK_SLICES), {index // CHUNK_SLICES for index in self._changed}
+        outdated = self._outdated_chunks | unsettled | {*range(len(self._chunks), count)}
+        self._chunks += [b""] * (count - len(self._chunks))
+        for number in outdated:
+            chunk = self._slices[number * CHUNK_SLICES : min((number + 1) * CHUNK_SLICES, size)]
+            # Copied, because zstandard keeps the room that the worst case would have needed.
+            self._chunks[number] = bytes(memoryview(zstandard.compress(by_byte(chunk).data, 1)))
+        self._outdated_chunks = set()
 
     @property
     def _slices(self) -> Table:
         if self._open is None:
-            self._open, self._squeezed = from_by_byte(zstandard.decompress(self._squeezed), SLICE), b""
+            joined = bytearray()
+            for chunk in self._chunks:
+                joined += from_by_byte(zstandard.decompress(chunk), SLICE).view(np.uint8).data
+            self._open = np.frombuffer(joined, SLICE)
         return self._open
 
     @property
@@ -269,7 +287,7 @@ class Book:
 
     def _make_room(self, slices: int) -> None:
         if slices > len(self._slices):
-            windows = -(-(slices + slices // 8) // self.grid.window_slices)
+            windows = max(-(-(slices + slices // 8) // self.grid.window_slices), len(self._notes))
             self._open = _grown(self._slices, windows * self.grid.window_slices)
             self._notes = _grown(self._notes, windows)
 
@@ -334,6 +352,7 @@ class Book:
         changed = sorted(self._changed | self._written)
         self._changed, self._written = set(), set()
         if changed:
+            self._outdated_chunks.update({index // CHUNK_SLICES for index in changed})
             self.answered.difference_update(changed)
             self._find_answered(np.array(changed))
         return changed

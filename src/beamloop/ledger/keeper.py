@@ -26,6 +26,7 @@ log = logging.getLogger(__name__)
 CHECKPOINT_EVERY_S = 5.0
 MOST_TIME_COPYING = 0.005  # An epoch of many hours takes long to copy, and results wait meanwhile.
 EVICT_EVERY_S = 3.0
+RELEASE_EVERY_S = 10.0
 LOOK_EVERY_S = 0.1
 PAGES_A_LOAD = 16
 SLICES_A_SQUEEZE = 20_000  # A few milliseconds.
@@ -86,7 +87,7 @@ class Keeper:
                 await asyncio.sleep(LOOK_EVERY_S / 4)
 
     async def _keep_evicting(self) -> NoReturn:
-        evicted_at = self._host.now()
+        evicted_at = released_at = self._host.now()
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
             crowded = self._pages.resident_bytes - self._pages.unsaved_bytes > MAX_CLEAN_BYTES / 2
@@ -94,8 +95,10 @@ class Keeper:
                 self._pages.evict()
                 evicted_at = self._host.now()
                 self._squeezable = list(self._accounts.judge.retired)
-            if self._squeeze_some() and not self._squeezable:
+            squeezed_all = self._squeeze_some() and not self._squeezable
+            if squeezed_all or self._host.now() >= released_at + RELEASE_EVERY_S:
                 await self._host.offload(_release_free_memory)
+                released_at = self._host.now()
 
     def _squeeze_some(self) -> bool:
         accounts, left = self._accounts, SLICES_A_SQUEEZE
@@ -132,7 +135,7 @@ class Keeper:
         books = {n: (accounts.tally.books[n].saved(), accounts.judge.saved(n)) for n in sorted(changed)}
         frames = sum(book.included for book in accounts.tally.books)
         self._copying_s = min(self._host.now() - began, 60 * MOST_TIME_COPYING)
-        stamp = f"{self._host.random.getrandbits(64):016x}"
+        stamp = self._host.random.getrandbits(64)
         try:
             await self._host.offload(
                 self._shelf.save, stamp, Checkpoint(progress, books, frames), self._pages.begin_saving()

@@ -13,7 +13,8 @@ from typing import Any
 import numpy as np
 
 from beamloop.model.entries import ENTRY, Grid
-from beamloop.model.records import Table
+from beamloop.model.records import BatchId, Table
+from beamloop.storage.batchset import BatchSet
 
 MAX_CLEAN_BYTES = 128 << 20  # When full, no page is loaded until others have gone unused.
 SAVE_AT_BYTES = 24 << 20  # This much unsaved brings the next checkpoint forward.
@@ -59,7 +60,7 @@ def _supersede(key: Key, page: Table, version: int) -> None:
 class Pages:
     def __init__(self, grid: Grid) -> None:
         self.resident: dict[Key, Table] = {}
-        self.stored: set[Key] = set()
+        self.stored = BatchSet()  # Of keys. As ranges, it does not grow with the length of an epoch.
         self.asked = asyncio.Event()  # Set while a page is wanted.
         self.cannot_save = False  # The last checkpoint failed.
         self._window_frames = grid.window_frames
@@ -79,7 +80,7 @@ class Pages:
 
     def get(self, key: Key) -> Table | None:
         if key not in self.resident:
-            if key in self.stored:
+            if BatchId(*key) in self.stored:
                 self._wanted[key] = None
                 self.asked.set()
                 return None
@@ -119,7 +120,7 @@ class Pages:
     def end_saving(self, *, saved: bool) -> None:
         self.cannot_save = not saved
         if saved:
-            self.stored.update(self._saving)
+            self.stored.update(BatchSet.of(BatchId(*key) for key in self._saving))
         else:
             self._unsaved |= self._saving
         self._saving = {}

@@ -12,24 +12,28 @@ from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
 import msgspec
+import numpy as np
 import xxhash
 import zstandard
-from msgspec.structs import astuple
 
 from beamloop.errors import Corrupt
 from beamloop.ledger.book import SavedBook
 from beamloop.ledger.floor import Progress
 from beamloop.ledger.pages import Key, by_byte, from_by_byte, type_of
-from beamloop.model.records import Table
+from beamloop.model.records import BatchId, Table
 from beamloop.net.host import Disk
 from beamloop.net.wire import Buffer
+from beamloop.storage.batchset import BatchSet
 
 T = TypeVar("T")
 
 MANIFEST = "manifest.ledger"
 _SUFFIX = ".ledger"
 FILE_NAME = re.compile(r"(pages|book-\d+)-[0-9a-f]+\.ledger")
-_MAGIC = b"BLDG\x02\0\0\0"  # The fifth byte is the format's version.
+_MAGIC = b"BLDG\x03\0\0\0"  # The fifth byte is the format's version.
+# Where a page lies. Each epoch has a table of them, in the order of their numbers. A pack is named by its stamp.
+_EXTENT = np.dtype([("number", "<i8"), ("pack", "<u8"), ("offset", "<u4"), ("size", "<u4")])
+_NO_EXTENTS = np.zeros(0, _EXTENT)
 
 
 class Checkpoint(NamedTuple):
@@ -46,12 +50,6 @@ class Contents(NamedTuple):
     files: list[str]
 
 
-class _Extent(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    pack: str
-    offset: int
-    size: int
-
-
 class _Manifest(msgspec.Struct):
     meaning: str
     progress: Progress
@@ -62,7 +60,7 @@ class _Manifest(msgspec.Struct):
 class _BookFile(msgspec.Struct):
     book: SavedBook
     judged: bytes
-    pages: dict[int, _Extent]
+    extents: bytes
 
 
 class Shelf:
@@ -75,10 +73,12 @@ class Shelf:
         self._restorable = restorable
         self._superseded: set[str] = set()
         self._book_files: dict[int, str] = {}
-        self._extents: dict[int, dict[int, _Extent]] = {}
+        self._extents: dict[int, Table] = {}
 
-    def stored(self) -> set[Key]:
-        return {(epoch, number) for epoch, pages in self._extents.items() for number in pages}
+    def stored(self) -> BatchSet:
+        """The keys of the pages."""
+        numbers = {epoch: extents["number"].tolist() for epoch, extents in self._extents.items()}
+        return BatchSet.of(BatchId(epoch, number) for epoch in numbers for number in numbers[epoch])
 
     def restore(self) -> Checkpoint | None:
         if not self._restorable:
@@ -91,42 +91,45 @@ class Shelf:
         if manifest.meaning != self.meaning:
             raise Corrupt("it was made with another geometry, frame rate or screening")
         files = [self._decode(name, _BookFile) for name in manifest.book_files]
-        for extent in (extent for file in files for extent in file.pages.values()):
-            if sizes.get(extent.pack, 0) < extent.offset + extent.size:
-                raise Corrupt(f"{extent.pack} is missing or cut short")
+        extents = {epoch: np.frombuffer(file.extents, _EXTENT) for epoch, file in enumerate(files)}
+        for _, pack, offset, size in (extent for table in extents.values() for extent in table.tolist()):
+            if sizes.get(_pack_name(pack), 0) < offset + size:
+                raise Corrupt(f"{_pack_name(pack)} is missing or cut short")
         self._book_files = dict(enumerate(manifest.book_files))
-        self._extents = {epoch: file.pages for epoch, file in enumerate(files)}
+        self._extents = extents
         self.contents = Contents(manifest.frames, _seal(msgspec.msgpack.encode(manifest)), self._files())
         books = {n: (file.book, file.judged) for n, file in enumerate(files)}
         return Checkpoint(manifest.progress, books, manifest.frames)
 
     def load(self, keys: Iterable[Key]) -> list[tuple[Key, Table]]:
-        return [
-            (key, from_by_byte(self._read(*astuple(self._extents[key[0]][key[1]])), type_of(key)))
-            for key in keys
-        ]
+        pages = []
+        for key in keys:
+            extents = self._extents[key[0]]
+            _, pack, offset, size = extents[extents["number"].searchsorted(key[1])].item()
+            pages.append((key, from_by_byte(self._read(_pack_name(pack), offset, size), type_of(key))))
+        return pages
 
-    def save(self, stamp: str, checkpoint: Checkpoint, pages: Mapping[Key, Table]) -> None:
+    def save(self, stamp: int, checkpoint: Checkpoint, pages: Mapping[Key, Table]) -> None:
         """Add these books and pages to the last checkpoint. Each page's book is among them, and `stamp` is new."""
-        extents = {epoch: dict(self._extents.get(epoch, {})) for epoch in checkpoint.books}
-        pack, sealed, offset = f"pages-{stamp}{_SUFFIX}", [], 0
+        added: dict[int, list[tuple[int, int, int, int]]] = {epoch: [] for epoch in checkpoint.books}
+        sealed, offset = [], 0
         for (epoch, number), page in pages.items():
             sealed.append(_seal(by_byte(page)))
-            extents[epoch][number] = _Extent(pack, offset, len(sealed[-1]))
+            added[epoch].append((number, stamp, offset, len(sealed[-1])))
             offset += len(sealed[-1])
-        book_files = self._book_files | {epoch: f"book-{epoch}-{stamp}{_SUFFIX}" for epoch in extents}
+        extents = {epoch: _with(self._extents.get(epoch, _NO_EXTENTS), added[epoch]) for epoch in added}
+        book_files = self._book_files | {epoch: f"book-{epoch}-{stamp:x}{_SUFFIX}" for epoch in extents}
         names = [book_files[n] for n in sorted(book_files)]
         manifest = _seal(
             msgspec.msgpack.encode(_Manifest(self.meaning, checkpoint.progress, names, checkpoint.frames))
         )
         if sealed:
-            self.disk.replace(pack, *sealed)
+            self.disk.replace(_pack_name(stamp), *sealed)
         for epoch, (book, judged) in checkpoint.books.items():
-            content = msgspec.msgpack.encode(_BookFile(book, judged, extents[epoch]))
+            content = msgspec.msgpack.encode(_BookFile(book, judged, extents[epoch].tobytes()))
             self.disk.replace(book_files[epoch], _seal(content))
         self.disk.replace(MANIFEST, manifest)
-        superseded = {self._book_files[epoch] for epoch in extents if epoch in self._book_files}
-        superseded |= {old.pack for epoch in extents for old in self._extents.get(epoch, {}).values()}
+        superseded = set(self.contents.files)
         self._book_files = book_files
         self._extents |= extents
         self.contents = Contents(checkpoint.frames, manifest, self._files())
@@ -147,8 +150,8 @@ class Shelf:
                         self.disk.remove(name)
 
     def _files(self) -> list[str]:
-        packs = {extent.pack for pages in self._extents.values() for extent in pages.values()}
-        return [*self._book_files.values(), *sorted(packs)]
+        packs = np.unique(np.concatenate([it["pack"] for it in (_NO_EXTENTS, *self._extents.values())]))
+        return [*self._book_files.values(), *map(_pack_name, packs.tolist())]
 
     def _decode(self, name: str, kind: type[T]) -> T:
         try:
@@ -164,6 +167,15 @@ class Shelf:
         if sealed[:8] != _MAGIC or sealed[8:16] != xxhash.xxh3_64_digest(sealed[16:]):
             raise Corrupt(f"{name} fails its checksum, or was written by another release")
         return zstandard.decompress(sealed[16:])
+
+
+def _pack_name(stamp: int) -> str:
+    return f"pages-{stamp:x}{_SUFFIX}"
+
+
+def _with(extents: Table, newer: list[tuple[int, int, int, int]]) -> Table:
+    both = np.concatenate([np.array(newer, _EXTENT), extents])
+    return both.take(np.unique(both["number"], return_index=True)[1])
 
 
 def _seal(content: Buffer) -> bytes:
