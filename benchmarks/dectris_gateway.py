@@ -148,7 +148,7 @@ def main():
     nodes = local_nodes({"edge": options.edges}, addresses, slots=2, threads=4)
     with (
         tempfile.TemporaryDirectory() as folder,
-        zmq.Context(4) as context,
+        zmq.Context(8) as context,
         context.socket(zmq.PUSH) as socket,
     ):
         socket.linger, socket.sndhwm = 0, 16

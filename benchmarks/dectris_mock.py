@@ -42,6 +42,10 @@ class MockDetector:
         self._buffers = [[] for _ in self.messages]  # Each with what tells when ZeroMQ has done with it.
         self._began = time.monotonic()
 
+    def draw(self, random):
+        hit = random.random() < self._hit_share
+        return int(N_BLANKS + random.integers(N_HITS) if hit else random.integers(N_BLANKS))
+
     def send(self, socket, rate_hz, seconds):
         """Returns the longest that an image had to wait in the detector."""
         began, longest_s = time.monotonic(), 0.0
@@ -49,8 +53,7 @@ class MockDetector:
             due = began + number / rate_hz
             if (early_s := due - time.monotonic()) > 0:
                 time.sleep(early_s)
-            hit = self._random.random() < self._hit_share
-            place = int(N_BLANKS + self._random.integers(N_HITS) if hit else self._random.integers(N_BLANKS))
+            place = self.draw(self._random)
             buffers = self._buffers[place]
             message = buffers.pop(0)[0] if buffers and buffers[0][1].done else bytearray(self.messages[place])
             message[self._id_at : self._id_at + 4] = len(self.sent).to_bytes(4)

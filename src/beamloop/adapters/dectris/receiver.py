@@ -21,7 +21,7 @@ from beamloop.adapters.dectris.overload import Overload
 from beamloop.adapters.dectris.protocol import ReportSightings, SeriesKnown, Sighting
 from beamloop.config.cluster import Node
 from beamloop.edge.lane import SHED, Lane
-from beamloop.edge.protocol import CompressedFrame
+from beamloop.edge.protocol import MAX_BLOCK_BYTES, CompressedFrame
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.records import FRAME_INFO, Table
 from beamloop.net.host import Host
@@ -29,7 +29,7 @@ from beamloop.net.wire import Buffer
 
 log = logging.getLogger(__name__)
 
-_BLOCK_BYTES = 32 << 20  # Of expanded pixels, unless one frame is larger.
+_BLOCK_PIXELS = 32 << 20  # Unless one frame has more. One thread reduces them in about 10 ms.
 _BLOCK_FRAMES = 256
 _PAUSE_S = 0.02
 _TROUBLE_SHOWN_S = 30.0
@@ -270,8 +270,9 @@ def _kind(message: Start | Image | End) -> object:
 def _blocks(images: list[Image]) -> list[list[Image]]:
     if not images or isinstance(pixels := images[0].pixels, InputError):
         return []
-    frame_bytes = math.prod(pixels.shape) * np.dtype(pixels.dtype).itemsize
-    step = min(max(_BLOCK_BYTES // frame_bytes, 1), _BLOCK_FRAMES)
+    # The chunks of noisy frames are a little larger than their pixels.
+    most_pixels = min(_BLOCK_PIXELS, int(0.9 * MAX_BLOCK_BYTES) // np.dtype(pixels.dtype).itemsize)
+    step = min(max(most_pixels // math.prod(pixels.shape), 1), _BLOCK_FRAMES)
     return [images[at : at + step] for at in range(0, len(images), step)]
 
 

@@ -19,6 +19,9 @@ MAX_MESSAGE_BYTES = 512 << 20  # A `start` with the mask and flat field of 16 me
 _QUEUED_MESSAGES = 16  # In each socket. They are as exposed as the rest of what is unsaved.
 _BATCH_MESSAGES, _BATCH_BYTES = 64, 16 << 20
 _WAIT_MS = 20
+# Reporting, saving and counting a batch costs twice as much as reducing a large image, whatever the batch holds.
+# So a socket is read at most this often, unless it yields enough each time.
+_GATHER_S, _ENOUGH_MESSAGES = 0.012, 8
 
 
 @contextmanager
@@ -53,6 +56,7 @@ class Puller:
         self._events = socket.get_monitor_socket(zmq.EVENT_DISCONNECTED | zmq.EVENT_CONNECT_RETRIED)
         socket.connect(address)
         self._left: list[memoryview] | None = None
+        self._next_read_at = 0.0
 
     def hang_up(self) -> None:
         """The detector turns to its other sockets, or keeps its images. The next fetch gives what had arrived."""
@@ -68,17 +72,21 @@ class Puller:
         return batch
 
     async def fetch(self) -> list[memoryview]:
-        ready = await self._socket.poll(
-            _WAIT_MS
-        )  # A hang-up, too, is completed only while the socket is polled.
-        if self._left is not None:
-            batch, self._left = self._left, []
-            return batch
-        batch = self._arrived(_BATCH_BYTES) if ready else []
+        now = asyncio.get_running_loop().time
+        # Even with no time to wait: a socket that is never empty would leave the lanes no turn.
+        await asyncio.sleep(self._next_read_at - now())
+        batch = self._arrived(_BATCH_BYTES) if self._left is None else []
+        if not batch:
+            # A hang-up, too, is completed only while the socket is polled.
+            ready = await self._socket.poll(_WAIT_MS)
+            if self._left is not None:
+                batch, self._left = self._left, []
+                return batch
+            batch = self._arrived(_BATCH_BYTES) if ready else []
         if not batch:
             await self._redial_if_given_up()
-        # A socket that is never empty never suspends its reader, and the lanes need their turn.
-        await asyncio.sleep(0)
+        elif len(batch) < _ENOUGH_MESSAGES and sum(map(len, batch)) < _BATCH_BYTES:
+            self._next_read_at = now() + _GATHER_S
         return batch
 
     async def _redial_if_given_up(self) -> None:
