@@ -23,7 +23,7 @@ _thread = threading.local()
 
 class Reduces(Protocol):
     def reduce(self, run: int, frames: Any, info: Table) -> Records:
-        """`frames` is an (n, rows, columns) array, or a list of large frames."""
+        """`frames` is an (n, rows, columns) array, what stands for one, or a list of large frames."""
 
 
 def reduce_block(reducer: Reduces, run: int, info: Table, pixels: Pixels) -> list[Records]:
@@ -57,8 +57,8 @@ def _sampled(rows: int, columns: int) -> npt.NDArray[np.intp]:
     return np.concatenate([np.arange(min(columns, _SAMPLES)), diagonal])
 
 
-def _stacks(pixels: Pixels) -> Iterator[npt.NDArray[Any] | list[npt.NDArray[Any]]]:
-    """What the reducer takes in each call. A large frame is reduced as soon as it is expanded, while in cache."""
+def _stacks(pixels: Pixels) -> Iterator[Any]:
+    """What the reducer takes in each call. A large frame is reduced as soon as it is decoded, while in cache."""
     if isinstance(pixels, np.ndarray):
         yield _native(pixels)
         return
@@ -68,7 +68,7 @@ def _stacks(pixels: Pixels) -> Iterator[npt.NDArray[Any] | list[npt.NDArray[Any]
     if rows * columns * np.dtype(frames[0].dtype).itemsize < _LARGE_FRAME_BYTES:
         yield np.stack(list(images))
     elif compressed:
-        yield from (_expanded(frame, _buffer_for(frame))[np.newaxis] for frame in frames)
+        yield from map(_opened, frames)
     else:
         yield list(images)
 
@@ -77,13 +77,18 @@ def _native(frames: npt.NDArray[Any]) -> npt.NDArray[Any]:
     return frames if frames.dtype.isnative else frames.astype(frames.dtype.newbyteorder("="))
 
 
-def _buffer_for(frame: CompressedFrame) -> npt.NDArray[Any]:
-    """Each thread keeps one, since the page faults of a new buffer cost more than expanding a frame."""
-    layout = tuple(frame.shape), np.dtype(frame.dtype).name
-    if getattr(_thread, "layout", None) != layout:
-        _thread.buffer, _thread.layout = np.empty(*layout), layout
-    buffer: npt.NDArray[Any] = _thread.buffer
-    return buffer
+def _opened(frame: CompressedFrame) -> Any:
+    """It lies in the thread's own buffers, since the page faults of new ones cost more than expanding a frame."""
+    from beamloop.science.chunks import read_planes
+    from beamloop.science.planes import Planes
+
+    if getattr(_thread, "layout", None) != (layout := (tuple(frame.shape), frame.dtype)):
+        shape: Any = layout[0]
+        dtype = np.dtype(frame.dtype).name
+        _thread.planes, _thread.buffer, _thread.layout = Planes(shape, dtype), np.empty(shape, dtype), layout
+    if read_planes(frame.encoding, as_bytes(frame.data), frame.saturation, _thread.planes):
+        return _thread.planes
+    return _expanded(frame, _thread.buffer)[np.newaxis]
 
 
 def _expanded(frame: CompressedFrame, out: npt.NDArray[Any] | None = None) -> npt.NDArray[Any]:

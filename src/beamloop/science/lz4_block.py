@@ -16,7 +16,7 @@ from beamloop.science.jit import step
 
 Bytes = npt.NDArray[np.uint8]
 
-STRIDE = 32  # Bytes that are copied at once. Arrays with this much to spare are decoded faster.
+STRIDE = 64  # Bytes that are copied at once. Arrays with this much to spare are decoded faster.
 
 _LONG = 15  # A length of this value goes on in further bytes.
 _SHORTEST_MATCH = 4

@@ -17,13 +17,15 @@ from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import Geometry
 from beamloop.science.jit import step
 from beamloop.science.masks import ValueLimits
+from beamloop.science.planes import Planes, bring
 from beamloop.science.rough import rough_constants
-from beamloop.science.simd import Lanes, bits, load_clipped, prefetch, where
+from beamloop.science.simd import WIDTH, Lanes, bits, load_clipped, prefetch, where
 
 Array = npt.NDArray[Any]
 
 _SATURATED_G0 = 0x3FFF
 _READ_IN_PLACE = frozenset(map(np.dtype, (np.uint16, np.int32, np.uint32, np.float32)))
+_NO_PLANES = np.empty(0, np.int64)
 
 
 class Raw(NamedTuple):
@@ -33,6 +35,7 @@ class Raw(NamedTuple):
     wide: Array  # int32
     real: Array  # float32
     offsets: Array  # Bytes from the first frame to each, so that they need not lie together.
+    planes: Array  # Empty, or the store of one frame, of which those arrays hold only what was brought there.
 
 
 class Conversion(NamedTuple):
@@ -62,7 +65,8 @@ def as_raw(frames: Array) -> Raw:
     for array in arrays:
         array.setflags(write=False)  # Writable arrays would be another type to the compiler.
     words, wide, real = arrays
-    return Raw(words, wide, real, np.arange(len(frames)) * arrays[place].shape[1] * arrays[place].itemsize)
+    offsets = np.arange(len(frames)) * arrays[place].shape[1] * arrays[place].itemsize
+    return Raw(words, wide, real, offsets, _NO_PLANES)
 
 
 class Converter:
@@ -95,8 +99,12 @@ class Converter:
         # Far below a real pedestal, a zero is what receivers write for a lost packet.
         self._zero_is_flag = calibration is not None and np.mean(self.pedestal[0, ::97] > 100) > 0.5
 
-    def raw(self, frames: Array | Sequence[Array]) -> Raw:
+    def raw(self, frames: Array | Sequence[Array] | Planes) -> Raw:
         """Separate frames have one shape and type. They are read where they lie, so keep them meanwhile."""
+        if isinstance(frames, Planes):
+            if not self.limits.uneven:
+                return as_raw(frames.window[np.newaxis])._replace(planes=frames.store)
+            frames = np.asarray(frames)
         if not isinstance(frames, np.ndarray):
             plain = frames[0].dtype in _READ_IN_PLACE and not (len(self.scale) == 1 and self.limits.uneven)
             if plain and all(frame.flags.aligned and frame.flags.c_contiguous for frame in frames):
@@ -148,11 +156,14 @@ def _moved(_: Any, array: Any, offset: Any) -> Any:
 def frame_of(frames: Raw, number: int) -> Raw:
     offset = frames.offsets[number]
     words, wide, real = frames.words[0], frames.wide[0], frames.real[0]
-    return Raw(_moved(words, offset), _moved(wide, offset), _moved(real, offset), frames.offsets)
+    return Raw(
+        _moved(words, offset), _moved(wide, offset), _moved(real, offset), frames.offsets, frames.planes
+    )
 
 
 @step(forceinline=True)
 def raw_lanes(frame: Raw, pixel: int) -> Lanes:
+    pixel = bring(frame.planes, pixel, WIDTH)
     if len(frame.words):
         return load_clipped(frame.words, pixel)
     return load_clipped(frame.wide, pixel) if len(frame.wide) else load_clipped(frame.real, pixel)

@@ -28,6 +28,7 @@ from beamloop.science.peaks.finder import PeakFinder
 from beamloop.science.peaks.measure import Shape
 from beamloop.science.photons import Array, Conversion, Converter, Raw, as_raw
 from beamloop.science.pixels import Compressor
+from beamloop.science.planes import Planes
 from beamloop.science.solvent import SolventRing
 
 KEEP_ONE_BLANK_IN = 1000
@@ -103,10 +104,11 @@ class Reducer:
     def reduce(self, run: int, frames: npt.ArrayLike, info: Table) -> Records:
         """One row for each frame and its FRAME_INFO. Hits keep peaks and pixels, and a few blanks their pixels.
 
-        A list of separate frames is not copied.
+        A list of separate frames is not copied, and `Planes` are not expanded.
         """
         separate = isinstance(frames, list) and self._alike(frames)
-        images: Any = copy(frames) if separate else self._checked(frames)
+        in_planes = isinstance(frames, Planes) and frames.shape[1:] == self.geometry.shape
+        images: Any = frames if in_planes else copy(frames) if separate else self._checked(frames)
         if len(images) != len(info):
             raise InputError(f"{len(images)} frames came with {len(info)} frame numbers.")
         rows = np.zeros(len(images), ROW)
@@ -114,7 +116,7 @@ class Reducer:
             return Records(Kind.FRAMES, run, rows, np.empty(0, PEAK))
         rows.view(_ROW_HEAD)["info"] = info
         rows["reduction"] = reduction_version(self.digest)
-        dtype = images[0].dtype
+        dtype = (images[0] if separate else images).dtype
         conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
         details, kept = self._judge(run, self._finder.find(raw, dtype, rows), raw, conversion, rows)
         pixels = self._compressor().compress(raw, conversion, rows, kept)

@@ -71,7 +71,7 @@ def _pick(builder: Any, one: Any, other: Any, places: Iterable[int]) -> Any:
     return builder.shuffle_vector(one, other, ir.Constant(_vector_of(_I32, len(indices)), indices))
 
 
-def _spread(builder: Any, value: Any, count: int) -> Any:
+def spread(builder: Any, value: Any, count: int) -> Any:
     blank = ir.Constant(_vector_of(value.type, count), ir.Undefined)
     return _pick(builder, builder.insert_element(blank, value, _I32(0)), blank, [0] * count)
 
@@ -86,7 +86,7 @@ def _lanes(context: Any, builder: Any, signature: Any, values: Any) -> list[Any]
     return [
         value
         if isinstance(kind, _Vector)
-        else _spread(builder, context.cast(builder, value, kind, element), count)
+        else spread(builder, context.cast(builder, value, kind, element), count)
         for kind, value in zip(signature.args, values, strict=True)
     ]
 

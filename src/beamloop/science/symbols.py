@@ -7,6 +7,7 @@ import numpy as np
 
 from beamloop.science.jit import step
 from beamloop.science.photons import Array, Conversion, Raw, prefetch_constants, raw_lanes, to_photons
+from beamloop.science.planes import bring
 from beamloop.science.rough import FRACTION_BITS, Rough
 from beamloop.science.simd import (
     WIDTH,
@@ -73,13 +74,16 @@ def pack(
     )
     n_escapes, rough_until = 0, n_pixels - WORDS if will_do and 8 * doubt < one else -1
     size = -(-n_pixels // WORDS) * WORDS * depth // 8
+    moved = 0
     for pixel in range(0, n_pixels, WORDS):
-        prefetch(frame.words, pixel + _AHEAD)
+        if not pixel % _AHEAD:
+            moved = bring(frame.planes, pixel, _AHEAD) - pixel
+        prefetch(frame.words, pixel + moved + _AHEAD)
         sure, codes = False, filled_words(0)
         if pixel <= rough_until:
             prefetch(rough.pedestal, pixel + _AHEAD)
             prefetch(rough.gain, pixel + _AHEAD)
-            value = load_words(frame.words, pixel)
+            value = load_words(frame.words, pixel + moved)
             pedestal, gain = load_words(rough.pedestal, pixel), load_words(rough.gain, pixel)
             adu = value - origin - pedestal * step
             photons = multiply_high(adu << rough.shift, gain * rough.gain_step + rough.gain_origin) + lift

@@ -11,6 +11,7 @@ import numpy as np
 from beamloop.science.jit import step
 from beamloop.science.peaks.plan import SAMPLES_PER_BIN, Plan
 from beamloop.science.photons import Array, Conversion, Raw, raw_lanes, to_photons
+from beamloop.science.planes import copy_sample
 from beamloop.science.shared_tables import shared
 from beamloop.science.simd import (
     WIDTH,
@@ -73,7 +74,12 @@ def estimate_background(frame: Raw, conversion: Conversion, plan: Plan, backgrou
 
 @step()
 def _gather(frame: Raw, conversion: Conversion, plan: Plan, samples: Array) -> None:
-    if len(frame.words):
+    if len(frame.planes):
+        if len(frame.words):
+            copy_sample(frame.planes, frame.words, plan.sample_pixel, plan.sample_slot, samples)
+        else:
+            copy_sample(frame.planes, frame.wide, plan.sample_pixel, plan.sample_slot, samples)
+    elif len(frame.words):
         _copy_sample(frame.words, plan.sample_pixel, plan.sample_slot, samples)
     elif len(frame.wide):
         _copy_sample(frame.wide, plan.sample_pixel, plan.sample_slot, samples)

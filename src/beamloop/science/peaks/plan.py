@@ -36,6 +36,7 @@ class Plan(NamedTuple):
     cell_run: Array
     levels: int  # Values of k.
     cell_gain: Array  # (rows / GAIN_ROWS, cells): ADU a photon, relative to the median pixel's.
+    code_start: Array  # For each row, where the first row with the same rough pedestals begins.
     probes: Array  # (blocks, probes): the first pixels of short runs, by which a dark module shows.
     probe_bins: Array
     probe_panel: Array
@@ -69,9 +70,19 @@ def make_plan(geometry: Geometry, converter: Converter) -> Plan:
         cell_run=shared(cell_run),
         levels=levels,
         cell_gain=_cell_gain(converter),
+        code_start=_code_starts(converter.rough.pedestal, *usable.shape),
         probes=probes,
         probe_bins=bins.ravel()[probes + WIDTH // 2],
         probe_panel=probe_panel,
+    )
+
+
+def _code_starts(codes: Array, rows: int, columns: int) -> Array:
+    """A photon counter's rows differ only in their masks, so most can use codes that are in the cache already."""
+    first: dict[bytes, int] = {}
+    starts = range(0, rows * columns, columns)
+    return np.array(
+        [first.setdefault(codes[at : at + columns + -columns % WORDS].tobytes(), at) for at in starts]
     )
 
 

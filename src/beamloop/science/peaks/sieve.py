@@ -11,6 +11,7 @@ import numpy as np
 from beamloop.science.jit import step
 from beamloop.science.peaks.plan import CELL_COLUMNS, GAIN_ROWS, Plan
 from beamloop.science.photons import Array, Conversion, Raw, prefetch_constants, raw_lanes, to_photons
+from beamloop.science.planes import bring
 from beamloop.science.rough import Rough
 from beamloop.science.simd import (
     WIDTH,
@@ -102,12 +103,13 @@ def sift_band(
     # Values over this have switched gain, or are too high for 15 bits.
     ceiling = min(float(conversion.highest), rough.pedestal_origin + HIGHEST_LIMIT if in_words else np.inf)
     for row in range(band * plan.band_rows, min((band + 1) * plan.band_rows, rows)):
+        start = bring(frame.planes, row * columns, len(sieve.limits))
         if in_words:
             # Each kind of frame gets a loop of its own.
             if len(frame.wide):
-                marked, top = _sift_words(frame, conversion, rough, plan, row, sieve, count, True)
+                marked, top = _sift_words(frame, conversion, rough, plan, row, start, sieve, count, True)
             else:
-                marked, top = _sift_words(frame, conversion, rough, plan, row, sieve, count, False)
+                marked, top = _sift_words(frame, conversion, rough, plan, row, start, sieve, count, False)
             beyond = bits(above(top, int(ceiling)))
         else:
             highest = _read_any(frame, conversion, rough, row * columns, sieve.units[row % 3])
@@ -146,13 +148,14 @@ def _sift_words(
     rough: Rough,
     plan: Plan,
     row: int,
+    start: int,
     sieve: Sieve,
     count: int,
     wide: bool,
 ) -> tuple[int, Lanes]:
     """Read and mark a row in one loop, with no rare path. Returns the new count of marks, and the highest words."""
-    start, lowest = row * plan.bins.shape[1], int(conversion.lowest)
-    values, counts, codes = frame.words[start:], frame.wide[start:], rough.pedestal[start:]
+    lowest, codes = int(conversion.lowest), rough.pedestal[plan.code_start[row] :]
+    values, counts = frame.words[start:], frame.wide[start:]
     span = int(_highest_count(conversion)) - lowest
     if wide:
         counts, lowest, span = _padded(counts, sieve.last_counts), 0, _NO_COUNT - 1
