@@ -40,6 +40,14 @@ MODES = {
 }
 
 
+class Budget(msgspec.Struct, array_like=True):
+    """Where the time to one verdict on yield went, in seconds."""
+
+    settling: float  # Frames at the new setting that the transition took in.
+    frames: float  # Those that the verdict rests on.
+    counting: float  # From the capture of the last of them until a viewer had the verdict.
+
+
 class Drill(msgspec.Struct):
     seed: int
     expensive: bool
@@ -49,6 +57,7 @@ class Drill(msgspec.Struct):
     remarks: list[str]  # Checks that failed, and what each late verdict waited for.
     promises_kept: bool
     modes: tuple[str, ...] = ()
+    budgets: list[Budget] = []
 
 
 def drill_options(description: str) -> argparse.ArgumentParser:
@@ -128,7 +137,7 @@ def run_one(options: argparse.Namespace) -> Drill:
         report, record = judge_drill(scenario, out), Record.read(out)
         results = read_lines(out, "results", Seen)
     remarks = [f"{check.name}: {check.detail}" for check in report.checks if check.status == "failed"]
-    false = 0
+    false, budgets = 0, []
     for place, setting in enumerate(scenario.setting[1:], 1):
         own = [seen for seen in results if record.setting_of.get(seen.result.epoch) == place]
         calls = {
@@ -138,6 +147,8 @@ def run_one(options: argparse.Namespace) -> Drill:
         }
         false += setting.expect.hit.verdict == "none" and bool(calls & {"better", "worse"})
         settled_t = record.truth["t"][record.truth["setting"] == place].min(initial=math.inf)
+        if called := [seen for seen in own if seen.result.verdict.yield_ == setting.expect.yield_.verdict]:
+            budgets.append(budget_of(min(called, key=lambda seen: seen.t), record, settled_t))
         for timing in report.verdicts:
             if timing.setting == setting.id and seconds(timing) > timing.deadline_s:
                 held = [seen for seen in own if seen.t <= settled_t + timing.deadline_s]
@@ -154,7 +165,15 @@ def run_one(options: argparse.Namespace) -> Drill:
         remarks,
         report.passed,
         modes,
+        budgets,
     )
+
+
+def budget_of(seen: Seen, record: Record, settled_t: float) -> Budget:
+    result, truth = seen.result, record.truth
+    times = truth["t"][(truth["run"] == result.run) & (truth["frame"] >= result.first_frame)]
+    first_t, last_t = np.sort(times)[[0, result.edge.coverage.included - 1]].tolist()
+    return Budget(first_t - float(settled_t), last_t - first_t, seen.t - last_t)
 
 
 def state(held: list[Seen], timing: Timing) -> str:
@@ -193,6 +212,9 @@ def summarise(drills: list[Drill]) -> bool:
             f"{(times_s > deadline_s).sum()} of {len(times_s)} over {deadline_s:g} s"
         )
         met &= (p95 if "drifting" in drills[0].modes else p99) <= deadline_s
+    if budgets := [msgspec.structs.astuple(each) for drill in drills for each in drill.budgets]:
+        parts = zip(Budget.__struct_fields__, *np.quantile(budgets, [0.5, 0.95], axis=0), strict=True)
+        print("  yield, median / p95:", ", ".join(f"{name} {a:.3f} / {b:.3f} s" for name, a, b in parts))
     false, without_effect = (
         sum(drill.false for drill in drills),
         sum(drill.without_effect for drill in drills),

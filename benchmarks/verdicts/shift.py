@@ -134,7 +134,8 @@ class Shift:
 
     def _index_at_hutch(self, ticks: int) -> None:
         """Its outcomes are tallied at the next tick."""
-        self._hutch_spare_s = min(self._hutch_spare_s, 0.0) + BUSY_SHARE * ticks * TICK_S
+        share = 1.0 if self.hutch.is_awaited(self._epoch.number) else BUSY_SHARE
+        self._hutch_spare_s = min(self._hutch_spare_s, 0.0) + share * ticks * TICK_S
         while self._hutch_spare_s > 0 and (chosen := self.hutch.choose(HUTCH_ROUND_HITS)):
             places = np.array(chosen[1]) % _RING_FRAMES
             indexed = self.indexable[places]

@@ -5,7 +5,6 @@ import pytest
 
 from beamloop.refine import long_epochs
 from beamloop.refine.review import Review
-from beamloop.verdicts.history import History
 from tests.refine.books import GRID, Hand, finished, flags
 
 
@@ -71,17 +70,3 @@ def test_retired_epochs_are_compared_as_before():
     for number in range(3):
         review.retire(number)
     assert (review.verdict(2, 0), review.best(range(3))) == before
-
-
-@pytest.mark.parametrize("sharper", [None, 17])
-def test_the_best_of_many_settings_is_the_same_with_few_comparisons(monkeypatch, sharper):
-    review, compared, verdict = Review(GRID), [], History.verdict
-    for number in range(60):
-        finished(review, number, 0.2, resolution_a=1.5 if number == sharper else 2.0, seconds=2)
-        review.retire(number)
-    among_all = review.best(range(60))
-    monkeypatch.setattr("beamloop.verdicts.history.CONTENDERS", 3)
-    monkeypatch.setattr(History, "verdict", lambda *pair: compared.append(pair) or verdict(*pair))
-    assert review.best(range(60)) == among_all
-    assert sharper in (None, among_all)
-    assert len({number for _, *pair in compared for number in pair}) <= 4 * 3

@@ -347,7 +347,19 @@ def test_a_shift_whose_jet_has_been_rough_and_slow_waits_longer():
             hand.capture(flags(0.05 * np.exp(swing * walk).repeat(500), 20, number))
         hand = Hand(review, 5, 5_000_000)
         while hand.report().verdict.hit_rate != "better":
-            hand.capture(flags(0.085, 0.05, hand.book.captured))
+            hand.capture(flags(0.1, 0.05, hand.book.captured))
         return hand.book.captured / GRID.rate_hz
 
     assert seconds_to_call(0.35) > 1.3 * seconds_to_call(0.0)
+
+
+@pytest.mark.parametrize(("factor", "seconds", "call"), [(2.0, 0.4, "better"), (1.45, 1.6, "undecided")])
+def test_a_twofold_change_is_called_at_once_and_what_a_slow_swing_could_make_is_not(factor, seconds, call):
+    review = Review(GRID)
+    for number in range(3):
+        finished(review, number, 0.1, seconds=15)
+    hand = Hand(review, 3, 3_000_000)
+    for tick in range(round(seconds / GRID.slice_s)):
+        hand.capture(flags(0.1 * factor, GRID.slice_s, tick + 10))
+        verdict = hand.report().verdict
+    assert verdict.hit_rate == call

@@ -158,3 +158,13 @@ def test_a_checkpoint_keeps_every_epochs_verdict_without_indexing_again():
     assert successor.choose(10) is None
     assert [successor.verdict(*pair) for pair in pairs] == before
     assert [verdict.yield_ for verdict in before] == ["worse", "better", "worse"]
+
+
+def test_the_indexer_may_work_without_a_pause_only_while_a_new_verdict_waits_for_it():
+    scene = Scene()
+    scene.run(0.2)
+    awaited = []
+    for seconds, share in (0.5, 0.2), (3.0, 0.2), (1.0, 0.02):
+        scene.run(share, seconds)
+        awaited.append(scene.hutch.is_awaited(len(scene.hands) - 1))
+    assert awaited == [True, False, False]

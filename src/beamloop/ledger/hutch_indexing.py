@@ -21,9 +21,8 @@ from beamloop.refine.protocol import Hit
 
 log = logging.getLogger(__name__)
 
-BUSY_SHARE = (
-    0.5  # Of the time, at most. Whatever slows the ledger lengthens a round, and so the pause after it.
-)
+# Of the time, unless a verdict is awaited. Whatever slows the ledger lengthens a round, and so the pause after it.
+BUSY_SHARE = 0.5
 ROUND_S = 0.03  # A round takes on about this much work.
 LOOK_EVERY_S = 0.02
 VECTORS_WITHIN_S = 0.5
@@ -74,7 +73,7 @@ class HutchIndexing:
 
     async def _keep_indexing(self, engine: Engine) -> NoReturn:
         while True:
-            busy_s = 0.0
+            pause_s = LOOK_EVERY_S
             if chosen := self._review.choose(min(math.ceil(ROUND_S / self.cost_s), 2 * FIRST_HITS)):
                 hits, began = await self._vectors(*chosen), self._host.now()
                 # Noted together, so that the quick outcomes are not counted before the slow ones.
@@ -86,7 +85,10 @@ class HutchIndexing:
                     busy_s = min(self._host.now() - began, HUNG_AFTER_S)
                     self.cost_s += (min(max(busy_s / len(hits), 1e-4), ROUND_S) - self.cost_s) / 4
                     self.hits, self.trouble = self.hits + len(hits), ""
-            await asyncio.sleep(busy_s * (1 / BUSY_SHARE - 1) or LOOK_EVERY_S)
+                    pause_s = busy_s * (1 / BUSY_SHARE - 1) or LOOK_EVERY_S
+                    if self._review.is_awaited(chosen[0]):
+                        pause_s = 0.0
+            await asyncio.sleep(pause_s)
 
     async def _vectors(self, epoch: int, frames: list[int]) -> list[Hit]:
         with suppress(BeamloopError, TimeoutError):

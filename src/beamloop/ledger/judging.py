@@ -168,7 +168,7 @@ class Judge:
         if number >= self._first_of_verdict():
             self.retired.pop(number, None)
         elif number in self.retired or number in review.samples:
-            hit_rate, _, verdict, steps = self.assess(book)
+            hit_rate, _, verdict, steps = self.retired.get(number) or self.assess(book)
             self.retired[number] = Assessment(hit_rate, _remote(book, 0, None, None, None), verdict, steps)
             review.retire(number)
             review.resting[number] = book

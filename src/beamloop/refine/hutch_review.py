@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.records import Table
 from beamloop.model.results import HutchResult, JetStep, Verdict
-from beamloop.refine.hutch_sample import NEAR_S, HutchSample
+from beamloop.refine.hutch_sample import FIRST_S, NEAR_S, HutchSample
 from beamloop.refine.review import SHOWN_STEPS, Review
 from beamloop.refine.sample import Book
 from beamloop.verdicts.tally import TALLY
@@ -106,6 +106,13 @@ class HutchReview:
                 return number, frames
         return None
 
+    def is_awaited(self, number: int) -> bool:
+        """Whether people have just moved to this epoch, and wait for a verdict that rests on the hutch's sample."""
+        sample, shown = self._samples.get(number), self._shown.get(number)
+        if sample is None or sample.book.captured > FIRST_S * self._centre.grid.rate_hz:
+            return False
+        return shown is not None and (shown.indexer, shown.yield_) == ("hutch", "undecided")
+
     def note(self, number: int, frames: list[int], resolutions_a: list[float], version: int = 0) -> None:
         """NaN stands for a hit that was not indexed. `version` is the indexing version that the hits came with."""
         if frames and number in self._samples and version == self._review.version_of(number):
@@ -161,7 +168,8 @@ class HutchReview:
         window, known = len(sample.waiting) // self._centre.grid.window_slices, self._findings.get(number)
         if (
             known
-            and known[0] == window > 0
+            and known[0] == window
+            and (window or known[1].result.yield_)
             and is_open
             and self._shown.get(number, Verdict()).indexer != "hutch"
         ):

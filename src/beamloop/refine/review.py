@@ -5,7 +5,7 @@ be compared at once.
 """
 
 import dataclasses
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -83,7 +83,7 @@ class Review:
         self._weighed: dict[int, _Weighed] = {}
         self._restored: dict[int, _Checkpoint] = {}
 
-    def update(self, book: Book, changed: Iterable[int]) -> None:
+    def update(self, book: Book, changed: Collection[int]) -> None:
         """Take in the slices of an epoch that changed. Call it again, changes or not, until `is_current`."""
         number = book.epoch.number
         if self.is_superseded(book):
@@ -96,6 +96,9 @@ class Review:
             self.samples[number].adopt(known.tallies if known else b"")
         sample, then = self.samples[number], self._weighed[number]
         sample.book = book
+        is_weighed = then.counts == _counts(book) != (0, 0) and not then.updates_since
+        if is_weighed and sample.is_current and not changed:
+            return
         sample.refresh(changed)
         self._weighed[number] = then._replace(updates_since=then.updates_since + 1)
         grown = any(abs(a - b) > WORTH_WEIGHING * b for a, b in zip(_counts(book), then.counts, strict=True))

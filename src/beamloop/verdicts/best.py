@@ -1,91 +1,122 @@
-"""The one rule for the best setting: the highest yield that is certain, among the settings that no other beats."""
+"""The one rule for the best setting: the highest yield that is certain, among the settings that no other beats.
+
+Every setting competes. The work stays small because a comparison is made only if it could end in the rival's favour,
+and is not made again until something that it rests on has changed.
+"""
 
 import math
-from collections.abc import Callable, Mapping
-from typing import NamedTuple
+from collections.abc import Hashable, Iterator, Mapping
+from itertools import chain
+from typing import NamedTuple, Protocol
 
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.model.results import Interval, Verdict
-from beamloop.verdicts.comparison import MOST_JUMPS
+from beamloop.model.results import Verdict
+from beamloop.verdicts.comparison import least_drift
+from beamloop.verdicts.estimate import least_deviations
 from beamloop.verdicts.evidence import Evidence
+from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR
+from beamloop.verdicts.study import Levels
+from beamloop.verdicts.wander import JET
 
-LEAST_LEAD = 0.01  # On the log scale. No smaller difference is ever called.
-MOST_CANDIDATES = (
-    16  # Beyond these, a beaten candidate gives way to the one that beat it, which bounds the work.
-)
+
+class _End(NamedTuple):
+    """What a comparison straight across a gap starts from, at one end of an epoch. NaN where nothing is known."""
+
+    log_yield: float
+    slack: float  # A comparison corrects the yield for frames that went missing, by less than this.
+    log_resolution: float
+    resolution_variance: float  # At least.
+
+    @classmethod
+    def of(cls, levels: Levels) -> "_End":
+        yield_, resolution = levels.estimates.get("yield"), levels.estimates.get("resolution")
+        return cls(
+            yield_.log_value if yield_ else math.nan,
+            -3 * math.log1p(-levels.delivery.blocked - levels.delivery.scattered),
+            resolution.log_value if resolution else math.nan,
+            min(resolution.below.variance, resolution.above.variance) if resolution else math.nan,
+        )
 
 
 class Merit(NamedTuple):
-    yield_: Interval
-    # The least and the most that a comparison starts from: the logs of the levels at the epoch's two ends.
-    log_yields: tuple[float, float]
-    log_resolutions: tuple[float, float] | None
+    certain_yield: float
+    start: _End
+    end: _End
+    walk: float  # The median of the variance that drift adds in a second.
 
 
 def merit_of(evidence: Evidence) -> Merit | None:
     """None if no yield is certain."""
-
-    def span(metric: str) -> tuple[float, float] | None:
-        ends = (evidence.start, evidence.end)
-        logs = [each.estimates[metric].log_value for each in ends if metric in each.estimates]
-        # A comparison corrects for frames that went missing, by less than this.
-        slack = max(-3 * math.log1p(-each.delivery.blocked) for each in ends)
-        return (min(logs) - slack, max(logs) + slack) if logs else None
-
-    yield_, log_yields = evidence.interval("yield"), span("yield")
-    return Merit(yield_, log_yields, span("resolution")) if yield_ and yield_.low and log_yields else None
+    if not ((yield_ := evidence.interval("yield")) and yield_.low):
+        return None
+    walk = JET.median_walk(evidence.lessons.jet.belief)
+    return Merit(yield_.low, _End.of(evidence.start), _End.of(evidence.end), walk)
 
 
-def best_of(
-    merits: Mapping[int, Merit],
-    compare: Callable[[int, int], Verdict],
-    lead: Callable[[int, int], float],
-    config: VerdictConfig,
-) -> int | None:
-    """`merits` is in the order of the epochs.
+class Shift(Protocol):
+    def verdict(self, number: int, against: int) -> Verdict: ...
 
-    `compare(a, b)` judges epoch a against epoch b, and `lead(a, b)` is above 0 if the moves between them favour a.
-    """
-    numbers = list(merits)
+    def near(self, number: int) -> range:
+        """The epochs with which this one may be compared by way of the moves in between."""
 
-    def victor_over(number: int) -> int | None:
-        place, own = numbers.index(number), merits[number]
-        near = set(numbers[max(place - MOST_JUMPS, 0) : place + MOST_JUMPS + 1])
-        rivals = [
-            n
-            for n in numbers
-            if n != number and (_may_beat(merits[n], own, config) or (n in near and lead(n, number) > 0))
-        ]
-        rivals.sort(key=lambda n: -merits[n].yield_.value)
-        return next((n for n in rivals if _beats(compare(n, number), config)), None)
+    def seconds_between(self, earlier: int, later: int) -> float: ...
 
-    tried: list[int] = []
-    victor = None
-    for number in sorted(numbers, key=lambda n: -merits[n].yield_.low)[:MOST_CANDIDATES]:
-        if (victor := victor_over(number)) is None:
-            return number
-        tried.append(number)
-    while victor is not None and victor not in tried:
-        tried.append(victor)
-        victor = victor_over(victor)
-    return tried[-1] if tried else None
+    def basis(self, earlier: int, later: int) -> Hashable:
+        """It changes with anything that their comparison rests on."""
 
 
-def _beats(verdict: Verdict, config: VerdictConfig) -> bool:
-    """By a higher yield, or by being sharper with about the same yield."""
-    yields, resolutions = verdict.change.get("yield"), verdict.change.get("resolution")
-    if verdict.yield_ == "better":
-        return True
-    if verdict.resolution != "better" or verdict.yield_ == "worse" or not (yields and resolutions):
-        return False
-    return yields.value >= 1 - config.rate_margin and yields.low >= 0.5
+class Ranking:
+    """Finds the best of some epochs, and remembers the comparisons that it took."""
+
+    def __init__(self, config: VerdictConfig) -> None:
+        self._least_yield = 1 - config.rate_margin  # Of a sharper setting, relative to the one that it beats.
+        self._yield_deviations = least_deviations(YIELD_AFTER_A_FACTOR.odds)
+        self._resolution_deviations = least_deviations(STANDARDS["resolution"].odds)
+        self._outcomes: dict[tuple[int, int], tuple[Hashable, bool]] = {}
+        self._victors: dict[int, int] = {}  # Over each epoch, when it was last looked at.
+
+    def best(self, merits: Mapping[int, Merit], shift: Shift) -> int | None:
+        """If every one is beaten, which takes a circle of comparisons, the highest certain yield decides alone."""
+        ranked = sorted(merits, key=lambda n: -merits[n].certain_yield)
+        for number in ranked:
+            near = shift.near(number)
+            for rival in chain([self._victors.get(number, number)], _outwards(number, near), ranked):
+                if rival == number or rival not in merits:
+                    continue
+                could_win = rival in near or self._could_win_across(rival, number, merits, shift)
+                if could_win and self._beats(rival, number, shift):
+                    self._victors[number] = rival
+                    break
+            else:
+                return number
+        return next(iter(ranked), None)
+
+    def _beats(self, rival: int, number: int, shift: Shift) -> bool:
+        """By a higher yield, or by being sharper with about the same yield."""
+        basis, known = shift.basis(*sorted((rival, number))), self._outcomes.get((rival, number))
+        if known is None or known[0] != basis:
+            verdict = shift.verdict(rival, number)
+            yields = verdict.change.get("yield")
+            is_sharper = verdict.resolution == "better" and "resolution" in verdict.change
+            as_many = bool(yields and yields.value >= self._least_yield and yields.low >= 0.5)
+            wins = verdict.yield_ == "better" or (is_sharper and as_many and verdict.yield_ != "worse")
+            known = self._outcomes[rival, number] = basis, wins
+        return known[1]
+
+    def _could_win_across(self, rival: int, number: int, merits: Mapping[int, Merit], shift: Shift) -> bool:
+        """False only if its lead is within the narrowest limits that a comparison across their gap can have."""
+        earlier, later = (rival, number) if rival < number else (number, rival)
+        before, after, sign = merits[earlier].end, merits[later].start, 1 if rival == later else -1
+        lead = sign * (after.log_yield - before.log_yield) + before.slack + after.slack
+        if not math.exp(lead) >= self._least_yield:
+            return False
+        error = math.sqrt(before.resolution_variance + after.resolution_variance)
+        if sign * (before.log_resolution - after.log_resolution) > self._resolution_deviations * error:
+            return True
+        drift = least_drift(merits[later].walk, shift.seconds_between(earlier, later))
+        return lead > self._yield_deviations * math.sqrt(drift)
 
 
-def _may_beat(rival: Merit, own: Merit, config: VerdictConfig) -> bool:
-    """False only if a comparison straight across the gap could not end in the rival's favour."""
-    lead = rival.log_yields[1] - own.log_yields[0]
-    if lead > LEAST_LEAD:
-        return True
-    if not (rival.log_resolutions and own.log_resolutions):
-        return False
-    return lead > -2 * config.rate_margin and rival.log_resolutions[0] < own.log_resolutions[1] - LEAST_LEAD
+def _outwards(number: int, near: range) -> Iterator[int]:
+    """The nearest are the likeliest to win, since the jet has drifted least."""
+    yield from sorted(near, key=lambda other: abs(other - number))

@@ -7,14 +7,13 @@ the jumps of the moves in between. The route with the smaller error is taken, wh
 
 import math
 from collections.abc import Mapping, Sequence
-from functools import cache, lru_cache, reduce
+from functools import lru_cache, reduce
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.model.entries import SLICE_S
 from beamloop.model.results import Call, Interval, Verdict
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import Evidence
@@ -22,7 +21,7 @@ from beamloop.verdicts.explanation import Question, explain
 from beamloop.verdicts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR, ratios_between
 from beamloop.verdicts.steps import STEP_VARIANCE
-from beamloop.verdicts.wander import CRYSTALS, JET, LONGEST_WALK_S, Errors, Floats, mixture
+from beamloop.verdicts.wander import CRYSTALS, JET, LONGEST_WALK_S, Errors, mixture
 
 MOST_JUMPS = 12  # A longer route through the moves in between is not tried.
 # Drift too slow for any epoch to show: its variance for each second, and the most that it adds up to.
@@ -31,11 +30,13 @@ UNSEEN_WALK, UNSEEN_VARIANCE = 0.005**2, 0.3**2
 PRIOR_STEPS, PRIOR_WATCHED_S = 0.1, 120.0
 # On a noisy jet a twofold change lies only four or five deviations out, and waiting adds little. The usual test then
 # spends almost none of its allowance of false verdicts, so from this time on the hit rate takes this further risk.
-DEADLINE_S, DEADLINE_RISK = 1.5, 0.013
-YIELD_RISK = 1.5  # Times that, once one of its factors has been called.
-# A jet is noisy if, by the deadline, it leaves this variance in the level at a move of the usual length.
-NOISY_VARIANCE, USUAL_GAP_S = 0.012, 0.5
-HOPELESS_VARIANCE = 0.045  # Of a ratio. With more, the risk would buy few true calls.
+DEADLINE_S, DEADLINE_RISK = 1.1, 0.013
+# On a drifting jet the estimate soon stops changing, so that looking again adds few false verdicts, and it takes this.
+SINGLE_LOOK_RISK = 0.033
+# The errors that a jet must leave by a deadline for it to be given half of each risk.
+NOISY_ERROR, DRIFTING_ERROR = 0.16, 0.115
+YIELD_RISK = 1.5  # Times the risk, once one of its factors has been called.
+HOPELESS_VARIANCE = 0.055  # Of a ratio. With more, the risk would buy few true calls.
 WIDEST_SHOWN = (
     1000.0  # A ratio whose limits are further apart than this factor says nothing, and is left out.
 )
@@ -114,13 +115,12 @@ def _risk_at_deadline(pair: Pair) -> float:
     ratio = jump(pair).get("hit_rate")
     if ratio is None or pair.later.start.seconds < DEADLINE_S or ratio.variance > HOPELESS_VARIANCE:
         return 0.0
-    return DEADLINE_RISK * float(pair.earlier.lessons.jet.belief @ _is_noisy()) ** 2
-
-
-@cache
-def _is_noisy() -> Floats:
-    variances = JET.variances_at_move(np.ones(round(DEADLINE_S / SLICE_S)), SLICE_S) + JET.walk * USUAL_GAP_S
-    return np.asarray(variances > NOISY_VARIANCE, np.float64)
+    variance, settled = pair.earlier.lessons.jet.variance, 1 - ratio.reducible / ratio.variance
+    noisy, drifting = (
+        variance**3 / (variance**3 + NOISY_ERROR**6),
+        variance**4 / (variance**4 + DRIFTING_ERROR**8),
+    )
+    return max(DEADLINE_RISK * noisy, SINGLE_LOOK_RISK * drifting * settled)
 
 
 def _says_something(ratio: Interval) -> bool:
@@ -142,11 +142,20 @@ def jump(pair: Pair) -> Mapping[str, Estimate]:
     return {metric: replace(ratio, errors=ratio.errors.plus(gap[metric])) for metric, ratio in ratios.items()}
 
 
+def least_drift(walk: float, gap_s: float) -> float:
+    """No ratio across this gap has a smaller median variance, even when rounded to a rung."""
+    return (walk * min(gap_s, LONGEST_WALK_S) + _unseen_drift(gap_s)) / 1.2
+
+
+def _unseen_drift(gap_s: float) -> float:
+    return min(UNSEEN_WALK * gap_s, UNSEEN_VARIANCE)
+
+
 @lru_cache(maxsize=4)
 def _gap_errors(pair: Pair) -> dict[str, Errors]:
     """How far each metric may have gone by itself between the two epochs."""
     before, after = pair.earlier.lessons, pair.later.lessons
-    walk_s, unseen = min(pair.gap_s, LONGEST_WALK_S), min(UNSEEN_WALK * pair.gap_s, UNSEEN_VARIANCE)
+    walk_s, unseen = min(pair.gap_s, LONGEST_WALK_S), _unseen_drift(pair.gap_s)
     # Steps in the steady epochs between were seen. One during a move cannot be told from its effect.
     unwatched_s = max(pair.gap_s - max(after.watched_s - pair.later.mean.seconds - before.watched_s, 0), 0)
     chance = -math.expm1(-unwatched_s * (after.steps + PRIOR_STEPS) / (after.watched_s + PRIOR_WATCHED_S))

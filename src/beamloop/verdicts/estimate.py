@@ -97,6 +97,7 @@ class Standard:
     odds: float
     effect: float  # The size of log change that the test is quickest to find.
     higher_is_better: bool = True
+    fearful: bool = True  # A call must hold even if the move has made the jet rough.
 
     def interval(self, estimate: Estimate) -> Interval:
         return self._limits(estimate, estimate.errors.expected, estimate.errors.expected, INTERVAL_ODDS)
@@ -115,15 +116,17 @@ class Standard:
             "better": up if self.higher_is_better else down,
             "worse": down if self.higher_is_better else up,
         }
-        mixtures = ratio.errors.feared, ratio.errors.expected
-        limits = self._limits(ratio, *mixtures, self.odds, risk)
+        expected = ratio.errors.expected
+        limits = self._limits(
+            ratio, ratio.errors.feared if self.fearful else expected, expected, self.odds, risk
+        )
         for call, (low, high) in claims.items():
             if low <= limits.low and limits.high <= high:
                 return call, limits
         if standing in claims:
             (low, high), loose = (
                 claims[standing],
-                self._limits(ratio, *mixtures, HOLDING_ODDS, HOLDING_RISK * risk),
+                self._limits(ratio, expected, expected, HOLDING_ODDS, HOLDING_RISK * risk),
             )
             if low <= loose.low and loose.high <= high:
                 # Limits hold at all times at once, so what they have ruled out before may stay ruled out.

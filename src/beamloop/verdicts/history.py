@@ -1,10 +1,10 @@
 """The evidence of every epoch of a shift, and the verdicts between any two of them."""
 
-import math
 from bisect import bisect_left, insort
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 from functools import cache, lru_cache
-from itertools import pairwise
+from itertools import islice, pairwise
+from typing import NamedTuple
 
 import msgspec
 import zstandard
@@ -13,14 +13,13 @@ from msgspec.structs import replace
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.header import DetectorHeader
 from beamloop.model.results import Call, Verdict
-from beamloop.verdicts.best import Merit, best_of, merit_of
-from beamloop.verdicts.comparison import MOST_JUMPS, Pair, Terms, judge, jump
+from beamloop.verdicts.best import Merit, Ranking, merit_of
+from beamloop.verdicts.comparison import MOST_JUMPS, Pair, Terms, judge
 from beamloop.verdicts.evidence import Evidence, Lessons
 from beamloop.verdicts.likeness import Indexed, on_hit_rate_alone
 from beamloop.verdicts.ratios import STANDARDS
 
 UNPACKED_EPOCHS = 96
-CONTENDERS = 16  # Of each kind, for the best setting.
 
 _MIRRORED: dict[Call, Call] = {"better": "worse", "worse": "better"}
 _NO_EVIDENCE = Evidence()
@@ -39,6 +38,13 @@ class Span(msgspec.Struct, frozen=True):
     indexed: Indexed = Indexed()
 
 
+class _Holds(NamedTuple):
+    """What an epoch's evidence has, so that it need not be unpacked to find out."""
+
+    yield_: bool
+    end: bool
+
+
 class History:
     """Judges epochs against each other, and remembers each one's own verdict so that its calls can stand."""
 
@@ -49,22 +55,31 @@ class History:
         self._steady: list[int] = []  # In rising order.
         self._evidence: dict[int, Evidence | bytes] = {}
         self._unpack = lru_cache(maxsize=UNPACKED_EPOCHS)(_unpack)
-        self._has_yield: dict[int, bool] = {}
-        self._has_end: dict[int, bool] = {}
+        self._holdings: dict[int, _Holds] = {}
         self._merits: dict[int, Merit | None] = {}
+        self._ranking = Ranking(config)
+        self._changed_at: dict[int, int] = {}  # By a count of all changes to spans and evidence.
+        self._changes = 0
+        self._starts_s = [0.0]  # For each of the first epochs, the seconds of all before it.
         self._judge = lru_cache(maxsize=128)(judge)
 
     def enter(self, number: int, span: Span) -> None:
         if span.steady and number not in self.spans:
             insort(self._steady, number)
-        self.spans[number] = span
+        if self.spans.get(number) != span:
+            self.spans[number] = span
+            del self._starts_s[number + 1 :]
+            self._note_change(number)
 
     def record(self, number: int, evidence: Evidence | bytes) -> None:
         """Bytes are what `packed` gave."""
         self._evidence[number] = evidence
         self._merits.pop(number, None)
-        self._has_yield.pop(number, None)
-        self._has_end.pop(number, None)
+        self._holdings.pop(number, None)
+        self._note_change(number)
+
+    def _note_change(self, number: int) -> None:
+        self._changed_at[number] = self._changes = self._changes + 1
 
     def forget(self, number: int) -> None:
         """Its evidence is of a superseded indexing version."""
@@ -90,9 +105,7 @@ class History:
         self._evidence[number] = self.packed(number)
 
     def has_yield(self, number: int) -> bool:
-        if number not in self._has_yield:
-            self._has_yield[number] = "yield" in self.evidence(number).mean.estimates
-        return self._has_yield[number]
+        return self._holds(number).yield_
 
     def has_evidence(self, number: int) -> bool:
         return number in self._evidence
@@ -114,14 +127,15 @@ class History:
     def reference_of(self, number: int) -> int | None:
         """The last steady epoch before it that had any beam and jet."""
         against = self.steady_before(number)
-        while against is not None and not self._had_data(against):
+        while against is not None and not self._holds(against).end:
             against = self.steady_before(against)
         return against
 
-    def _had_data(self, number: int) -> bool:
-        if number not in self._has_end:
-            self._has_end[number] = bool(self.evidence(number).end.estimates)
-        return self._has_end[number]
+    def _holds(self, number: int) -> _Holds:
+        if number not in self._holdings:
+            evidence = self.evidence(number)
+            self._holdings[number] = _Holds("yield" in evidence.mean.estimates, bool(evidence.end.estimates))
+        return self._holdings[number]
 
     def verdict(self, number: int, against: int) -> Verdict:
         """Undecided throughout unless the epochs are two, and both steady. Swapping them mirrors the verdict."""
@@ -163,14 +177,28 @@ class History:
                 self._merits[number] = merit_of(self.evidence(number))
             if merit := self._merits[number]:
                 merits[number] = merit
-        return best_of(_contenders(merits, self._config), self.verdict, self._lead, self._config)
+        return self._ranking.best(merits, self)
 
-    def _lead(self, number: int, against: int) -> float:
-        """The log ratio of two yields, along the moves between them. Minus infinity if there is no such route."""
-        jumps = [jump(move).get("yield") for move in self._moves(*sorted((number, against)))]
-        if not jumps or None in jumps:
-            return -math.inf
-        return sum(each.log_value for each in jumps if each) * (1 if number > against else -1)
+    def near(self, number: int) -> range:
+        """The epochs that are at most `MOST_JUMPS` moves away."""
+        place, steady = bisect_left(self._steady, number), self._steady
+        reached = [number]
+        for places in range(place - 1, -1, -1), range(place + 1, len(steady)):
+            reached += islice((steady[it] for it in places if self._holds(steady[it]).end), MOST_JUMPS)
+        return range(min(reached), max(reached) + 1)
+
+    def seconds_between(self, earlier: int, later: int) -> float:
+        starts_s = self._starts_s
+        for number in range(len(starts_s) - 1, later):
+            starts_s.append(starts_s[-1] + (self.spans[number].seconds if number in self.spans else 0.0))
+        return round(starts_s[later] - starts_s[earlier + 1], 6)
+
+    def basis(self, earlier: int, later: int) -> Hashable:
+        """It changes with anything that their comparison rests on."""
+        read = range(earlier, later + 1) if later in self.near(earlier) else (earlier, later)
+        last = self.standing.get(later)
+        calls = [last[metric] for metric in STANDARDS] if last and last.against == earlier else []
+        return max(self._changed_at.get(n, 0) for n in read), self.seconds_between(earlier, later), *calls
 
     def _moves(self, earlier: int, later: int) -> tuple[Pair, ...]:
         """From one epoch to the other, by way of the steady ones with data. Nothing if they are too many or unlike."""
@@ -183,28 +211,10 @@ class History:
 
     def _pair(self, earlier: int, later: int) -> Pair:
         """The gap is the longer of what the frames and the clock say: a detector may pause, or a clock be wrong."""
-        gap_s = sum(self.spans[n].seconds for n in range(earlier + 1, later) if n in self.spans)
+        gap_s = self.seconds_between(earlier, later)
         if (before := self.spans[earlier].unix_s) and (after := self.spans[later].unix_s):
             gap_s = max(gap_s, after[0] - before[1])
         return Pair(self.evidence(earlier), self.evidence(later), gap_s)
-
-
-def _contenders(merits: dict[int, Merit], config: VerdictConfig) -> dict[int, Merit]:
-    """A shift has hundreds of settings, and comparing the best with each would hold up results.
-
-    So only these compete: the highest certain yields, the highest levels at a move, the sharpest of those with about
-    such a yield, and the newest.
-    """
-    if len(merits) <= 4 * CONTENDERS:
-        return merits
-    surest = sorted(merits, key=lambda n: -merits[n].yield_.low)[:CONTENDERS]
-    highest = sorted(merits, key=lambda n: -merits[n].log_yields[1])[:CONTENDERS]
-    least = min(merits[n].log_yields[0] for n in surest) - 2 * config.rate_margin
-    sharpest = sorted(
-        (it.log_resolutions, n) for n, it in merits.items() if it.log_resolutions and it.log_yields[1] > least
-    )
-    chosen = {*surest, *highest, *(n for _, n in sharpest[:CONTENDERS]), *list(merits)[-CONTENDERS:]}
-    return {n: merits[n] for n in sorted(chosen)}
 
 
 def _unpack(packed: bytes) -> Evidence:

@@ -83,7 +83,9 @@ class Stretch:
         slice_s, (hits, frames, dispersion) = self.slice_s, self.hits
         counts = Counts(hits, exposures(self.tallies, profile) * (frames > 0), dispersion)
         likelihood, steps = fit_share(JET, MOVES.prior(memory), counts, steps, slice_s)
-        jet = MOVES.beliefs(memory, likelihood, hits.sum(), effective_count(frames) * slice_s)
+        jet = MOVES.beliefs(
+            memory, likelihood, float(hits.sum()), float(frames.sum()), effective_count(frames) * slice_s
+        )
         index_rate, resolution = priors
         if (outcomes := self._outcomes).has_answers:
             counts = outcomes.index_counts()

@@ -21,7 +21,7 @@ Floats: TypeAlias = npt.NDArray[np.float64]
 DRIFT_TIME_S = 25.0  # The correlation time of drift. Real jets have shown 18 to 29 s.
 # Over a gap, drift is taken for a random walk for this long, which allows for a longer correlation time than that.
 LONGEST_WALK_S = 90.0
-DRIFT_SPREAD = 0.04  # The chance that the drift moves to each neighbouring size between two epochs.
+SPREAD = 0.04  # The chance that the drift, or the wander, moves to each neighbouring size between two epochs.
 # Wander that is at least this slow can hardly be told from drift. A jet is rarely taken to have both.
 SLOW_WANDER_S, BOTH_SLOW_WEIGHT = 2.0, 0.05
 # An average near a move gives a slice less weight the further it lies from the move, on one of these time scales.
@@ -89,6 +89,14 @@ def posterior(prior: Floats, likelihood: Floats) -> Floats:
     return np.asarray(belief / belief.sum())
 
 
+def _spread(axis: dict[float, float]) -> Floats:
+    """From each point (a row) to each. Less goes to a rarer one, so that spreading leaves the first belief as it is."""
+    usual = np.array(list(axis.values()))
+    neighbours = np.eye(len(usual), k=1) + np.eye(len(usual), k=-1)
+    chances = SPREAD * neighbours * np.minimum(usual / usual[:, None], 1)
+    return np.asarray(chances + np.diag(1 - chances.sum(axis=1)))
+
+
 @dataclass(eq=False)
 class WanderModel:
     """A grid of the ways in which one metric may vary. Each axis maps its points to their weights before any data."""
@@ -110,15 +118,16 @@ class WanderModel:
         hides_wander = (self.time_s >= SLOW_WANDER_S) & (self.drift >= self.size) & (self.size > self.size[0])
         weights = weights * np.where(hides_wander, BOTH_SLOW_WEIGHT, 1)
         self.first_belief: Floats = weights / weights.sum()
-        # Less goes to a size that is rarer, so that spreading alone leaves the first belief as it is.
-        usual = np.array(list(self.drifts.values()))
-        neighbours = np.eye(len(usual), k=1) + np.eye(len(usual), k=-1)
-        self._spread = DRIFT_SPREAD * neighbours * np.minimum(usual / usual[:, None], 1)
-        self._spread += np.diag(1 - self._spread.sum(axis=1))
+        self._size_spread, self._drift_spread = _spread(self.sizes), _spread(self.drifts)
 
     def after_move(self, belief: Floats) -> Floats:
-        carried = (belief.reshape(-1, len(self.drifts)) @ self._spread).ravel()
+        by_drift = belief.reshape(-1, len(self.drifts)).dot(self._drift_spread)
+        carried = self._size_spread.T.dot(by_drift.reshape(len(self.sizes), -1)).ravel()
         return np.asarray((1 - self.fresh_start) * carried + self.fresh_start * self.first_belief)
+
+    def median_walk(self, belief: Floats) -> float:
+        by_drift = belief.reshape(-1, len(self.drifts)).sum(axis=0)
+        return float(self.walk[by_drift.cumsum().searchsorted(0.5)])
 
     def log_likelihood(self, series: Series, jumps: Floats, slice_s: float) -> Floats:
         """Of each grid point. `jumps` is the variance of a step just before each slice, and is mostly zero."""
