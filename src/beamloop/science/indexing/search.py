@@ -12,7 +12,6 @@ import numpy as np
 from beamloop.science.indexing.algebra import Floats, cross, determinant, normalise, product
 from beamloop.science.indexing.vectors import (
     ARC,
-    GROUP,
     MAX_ARCS,
     Room,
     Singles,
@@ -26,7 +25,8 @@ from beamloop.science.simd import WIDTH, bits, filled, lane, larger, load, lowes
 
 MIN_PEAKS = 5
 _FITS = 0.22  # A peak fits a vector when q . v is this close to a whole number.
-_NEAR_SHAPES = GROUP  # Strained cells that are tried for one first vector.
+_NEAR_SHAPES = 32  # Strained cells that are tried for one first vector.
+_THIRDS = 16  # Of those, the ones that start a third vector.
 _SECONDS = 2  # Second vectors that are followed up for one first vector.
 
 
@@ -70,8 +70,8 @@ def propose(
         np.empty((_NEAR_SHAPES, 2)),
         np.empty((len(q), 3), np.float32),
         np.empty((len(q), 3), np.float32),
-        empty_points(_NEAR_SHAPES),
-        empty_points(_NEAR_SHAPES),
+        empty_points(WIDTH),
+        empty_points(_THIRDS),
     )
     polish(peaks, firsts, scan_rings(peaks, axes, rings, step_a, 8 * n_firsts, work.room, firsts))
     bases, counts = np.zeros((n_firsts, 3, 3)), np.zeros(n_firsts)
@@ -166,7 +166,7 @@ def _complete(q: Singles, shapes: Floats, step_a: float, found: Floats, work: _W
     normalise(axes[0])
     cross(axes[2], axes[0], axes[1])
     cone = work.cone[: _fill_cone(near, length_a, step_a, work.cone)]
-    polish(on_first, seconds, scan_rings(on_first, axes, cone, step_a, len(near), work.room, seconds))
+    polish(on_first, seconds, scan_rings(on_first, axes, cone, step_a, WIDTH, work.room, seconds))
     best = 0.0
     for _ in range(_SECONDS):
         if _take_best(seconds, step_a, trial[0]) <= best:
@@ -174,8 +174,8 @@ def _complete(q: Singles, shapes: Floats, step_a: float, found: Floats, work: _W
         on_both = work.on_both[: _keep_fitting(on_first, trial[0], work.on_both)]
         if len(on_both) < MIN_PEAKS:
             break
-        _fill_thirds(near, length_a, axes, trial[0], thirds)
-        polish(on_both, thirds, len(near))
+        _fill_thirds(shapes[start + (_NEAR_SHAPES - _THIRDS) // 2 :], length_a, axes, trial[0], thirds)
+        polish(on_both, thirds, _THIRDS)
         _take_best(thirds, step_a, trial[1])
         count = _count(on_both, found[0], trial[0], trial[1])
         if count > best:
@@ -207,7 +207,7 @@ def _fill_thirds(shapes: Floats, length_a: float, axes: Floats, second: Floats, 
     cross(axes[2], second, axes[1])
     normalise(axes[1])
     cross(axes[1], axes[2], axes[0])
-    for k in range(len(shapes)):
+    for k in range(_THIRDS):
         scale, side = length_a / shapes[k, 0], 1 - 2 * (k % 2)
         for i in range(3):
             points[i, k] = scale * (

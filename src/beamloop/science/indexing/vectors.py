@@ -39,7 +39,6 @@ ARC = (
 )  # Half of an arc's points lie side by side, and half opposite them. It nominates one candidate.
 MAX_ARCS = 48
 _MAX_PEAKS = 252  # Their penalties fit 16 bits.
-GROUP = 2 * WIDTH  # Points that are polished together.
 _RADIUS = 1024  # Of the circles below. Balances their rounding against that of `a` and `b`.
 
 # Cosines and sines for rings of 1, 2, ... MAX_ARCS arcs, back to back.
@@ -47,7 +46,7 @@ _ANGLES = np.concatenate(
     [np.arange(n * ARC).reshape(2, n, WORDS).swapaxes(0, 1).ravel() / n for n in range(1, MAX_ARCS + 1)]
 ) * (2 * np.pi / ARC)
 _COS, _SIN = (np.rint(_RADIUS * wave(_ANGLES)).astype(np.int16) for wave in (np.cos, np.sin))
-_WIDTHS = (0.35, 0.3, 0.25, 0.22, 0.2)  # In turns. At each step of `polish`, a peak further off has no say.
+_WIDTHS = (0.35, 0.28, 0.23, 0.2)  # In turns. At each step of `polish`, a peak further off has no say.
 
 
 class Room(NamedTuple):
@@ -71,8 +70,8 @@ def room_for(n_rings: int) -> Room:
 
 @kernel()
 def empty_points(count: int) -> Singles:
-    """Rows of x, y, z and the score, with room for whole groups."""
-    return np.zeros((4, -(-count // GROUP) * GROUP), np.float32)
+    """Rows of x, y, z and the score, with room for whole lanes."""
+    return np.zeros((4, -(-count // WIDTH) * WIDTH), np.float32)
 
 
 @step(forceinline=True)
@@ -185,24 +184,18 @@ def polish(q: Singles, points: Singles, count: int) -> None:
     in vector registers.
     """
     move, row = _mobility(q), points.shape[1]
-    for first in range(0, row, GROUP):
-        # Two halves, so that one need not wait for its own last result.
-        one, two = _points_at(points, first), _points_at(points, first + WIDTH)
-        pull_one = pull_two = (filled(0), filled(0), filled(0), filled(0))
+    for first in range(0, row, WIDTH):
+        point = load(points, first), load(points, row + first), load(points, 2 * row + first)
+        pull = nothing = filled(0), filled(0), filled(0), filled(0)
         for width in _WIDTHS:
-            pull_one = pull_two = (filled(0), filled(0), filled(0), filled(0))
-            sharpness = filled(-1 / width**2)
+            pull, sharpness = nothing, filled(-1 / width**2)
             for peak in range(len(q) if first < count else 0):
                 at = filled(q[peak, 0]), filled(q[peak, 1]), filled(q[peak, 2])
-                pull_one, pull_two = (
-                    _pulled(at, one, sharpness, pull_one),
-                    _pulled(at, two, sharpness, pull_two),
-                )
-            one, two = _moved(one, pull_one, move), _moved(two, pull_two, move)
-        for start, point, pull in (first, one, pull_one), (first + WIDTH, two, pull_two):
-            for i in range(3):
-                store(points, i * row + start, point[i])
-            store(points, 3 * row + start, where(places() < count - start, pull[3], 0))
+                pull = _pulled(at, point, sharpness, pull)
+            point = _moved(point, pull, move)
+        for i in range(3):
+            store(points, i * row + first, point[i])
+        store(points, 3 * row + first, where(places() < count - first, pull[3], 0))
 
 
 @step(forceinline=True)
@@ -217,12 +210,6 @@ def _mobility(q: Singles) -> tuple[Vector, Vector, Vector]:
     d, e, f = xx * zz - xz * xz, xy * xz - xx * yz, xx * yy - xy * xy
     s = len(q) / (xx * a + xy * b + xz * c)
     return (s * a, s * b, s * c), (s * b, s * d, s * e), (s * c, s * e, s * f)
-
-
-@step(forceinline=True)
-def _points_at(points: Singles, first: int) -> Lanes:
-    row = points.shape[1]
-    return load(points, first), load(points, row + first), load(points, 2 * row + first)
 
 
 @step(forceinline=True)
