@@ -9,7 +9,7 @@ import os
 import secrets
 import threading
 import time
-from collections.abc import Callable, Generator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -24,6 +24,7 @@ from beamloop.api.wording import METRIC_NAMES
 from beamloop.config.api import DEFAULT_URL
 from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
+from beamloop.model.indexing import Reindex
 from beamloop.model.results import Result
 from beamloop.model.trials import DEFAULT_MOVES, DEFAULT_SECONDS, Trial, TrialRequest
 
@@ -32,6 +33,7 @@ R = TypeVar("R", Command, TrialRequest)
 
 RETRY_PAUSE_S = 0.05
 STALE_REPEAT_S = 1.0
+REINDEXING_POLL_S = 0.5
 
 
 def connect(
@@ -131,6 +133,7 @@ class Client:
         stop: bool = False,
         confirm: bool = False,
         cell: str | None = None,
+        reindex: Reindex | None = None,
         epoch: int | None = None,
         id: str | None = None,
         timeout_s: float = 10.0,
@@ -161,6 +164,7 @@ class Client:
                 "stop": stop,
                 "confirm": confirm,
                 "cell": cell,
+                "reindex": reindex,
                 "after": repeated.after if repeated else after,
                 "experiment": repeated.experiment if repeated else self._experiment,
                 "by": self._name,
@@ -171,6 +175,48 @@ class Client:
                 command = _command(fields | {"id": secrets.token_hex(8), "epoch": reply.epoch})
                 reply = self._send(command, deadline_s)
             return reply
+
+    def reindex(
+        self,
+        *,
+        geometry: str | None = None,
+        cell: str | None = None,
+        epochs: Iterable[int] | None = None,
+        epoch: int | None = None,
+        id: str | None = None,
+    ) -> Reply:
+        """Correct the geometry or the cell from now on, and index the earlier epochs with that fault again.
+
+        Each is the text of its file. With neither, earlier epochs get what is in force now. `epochs` chooses them.
+        It is a command like those of `steer`, and by default is issued against the newest epoch.
+        """
+        if epoch is None and id is None:
+            epoch = self.current().epoch
+        request = Reindex(geometry, cell, None if epochs is None else tuple(epochs))
+        return self.steer(reindex=request, epoch=epoch, id=id)
+
+    def decision(self, reply: Reply) -> Decision:
+        """What has become of a command."""
+        return self.get(f"commands/{quote(reply.id, safe='')}", Decision)
+
+    def wait_for_reindexing(self, reply: Reply, timeout_s: float = 3600.0) -> list[Result]:
+        """The results of the epochs that `reindex` chose, once all are final under their new versions."""
+        deadline_s = time.monotonic() + timeout_s
+        self.wait_for_move(reply, timeout_s)
+        versions = self.decision(reply).reindexed
+        while True:
+            with suppress(Unreachable):
+                results = [it for it in self.epochs() if it.epoch in versions]
+                done = [
+                    it for it in results if it.state == "final" and it.indexing.version >= versions[it.epoch]
+                ]
+                if len(done) == len(versions):
+                    return done
+            if time.monotonic() >= deadline_s:
+                raise Unreachable(
+                    f"Indexing again has not ended within {timeout_s:g} s. It goes on: see `beamloop epochs`."
+                )
+            time.sleep(REINDEXING_POLL_S)
 
     def try_setting(
         self,

@@ -1,7 +1,7 @@
 """Results in words, for the terminal and the dashboard alike."""
 
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -73,6 +73,25 @@ def cell_text(cell: UnitCell) -> str:
     return f"{edges} Å, {angles}°, {cell.lattice_type} {cell.centering}"
 
 
+def indexing_text(result: Result) -> str:
+    """Empty unless the epoch has been indexed again, or is about to be."""
+    state = result.indexing
+    if state.next_version is None:
+        return f"version {state.version}" * (state.version > 0)
+    done = f"{state.next_hits_refined:,} of {result.edge.hits:,} hits"
+    return f"version {state.version}, until version {state.next_version} is complete: it has {done}"
+
+
+def epochs_text(numbers: Iterable[int]) -> str:
+    """Such as "epochs 4, 8-12"."""
+    spans: list[list[int]] = []
+    for number in (numbers := sorted(numbers)):
+        if not spans or spans[-1][-1] != number - 1:
+            spans.append([])
+        spans[-1][1:] = [number]
+    return f"epoch{'s' * (len(numbers) > 1)} {', '.join('-'.join(map(str, span)) for span in spans)}"
+
+
 def position_text(result: Result) -> str:
     """The setting. While knobs move it is where they are, each with its target, or "?" without a readback."""
     if result.kind == "steady" or result.state != "open":
@@ -112,7 +131,9 @@ def step_news(result: Result) -> list[str]:
 
 def basis_text(result: Result) -> str:
     verdict, where = result.verdict, INDEXED_AT[result.verdict.indexer]
-    return f"from {verdict.frames:,} frames, at {100 * verdict.confidence:.3g}% confidence, {where}"
+    own, other = verdict.indexing_versions
+    versions = f", by indexing versions {other} and {own}" * bool(own or other)
+    return f"from {verdict.frames:,} frames, at {100 * verdict.confidence:.3g}% confidence, {where}{versions}"
 
 
 def change_text(before: Mapping[str, float | str], after: Mapping[str, float | str]) -> str:

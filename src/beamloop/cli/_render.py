@@ -19,6 +19,7 @@ from beamloop.api.wording import (
     change_text,
     clock_time,
     headline,
+    indexing_text,
     knob_value,
     metrics,
     percent,
@@ -77,6 +78,8 @@ def result_view(result: Result, against: Result | None) -> RenderableType:
     parts += [_MetricTable(result, against), _coverage_table(result)]
     if result.cell:
         parts.append(Text(f" cell     {cell_text(result.cell)}"))
+    if indexing := indexing_text(result):
+        parts.append(Text(f" indexing {indexing}"))
     parts += [Text(f"* {news}", "bold yellow") for news in step_news(result)]
     since = "" if result.began_unix_s is None else f" since {clock_time(result.began_unix_s)}"
     parts += [plain(f"! {warning}", "bold yellow") for warning in result.warnings]
@@ -132,7 +135,10 @@ def _epoch_cells(result: Result, knobs: list[str]) -> list[str]:
         *(metric.value if result.kind == "steady" else "" for metric in metrics(result)),
         f"{result.edge.coverage.included:,}",
         f"{SYMBOLS[tone]} {title}",
-        ("STALE" if is_stale(result) else result.state) + ", hutch" * (result.indexer == "hutch"),
+        ("STALE" if is_stale(result) else result.state)
+        + ", hutch" * (result.indexer == "hutch")
+        + f", version {result.indexing.version}" * (result.indexing.version > 0)
+        + ", indexing again" * (result.indexing.next_version is not None),
     ]
 
 

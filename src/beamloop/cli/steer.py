@@ -15,6 +15,7 @@ from beamloop.errors import InputError, Unreachable
 
 if TYPE_CHECKING:
     from beamloop.api.client import Client
+    from beamloop.model.commands import Reply
 
 EXIT_CODES = {"accepted": 0, "rejected": 1, "unknown": 3}
 _MINUS_SIGNS = re.compile(
@@ -56,16 +57,8 @@ def steer(
             print_json(reply)
         elif reply.status == "accepted":
             print(f"Accepted as command {reply.order}, against epoch {epoch}.")
-        elif reply.status == "rejected":
-            print(
-                f"Rejected, and nothing was {'stopped' if stop else 'moved'}. {reply.reason}", file=sys.stderr
-            )
         else:
-            print(
-                f"The outcome is unknown. {reply.reason}\n"
-                f"To find out without moving twice, repeat this with: --id {reply.id} --epoch {epoch}",
-                file=sys.stderr,
-            )
+            say_unless_accepted(client, reply, "stopped" if stop else "moved")
         if reply.status == "accepted":
             if (targets or steps) and not as_json:
                 _ask_for_hands(client, {*targets, *steps})
@@ -76,6 +69,17 @@ def steer(
                 with suppress(Unreachable):  # A motor that stalls gives a verdict too, on the wrong setting.
                     client.wait_for_move(reply, timeout_s=0.1)
     raise typer.Exit(EXIT_CODES[reply.status])
+
+
+def say_unless_accepted(client: "Client", reply: "Reply", undone: str) -> None:
+    if reply.status == "rejected":
+        print(f"Rejected, and nothing was {undone}. {reply.reason}", file=sys.stderr)
+    elif reply.status == "unknown" and client.last_command:
+        print(
+            f"The outcome is unknown. {reply.reason}\n"
+            f"To find out without moving twice, repeat this with: --id {reply.id} --epoch {client.last_command.epoch}",
+            file=sys.stderr,
+        )
 
 
 def _ask_for_hands(client: "Client", knobs: set[str]) -> None:

@@ -33,7 +33,7 @@ from beamloop.ledger.published import (
 from beamloop.ledger.tally import Changes
 from beamloop.ledger.warnings import warnings_of
 from beamloop.model.clock_time import unix_time_of
-from beamloop.model.results import REMOTE_STALE_AFTER_S, STALE_AFTER_S, EdgeResult, Result, Window
+from beamloop.model.results import REMOTE_STALE_AFTER_S, STALE_AFTER_S, EdgeResult, Result, Verdict, Window
 
 MAX_EPOCHS_A_COMMIT = 6
 MAX_PAGES_A_COMMIT = 24
@@ -191,7 +191,9 @@ class Publisher:
         if number not in self._upheld:
             self._uphold(number)
         totals, shown = book.totals, self._judge.show(book)
-        if old and self._carried.stands(book, old):
+        if self._judge.review.is_superseded(book):
+            shown = shown._replace(verdict=Verdict())  # Its evidence is still that of an earlier version.
+        elif old and self._carried.stands(book, old):
             shown = as_published(book, totals, old)
         elif (
             old

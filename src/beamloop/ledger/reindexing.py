@@ -2,12 +2,13 @@
 
 Its book counts only the new version, from nothing. Its result keeps the figures that were published until that version
 has answered every hit, and then changes in one step. So it never mixes two versions, and no count of answers falls.
+Coverage is left as the book has it: it counts outcomes of any version, so that it needs nobody's memory.
 """
 
 from msgspec.structs import replace
 
 from beamloop.ledger.book import Book
-from beamloop.ledger.floor import Floor, coverage
+from beamloop.ledger.floor import Floor
 from beamloop.model.epochs import Epoch
 from beamloop.model.results import IndexingState, Result, Window
 
@@ -23,13 +24,13 @@ def shown(new: Result, old: Result, book: Book, *, ready: bool) -> Result:
     totals = book.totals
     if ready and (totals["refined"] == totals["hits"] or not (old.remote.hits_refined or old.hutch)):
         return new
-    # The floor adds the old counts of hits, and the old coverage.
-    nothing = replace(new.remote.coverage, included=0)
     warnings = [it for it in new.warnings if not it.startswith(_ON_OUTCOMES)]
     return replace(
         new,
         state="closed",
-        remote=replace(old.remote, coverage=nothing, hits_pending=0, age_s=new.remote.age_s, stale=False),
+        remote=replace(
+            old.remote, coverage=new.remote.coverage, hits_pending=0, age_s=new.remote.age_s, stale=False
+        ),
         hutch=old.hutch,
         indexer=old.indexer,
         verdict=old.verdict,
@@ -51,7 +52,6 @@ def windows_shown(windows: list[Window], book: Book, floor: Floor) -> list[Windo
     return [
         replace(
             it,
-            remote=coverage(0, it.remote.captured, closed=True),
             hits_refined=0,
             indexed=0,
             indexing_version=result.indexing.version,

@@ -41,4 +41,4 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     state: Literal["rejected", "accepted", "started", "settled", "failed"]
     targets: dict[str, float | str] = {}  # Absolute, also for a `step`.
     failure: str = ""
-    reindexed: tuple[int, ...] = ()  # The epochs that it gave a new indexing version.
+    reindexed: dict[int, int] = {}  # By epoch: the new indexing version that it gave.

@@ -21,6 +21,7 @@ from beamloop.sim.trace import read_trace
 Share: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
 Amount: TypeAlias = Annotated[float, Meta(ge=0, le=1e15)]
 Positive: TypeAlias = Annotated[float, Meta(gt=0, le=1e15)]
+Offset: TypeAlias = Annotated[float, Meta(ge=-1000, le=1000)]
 Count: TypeAlias = Annotated[int, Meta(ge=0)]
 AtLeastOne: TypeAlias = Annotated[int, Meta(ge=1)]
 Side: TypeAlias = Annotated[int, Meta(ge=32, le=8192)]
@@ -164,6 +165,8 @@ class Sample(Part, frozen=True):
     step_gap_s: Amount = 0.0
     step_sigma: Amount = 0.0
     trace: str = ""  # A file's path. `parse_scenario` makes it absolute.
+    centre_error_px: tuple[Offset, Offset] = (0.0, 0.0)  # The true x and y, less those in the geometry file.
+    distance_error: Annotated[float, Meta(ge=-0.5, le=0.5)] = 0.0
     dropout_gap_s: Amount = 0.0
     dropout_s: Quantity = 0.5
     repeat_frames: Annotated[float, Meta(ge=1, le=10_000)] = 1.0
@@ -191,6 +194,10 @@ class Sample(Part, frozen=True):
             Cell(*self.second_cell)
 
     def overridden(self, truth: dict[str, Any]) -> "Sample":
+        _require(
+            "centre_error_px" not in truth,
+            "centre_error_px holds for the whole drill, so it goes under [sample]",
+        )
         return msgspec.convert(msgspec.to_builtins(self) | truth, Sample)
 
 

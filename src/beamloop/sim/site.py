@@ -4,6 +4,7 @@ The pipeline's files hold only what a real beamline would know. The scenario lie
 processes. The same arguments give the same files on any machine.
 """
 
+import dataclasses
 import math
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -19,6 +20,7 @@ from beamloop.config.file import write_cluster
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig, KnobConfig, StoreConfig
 from beamloop.deploy.layout import WORKERS_PER_BROKER, local_nodes
+from beamloop.science.geometry import Geometry
 from beamloop.sim.beamline.motors import cell_text, starting_knobs
 from beamloop.sim.physics.camera import POOL_BYTES
 from beamloop.sim.physics.sensor import Sensor
@@ -92,7 +94,7 @@ def write_site(
     detector, instrument, sensor = scenario.detector, scenario.instrument, Sensor(scenario)
     folder.mkdir(parents=True, exist_ok=True)
     (folder / _SECRETS_FILE).write_bytes(msgspec.msgpack.encode(secrets))
-    (folder / "detector.geom").write_text(sensor.geometry.text())
+    (folder / "detector.geom").write_text(_as_told(sensor.geometry, scenario.sample.centre_error_px).text())
     (folder / "sample.cell").write_text(cell_text(scenario.samples()[0]))
     np.save(folder / "mask.npy", sensor.mask)
     if not sensor.counts_photons:
@@ -126,3 +128,10 @@ def write_site(
     )
     write_cluster(cluster, folder / "cluster.toml")
     return folder / "cluster.toml"
+
+
+def _as_told(true: Geometry, error_px: tuple[float, float]) -> Geometry:
+    """The beam really meets the detector this much further along x and y than the result says."""
+    x, y = error_px
+    panels = (dataclasses.replace(it, corner=(it.corner[0] + x, it.corner[1] + y)) for it in true.panels)
+    return dataclasses.replace(true, panels=tuple(panels))

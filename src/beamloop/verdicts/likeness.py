@@ -15,7 +15,7 @@ NOT_COMPARABLE = "Not comparable"
 
 
 class Indexed(msgspec.Struct, frozen=True):
-    """What an epoch's evidence was indexed with. Whatever is empty is not known, and is like any other."""
+    """What an epoch's evidence was indexed with. An indexer or layout that is not known is like any other."""
 
     indexing: Indexing = Indexing()
     sample: str = ""
@@ -35,7 +35,7 @@ class Indexed(msgspec.Struct, frozen=True):
         differs = {
             "indexers": ours.indexer.name and theirs.indexer.name and ours.indexer != theirs.indexer,
             "geometries": layouts_known and ours.layout != theirs.layout,
-            "cells": self.sample == other.sample and self.cell and other.cell and self.cell != other.cell,
+            "cells": self.sample == other.sample and self.cell != other.cell,
         }
         return [name for name, it in differs.items() if it]
 

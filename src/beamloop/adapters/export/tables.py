@@ -129,8 +129,9 @@ def _report_row(result: Result, top: float) -> str:
     notes = f"<small>against {against}: {escape(headline.detail)}</small>" if against is not None else ""
     notes += "".join(f"<small class=warning>{news}</small>" for news in wording.step_news(result))
     notes += "".join(f"<small class=warning>! {escape(warning)}</small>" for warning in result.warnings)
+    indexing = wording.indexing_text(result)
     return (
-        f"<tr><td>{result.epoch}<small>{result.state}</small></td>"
+        f"<tr><td>{result.epoch}<small>{result.state}{indexing and f', indexing {indexing}'}</small></td>"
         f"<td>{wording.clock_time(result.began_unix_s)}</td>"
         f"<td>{escape(wording.setting_text(result.setting))}</td>"
         f"<td class=number>{coverage.included:,}<small>of {coverage.captured:,}</small></td><td>{bar}</td>"

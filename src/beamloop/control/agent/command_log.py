@@ -62,9 +62,9 @@ class CommandLog:
         turn: rules.Turn,
         earlier: Decision | None,
         now: float,
-        plan: Callable[[Reindex], tuple[int, ...]],
+        plan: Callable[[Reindex], dict[int, int]],
     ) -> Reply:
-        """`earlier` is the decision already made under this id. `plan` gives the epochs to index again, or raises."""
+        """`earlier` is the decision already made under this id. `plan` gives each epoch's new version, or raises."""
         stored = Command(command.id[: rules.MAX_TEXT_CHARS], command.epoch)
         try:
             rules.check_size(command)
@@ -74,7 +74,7 @@ class CommandLog:
                     return earlier.reply
                 raise InputError(f"The id {command.id!r} was used for another command. Choose a new id.")
             targets = self._targets(command, rules.check_turn(command, turn))
-            reindexed = plan(command.reindex) if command.reindex else ()
+            reindexed = plan(command.reindex) if command.reindex else {}
         except InputError as error:
             current = turn.epoch.number if turn.epoch else None
             reply = Reply("rejected", stored.id, reason=str(error), epoch=current)
@@ -157,12 +157,12 @@ class CommandLog:
         reply: Reply,
         state: Literal["rejected", "accepted", "started", "settled"],
         targets: Setting,
-        reindexed: tuple[int, ...] = (),
+        reindexed: dict[int, int] | None = None,
     ) -> Decision:
         self._head.decisions += 1
         sender = sender[: rules.MAX_TEXT_CHARS]
         self._unwritten.append(
-            Decision(self._head.decisions, command, sender, reply, state, targets, reindexed=reindexed)
+            Decision(self._head.decisions, command, sender, reply, state, targets, reindexed=reindexed or {})
         )
         return self._unwritten[-1]
 

@@ -171,9 +171,9 @@ class Sequencer:
         turn = Turn(self.timeline.epoch, self.head.move, after_decided, still, changes)
         planned: list[corrections.Correction] = []
 
-        def plan(request: Reindex) -> tuple[int, ...]:
+        def plan(request: Reindex) -> dict[int, int]:
             planned.append(corrections.plan(request, self._cluster, self.catalogue, self.head.cell_on_file))
-            return tuple(sorted(number for it in planned[0].revisions for number in it.epochs))
+            return {number: it.indexing.version for it in planned[0].revisions for number in it.epochs}
 
         reply = self._log.decide(command, sender, turn, earlier, now, plan)
         if planned:

@@ -56,7 +56,7 @@ class Artefact:
         # Much of a ring may miss the detector, so more are drawn than are wanted.
         d_a = random.choice(self.event.d_a or RINGS_A[self.event.kind], 8 * count)
         angle = 2 * np.arcsin(np.minimum(detector.wavelength_a / (2 * d_a), 0.7))
-        radius = phase.distance_mm / detector.pixel_mm * np.tan(angle)
+        radius = phase.true_distance_mm / detector.pixel_mm * np.tan(angle)
         photons = least_photons(phase) * (1 + random.exponential(1.0, len(d_a)))
         return self._on_detector(radius, random.uniform(0, 2 * np.pi, len(d_a)), photons)[:count]
 

@@ -184,7 +184,7 @@ class Camera:
 def _look(phase: Phase, beam: bool, jet: bool) -> Look:
     ring_photons = phase.sample.solvent_ring_photons * (beam and jet)
     return Look(
-        phase.sample.background_photons * beam, ring_photons, phase.distance_mm if ring_photons else 0.0
+        phase.sample.background_photons * beam, ring_photons, phase.true_distance_mm if ring_photons else 0.0
     )
 
 

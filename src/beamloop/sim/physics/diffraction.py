@@ -54,7 +54,7 @@ class Crystals:
     def __init__(self, detector: Detector, phase: Phase, second_cell: bool, brightness: float) -> None:
         sample = phase.sample
         basis = Cell(*(sample.second_cell if second_cell and sample.second_cell else sample.cell)).basis
-        distance_pixels = phase.distance_mm / detector.pixel_mm
+        distance_pixels = phase.true_distance_mm / detector.pixel_mm
         corner = math.atan2(math.hypot(*detector.shape) / 2, distance_pixels)
         q_max = min(1 / sample.d_min_a, 2 * math.sin(corner / 2) / detector.wavelength_a)
         # The search solves for the last index, so that one should have the widest range.

@@ -46,7 +46,11 @@ FRAME_TRUTH = np.dtype(
 class Phase(msgspec.Struct, frozen=True):
     start_s: float
     sample: Sample
-    distance_mm: float
+    distance_mm: float  # As the knob reads.
+
+    @property
+    def true_distance_mm(self) -> float:
+        return self.distance_mm * (1 + self.sample.distance_error)
 
 
 class Truth:

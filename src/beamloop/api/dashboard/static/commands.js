@@ -35,7 +35,7 @@ export async function submit(fields, shown) {
     // The epoch on show may be an old one, or another cluster's, and a stop is meant for whatever moves now.
     if (command.stop && latest() && (reply.epoch ?? command.epoch) !== command.epoch) return submit({ ...fields, epoch: reply.epoch }, shown);
     if (status < 500) {
-      say("worse", `✕ Rejected, and nothing was ${command.stop ? "stopped" : "moved"}. ${reply.reason ?? reply.detail}`);
+      say("worse", `✕ Rejected, and nothing was ${command.stop ? "stopped" : command.reindex ? "changed" : "moved"}. ${reply.reason ?? reply.detail}`);
       if (status === 403) askForToken(reply.detail);
       return reply;
     }
@@ -46,8 +46,8 @@ export async function submit(fields, shown) {
   }
 }
 
-async function follow({ id, epoch, set, stop }, latest, shown) {
-  say("better", `✓ Accepted.${set ? " Moving…" : stop ? " Stopping…" : ""}`);
+async function follow({ id, epoch, set, stop, reindex }, latest, shown) {
+  say("better", `✓ Accepted.${set ? " Moving…" : stop ? " Stopping…" : reindex ? " The table of epochs shows how far indexing has come." : ""}`);
   while (set || stop) {
     await pause(0.3);
     const { state, failure } = await get(`commands/${id}`).catch(() => ({}));

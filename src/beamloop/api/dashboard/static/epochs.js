@@ -86,8 +86,13 @@ function cells({ result, headline, ended_unix_s, news }, knobs, isBest) {
     element("td", { className: `toned ${headline.tone}`, title: notes.join("\n") }, `${SYMBOLS[headline.tone]} ${headline.title}${news.length ? " ⚡" : ""}`),
     cell(count(result.edge.coverage.included)),
     cell(count(result.remote.indexed)),
-    element("td", { title: result.warnings.join("\n") }, `${result.warnings.length ? "⚠ " : ""}${result.state}`),
+    element("td", { title: result.warnings.join("\n") }, `${result.warnings.length ? "⚠ " : ""}${result.state}${indexingText(result)}`),
   ];
+}
+
+function indexingText({ indexing: { version, next_version, next_hits_refined }, edge }) {
+  const coming = next_version === null ? "" : `, indexing again: ${count(next_hits_refined)} of ${count(edge.hits)}`;
+  return `${version ? `, version ${version}` : ""}${coming}`;
 }
 
 // The star moves a second or two after a verdict. Until then, nobody is sent back to a setting that was just beaten.

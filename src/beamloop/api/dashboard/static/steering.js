@@ -29,6 +29,11 @@ byId("steer").addEventListener("submit", (event) => {
   move();
 });
 byId("try").addEventListener("click", tryIt);
+byId("reindex").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  const [geometry, cell] = await Promise.all(["geometry", "cell"].map((name) => byId(`reindex-${name}`).files[0]?.text()));
+  if ((await reindex({ geometry, cell }))?.status === "accepted") byId("reindex").reset();
+});
 // The second click of a double click, and the repeats of a key that is held down, press nothing.
 byId("steering").addEventListener("click", (event) => event.detail > 1 && event.target.closest("button") && ignore(event), true);
 document.addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && ignore(event), true);
@@ -36,6 +41,12 @@ document.addEventListener("keydown", (event) => event.repeat && event.key === "E
 function ignore(event) {
   event.preventDefault();
   event.stopPropagation();
+}
+
+// `correction` may have the text of a `geometry` or a `cell`.
+export function reindex(correction) {
+  if (!shown) return say("worse", "✕ Nothing was sent. There is no result yet.");
+  return send({ ...against(shown.epoch), reindex: correction });
 }
 
 export function setUpSteering(knobs) {

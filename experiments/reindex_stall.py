@@ -1,0 +1,56 @@
+"""How long a ledger is busy when a whole shift gets a new indexing version: `python -m experiments.reindex_stall`."""
+
+import time
+
+import numpy as np
+from msgspec.structs import replace
+
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.verdicts import VerdictConfig
+from beamloop.ledger.judging import Judge
+from beamloop.ledger.reading import Reader
+from beamloop.ledger.tally import Tally
+from beamloop.model.entries import Grid
+from beamloop.model.epochs import Epoch
+from beamloop.model.indexing import Indexing
+from beamloop.model.records import BatchId
+from beamloop.science.geometry import tiled_geometry
+from benchmarks.ledger_rig import CELL, Truth
+
+# The work of this step goes with the number of slices, so a low frame rate will do.
+RATE_HZ, EPOCHS, STEADY_S, TRANSITION_S = 100, 1400, 60, 1
+
+
+def main():
+    reader = Reader(tiled_geometry((256, 256), 0.4, 100.0, 9537.0), CELL, DetectorConfig("", RATE_HZ))
+    tally, truth, first = Tally(Grid.at(RATE_HZ), reader), Truth(1, 0.3, RATE_HZ), 0
+    judge = Judge(tally, VerdictConfig(), at_hutch=True)
+    for number in range(EPOCHS):
+        kind, seconds = ("transition", TRANSITION_S) if number % 2 else ("steady", STEADY_S)
+        frames = np.arange(first, first := first + seconds * RATE_HZ)
+        tally.chart([Epoch(number, kind, 1, int(frames[0]), first, {"jet_um": float(number)})], None)
+        tally.take(BatchId(1, number), truth.frames(frames))
+        tally.take(BatchId(2, number), truth.outcomes(frames[truth.draw(frames) < 1]))
+        judge.note(tally.fold())
+        tally.books[number].squeeze()
+        tally.pages.begin_saving()
+        tally.pages.end_saving(saved=True)
+        tally.pages.evict()
+    epochs = [
+        replace(book.epoch, indexing=Indexing(1), superseded=((Indexing(), ""),)) for book in tally.books
+    ]
+    steps = {
+        "taking in the map": lambda: tally.chart(epochs, None),
+        "the next fold": lambda: judge.note(tally.fold()),
+        "copying for the next checkpoint": lambda: [
+            (it.saved(), judge.saved(it.epoch.number)) for it in tally.books
+        ],
+    }
+    for name, step in steps.items():
+        began = time.process_time()
+        step()
+        print(f"{name}: {1000 * (time.process_time() - began):.0f} ms of CPU time")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,76 @@
+# One indexing version for each epoch
+
+## The problem
+
+An outcome did not say what had made it. So a changed `indexer`, or one worker with an old cluster file, mixed two indexers within
+an epoch and across a comparison. A geometry or cell that was corrected by `steer` was judged like a move, and came out as "better".
+And a wrong beam centre spoilt the earlier epochs for good. All three need the same thing: an epoch must say what its hits are indexed
+with, and an outcome must say which of those it belongs to.
+
+Only the chosen designs were built. The others were ruled out by reasoning.
+
+## Who chooses the indexer
+
+| Option | Judgement |
+|---|---|
+| Workers announce theirs, and get only hits that match | The old epochs' shed hits have no worker after a change. They would all have to be indexed again unasked, and a brief change to a quicker indexer would hide the results of a better one |
+| The epoch names it, and every worker runs what is named | Chosen. It is how the cell works already, and needs no routing |
+
+A name that comes over the network must not choose arbitrary code. So commands cannot name an indexer, and a worker runs
+`module:function` only if its own file names it too. A worker that cannot run an indexer says so, and that answer is never stored.
+Otherwise a misspelt name would have turned into a yield of zero.
+
+## How an outcome carries its version
+
+The version counts for each epoch, and lies in the five spare bits of an outcome's `reason`. All that 0.2.2 stored is version 0 as it
+stands. The price is a limit of 31 versions. The four spare bytes of a batch's header have no such limit, but every reader joins batches
+before it looks at rows, and a broker answers for many epochs in one packet.
+
+The worker stamps the answer. The ledger cannot: a broker holds each hit once, so it may answer a new order with the job of an old one.
+
+## How the request is stored
+
+It is a command, so it has an id, an epoch, the witness and the log for free. It closes the current epoch, and only closed epochs get a
+new version, so nothing changes under the live sample. Writing the epochs again would take 1,400 keys, and a commit has 120. So one record lists
+the epochs, and each follower of the map applies it.
+
+The geometry travels as text and is used only from the ledger on. So no file has to reach the edge machines, and no transition is needed.
+
+## What viewers see meanwhile
+
+| Option | Judgement |
+|---|---|
+| The newest outcome of each hit | Mixes two versions for as long as backfill takes |
+| The new version at once | Totals fall to zero and climb again, for hours on a long shift |
+| Two outcomes in every entry | Exact in every disaster, but a quarter more memory for each frame of every shift |
+| The book starts again, and the published figures stand until it is complete | Chosen |
+
+The book drops its outcomes without reading a page: its summaries are set to zero, and each page loses its older outcomes as it is
+loaded. An entry remembers that it once had one, so coverage stays a function of the records. If the store and every ledger lose their disks
+during a re-indexing, the old figures are gone, and the new version is shown while it grows.
+
+An old epoch rests, with its old evidence, until backfill comes near. Only the two epochs of the current verdict start again at once.
+`python -m experiments.reindex_stall` gives 1,400 epochs a new version. The ledger is busy for 51 ms with the map, 39 ms with the next fold and 95 ms with copying
+the next checkpoint, in CPU time on a busy AMD EPYC, one run. The fold took 399 ms while it still worked out each old epoch's verdict.
+
+## Geometry or move
+
+A detector that is moved by hand gets a geometry with another camera length, and that must still get a verdict. So epochs count as
+alike if their panels lie alike, whatever the camera length and photon energy. A correction of the distance alone gets a name of its own.
+The default takes in all samples for a geometry, since the beam centre does not depend on the sample.
+
+## What went wrong
+
+The tests' indexers give a resolution that follows from the vectors, the cell and their own name, so any mixture shows. Runs with faults
+drawn from a seed found three mistakes:
+
+- While a result stood, its coverage stood too, and was taken from the store. After a rollback of the store, with both ledgers wiped, it fell from
+  549 frames to 97. It now comes from the book.
+- An epoch without a stored cell counted as alike with any. Against an epoch with a corrected cell, that gave "sharper".
+- After all results were lost, a resting epoch showed its old verdict under the new version's number.
+
+## On real processes
+
+`tests/api/test_reindexing_system.py` runs a simulated detector of 512 x 512 pixels whose beam centre is 8 pixels off. In one run, 46 of 301
+hits were indexed before the correction. Afterwards the epoch's export had lattices for 301 of its 423 hits. The indexer alone, given
+the same peaks and the true geometry, indexes 301 too.

@@ -1,0 +1,172 @@
+"""Which epochs a command to index again takes in, and what each gets."""
+
+import asyncio
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from beamloop.config.instrument import KnobConfig
+from beamloop.control.agent.catalogue import Catalogue
+from beamloop.control.agent.corrections import plan
+from beamloop.control.epoch_map import PREFIX, EpochMap, map_writes, revision_writes
+from beamloop.errors import InputError
+from beamloop.model.epochs import Epoch
+from beamloop.model.indexing import Indexer, Reindex
+from beamloop.model.records import MAX_VERSION
+from beamloop.model.setups import Setup, content_name
+from beamloop.science.geometry import parse_geometry, tiled_geometry
+from beamloop.sim.seeded.standins import CELL, GEOMETRY
+from beamloop.verdicts.likeness import Indexed
+from tests.control.bench import Bench
+from tests.ledger.corrections import OTHER_CELL, shifted
+
+
+class Shift:
+    """The agent's catalogue, filled by hand."""
+
+    def __init__(self, **knobs):
+        self.cluster, self.catalogue, self.order = Bench(more_knobs=knobs).cluster, Catalogue(EpochMap()), 0
+
+    def open(self, geometry=GEOMETRY, sample="a", cell=None, indexer="builtin"):
+        catalogue, text = self.catalogue, geometry.text()
+        catalogue.keep(name := content_name(text.encode()), text)
+        setup, number = Setup(name, 12, 1.0, False), len(catalogue.epochs)
+        indexing = replace(catalogue.indexing_under(setup), indexer=Indexer(indexer))
+        epoch = Epoch(number, "steady", 1, number, number + 1, {"sample": sample}, cell=cell or CELL.text())
+        catalogue.with_geometries(map_writes([replace(epoch, setup=setup, indexing=indexing)], None))
+
+    def reindex(self, **fields):
+        correction = plan(Reindex(**fields), self.cluster, self.catalogue, "")
+        for name, text in correction.geometries.items():
+            self.catalogue.keep(name, text)
+        self.order += 1
+        self.catalogue.with_geometries(revision_writes(self.order, correction.revisions))
+        return sorted(number for it in correction.revisions for number in it.epochs)
+
+    def places(self):
+        """For each epoch, how far its panel is shifted, and its distance."""
+        geometries = map(self.catalogue.geometry_of, self.catalogue.epochs)
+        return [(it.panels[0].corner[1] + 128, it.distance_mm) for it in geometries]
+
+    def differences(self, first, second):
+        return Indexed.of(self.catalogue.epochs[first]).differences(Indexed.of(self.catalogue.epochs[second]))
+
+
+def test_a_geometry_goes_to_every_epoch_with_the_same_fault_and_each_keeps_its_own_distance():
+    shift = Shift()
+    shift.open(parse_geometry(shifted(30)))
+    shift.open(GEOMETRY.supplied(150), sample="b")
+    shift.open()
+    assert shift.differences(1, 2) == []
+    corrected = shifted(8, GEOMETRY.supplied(102))
+    assert shift.reindex(geometry=corrected) == [1, 2]
+    shift.open()
+    shift.open(GEOMETRY.supplied(200))
+    assert shift.places() == [(30, 100), (8, 152), (8, 102), (8, 102), (8, 202)]
+    assert (shift.differences(0, 1), shift.differences(1, 4)) == (["geometries"], [])
+    with pytest.raises(InputError, match="would change nothing"):
+        shift.reindex(geometry=corrected.replace("0.102", "0.202"))
+    shift.open(parse_geometry(shifted(9)))
+    assert shift.places()[-1] == (9, 100)
+
+
+def test_a_distance_alone_is_a_correction_unless_a_knob_gives_it():
+    shift, with_knob = Shift(), Shift(distance_mm=KnobConfig((50, 300)))
+    for each in shift, shift, with_knob:
+        each.open()
+    assert shift.reindex(geometry=GEOMETRY.supplied(103).text(), epochs=(1,)) == [1]
+    assert (shift.places(), shift.differences(0, 1)) == ([(0, 100), (0, 103)], ["geometries"])
+    with pytest.raises(InputError, match="coffset"):
+        with_knob.reindex(geometry=GEOMETRY.supplied(103).text())
+
+
+def test_a_cell_goes_only_to_the_same_sample():
+    shift = Shift()
+    for sample in "aba":
+        shift.open(sample=sample)
+    assert shift.reindex(cell=OTHER_CELL.upper().replace(" = ", "=")) == [0, 2]
+    assert [it.cell for it in shift.catalogue.epochs] == [OTHER_CELL, CELL.text(), OTHER_CELL]
+    assert (shift.differences(0, 1), shift.catalogue.epochs[0].at_version(0).cell) == ([], CELL.text())
+
+
+def test_an_epoch_without_a_cell_gets_one():
+    shift = Shift()
+    shift.open()
+    shift.catalogue.epochs[0] = replace(shift.catalogue.epochs[0], cell="")
+    shift.open(cell=OTHER_CELL)
+    assert shift.differences(0, 1) == ["cells"]
+    assert (shift.reindex(cell=OTHER_CELL), shift.catalogue.epochs[0].cell) == ([0], OTHER_CELL)
+
+
+@pytest.mark.parametrize(
+    ("change", "what"),
+    [
+        ({"geometry": parse_geometry(shifted(8))}, "geometries"),
+        ({"cell": OTHER_CELL}, "cells"),
+        ({"indexer": "x"}, "indexers"),
+    ],
+)
+def test_without_a_file_earlier_epochs_get_what_is_in_force(change, what):
+    shift = Shift()
+    for fields in {}, {}, change:
+        shift.open(**fields)
+    assert shift.differences(1, 2) == [what]
+    assert (shift.reindex(), shift.differences(1, 2)) == ([0, 1], [])
+    with pytest.raises(InputError, match="would change nothing"):
+        shift.reindex()
+
+
+@pytest.mark.parametrize(
+    ("fields", "words"),
+    [
+        ({"epochs": (1,)}, "There is no epoch 1"),
+        ({"epochs": (-1,)}, "There is no epoch -1"),
+        ({"epochs": ()}, "empty"),
+        ({"geometry": ""}, "The geometry cannot be used"),
+        ({"geometry": CELL.text()}, "The geometry cannot be used"),
+        ({"geometry": tiled_geometry((64, 64), 0.4, 100.0, 9500.0).text()}, "frames of 64 x 64"),
+        ({"geometry": dataclasses.replace(GEOMETRY, distance_mm=-5).text()}, "impossible"),
+        ({"cell": GEOMETRY.text()}, "cell"),
+    ],
+)
+def test_a_slip_is_refused(fields, words):
+    shift = Shift()
+    shift.open()
+    with pytest.raises(InputError, match=words):
+        shift.reindex(**fields)
+
+
+def test_versions_never_outgrow_the_room_in_an_outcome():
+    shift = Shift()
+    shift.open()
+    for _ in range(MAX_VERSION):
+        shift.reindex(epochs=(0,))
+    with pytest.raises(InputError, match="which is the most"):
+        shift.reindex(epochs=(0,))
+
+
+def test_the_command_applies_once_and_outlasts_the_store_and_the_agents():
+    bench = Bench()
+
+    async def story():
+        before = await bench.change(set={"jet_um": 5.0})
+        command = bench.command(reindex=Reindex(cell=OTHER_CELL))
+        reply = await bench.steering.submit(command)
+        after = await bench.settled(before.number)
+        assert (reply.status, after.cause, after.cell) == ("accepted", command.id, OTHER_CELL)
+        assert "indexed again" in (await bench.send(epoch=before.number, set={"jet_um": 6.0})).reason
+        for name in "store0", "agent0", "agent1":
+            bench.world.wipe(name)
+            bench.world.start(name)
+        await asyncio.sleep(3)
+        assert await bench.steering.submit(command) == reply
+        assert (await bench.change(set={"jet_um": 7.0})).cell == OTHER_CELL
+        (rebuilt := EpochMap()).apply(await bench.store.scan(PREFIX), None)
+        assert rebuilt.epochs == bench.map.epochs
+        versions = {it.number: it.indexing.version for it in rebuilt.epochs if it.indexing.version}
+        assert (
+            versions == (await bench.decision(command.id)).reindexed == dict.fromkeys(range(after.number), 1)
+        )
+
+    bench.run(story)
