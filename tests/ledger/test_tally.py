@@ -6,6 +6,7 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from beamloop.ledger.book import CHUNK_SLICES, Book
 from beamloop.ledger.capture_clock import Place
 from beamloop.ledger.tally import Tally
 from beamloop.model.entries import Grid, Mark
@@ -140,3 +141,16 @@ def test_a_squeezed_book_still_takes_a_late_frame():
     assert book.squeeze() and not book.squeeze()
     take(tally, frame_records([0], hit=False))
     assert (book.slices[1:] == before[1:]).all() and book.final
+
+
+def test_a_checkpoint_of_a_long_epoch_renews_only_the_slices_that_changed():
+    end = 3 * CHUNK_SLICES * GRID.slice_frames
+    tally = tally_of([epoch(0, 0)], mark(end - 70), frame_records(np.arange(1, 50)))
+    (book,) = tally.books
+    first = book.saved()
+    tally.chart([], mark(end + 130))
+    take(tally, frame_records([0]), frame_records(np.arange(end, end + 100)))
+    second = book.saved()
+    assert [old is new for old, new in zip(first.slices, second.slices, strict=False)] == [False, True, False]
+    restored = Book.restored(second, GRID, tally.pages)
+    assert (restored.slices == book.slices).all() and restored.totals == book.totals

@@ -14,6 +14,7 @@ from beamloop.model.records import CRYSTAL, Reason, Status
 from beamloop.net.calls import Router, receive_within
 from beamloop.refine import broker_node, worker_node
 from beamloop.refine.broker import MAX_TRIES
+from beamloop.refine.broker import Broker
 from beamloop.refine.engine import IndexerCrashed
 from beamloop.refine.homing import ASK_EVERY_S
 from beamloop.refine.protocol import (
@@ -323,3 +324,16 @@ def test_workers_spread_over_the_brokers_that_are_up_and_return_to_one_that_is_b
 
     site.run(story)
     site.assert_true_answers(range(1000))
+
+
+def test_an_idle_worker_sends_few_credits_and_keeps_its_session(monkeypatch):
+    site, heard, offered = Site(workers=1), [], Broker.worker_offered
+    monkeypatch.setattr(Broker, "worker_offered", lambda *it: (heard.append(it[1]), offered(*it)))
+
+    async def story():
+        await asyncio.sleep(1)
+        heard.clear()
+        await asyncio.sleep(10)
+        assert 15 < len(heard) < 25 and len(set(heard)) == 1
+
+    site.run(story)

@@ -91,3 +91,22 @@ def test_a_follower_can_ask_for_one_kind():
         assert (found, records.rows.tobytes()) == (batch, b"the map")
 
     site.world.run(story())
+
+
+def test_nodes_that_were_dialled_at_different_times_deliver_together():
+    site, times = Site(edges=2), {"edge0": [], "edge1": []}
+
+    async def listen(node, wait_s):
+        await asyncio.sleep(wait_s)
+        async for delivery in follow(site.world.host("ledger"), node, BatchSet(), pause_s=0.1):
+            times[node.name] += [site.world.now()] * bool(delivery.batches)
+
+    async def story():
+        await site.start()
+        for node, wait_s in zip(site.edges, (0.0, 0.05), strict=True):
+            site.world.host("ledger").spawn(listen(node, wait_s))
+        await site.beam(2)
+
+    site.world.run(story())
+    gaps_s = [min(abs(one - other) for other in times["edge0"]) for one in times["edge1"]]
+    assert len(gaps_s) > 10 and np.median(gaps_s) < 0.01
