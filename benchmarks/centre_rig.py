@@ -15,6 +15,7 @@ from beamloop.sim.virtual.world import VirtualHost
 from beamloop.storage import protocol, tables
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.feed import until_next_delivery_s
 from beamloop.storage.streams import new_stream
 
 SAVE_S = 0.002
@@ -72,7 +73,9 @@ class EdgeLogs:
                 new = [self._stored[name] for name in names if name not in request.have]
                 connection.send(protocol.Followed(True), *new)
                 await connection.drain()
-                await asyncio.sleep(max(request.pause_s, DELIVER_EVERY_S))
+                await asyncio.sleep(
+                    until_next_delivery_s(host.unix_time(), max(request.pause_s, DELIVER_EVERY_S))
+                )
 
         router = Router()
         router.call(protocol.SaveBatch, save)

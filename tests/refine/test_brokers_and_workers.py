@@ -13,8 +13,7 @@ from beamloop.config.instrument import InstrumentConfig
 from beamloop.model.records import CRYSTAL, Reason, Status
 from beamloop.net.calls import Router, receive_within
 from beamloop.refine import broker_node, worker_node
-from beamloop.refine.broker import MAX_TRIES
-from beamloop.refine.broker import Broker
+from beamloop.refine.broker import MAX_TRIES, Broker
 from beamloop.refine.engine import IndexerCrashed
 from beamloop.refine.homing import ASK_EVERY_S
 from beamloop.refine.protocol import (

@@ -48,7 +48,7 @@ class Feed:
                     *(part for batch in batches for part in batch.stored),
                 )
                 if not backlog:
-                    await asyncio.sleep(self._pause_s)
+                    await asyncio.sleep(until_next_delivery_s(self._log.host.unix_time(), self._pause_s))
                     heartbeat = asyncio.get_running_loop().call_later(HEARTBEAT_S, self._arrived.set)
                     await self._arrived.wait()
                     heartbeat.cancel()
