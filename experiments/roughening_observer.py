@@ -15,7 +15,7 @@ import numpy as np
 from scipy.linalg import solve_triangular
 
 from benchmarks.verdicts.cases import Case
-from benchmarks.verdicts.shift import EDGE_S, PUBLISH_S, SETTLE_S, TICK_S
+from benchmarks.verdicts.looking import EDGE_S, PUBLISH_S, SETTLE_S, TICK_S
 
 STAY_S, GAP_S, FRAMES_A_SLICE = 15.0, 0.4, 500
 CALM, ROUGH = 0.1, 0.3

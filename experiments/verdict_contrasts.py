@@ -5,7 +5,7 @@ import math
 import numpy as np
 from scipy.stats import t as student
 
-from benchmarks.verdicts.shift import TICK_S
+from benchmarks.verdicts.looking import TICK_S
 
 
 class Binomial:

@@ -25,7 +25,7 @@ from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.tally import TALLY
 from benchmarks.verdicts.cases import OPEN, REAL_SPEED, REAL_TRUST, SPEED, TRUST, Case, no_effect, trace_cases
 from benchmarks.verdicts.jet import MAX_HIT_PROB, STEP_S, Jet, Setting
-from benchmarks.verdicts.shift import EDGE_S, PUBLISH_S, SETTLE_S, TICK_S
+from benchmarks.verdicts.looking import EDGE_S, PUBLISH_S, SETTLE_S, TICK_S
 from experiments.verdict_contrasts import BatchMeans, Binomial, Contrasts
 
 DELAY_S = SETTLE_S + EDGE_S + PUBLISH_S

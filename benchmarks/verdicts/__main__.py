@@ -4,6 +4,7 @@ import os
 import secrets
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -88,6 +89,11 @@ def main() -> int:
     parser.add_argument(
         "--every-look", action="store_true", help="see all 20 results a second, which is slower"
     )
+    parser.add_argument(
+        "--whole-ledger",
+        action="store_true",
+        help="fold, schedule and index at the hutch even where only the jet is tested, which takes five times as long",
+    )
     options = parser.parse_args()
     print(f"seed {options.seed}. Times are median / p95 / p99. Metrics: {' / '.join(METRICS)}.", flush=True)
     for speed, trust in map(trace_cases, options.trace):
@@ -95,6 +101,7 @@ def main() -> int:
         REAL_TRUST.append(trust)
     warm_up()
     compile_kernels()
+    play(replace(TRUST[0], changes_a_run=1), 0, 0, direct=True)  # Compiled here, and not in every process.
     all_met = True
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         jobs = []
@@ -104,18 +111,8 @@ def main() -> int:
         shard, shards = map(int, options.shard.split("/"))
         for suite, case in cases[shard::shards]:
             runs = range(math.ceil(options.changes * case.share / case.changes_a_run))
-            jobs.append(
-                (
-                    suite,
-                    case,
-                    [
-                        pool.submit(
-                            play, case, run, options.seed, not options.centre_only, options.every_look
-                        )
-                        for run in runs
-                    ],
-                )
-            )
+            how = options.seed, not options.centre_only, options.every_look, not options.whole_ledger
+            jobs.append((suite, case, [pool.submit(play, case, run, *how) for run in runs]))
         for suite, case, runs in jobs:
             changes = [change for run in runs for change in run.result()]
             row, met = (speed_row if suite.endswith("speed") else trust_row)(case, changes)

@@ -90,6 +90,11 @@ class Case:
     targets_s: tuple[float, float] | None = None  # For hit rate and yield.
     quantile: float = 0.99
 
+    @property
+    def tests_only_the_jet(self) -> bool:
+        """Its frames come on time or never, and its centre keeps up."""
+        return self.indexer == BUILT_IN and not (self.start.late_share or self.start.failover)
+
 
 def twofold_trace(setting: Setting, _: np.random.Generator) -> Setting:
     """Every other crystal of the trace is taken away, or comes back."""

@@ -72,46 +72,61 @@ class Jet:
 
     def frames(self, setting: Setting, seconds: float) -> Frames:
         random, count = self.random, round(seconds * self.rate_hz)
-        ready_s = seen_s = np.arange(count) / self.rate_hz
+        numbers = np.arange(count, dtype=np.int32)
+        ready_s = seen_s = numbers / self.rate_hz
         if setting.train_hz:
             seen_s = np.floor(seen_s * setting.train_hz) / setting.train_hz
             ready_s = seen_s + 0.5 * (ready_s - seen_s)
         factor, runs, jumps = self.history(setting, int(seconds / STEP_S) + 1)
-        steps = (seen_s / STEP_S).astype(int)
-        chance = (
-            setting.hit_prob
-            * factor[steps]
-            * np.take(setting.slot_factors, np.arange(count) % len(setting.slot_factors))
-        )
+        steps, blocks = (seen_s / STEP_S).astype(np.intp), numbers // setting.block_frames
+        chance, running = (setting.hit_prob * factor).take(steps), runs.take(steps)
+        if setting.slot_factors != (1.0,):
+            chance *= np.take(setting.slot_factors, numbers % len(setting.slot_factors))
         if setting.trace:
-            chance = chance * _trace(setting.trace).take(self.trace_place + np.arange(count), mode="wrap")
+            chance *= _trace(setting.trace).take(self.trace_place + numbers, mode="wrap")
             self.trace_place = (self.trace_place + count) % len(_trace(setting.trace))
-        blocks = np.arange(count) // setting.block_frames
         if setting.lane_factors:
-            chance = (
-                chance
-                * np.take(setting.lane_factors, (self.lots_in_turn * LANES).astype(int))[blocks % LANES]
+            chance *= np.take(setting.lane_factors, (self.lots_in_turn * LANES).astype(int))[blocks % LANES]
+        hit, indexable, resolution_a = self._crystals(setting, chance)
+        hit &= running
+        # A block's lot decides its lane, and whether it is late or dark.
+        size = int(blocks[-1]) + 1
+        lots = np.resize(self.lots_in_turn, size) if setting.lanes_in_turn else random.random(size)
+        if setting.late_share:
+            ready_s = np.where(
+                lots[blocks] < setting.late_share, np.maximum(ready_s, setting.late_s), ready_s
             )
+        ready_s[self._lost(setting, hit) | (lots > 1 - setting.dark_share).take(blocks)] = np.inf
+        lane = (lots * LANES).astype(np.uint16).take(blocks)
+        slots = round(self.rate_hz / setting.train_hz) if setting.train_hz else 1
+        slot = numbers % slots if slots > 1 else np.zeros_like(numbers)
+        return Frames(running, hit, indexable, resolution_a, lane, slot, jumps, ready_s)
+
+    def _crystals(self, setting: Setting, chance: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """For each frame: whether it holds a crystal, whether that can be indexed, and its resolution."""
+        random, count = self.random, len(chance)
+        hit = random.random(count) < np.minimum(chance, MAX_HIT_PROB)
+        places, indexable, resolution_a = (
+            np.flatnonzero(hit),
+            np.zeros(count, bool),
+            np.ones(count, np.float32),
+        )
+        indexable[places] = random.random(len(places)) < setting.index_prob
+        resolution_a[places] = setting.resolution_a * np.exp(0.1 * random.normal(size=len(places)))
+        if setting.repeat_frames == 1:
+            return hit, indexable, resolution_a
         begins = random.random(count) < 1 / setting.repeat_frames
         crystal = np.maximum.accumulate(np.where(begins, np.arange(count), 0))
-        hit = (random.random(count) < np.minimum(chance, MAX_HIT_PROB))[crystal] & runs[steps]
-        # A block's lot decides its lane, and whether it is late or dark.
-        block = self.lots_in_turn[blocks % LANES] if setting.lanes_in_turn else random.random(count)[blocks]
-        ready_s = np.where(block < setting.late_share, np.maximum(ready_s, setting.late_s), ready_s)
-        lost = random.random(count) < np.where(hit, setting.lost_hits, setting.lost_blanks)
+        return hit[crystal], indexable[crystal], resolution_a[crystal]
+
+    def _lost(self, setting: Setting, hit: np.ndarray) -> np.ndarray:
+        random, lost = self.random, np.zeros(len(hit), bool)
+        if setting.lost_hits or setting.lost_blanks:
+            lost = random.random(len(hit)) < np.where(hit, setting.lost_hits, setting.lost_blanks)
         if setting.shed_share:
-            place = np.arange(count) / (PERIOD_S * self.rate_hz) + random.random()
+            place = np.arange(len(hit)) / (PERIOD_S * self.rate_hz) + random.random()
             lost |= place % 1 > 1 - setting.shed_share
-        return Frames(
-            runs[steps],
-            hit,
-            (random.random(count) < setting.index_prob)[crystal],
-            setting.resolution_a * np.exp(0.1 * random.normal(size=count))[crystal],
-            (block * LANES).astype(int),
-            np.arange(count) % round(self.rate_hz / (setting.train_hz or self.rate_hz)),
-            jumps,
-            np.where(lost | (block > 1 - setting.dark_share), np.inf, ready_s),
-        )
+        return lost
 
     def history(
         self, setting: Setting, steps: int

@@ -1,8 +1,7 @@
 """A run of settings through the real fold, sample, scheduler and verdicts, in virtual time.
 
-Only the wires are modelled, by the delays below. For the first seconds of a setting, and after a step of the jet, every
-result is looked at: 20 a second. At other times each look waits until the epoch has grown by `LOOK_GROWTH`, and time
-runs in longer ticks. While nobody is `watching`, they are longer still. `every_look` turns all that off.
+Only the wires are modelled. Between looks, time runs in longer ticks, and while nobody is `watching` they are longer
+still. `every_look` turns that off.
 """
 
 import math
@@ -16,7 +15,6 @@ from beamloop.ledger.capture_clock import Place
 from beamloop.ledger.hutch_indexing import BUSY_SHARE
 from beamloop.ledger.reading import Reader
 from beamloop.ledger.tally import Tally
-from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, BatchId, Kind, Records, RowFlag, Status
 from beamloop.refine.hutch_review import HutchReview
@@ -25,14 +23,10 @@ from beamloop.refine.scheduler import Scheduler
 from beamloop.science.cell import Cell
 from beamloop.science.geometry import tiled_geometry
 from benchmarks.verdicts.centre import BUILT_IN, Centre, Indexer
-from benchmarks.verdicts.jet import Frames, Jet, Setting
+from benchmarks.verdicts.jet import Frames, Setting
+from benchmarks.verdicts.looking import TICK_S, WatchedShift
 
-TICK_S = 0.05
-BUSY_S, LOOK_GROWTH = 3.2, 0.15
 LONG_TICKS, UNWATCHED_TICKS = 5, 20
-SETTLE_S = 0.1  # Settled frames that the transition takes in.
-EDGE_S = 0.1  # From the detector to the ledger, with two synced copies and the watermark.
-PUBLISH_S = 0.03
 FAILOVER_S = 0.8
 RESEND_S = 6.0
 HUTCH_ROUND_HITS = 12
@@ -43,13 +37,14 @@ _NO_PEAKS, _NO_CRYSTALS = np.zeros(0, PEAK), np.zeros(0, CRYSTAL)
 _RING_FRAMES = 1 << 23  # The truth is kept for this many of the newest frames.
 
 
-class Shift:
+class Shift(WatchedShift):
+    """All of a ledger's judging and scheduling, with a model of the compute centre and of the hutch's indexer."""
+
     def __init__(
         self, indexer: Indexer, seed: int, rate_hz: float, at_hutch: bool = True, every_look: bool = False
     ) -> None:
-        random = np.random.default_rng(seed)
-        self.grid = Grid.at(rate_hz)
-        self.jet, self.centre = Jet(random, rate_hz), Centre(indexer, random)
+        super().__init__(seed, rate_hz, every_look)
+        self.centre = Centre(indexer, self.jet.random)
         self.tally, self.review = (
             Tally(self.grid, Reader(_GEOMETRY, _CELL, DetectorConfig("", rate_hz))),
             Review(self.grid),
@@ -60,38 +55,19 @@ class Shift:
         self._link_down_s = (math.inf, math.inf)
         self.now_s = self._leaderless_until_s = 0.0
         self.indexable, self.resolution_a = np.zeros(_RING_FRAMES, bool), np.zeros(_RING_FRAMES, np.float32)
-        self._epoch: Epoch | None = None
         self._captured = self._batches = 0
         self._urgent: list[int] = []
         self._answers = np.zeros(0, np.int64)
-        self.steps: list[tuple[float, float]] = []  # Of the jet, in the current setting.
-        self.watching, self.every_look = True, every_look
 
     def run(self, setting: Setting) -> Iterator[tuple[float, Report]]:
-        """Move, then yield each published result with its time since the setting settled."""
         if self.centre.indexer.link_down_s:
             # It goes down at about the move, and is back in time for the next.
             settles_s = self.now_s + setting.move_s
             down_s = settles_s + self.jet.random.uniform(*self.centre.indexer.link_down_s)
             self._link_down_s = down_s, settles_s + setting.seconds * 0.6
-        if self._epoch:
-            for _ in self._capture("transition", self.jet.frames(setting, setting.move_s + SETTLE_S)):
-                pass
-        dies_s = self.jet.random.uniform(0, 2) if setting.failover else math.inf
-        seconds = self.jet.slow_random.uniform(setting.seconds, max(setting.longest_s, setting.seconds))
-        frames, looked_s = self.jet.frames(setting, round(seconds / TICK_S) * TICK_S), 0.0
-        self.steps = frames.steps
-        for elapsed_s in self._capture("steady", frames):
-            if elapsed_s > dies_s:
-                dies_s = math.inf
-                self._fail_over()
-            is_due = self._is_busy(elapsed_s) or elapsed_s > looked_s * (1 + LOOK_GROWTH)
-            if is_due and self.watching and self.now_s >= self._leaderless_until_s:
-                looked_s = elapsed_s
-                yield SETTLE_S + EDGE_S + elapsed_s + PUBLISH_S, self._report(self._epoch.number)
+        return super().run(setting)
 
     def _report(self, number: int) -> Report:
-        """As a viewer is shown it."""
         report = self.review.report(number)
         if self.hutch is None:
             return report
@@ -101,15 +77,6 @@ class Shift:
             return report
         own = self.hutch.findings(number).result
         return replace(report, index_rate=own.index_rate, yield_=own.yield_, resolution_a=own.resolution_a)
-
-    @property
-    def first_frame(self) -> int:
-        return self._epoch.first_frame
-
-    def _is_busy(self, elapsed_s: float) -> bool:
-        return self.every_look or any(
-            0 <= elapsed_s - start_s < BUSY_S for start_s in [0, *(at_s for at_s, _ in self.steps)]
-        )
 
     def tick(self, ticks: int = 1) -> None:
         self.now_s += ticks * TICK_S
@@ -176,8 +143,9 @@ class Shift:
         self._epoch = Epoch(number, kind, 1, self._captured, None, {})
         self.tally.chart([*closed, self._epoch], None)
 
-    def _capture(self, kind: str, frames: Frames) -> Iterator[float]:
+    def _capture(self, kind: str, frames: Frames, setting: Setting) -> Iterator[float]:
         self._open(kind)
+        dies_s = self.jet.random.uniform(0, 2) if setting.failover and kind == "steady" else math.inf
         first, count = self._captured, len(frames.hit)
         rows = np.zeros(count, ROW)
         rows["frame"], rows["monitor"], rows["lane"] = first + np.arange(count), 1, frames.lane
@@ -202,7 +170,11 @@ class Shift:
             newest = rows["frame"][ends[tick] - 1] + 1 if ends[tick] else first
             self._captured = max(self._captured, first + count * tick // ticks, int(newest))
             self.tick(tick - last)
-            yield tick * TICK_S
+            if tick * TICK_S > dies_s:
+                dies_s = math.inf
+                self._fail_over()
+            if self.now_s >= self._leaderless_until_s:
+                yield tick * TICK_S
 
     def _save(self, frames: np.ndarray) -> None:
         outcomes, places = np.zeros(len(frames), OUTCOME), frames % _RING_FRAMES

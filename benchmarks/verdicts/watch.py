@@ -9,8 +9,10 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from benchmarks.verdicts.cases import Case
+from benchmarks.verdicts.direct import DirectShift
 from benchmarks.verdicts.jet import Setting, true_hit_rate
-from benchmarks.verdicts.shift import BUSY_S, SETTLE_S, Shift
+from benchmarks.verdicts.looking import BUSY_S, SETTLE_S, WatchedShift
+from benchmarks.verdicts.shift import Shift
 
 METRICS = ("hit_rate", "index_rate", "yield_", "resolution")
 WATCHED_ON_S = 1.0
@@ -43,9 +45,16 @@ class Change:
         return "better" if (ratio > 1) != (metric == "resolution") else "worse"
 
 
-def play(case: Case, run: int, seed: int, at_hutch: bool = True, every_look: bool = False) -> list[Change]:
+def play(
+    case: Case, run: int, seed: int, at_hutch: bool = True, every_look: bool = False, direct: bool = False
+) -> list[Change]:
+    """`direct` leaves out the fold, the scheduler and the hutch, if the case tests only the jet."""
     random = np.random.default_rng([seed, run, *case.name.encode()])
-    shift = Shift(case.indexer, int(random.integers(1 << 62)), case.rate_hz, at_hutch, every_look)
+    shift_seed = int(random.integers(1 << 62))
+    if direct and case.tests_only_the_jet:
+        shift = DirectShift(shift_seed, case.rate_hz, every_look)
+    else:
+        shift = Shift(case.indexer, shift_seed, case.rate_hz, at_hutch, every_look)
     setting = replace(case.start, hit_prob=case.hit_probs[run % len(case.hit_probs)])
     shift.watching = every_look
     for _ in range(1 + run % (case.quiet_moves + 1)):
@@ -58,7 +67,7 @@ def play(case: Case, run: int, seed: int, at_hutch: bool = True, every_look: boo
     return changes
 
 
-def watch(shift: Shift, change: Change) -> None:
+def watch(shift: WatchedShift, change: Change) -> None:
     due = {metric: change.due(metric) for metric in METRICS}
     truths = _metrics(true_hit_rate(change.after), change.after)
     reported: dict[int, float] = {}

@@ -1,0 +1,65 @@
+"""When the results of a run of settings are looked at, and how long each has taken to get there.
+
+For the first seconds of a setting, and after a step of the jet, every result is looked at: 20 a second. At other times
+each look waits until the epoch has grown by `LOOK_GROWTH`. `every_look` turns that off.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterator
+
+import numpy as np
+
+from beamloop.model.entries import Grid
+from beamloop.model.epochs import Epoch
+from beamloop.refine.review import Report
+from benchmarks.verdicts.jet import Frames, Jet, Setting
+
+TICK_S = 0.05
+BUSY_S, LOOK_GROWTH = 3.2, 0.15
+SETTLE_S = 0.1  # Settled frames that the transition takes in.
+EDGE_S = 0.1  # From the detector to the ledger, with two synced copies and the watermark.
+PUBLISH_S = 0.03
+
+
+class WatchedShift(ABC):
+    """A jet and a viewer. A subclass takes the frames to the verdicts."""
+
+    def __init__(self, seed: int, rate_hz: float, every_look: bool) -> None:
+        self.grid, self.jet = Grid.at(rate_hz), Jet(np.random.default_rng(seed), rate_hz)
+        self.steps: list[tuple[float, float]] = []  # Of the jet, in the current setting.
+        self.watching, self.every_look = True, every_look
+        self._epoch: Epoch | None = None
+
+    @property
+    def first_frame(self) -> int:
+        return self._epoch.first_frame
+
+    def run(self, setting: Setting) -> Iterator[tuple[float, Report]]:
+        """Move, then yield each published result with its time since the setting settled."""
+        if self._epoch:
+            for _ in self._capture(
+                "transition", self.jet.frames(setting, setting.move_s + SETTLE_S), setting
+            ):
+                pass
+        seconds = self.jet.slow_random.uniform(setting.seconds, max(setting.longest_s, setting.seconds))
+        frames, looked_s = self.jet.frames(setting, round(seconds / TICK_S) * TICK_S), 0.0
+        self.steps = frames.steps
+        for elapsed_s in self._capture("steady", frames, setting):
+            if self.watching and (self._is_busy(elapsed_s) or elapsed_s > looked_s * (1 + LOOK_GROWTH)):
+                looked_s = elapsed_s
+                yield SETTLE_S + EDGE_S + elapsed_s + PUBLISH_S, self._report(self._epoch.number)
+
+    def _is_busy(self, elapsed_s: float) -> bool:
+        return (
+            self.every_look
+            or elapsed_s < BUSY_S
+            or any(0 <= elapsed_s - at_s < BUSY_S for at_s, _ in self.steps)
+        )
+
+    @abstractmethod
+    def _capture(self, kind: str, frames: Frames, setting: Setting) -> Iterator[float]:
+        """Open an epoch of these frames, and yield its age whenever a result could be published."""
+
+    @abstractmethod
+    def _report(self, number: int) -> Report:
+        """As a viewer is shown it."""
