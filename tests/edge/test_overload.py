@@ -53,6 +53,30 @@ def test_every_part_of_a_pulse_train_is_kept_equally_often():
     assert np.ptp(kept) < 0.1 * kept.mean()
 
 
+def kept_of_rich_trains(times, hit_cost, hit_prob=0.1, seconds=60):
+    """The hit rate of the frames that a lane keeps, over the true one. A train's first quarter is four times richer."""
+    chance = np.where(np.arange(1000 * seconds) % 100 < 25, 4 * hit_prob, hit_prob)
+    cost = 1 + (hit_cost - 1) * chance
+    backlog, kept, allowance = Backlog(5.0, 1000), np.zeros(len(chance), bool), 0.0
+    for frame in range(len(chance)):
+        now = frame / 1000
+        backlog.add(Block(frame, 1, info_for(frame, 1), None, 0, now))
+        while now - backlog.oldest.offered_at > 5.0:
+            backlog.discard(backlog.oldest.ticket)
+            backlog.lost(now)
+        if (allowance := allowance + cost.mean() / times) > 0:
+            kept[ticket := backlog.take(now).ticket] = True
+            allowance -= cost[ticket]
+            backlog.done(now)
+    steady = slice(20_000, -5000)
+    return chance[steady][kept[steady]].mean() / chance.mean()
+
+
+@pytest.mark.parametrize("times", [3, 10])
+def test_hits_that_take_far_longer_than_blanks_are_kept_as_often(times):
+    assert kept_of_rich_trains(times, hit_cost=50) == pytest.approx(1, abs=0.015)
+
+
 def test_a_block_that_ages_out_at_a_node_is_settled_by_the_answer_or_soon_after():
     outbox, channel = Outbox(1.0, 1), Channel(0, credit_bytes=1, troubled=False)
     outbox.channels.append(channel)

@@ -7,6 +7,7 @@ import pytest
 
 from beamloop.edge import outbox
 from beamloop.edge.block import Block
+from beamloop.edge.packing import Packed
 from beamloop.net.real import RealHost
 from tests.edge.overload import Overload
 from tests.edge.test_reducing_lanes import Detector, spotted
@@ -112,11 +113,31 @@ def test_the_reducer_rests_only_while_small_blocks_go_raw_and_the_event_loop_is_
     assert box.take_to_reduce(0.8)
 
 
-def test_large_blocks_of_small_frames_go_to_the_same_machine_only_when_at_risk():
+def behind_on_the_same_machine(record_bytes):
+    """A lane that has reduced blocks of 16 small frames into records of this size, and has one more waiting."""
     box, channel = outbox.Outbox(5.0, 1), outbox.Channel(0, credit_bytes=1, troubled=False, same_machine=True)
     box.channels.append(channel)
     box.set_reducing(True, 0.0)
     box.frame_bytes = 1 << 17
-    box.add(Block(0, 1, info_for(0, 16), None, 0, 0.0))
+    for ticket in range(30):
+        box.add(Block(ticket, 1, info_for(16 * ticket, 16), None, 0, 0.0))
+        box.reduced(box.take_to_reduce(0.0), Packed(None, [memoryview(bytes(16 * record_bytes))]), 0.0)
+        box.remove(ticket)
+    box.add(Block(30, 1, info_for(480, 16), None, 0, 0.0))
+    return box, channel
+
+
+def test_large_blocks_of_small_frames_go_to_the_same_machine_only_when_at_risk():
+    box, channel = behind_on_the_same_machine(record_bytes=600)
     assert not box.assign([channel], 1.9)
     assert box.assign([channel], 2.1)
+
+
+@pytest.mark.parametrize(
+    ("record_bytes", "goes"), [(600, False), (8000, True)], ids=["few hits", "many hits"]
+)
+def test_a_lane_that_is_short_of_cpu_hands_such_blocks_over_only_if_they_have_many_hits(record_bytes, goes):
+    for now in (0.2, 2.1):
+        box, channel = behind_on_the_same_machine(record_bytes)
+        box.ticked(0.05, now)
+        assert bool(box.assign([channel], now)) == goes

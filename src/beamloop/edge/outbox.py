@@ -12,6 +12,7 @@ import math
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from operator import attrgetter
 
 from beamloop.edge.backlog import QUIET_S, Backlog
@@ -32,6 +33,7 @@ MOST_PATIENCE_S = 1.0
 SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice may go to any healthy node.
 RAW_AFTER_S = 0.1  # Once a block has waited this long for the lane's reducer, blocks may go raw.
 SMALL_BLOCK_BYTES = 640 << 10  # Up to this size, a raw block costs no more CPU in all than a reduced one.
+MANY_HITS_SHARE = 0.02  # A frame's record, over its pixels. That is about one hit in ten.
 AT_RISK_SHARE = 0.4  # Of the resend window.
 RAW_LATELY_S = 10.0
 LATE_TICK_S = 0.01  # A tick that is later than this shows that the event loop is short of CPU.
@@ -138,6 +140,7 @@ class Outbox:
         self._again: OrderedDict[int, Block] = OrderedDict()  # To be sent again. These go first.
         self._latency_s = self._lateness_s = 0.0
         self._offers = Pace()
+        self._record_bytes = 0.0  # For a frame, smoothed.
         self._suspects: deque[tuple[float, int]] = deque()  # When each ticket may have its last try.
         self._away = AwayWindow()
         self._limits: defaultdict[int, InFlightLimit] = defaultdict(InFlightLimit)  # By node.
@@ -220,6 +223,7 @@ class Outbox:
         else:
             self._release_pixels(block)
             size_bytes = records.size_bytes + _BLOCK_BYTES
+            self._record_bytes += 0.05 * (records.size_bytes / len(block.info) - self._record_bytes)
             self._held_bytes += size_bytes - block.size_bytes
             block.content, block.size_bytes = records, size_bytes
         self._queue(block, now)
@@ -246,14 +250,11 @@ class Outbox:
                 break
             if not self._has_room(channel.node, best, held, now):
                 continue
-            block: Block | None
-            if raw:
-                block, self._sent_unreduced_at = self._to_reduce.take(now), now
-            elif channel.node in healthy:
-                wait_s = 0 if channel.node == best else SPILL_AFTER_S
-                block = (
-                    self._take_again(wait_s, now) if self._again else self._take_fresh(channel, wait_s, now)
-                )
+            if channel.node in healthy:
+                take = self._take_again if self._again else partial(self._take_fresh, channel)
+                block = take(0 if channel.node == best else SPILL_AFTER_S, now)
+                if raw and not block:
+                    block, self._sent_unreduced_at = self._to_reduce.take(now), now
             elif channel.node == HOME and (not healthy or not self._away.admits(away, now)):
                 # Nobody can do better, so it keeps getting new blocks, and is busy once its disk wakes.
                 block = self._take_fresh(channel, 0, now)
@@ -408,15 +409,31 @@ class Outbox:
         return lately and self.reducer_behind(now) and not self._large_blocks()
 
     def _may_take_unreduced(self, channel: Channel, now: float) -> bool:
-        """Whatever is ready to be sent goes first. A large block costs the lane's own machine more raw than reduced,
-        so it goes there only if its frames are small and at risk, and not once frames keep being lost anyway.
+        """What is ready to be sent goes first. On the lane's own machine, a large block costs more raw than reduced.
+
+        With small frames and many hits it is little more, and the nodes may have processor time that the lane has not.
+        With few hits it pays only if the lane lacks threads, and not processors. With large frames it never does.
         """
-        if self._fresh or self._again or not self.reducer_behind(now):
+        if (
+            self._again
+            or (self._fresh and not self._records_wait(channel, now))
+            or not self.reducer_behind(now)
+        ):
             return False
         if not (channel.same_machine and self._large_blocks()):
             return True
+        if self.frame_bytes > SMALL_BLOCK_BYTES:
+            return False
+        if self._record_bytes > MANY_HITS_SHARE * self.frame_bytes:
+            return True
         at_risk = now - self._to_reduce.oldest.offered_at > AT_RISK_SHARE * self._window_s
-        return at_risk and self.frame_bytes <= SMALL_BLOCK_BYTES and not self._to_reduce.overloaded(now)
+        has_cpu = now > self._short_of_cpu_at + RAW_ONLY_S
+        return at_risk and has_cpu and not self._to_reduce.overloaded(now)
+
+    def _records_wait(self, channel: Channel, now: float) -> bool:
+        """Pixels are kept for seconds, and records for a minute. So old records leave the processors to a reducer."""
+        crowded = channel.crowded or (channel.same_machine and self.reducer_behind(now))
+        return crowded and self._reducing and self._held_bytes < ROOMY_SHARE * self._max_bytes
 
     def _large_blocks(self) -> bool:
         return self.frame_bytes * len(self._to_reduce.oldest.info) > SMALL_BLOCK_BYTES
@@ -461,11 +478,9 @@ class Outbox:
         return self._to_reduce.too_late(now) or self._fresh.too_late(now)
 
     def _take_fresh(self, channel: Channel, least_wait_s: float, now: float) -> Block | None:
-        """Pixels are kept for seconds, and records for a minute. So old records leave the processors to a reducer."""
         if not self._fresh or now - self._fresh.oldest.queued_at < least_wait_s:
             return None
-        crowded = channel.crowded or (channel.same_machine and self.reducer_behind(now))
-        if crowded and self._reducing and self._held_bytes < ROOMY_SHARE * self._max_bytes:
+        if self._records_wait(channel, now):
             return self._fresh.take_unless_it_can_wait(now)
         return self._fresh.take(now)
 
