@@ -74,3 +74,7 @@ drawn from a seed found three mistakes:
 `tests/api/test_reindexing_system.py` runs a simulated detector of 512 x 512 pixels whose beam centre is 8 pixels off. In one run, 46 of 301
 hits were indexed before the correction. Afterwards the epoch's export had lattices for 301 of its 423 hits. The indexer alone, given
 the same peaks and the true geometry, indexes 301 too.
+
+The edge found those peaks under the wrong centre. That cost nothing: the same 1,200 frames were reduced under both geometries, on
+detectors of 256, 512 and 1,024 pixels a side. The true geometry then indexed the very same 398, 403 and 410 frames from either set of peaks,
+where the wrong one indexed 42, 72 and 66.

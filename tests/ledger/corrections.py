@@ -64,13 +64,16 @@ class Telltale:
 class Shift(run._Run):
     """With `scripted`, there are two ledgers and only the story happens. Otherwise it runs amid a seed's faults."""
 
-    def __init__(self, seed, story, *, scripted=True):
+    def __init__(self, seed, story, *, scripted=True, edge_gib=None):
         draw = run._draw_cluster
 
         def with_standbys(random):
-            while len((cluster := draw(random)).nodes("ledger")) < 2:
+            while len((cluster := draw(random)).nodes("ledger")) < 2 or (
+                edge_gib and not cluster.nodes("archive")
+            ):
                 pass
-            return cluster
+            nodes = (replace(it, disk_gib=edge_gib) if it.role == "edge" else it for it in cluster.node)
+            return replace(cluster, node=tuple(nodes))
 
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(run, "_draw_cluster", with_standbys if scripted else draw)

@@ -238,7 +238,8 @@ class Hutch:
                     peaks = frame_records(work.frames).details
                     sent = np.concatenate([hit.q for hit in protocol.unpack_work(work, payload)])
                     assert np.allclose(sent, GEOMETRY.q(peaks["fs"], peaks["ss"]), atol=1e-5)
-                    connection.send(*protocol.pack_answers(work.run, list(map(answer_for, work.frames))))
+                    answers = [answer_for(it)._replace(version=work.indexing.version) for it in work.frames]
+                    connection.send(*protocol.pack_answers(work.run, answers))
 
     async def _watch(self):
         async with aclosing(self.store.watch(PREFIX)) as updates:
@@ -283,4 +284,5 @@ class Hutch:
 
 def _counts(result):
     edge, remote = result.edge, result.remote
-    return edge.coverage.included, edge.coverage.captured, edge.hits, remote.coverage.included, remote.indexed
+    indexed = result.indexing.version, remote.indexed  # Only a new version may index fewer.
+    return edge.coverage.included, edge.coverage.captured, edge.hits, remote.coverage.included, indexed

@@ -160,6 +160,18 @@ def test_every_epoch_ends_under_the_corrected_geometry(fault, behind, monkeypatc
     assert "yield" in last.verdict.change
 
 
+def test_hits_whose_pixels_have_left_the_edge_are_indexed_again(monkeypatch):
+    monkeypatch.setattr("beamloop.sim.seeded.standins._PIXEL_BYTES", 40_000)
+
+    async def story(shift):
+        await shift.moves(1, 5)
+        edge = Caller(shift.world.host("scientist"), shift.cluster.nodes("edge")[0].address)
+        assert (await edge.call(HealthRequest(), Health, timeout_s=1)).gauges["trimmed_bytes_total"]
+        assert await shift.reindex(geometry=shifted(8))
+
+    assert Shift(5, story, edge_gib=0.02).play().final[0].indexing.version == 1
+
+
 def test_the_live_verdict_does_not_wait_for_earlier_epochs():
     async def story(shift):
         await shift.moves(3, 6)

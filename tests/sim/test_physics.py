@@ -182,3 +182,15 @@ def test_large_frames_are_the_same_when_sent_as_a_list():
     assert isinstance(images, list)
     assert 0 < np.count_nonzero(frames["crystals"]) < len(frames)
     assert np.array_equal(images, camera.render(frames))
+
+
+def test_a_distance_error_moves_the_spots_and_not_the_geometry():
+    camera = Camera(
+        truth_of("sample = { hit_prob = 0.9, index_ok = [1, 1], distance_error = 0.03 }"), SMALL_POOL
+    )
+    frames, geometry = camera.truth.frames(0, 20), camera.sensor.geometry
+    for spots, (basis,) in camera.patterns(frames[frames["crystals"] > 0]):
+        told, true = (
+            geometry.q(spots[:, 0], spots[:, 1], geometry.distance_mm * it) @ basis.T for it in (1, 1.03)
+        )
+        assert np.abs(true - np.rint(true)).max() < 0.25 < np.abs(told - np.rint(true)).max()

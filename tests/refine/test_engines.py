@@ -1,0 +1,40 @@
+"""Which indexers a worker will run for an epoch that names another than its own. With real child processes."""
+
+import asyncio
+
+import pytest
+
+from beamloop.config.cluster import Cluster, Node
+from beamloop.config.detector import DetectorConfig
+from beamloop.config.indexing import IndexingConfig
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.model.indexing import Indexer
+from beamloop.refine.engines import Engines
+from tests.refine.test_plugins import CELL, MADE_UP, hit
+
+pytestmark = pytest.mark.system
+
+
+def test_other_options_are_honoured_and_an_indexer_that_cannot_start_does_not_end_the_worker(tmp_path):
+    (tmp_path / "a.cell").write_text(CELL.text())
+    for name in "made_up.py", "unlisted.py":
+        (tmp_path / name).write_text(MADE_UP)
+    indexing = IndexingConfig("a.cell", "made_up:plugin", ("its own",))
+    cluster = Cluster(
+        DetectorConfig("none", 1.0), InstrumentConfig("none:1"), indexing, (), folder=str(tmp_path)
+    )
+
+    async def story():
+        engines = Engines(None, cluster, Node("worker0", "worker"), None)
+        try:
+            assert len(await (await engines.other(Indexer("made_up:plugin"))).index(hit(19))) == 1
+            for indexer in (
+                Indexer("made_up:plugin", ("bad",)),
+                Indexer("misspelt"),
+                Indexer("unlisted:plugin"),
+            ):
+                assert await engines.other(indexer) is None
+        finally:
+            await engines.close()
+
+    asyncio.run(story())
