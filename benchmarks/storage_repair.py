@@ -2,6 +2,7 @@
 
     python benchmarks/storage_repair.py --gb 3.6
     python benchmarks/storage_repair.py --comes-back no
+    python benchmarks/storage_repair.py --retire yes    # The node is drained instead.
 
 3.6 GB is one of four nodes' share of a minute at 10 kHz and 60% hits, at 256 x 256. There is no archive.
 """
@@ -11,6 +12,8 @@ import time
 
 from storage_rig import fill, in_ms, intact_on, parse_options, records_of, storage_rig, time_calls
 
+from beamloop.control.members.client import begin, finish
+from beamloop.control.members.protocol import RetireNode
 from beamloop.net.access import host_in
 from beamloop.storage.client import LogClient
 from beamloop.storage.drain import held_twice
@@ -22,13 +25,17 @@ async def main(options):
         edges, size_bytes = cluster.nodes("edge"), options.gb * 1e9 / 2
         written = fill(cluster, ["edge0", "edge1"], 0, size_bytes, options.batch_bytes)
         written |= fill(cluster, ["edge1", "edge2"], 1, size_bytes, options.batch_bytes)
-        rig.start_all(edges)
+        rig.start_all(edges + (cluster.nodes("store") + cluster.nodes("agent")) * (options.retire == "yes"))
         await rig.wait_ready()
-        client = LogClient(host_in(cluster, "benchmark"), edges)
+        client = LogClient(host := host_in(cluster, "benchmark"), edges)
         saving = asyncio.create_task(time_calls(lambda: client.save(records_of(300_000)), saves_s))
         began = time.monotonic()
+        if options.retire == "yes":
+            await finish(
+                host, cluster, (await begin(host, cluster, RetireNode("edge1"))).entry, lambda _: None
+            )
         await rig.replace_disk("edge1")
-        if options.comes_back == "yes":
+        if options.comes_back == "yes" != options.retire:
             rig.start("edge1")
         while not written <= held_twice(one.whole for one in (await client.holdings()).values() if one):
             await asyncio.sleep(0.1)
@@ -41,4 +48,4 @@ async def main(options):
 
 
 if __name__ == "__main__":
-    asyncio.run(main(parse_options(__doc__, gb=3.6, batch_bytes=450_000, comes_back="yes")))
+    asyncio.run(main(parse_options(__doc__, gb=3.6, batch_bytes=450_000, comes_back="yes", retire="no")))

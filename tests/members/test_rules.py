@@ -1,4 +1,6 @@
+import asyncio
 import itertools
+import sys
 
 import pytest
 from msgspec.structs import replace
@@ -8,7 +10,10 @@ from beamloop.config.file import read_cluster, write_cluster, write_nodes
 from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control.members import rules
 from beamloop.control.members.protocol import MembersTold, Room
+from beamloop.deploy.layout import free_addresses, local_nodes
+from beamloop.deploy.members import to_run
 from beamloop.deploy.starter import Machines, starter_file
+from beamloop.deploy.supervisor import Supervisor
 from beamloop.edge.ranking import ranked
 from beamloop.errors import InputError, Refused
 from tests.storage.site import cluster_of
@@ -110,3 +115,23 @@ def test_the_cluster_file_is_brought_up_to_date(tmp_path, by_hand):
     assert not by_hand or {it for it in text.splitlines() if it.startswith("#")} <= set(
         path.read_text().splitlines()
     )
+
+
+def test_a_node_added_at_a_port_in_use_does_not_stop_up_from_starting(tmp_path):
+    path = tmp_path / "cluster.toml"
+    write_cluster(replace(CLUSTER, node=local_nodes({}, free_addresses())), path)
+
+    async def start():
+        async with Supervisor(path) as supervisor:
+            supervisor.members.learn(
+                NONE.merged([Member(replace(NEW, address=next(free_addresses())), Stage.INVITED, 1)])
+            )
+            supervisor.start(NEW.name, [sys.executable, "-c", "raise SystemExit('The port is in use.')"])
+            while not supervisor.crashes:
+                await asyncio.sleep(0.05)
+            await supervisor.wait_ready(timeout_s=1)
+            return supervisor.crashes[0][0]
+
+    assert asyncio.run(start()) == NEW.name
+    known = NONE.merged([Member(NEW, Stage.RETIRED, 1)])
+    assert NEW not in to_run(read_cluster(path), known).node

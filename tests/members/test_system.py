@@ -90,7 +90,8 @@ class Machines:
             for self.sent in itertools.count():
                 if stop.wait(began + self.sent / self.rate_hz - time.monotonic()):
                     return
-                detector.send(image(self.sent, blank if self.sent % 10 else hit, self.sent / self.rate_hz))
+                frame = blank if self.sent % 10 else np.roll(hit, random.integers(hit.size))
+                detector.send(image(self.sent, frame, self.sent / self.rate_hz))
 
         detector.send(start())
         (sender := threading.Thread(target=send)).start()
@@ -125,7 +126,7 @@ def replace_nodes_under_load(machines):
             machines.wait_for(included)
             assert "Add another first" in machines.run(HUTCH, "cluster retire edge0")[1]
             add_edge = f"cluster add edge2 --role edge --address {edge} --machine {NEW} --threads 1"
-            assert machines.run(CENTRE, add_edge)[0] == 1
+            assert "hutch's secret" in machines.run(CENTRE, add_edge)[1]
             assert machines.run(HUTCH, f"{add_edge} --no-wait")[0] == 0
             stack.enter_context(machines.running(NEW, "up", "--machine", NEW))
             add_archive = f"cluster add archive2 --role archive --address {archive} --machine {CENTRE}"

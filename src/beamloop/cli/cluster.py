@@ -42,7 +42,7 @@ def add(
     try:
         node = msgspec.convert({"name": name, "role": role, "address": address} | keys, Node)
     except msgspec.ValidationError as error:
-        raise InputError(f"{error}.") from None
+        raise InputError(str(error)) from None
     _change(cluster_file, AddNode(node), wait)
     print(f"{name} is in service." if wait else f"{name} is being added. `beamloop status` shows how far.")
 
@@ -89,10 +89,14 @@ def _change(cluster_file: Path, request: "AddNode | RetireNode", wait: bool) -> 
     from beamloop.config.members import Stage
     from beamloop.control.members.client import begin, finish
     from beamloop.deploy.process import run_to_end
+    from beamloop.errors import InputError
     from beamloop.net.access import host_in
+    from beamloop.net.ranks import Rank
 
     listed = read_cluster(cluster_file)
     host, said = host_in(listed, "cluster"), ("", -_SAY_EVERY_S)
+    if host.credentials and host.credentials.rank < Rank.HUTCH:
+        raise InputError("Changing the nodes takes the hutch's secret. Run this on a machine of the hutch.")
 
     def say(reason: str) -> None:
         nonlocal said

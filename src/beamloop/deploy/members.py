@@ -1,12 +1,13 @@
 """How a machine finds out which nodes were added or retired since its cluster file was written."""
 
+from pathlib import Path
+
 from msgspec.structs import replace
 
 from beamloop.config.cluster import DEFAULT_EXPERIMENT, EXPERIMENTS_FOLDER, Cluster, Node
 from beamloop.config.members import MemberList, Stage
 from beamloop.control.members.client import discover
 from beamloop.net.access import folder_of, host_in
-from beamloop.net.members_file import FILE
 from beamloop.net.stamps import files_in
 
 
@@ -24,11 +25,13 @@ def nodes_in_service(cluster: Cluster, known: MemberList) -> list[Node]:
 
 
 def to_run(cluster: Cluster, known: MemberList) -> Cluster:
-    """With the nodes that `up` starts. A retired one that has run here does so again, to hand over its batches."""
+    """With the nodes that `up` starts. A retired one runs if it has batches, some of which it may have to hand over."""
     nodes = (
         node
         for node in known.with_all(cluster).node
-        if known.stage(node.name) != Stage.RETIRED or node in cluster.node or _has_run(cluster, node)
+        if known.stage(node.name) != Stage.RETIRED
+        or node in cluster.node
+        or _has_batches(folder_of(cluster, node.name))
     )
     return replace(cluster, node=tuple(nodes))
 
@@ -41,9 +44,9 @@ def earlier_experiments(cluster: Cluster, name: str) -> tuple[str, ...]:
     return tuple(
         experiment
         for experiment, folder in folders.items()
-        if experiment != cluster.experiment and any((folder / name).glob("*.segment"))
+        if experiment != cluster.experiment and _has_batches(folder / name)
     )
 
 
-def _has_run(cluster: Cluster, node: Node) -> bool:
-    return (folder_of(cluster, node.name) / FILE).exists()
+def _has_batches(folder: Path) -> bool:
+    return any(name.endswith(".segment") for name in files_in(folder))

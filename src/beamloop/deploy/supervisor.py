@@ -124,7 +124,7 @@ class Supervisor:
         An API node has no results until the detector is first armed. Without `with_results`, it only has to answer,
         and nodes that can learn their experiment only from machines that are not up yet are not waited for.
         """
-        nodes = self.members.known.with_all(self.cluster).node
+        nodes = self.members.known.applied_to(self.cluster).node
         waiting = [node for node in nodes if node.name in self.processes and node.address]
         deadline, self._gave_up = time.monotonic() + timeout_s, ""
         explain_at = time.monotonic() + _EXPLAIN_EVERY_S
@@ -179,7 +179,8 @@ class Supervisor:
                 await asyncio.sleep(_POLL_S)
             self.signal(name, signal.SIGKILL)
             last_words = last_words_in(self.log_of(name)) if code > 0 else f"it ended with status {code}."
-            if code > 0:
+            # One that was added by mistake must not keep the others from starting, since they are needed to retire it.
+            if code > 0 and self.members.known.stage(name).is_read:
                 self._gave_up = f"{name} could not start: {last_words} (Its log is {self.log_of(name)}.)"
             self.crashes = [*self.crashes[-999:], (name, last_words)]
             pause_s = RESTART_PAUSE_S[0] if time.monotonic() > began + 30 else min(2 * pause_s, longest_s)

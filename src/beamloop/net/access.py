@@ -1,7 +1,7 @@
 """How a member of a cluster, or a tool that works on it, reaches the nodes."""
 
 import hmac
-from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 
 from beamloop.config.cluster import REMOTE_ROLES, Cluster
@@ -15,16 +15,15 @@ from beamloop.net.real import RealHost
 from beamloop.net.stamps import experiments_of, prevailing, upgraded_identity
 
 
-@dataclass(frozen=True)
 class Across:
     """`addresses_across`, with those of the nodes that are added while the process runs."""
 
-    cluster: Cluster
-    members: Members
-    remote: bool
+    def __init__(self, cluster: Cluster, members: Members, remote: bool) -> None:
+        self._members = members
+        self._addresses = lru_cache(1)(lambda known: addresses_across(known.with_all(cluster), remote))
 
     def __contains__(self, address: object) -> bool:
-        return address in addresses_across(self.members.known.with_all(self.cluster), self.remote)
+        return address in self._addresses(self._members.known)
 
 
 def credentials_of(cluster: Cluster, members: Members | None = None) -> Credentials | None:

@@ -136,7 +136,7 @@ class Steward:
             return Progress()
         edges = [it for it in known.read(self._cluster.nodes("edge")) if known.stage(it.name) != Stage.DEAD]
         if unaware := rules.unaware_of(entry, edges, answers):
-            return Progress(f"{', '.join(unaware)} to save the new list of nodes")
+            return Progress(f"{', '.join(unaware)} to hear of the change")
         if entry.stage == Stage.JOINING:
             return Progress()
         if node.name in answers and answers[node.name].writing:
