@@ -8,9 +8,9 @@ import numpy as np
 import numpy.typing as npt
 from msgspec.structs import replace
 
+from beamloop.ledger.assessment import Shown
 from beamloop.ledger.book import Book
 from beamloop.ledger.floor import Floor, coverage
-from beamloop.ledger.judging import Shown
 from beamloop.ledger.published import WINDOWS_A_KEY, decode_windows, windows_key
 from beamloop.ledger.tally import Changes, Tally
 from beamloop.model.results import Interval, RemoteResult, Result, Verdict

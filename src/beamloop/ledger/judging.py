@@ -4,42 +4,22 @@ An epoch that can get no more work is retired from the review, and only its last
 brings it back. An epoch whose shed hits are not yet next in line *rests* in the same way, until backfill comes near.
 """
 
-from collections.abc import Iterable, Sequence
-from typing import NamedTuple
-
 import msgspec
 import numpy as np
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import Corrupt
+from beamloop.ledger.assessment import Assessment, Shown, remote_result
+from beamloop.ledger.best_setting import BestSetting, newest_steady_like
 from beamloop.ledger.book import Book
-from beamloop.ledger.floor import coverage
 from beamloop.ledger.tally import Changes, Tally
-from beamloop.model.results import HutchResult, Interval, JetStep, RemoteResult, Result, Verdict
-from beamloop.model.trials import never_best
+from beamloop.model.results import Result, Verdict
 from beamloop.refine.hutch_review import HutchReview
 from beamloop.refine.review import Review
 
 # Backfill goes oldest first. So many epochs with shed hits stay in the review, and more until they have so many hits.
 LEAST_AWAKE, AWAKE_HITS, MOST_AWAKE_SLICES = 3, 300_000, 40_000
 WAKES_AT_ONCE = 2  # Each reads its epoch's pages.
-
-
-class Assessment(NamedTuple):
-    hit_rate: Interval | None
-    remote: RemoteResult
-    verdict: Verdict
-    jet_steps: tuple[JetStep, ...] = ()
-
-
-class Shown(NamedTuple):
-    """An assessment, with the hutch's figures, and with the verdict of whichever indexer is to be shown."""
-
-    hit_rate: Interval | None
-    remote: RemoteResult
-    hutch: HutchResult | None
-    verdict: Verdict
-    jet_steps: tuple[JetStep, ...]
 
 
 class _Saved(msgspec.Struct, frozen=True):
@@ -49,33 +29,13 @@ class _Saved(msgspec.Struct, frozen=True):
     resting: bool = False
 
 
-def of_same_sample(books: Sequence[Book], book: Book) -> list[Book]:
-    return [each for each in books if _sample_of(each) == _sample_of(book)]
-
-
-def _sample_of(book: Book) -> tuple[object, str]:
-    return book.epoch.setting.get("sample"), book.epoch.cell
-
-
-def _remote(
-    book: Book,
-    pending: int,
-    index_rate: Interval | None,
-    yield_: Interval | None,
-    resolution_a: Interval | None,
-) -> RemoteResult:
-    totals = book.totals
-    unanswered = totals["hits"] - totals["refined"]
-    pending = min(pending, unanswered)
-    covered = coverage(totals["covered"], book.captured, closed=book.fixed)
-    counts = totals["refined"], pending, unanswered - pending, totals["indexed"]
-    return RemoteResult(covered, *counts, index_rate, yield_, resolution_a)
-
-
 class Judge:
+    """The centre's review and the hutch's, and each epoch's state in them: withheld, awake, resting or retired."""
+
     def __init__(self, tally: Tally, config: VerdictConfig, *, at_hutch: bool = False) -> None:
         self.review = Review(tally.grid, config)
         self.hutch = HutchReview(self.review, config) if at_hutch else None
+        self.best = BestSetting(tally, self.review, self.hutch)
         self.retired: dict[int, Assessment] = {}  # Also those that rest.
         self._active: set[int] = set()  # Epochs whose slices have changed since `rest_and_wake`.
         self.withheld: set[int] = set()  # Unread epochs before `first_recent`, until they are admitted.
@@ -86,7 +46,6 @@ class Judge:
         self._restored: set[int] = set()
         self._loading: set[int] = set()  # Epochs whose review is waiting for pages.
         self._pending: dict[int, int] = {}  # As last assessed.
-        self._best: tuple[object, int | None] = None, None
 
     def withhold(self) -> None:
         """Keep all epochs before those of the current verdict from the review. Call it before any `note`."""
@@ -169,7 +128,9 @@ class Judge:
             self.retired.pop(number, None)
         elif number in self.retired or number in review.samples:
             hit_rate, _, verdict, steps = self.retired.get(number) or self.assess(book)
-            self.retired[number] = Assessment(hit_rate, _remote(book, 0, None, None, None), verdict, steps)
+            self.retired[number] = Assessment(
+                hit_rate, remote_result(book, 0, None, None, None), verdict, steps
+            )
             review.retire(number)
             review.resting[number] = book
             self._pending.pop(number, None)
@@ -216,7 +177,7 @@ class Judge:
             elif book.final:
                 self._retire(book)
                 if book.epoch.kind == "steady":  # It may have changed which setting is the best.
-                    affected.setdefault(self._newest_steady_like(book), [])
+                    affected.setdefault(newest_steady_like(self._books, book), [])
             if book.epoch.kind == "steady" and (later := self._steady_after(number)) is not None:
                 affected.setdefault(later, [])
         if self.hutch:
@@ -250,10 +211,6 @@ class Judge:
     def compare(self, number: int, against: int) -> Verdict:
         return (self.hutch or self.review).verdict(number, against)
 
-    def best(self, among: Iterable[int]) -> int | None:
-        passed_over = never_best([book.epoch for book in self._books])
-        return (self.hutch or self.review).best([n for n in among if n not in passed_over])
-
     def assess(self, book: Book) -> Assessment:
         """By the centre's outcomes."""
         number = book.epoch.number
@@ -261,23 +218,8 @@ class Judge:
             return kept._replace(verdict=self.review.own_verdict(number))
         report = self.review.report(number)
         self._pending[number] = report.pending
-        remote = _remote(book, report.pending, report.index_rate, report.yield_, report.resolution_a)
+        remote = remote_result(book, report.pending, report.index_rate, report.yield_, report.resolution_a)
         return Assessment(report.hit_rate, remote, report.verdict, report.jet_steps)
-
-    def best_so_far(self, book: Book) -> int | None:
-        """Only for the newest steady epoch of a sample. While that is open, it is worked out once a window."""
-        number = book.epoch.number
-        if book.epoch.kind != "steady" or self._tally.unread or number != self._newest_steady_like(book):
-            return None
-        moment = number, book.slice_count // book.grid.window_slices, self.review.last_verdict(number).yield_
-        if book.epoch.end_frame is not None or self._best[0] != moment:
-            among = (each.epoch.number for each in of_same_sample(self._books[: number + 1], book))
-            self._best = moment, self.best(among)
-        return self._best[1]
-
-    def _newest_steady_like(self, book: Book) -> int:
-        later = (each.epoch for each in reversed(self._books) if _sample_of(each) == _sample_of(book))
-        return next(epoch.number for epoch in later if epoch.kind == "steady")
 
     def _steady_after(self, number: int) -> int | None:
         later = range(number + 1, len(self._books))

@@ -17,11 +17,11 @@ from beamloop.control.epoch_map import INHERITED, geometry_name
 from beamloop.control.store import Writes
 from beamloop.ledger import reindexing
 from beamloop.ledger.accounts import UNKNOWN_AGE_S, Accounts
+from beamloop.ledger.assessment import Shown
 from beamloop.ledger.book import Book
 from beamloop.ledger.carried import Carried, as_published, warnings_while_unread
 from beamloop.ledger.floor import PROGRESS_KEY, Floor, Progress, coverage, result_above
 from beamloop.ledger.indexing_watch import RemoteAge
-from beamloop.ledger.judging import Shown
 from beamloop.ledger.published import (
     HEAD_KEY,
     RESULTS_PREFIX,
@@ -203,7 +203,7 @@ class Publisher:
         ):
             shown = shown._replace(hutch=old.hutch)
         new = self._composed(book, totals, book.missing, shown)
-        return replace(new, warnings=self._warnings(book), best_epoch=self._judge.best_so_far(book))
+        return replace(new, warnings=self._warnings(book), best_epoch=self._judge.best.so_far(book))
 
     def _composed(self, book: Book, totals: dict[str, int], missing: int, shown: Shown) -> Result:
         epoch = book.epoch

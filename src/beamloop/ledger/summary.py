@@ -1,8 +1,9 @@
 """An epoch's summary: lost time, lattices, and how far its sample is from a target number of indexed frames."""
 
 from beamloop.ledger import plots
+from beamloop.ledger.best_setting import of_same_sample
 from beamloop.ledger.book import Book
-from beamloop.ledger.judging import Judge, of_same_sample
+from beamloop.ledger.judging import Judge
 from beamloop.ledger.tally import Tally
 from beamloop.ledger.warnings import knows_its_setting
 from beamloop.model.insights import Summary
@@ -38,7 +39,7 @@ def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_inde
         multi_lattice_share=totals["multiple"] / totals["indexed"] if totals["indexed"] else None,
         cell=plots.cell_of(drawn, plots.axes_of(tally.reader, book.epoch)) if knows_its_setting(book) else {},
         second_form_share=plots.second_form_share(drawn) if knows_its_setting(book) else 0.0,
-        best_epoch=judge.best(each.epoch.number for each in books),
+        best_epoch=judge.best.among(each.epoch.number for each in books),
         indexed_so_far=int(indexed),
         indexed_expected=round(indexed + expected),
         target_indexed=target_indexed,

@@ -1,0 +1,47 @@
+"""Which epochs compete for the best setting, and when that is worked out again. `verdicts.best` has the rule."""
+
+from collections.abc import Iterable, Sequence
+
+from beamloop.ledger.book import Book
+from beamloop.ledger.tally import Tally
+from beamloop.model.trials import never_best
+from beamloop.refine.hutch_review import HutchReview
+from beamloop.refine.review import Review
+
+
+def of_same_sample(books: Sequence[Book], book: Book) -> list[Book]:
+    sample = _sample_of(book)
+    return [each for each in books if _sample_of(each) == sample]
+
+
+def newest_steady_like(books: Sequence[Book], book: Book) -> int:
+    """Of the same sample."""
+    later = (each.epoch for each in reversed(books) if _sample_of(each) == _sample_of(book))
+    return next(epoch.number for epoch in later if epoch.kind == "steady")
+
+
+def _sample_of(book: Book) -> tuple[object, str]:
+    return book.epoch.setting.get("sample"), book.epoch.cell
+
+
+class BestSetting:
+    """The best epoch of a sample, by the figures of whichever indexer is shown."""
+
+    def __init__(self, tally: Tally, review: Review, hutch: HutchReview | None) -> None:
+        self._tally, self._review, self._ranking = tally, review, hutch or review
+        self._known: tuple[object, int | None] = None, None
+
+    def among(self, numbers: Iterable[int]) -> int | None:
+        passed_over = never_best([book.epoch for book in self._tally.books])
+        return self._ranking.best([n for n in numbers if n not in passed_over])
+
+    def so_far(self, book: Book) -> int | None:
+        """Only for the newest steady epoch of a sample. While that is open, it is worked out once a window."""
+        number, books = book.epoch.number, self._tally.books
+        if book.epoch.kind != "steady" or self._tally.unread or number != newest_steady_like(books, book):
+            return None
+        moment = number, book.slice_count // book.grid.window_slices, self._review.last_verdict(number).yield_
+        if book.epoch.end_frame is not None or self._known[0] != moment:
+            rivals = of_same_sample(books[: number + 1], book)
+            self._known = moment, self.among(each.epoch.number for each in rivals)
+        return self._known[1]
