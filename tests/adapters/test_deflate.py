@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import zstandard
 
-from beamloop.adapters.export import deflate
+from beamloop.adapters.export import deflate, huffman
 from beamloop.science import pixels
 
 
@@ -54,10 +54,20 @@ def test_every_chunk_inflates_to_the_shuffled_frame(monkeypatch, shape, large_fr
         assert zlib.decompress(mask) == shuffled(masked.astype("<u2"))
 
 
+def test_runs_of_every_length_and_value_are_inflated_as_they_were():
+    rng = np.random.default_rng(0)
+    lengths = rng.permutation(np.repeat(np.arange(1, 800), 3))
+    runs = np.repeat(rng.choice([0, 0, 1, 2, 255], len(lengths)), lengths)
+    for data in map(np.uint8, (runs, rng.integers(0, 256, 9999), np.arange(9999) % 5 // 4 * 77, [0], [9])):
+        places = np.flatnonzero(data)
+        blocks = b"".join(huffman.sparse_block(len(data), places, data[places]))
+        assert zlib.decompressobj(-15).decompress(blocks) == data.tobytes()
+
+
 def test_the_steepest_weights_give_a_complete_code_that_is_short_enough():
     weights = np.zeros(257, np.int64)
     weights[:40] = 1.62 ** np.arange(40)
-    lengths = np.array(deflate._code_lengths(weights))
+    lengths = np.array(huffman._code_lengths(weights.tolist()))
     assert lengths.max() <= 14 and (0.5**lengths).sum() == 1
 
 
