@@ -1,5 +1,6 @@
 """`beamloop export`."""
 
+import os
 from pathlib import Path
 from typing import Annotated
 
@@ -20,6 +21,8 @@ def export(
 
     Run it again to resume. Run it on several machines at once, into one shared folder, to divide the work.
     """
+    # Before numpy is loaded. Its idle threads would spin for half a second on every core.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from rich.console import Console
 
     from beamloop.adapters.export.render import TRANSITIONS

@@ -1,0 +1,20 @@
+import numpy as np
+import pytest
+
+from beamloop.science.peak_lines import peak_lists
+
+
+@pytest.mark.parametrize("last", [1.0, -9.9e11, 1e30, np.nan, -np.inf])
+def test_peak_lines_are_those_that_printf_gives(last):
+    random, names = np.random.default_rng(0), ["p0", "q3a15", "größe"]
+    ties = [0.0, -0.0, -0.001, 0.125, 0.375, -2.625, 9.995, 9999.996, 99999999.0, 0.005, 0.015, last]
+    spread = random.choice([-1, 1], 4000) * 10 ** random.uniform(-4, 11, 4000)
+    numbers = np.float32([*spread, *ties]).astype(np.float64).reshape(-1, 4)
+    panels = random.integers(3, size=len(numbers))
+    lines = [
+        f"{fs:7.2f} {ss:7.2f} {q:10.2f}  {intensity:10.2f}   {names[panel]}\n"
+        for (fs, ss, q, intensity), panel in zip(numbers, panels, strict=True)
+    ]
+    texts = peak_lists(numbers, panels, names, [0, 3, 0, len(lines) - 3])
+    assert texts == ["", "".join(lines[:3]), "", "".join(lines[3:])]
+    assert peak_lists(numbers[:0], panels[:0], names, [0]) == [""]
