@@ -2,7 +2,10 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
+from itertools import chain
 from pathlib import Path
 
 import numpy as np
@@ -81,33 +84,49 @@ def holding_in_segment(folder: Path, name: str, sampled: Image) -> Holding:
 
 def saved_table(holdings: Sequence[Holding]) -> Table:
     """A `SAVED` row for each frame that some node can give back whole."""
-    tables = [table for holding in holdings for table in holding.frames]
-    keys = np.sort(np.concatenate([np.empty(0, np.int64), *(table["key"] for table in tables)]))
-    keys = keys[np.diff(keys, prepend=keys[:1] - 1) != 0]
-    ranks = _lowest_ranks(keys, tables)
-    outcome_ranks = _lowest_ranks(keys, [table for holding in holdings for table in holding.outcomes])
+    with ThreadPoolExecutor() as threads:
+        own = list(threads.map(_distinct, ([table["key"] for table in it.frames] for it in holdings)))
+        keys = _distinct(own)
+        frames = [list(threads.map(partial(_placed, keys), it.frames)) for it in holdings]
+        outcomes = threads.map(partial(_placed, keys), (table for it in holdings for table in it.outcomes))
+        ranks, outcome_ranks = threads.map(partial(_lowest_ranks, len(keys)), (chain(*frames), outcomes))
+        helds = list(threads.map(partial(_held, ranks), frames))
     saved = np.zeros(len(keys), SAVED)
     saved["run"], saved["frame"] = np.divmod(keys, 1 << _FRAME_BITS)
     saved["hit"] = ranks >> np.uint64(32) == 0
     saved["outcome"] = np.where(outcome_ranks == _NO_RANK, 0, outcome_ranks >> np.uint64(32))
-    for holding in holdings:
-        held = np.zeros(len(keys), bool)
-        for table in holding.frames:
-            places = np.searchsorted(keys, table["key"])
-            held[places[table["whole"] & (table["rank"] == ranks[places])]] = True
+    for holding, held in zip(holdings, helds, strict=True):
         saved["copies"] += held
         saved["archive_copies"] += held & holding.is_archive
     return saved.compress(saved["copies"] > 0)
 
 
-def _lowest_ranks(keys: Image, tables: Sequence[Table]) -> Image:
-    """For each of `keys`, which rise."""
-    ranks = np.full(len(keys), _NO_RANK, np.uint64)
-    for table in tables if len(keys) else ():
-        places = np.searchsorted(keys, table["key"]).clip(max=len(keys) - 1)
-        known = keys[places] == table["key"]
-        np.minimum.at(ranks, places[known], table["rank"][known])
+def _distinct(parts: Sequence[Image]) -> Image:
+    keys = np.concatenate([np.empty(0, np.int64), *parts])
+    keys.sort()
+    return np.concatenate([keys[:1], keys[1:][keys[1:] != keys[:-1]]])
+
+
+def _placed(keys: Image, table: Table) -> tuple[Image, Table]:
+    """The rows whose keys are among the rising `keys`, and their places there."""
+    places = np.searchsorted(keys, table["key"]).clip(max=len(keys) - 1)
+    known = keys[places] == table["key"] if len(keys) else np.zeros(len(table), bool)
+    return (places, table) if known.all() else (places[known], table.compress(known))
+
+
+def _lowest_ranks(count: int, placed: Iterable[tuple[Image, Table]]) -> Image:
+    ranks = np.full(count, _NO_RANK, np.uint64)
+    for places, table in placed:
+        np.minimum.at(ranks, places, table["rank"].copy())  # It is slow on a column that is not aligned.
     return ranks
+
+
+def _held(ranks: Image, placed: Iterable[tuple[Image, Table]]) -> Image:
+    """Whether these rows have each frame whole, and in its lowest rank."""
+    held = np.zeros(len(ranks), bool)
+    for places, table in placed:
+        held[places[table["whole"] & (table["rank"] == ranks[places])]] = True
+    return held
 
 
 def choose_sample(camera: Camera, frames: Table, acked: Image) -> Image:

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, closing, nullcontext, suppress
 from itertools import repeat
 from pathlib import Path
@@ -91,11 +92,15 @@ class Tables:
         return list(await asyncio.gather(*map(holding_of, self._keepers)))
 
     def write(self, out: Path, holdings: list[Holding]) -> None:
-        np.save(out / "truth.npy", self._truth)
-        np.save(out / "saved.npy", saved_table(holdings))
-        write_samples(
-            out / "samples.npz", sampled_hits(self._camera, self._sample, self._sample_runs, holdings)
-        )
+        with ThreadPoolExecutor() as threads:
+            tables = (
+                threads.submit(np.save, out / "truth.npy", self._truth),
+                threads.submit(lambda: np.save(out / "saved.npy", saved_table(holdings))),
+            )
+            samples = sampled_hits(self._camera, self._sample, self._sample_runs, holdings)
+            for table in tables:
+                table.result()
+        write_samples(out / "samples.npz", samples)  # It is the last, and shows that the record is whole.
 
     def _note(self, deliveries: Table) -> None:
         self._sent[deliveries["tick"]] = True
