@@ -240,8 +240,8 @@ def test_readers_that_missed_the_changes_find_what_only_new_nodes_hold():
         testimony, _ = await Witness(site.world.host("late agent"), site.edges).gather()
         assert (testimony.watermark, len(testimony.after(0))) == (mark, 1)
 
-        def take(_, records):
-            taken.update(records.rows["frame"].tolist() if records.rows.dtype.names else ())
+        def take(lot):
+            taken.update(lot.records.rows["frame"].tolist() if lot.records.rows.dtype.names else ())
 
         following = Following(
             host := site.world.host("late ledger"), site.edges, Reports(BatchSet()), take, bool

@@ -17,8 +17,8 @@ from beamloop.ledger.reports import Reports
 from beamloop.ledger.tally import Changes, Tally
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import BatchId, Records
 from beamloop.net.host import Host
+from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 
 UNKNOWN_AGE_S = 86_400.0
@@ -38,7 +38,7 @@ class Accounts:
         self.following = Following(host, cluster.nodes("edge"), self.reports, self._take, lambda: tally.full)
         self.unsaved: set[int] = set()  # Epochs that have changed since the last checkpoint.
         self.on_change: Callable[[Changes], None] | None = None
-        self.on_take: Callable[[BatchId, Records], None] | None = None
+        self.on_take: Callable[[Lot], None] | None = None
         self.on_fold: Callable[[], None] | None = None
         self.folded_at = host.now()
         self.batches_taken = 0
@@ -93,8 +93,8 @@ class Accounts:
             ahead = self.tally.alarm_ahead(Place(mark.run, mark.captured + margin))
         return ahead, self.tally.aside.alarm_passed()
 
-    def _take(self, batch: BatchId, records: Records) -> None:
-        self.batches_taken += 1
-        self.tally.take(batch, records)
+    def _take(self, lot: Lot) -> None:
+        self.batches_taken += len(lot.batches)
+        self.tally.take_lot(lot)
         if self.on_take:
-            self.on_take(batch, records)
+            self.on_take(lot)

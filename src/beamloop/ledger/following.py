@@ -9,12 +9,14 @@ import numpy as np
 
 from beamloop.config.cluster import Node
 from beamloop.ledger.reports import Reports
-from beamloop.model.records import BatchId, Records
+from beamloop.model.records import BatchId, Kind, Records
 from beamloop.net.calls import keep_trying
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
+from beamloop.storage.batch import Lot, parse_lots
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.client import follow
+from beamloop.storage.client import follow_unparsed
+from beamloop.storage.protocol import FollowLog
 
 DOWN_AFTER_S = 1.0
 FULL_PAUSE_S = 0.02
@@ -28,7 +30,7 @@ class Following:
         host: Host,
         nodes: Sequence[Node],
         reports: Reports,
-        take: Callable[[BatchId, Records], None],
+        take: Callable[[Lot], None],
         full: Callable[[], bool],
     ) -> None:
         self.pause_s = float(np.interp(len(nodes), *NODES_AND_PAUSES_S))
@@ -73,7 +75,7 @@ class Following:
         for batch, records in batches:
             taken.add(batch)
             if batch not in accepted:
-                self._take(batch, records)
+                self._take(Lot.of(batch, records))
         accepted.update(taken)
         for batch in taken:
             self.deferred.discard(batch)
@@ -109,13 +111,15 @@ class Following:
             self._repeat.discard(name)
             self._current.discard(name)
             have = reports.accepted | self.deferred
-            deliveries = follow(self._host, node, have, pause_s=self.pause_s, wanted=wanted)
+            deliveries = follow_unparsed(self._host, node, FollowLog(have, tuple(Kind), self.pause_s))
             async with aclosing(deliveries):
-                async for batches, caught_up in deliveries:
+                async for payload, caught_up in deliveries:
+                    lots = parse_lots(payload, wanted)
                     self._heard_at[name] = self._host.now()
-                    for batch, records in batches:
-                        reports.accepted.add(batch)
-                        self._take(batch, records)
+                    for lot in lots:
+                        for batch in lot.batches:
+                            reports.accepted.add(batch)
+                        self._take(lot)
                     if name in self._repeat:
                         break
                     if caught_up:

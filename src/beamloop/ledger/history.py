@@ -15,6 +15,8 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing, suppress
 from itertools import accumulate
 
+import numpy as np
+
 from beamloop.config.cluster import Cluster
 from beamloop.control import epoch_map
 from beamloop.control.store import Store
@@ -27,10 +29,11 @@ from beamloop.ledger.pages import SAVE_AT_BYTES
 from beamloop.ledger.pledge import Pledge
 from beamloop.ledger.published import RESULTS_PREFIX, decode_result
 from beamloop.ledger.survey import of_kind
-from beamloop.model.records import Author, BatchId, Kind, Records
+from beamloop.model.records import Author, Kind
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
+from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 
@@ -218,11 +221,14 @@ class History:
         start, end = self._position.span_of(book)
         return max(start, end - TAIL_S)
 
-    def _note_news(self, batch: BatchId, records: Records) -> None:
-        if self._stored is None or batch in self._stored or not len(records.rows):
+    def _note_news(self, lot: Lot) -> None:
+        if self._stored is None:
+            return
+        records, are_news = lot.records, [batch not in self._stored for batch in lot.batches]
+        if not any(are_news) or not len(rows := records.rows.compress(np.repeat(are_news, lot.n_rows))):
             return
         if records.kind != Kind.WITNESS:
-            self._oldest_news = min(self._oldest_news, (records.run, int(records.rows["frame"].min())))
+            self._oldest_news = min(self._oldest_news, (records.run, int(rows["frame"].min())))
         elif records.run == Author.LEDGER:
             self._oldest_pledged = min([self._oldest_pledged, *Pledge.read(records).finished])
 

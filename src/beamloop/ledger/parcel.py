@@ -12,6 +12,7 @@ from beamloop.ledger.kernels import Places
 from beamloop.ledger.vectors import spans_of
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records, Table
 from beamloop.science.jit import kernel
+from beamloop.storage.batch import Lot
 
 ORIGIN = np.dtype([("stream", "<i8"), ("sequence", "<u4"), ("row", "<u4"), ("first_detail", "<u4")])
 
@@ -30,15 +31,15 @@ class Parcel:
     waiting: npt.NDArray[np.int64]  # The places of the rows not yet folded, by rising frame number.
 
     @classmethod
-    def of(cls, batches: Sequence[tuple[BatchId, Records]]) -> "Parcel":
-        kind, run = batches[0][1].kind, batches[0][1].run
+    def of(cls, lots: Sequence[Lot]) -> "Parcel":
+        parts, ids, n_rows = zip(*lots, strict=True)
+        kind, run = parts[0].kind, parts[0].run
         # Joining bytes is ten times as fast as concatenating structured arrays.
-        rows = np.frombuffer(bytearray().join([part.rows.tobytes() for _, part in batches]), ROW_TYPE[kind])
+        rows = np.frombuffer(bytearray().join([part.rows.tobytes() for part in parts]), ROW_TYPE[kind])
         details = np.frombuffer(
-            bytearray().join([part.details.tobytes() for _, part in batches]), DETAIL_TYPE[kind]
+            bytearray().join([part.details.tobytes() for part in parts]), DETAIL_TYPE[kind]
         )
-        sizes = [len(part.rows) for _, part in batches]
-        return cls.joined(Records(kind, run, rows, details), [batch for batch, _ in batches], sizes)
+        return cls.joined(Records(kind, run, rows, details), list(chain(*ids)), list(chain(*n_rows)))
 
     @classmethod
     def joined(cls, records: Records, ids: list[BatchId], n_rows: list[int]) -> "Parcel":

@@ -28,6 +28,7 @@ from beamloop.model.records import (
     row_rank,
 )
 from beamloop.model.results import Result
+from beamloop.storage.batch import Lot
 
 ROWS_AT_ONCE = 200_000
 CHUNK_FRAMES = 4096
@@ -49,12 +50,12 @@ class Recount:
         # For each epoch, by chunk: complements of ranks, for rows and for outcomes. The highest wins, and zero is none.
         self._best: list[defaultdict[int, Table]] = [defaultdict(self._new_chunk) for _ in epochs]
         self._unused: list[Table] = []
-        self._batches: dict[tuple[Kind, int], list[tuple[BatchId, Records]]] = {}
+        self._batches: dict[tuple[Kind, int], list[Lot]] = {}
         self._rows = 0
 
     def add(self, batch: BatchId, records: Records) -> None:
         if len(records.rows):
-            self._batches.setdefault((records.kind, records.run), []).append((batch, records))
+            self._batches.setdefault((records.kind, records.run), []).append(Lot.of(batch, records))
             self._rows += len(records.rows)
         if self._rows > ROWS_AT_ONCE:
             self._rank()

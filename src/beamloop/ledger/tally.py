@@ -23,6 +23,7 @@ from beamloop.ledger.vectors import RecentVectors
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import Author, BatchId, Kind, Records, Table, outcome_version
+from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 
 MAX_WAITING_BYTES = 256 << 20  # When full, the logs are not read. They keep everything, so only time is lost.
@@ -49,7 +50,7 @@ class Tally:
         self.waiting_bytes = 0
         self._unsaved_bytes = 0
         self._frontier = Place(-1, 0)
-        self._arrived: dict[tuple[Kind, int], list[tuple[BatchId, Records]]] = {}
+        self._arrived: dict[tuple[Kind, int], list[Lot]] = {}
         self._parcels: list[Parcel] = []
         self._pledges: list[tuple[BatchId, Pledge]] = []  # Those whose slices the map has not reached.
         self._touched: set[int] = set()
@@ -85,12 +86,15 @@ class Tally:
         return book
 
     def take(self, batch: BatchId, records: Records) -> None:
-        if records.kind == Kind.WITNESS:
+        self.take_lot(Lot.of(batch, records))
+
+    def take_lot(self, lot: Lot) -> None:
+        if (records := lot.records).kind == Kind.WITNESS:
             if records.run == Author.LEDGER:
-                self._pledges.append((batch, pledge := Pledge.read(records)))
+                self._pledges.append((lot.batches[0], pledge := Pledge.read(records)))
                 self.expired = max(self.expired, pledge.expired)
         elif len(records.rows):
-            self._arrived.setdefault((records.kind, records.run), []).append((batch, records))
+            self._arrived.setdefault((records.kind, records.run), []).append(lot)
             self.waiting_bytes += records.rows.nbytes + records.details.nbytes
 
     def chart(self, epochs: Iterable[Epoch], watermark: Watermark | None) -> None:
@@ -163,7 +167,7 @@ class Tally:
 
     def unfolded(self) -> BatchSet:
         """The batches taken of which some row may still be waiting in memory."""
-        arrived = [batch for batches in self._arrived.values() for batch, _ in batches]
+        arrived = [batch for lots in self._arrived.values() for lot in lots for batch in lot.batches]
         arrived += [batch for batch, _ in self._pledges]
         return BatchSet.of([*arrived, *(batch for parcel in self._parcels for batch in parcel.batches)])
 

@@ -71,7 +71,7 @@ class Screener:
         findings = np.zeros(len(rows), np.uint8)
         _screen(
             np.require(rows, requirements=["C", "W"]),
-            np.array(q, np.float32, order="C"),
+            np.require(q, np.float32, ["C", "W"]),
             pixel_q,
             sees_solvent,
             min_peaks,

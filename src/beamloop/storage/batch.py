@@ -23,10 +23,12 @@ MAX_BATCH_BYTES = 200 << 20
 
 _FIELDS = struct.Struct("<4sHB?qqqIII4xQQ")
 HEADER_BYTES = _FIELDS.size + 8
-_READ_FIELDS = struct.Struct(
-    "<4sHBxqqqIII4xQ8x8s"
-)  # Those that a reader of tables needs, and their checksum.
-_ROW_BYTES = {kind.value: (kind, ROW_TYPE[kind].itemsize, DETAIL_TYPE[kind].itemsize) for kind in ROW_TYPE}
+# The fields that a reader of tables needs, and the header's checksum.
+_READ_FIELDS = struct.Struct("<4sHBxqqqIII4xQ8x8s")
+_LAYOUTS = {
+    kind.value: (kind, ROW_TYPE[kind].itemsize, DETAIL_TYPE[kind].itemsize, kind == Kind.WITNESS)
+    for kind in ROW_TYPE
+}
 _DETAIL_COUNT = {Kind.FRAMES: "n_peaks", Kind.OUTCOMES: "n_crystals"}
 
 
@@ -164,72 +166,55 @@ def parse_all(data: Buffer) -> Iterator[Batch]:
 
 
 class Lot(NamedTuple):
-    """The rows and details of many batches of one kind and run, joined."""
+    """The rows and details of many batches of one kind and run, joined. A batch of the witness is a lot by itself."""
 
     records: Records
-    batches: list[tuple[int, int]]  # Stream and sequence.
+    batches: list[BatchId]
     n_rows: list[int]  # Of each batch.
 
-
-def parse_lots(data: Buffer) -> list[Lot]:
-    """As `parse_all`, for readers of a whole shift. With no objects for each batch, it is several times as fast."""
-    found = defaultdict[tuple[Kind, int], list[tuple[tuple[int, int], memoryview, memoryview]]](list)
-    for batch, kind, run, rows, details, _ in _checked_parts(data):
-        found[kind, run].append((batch, rows, details))
-    lots = []
-    for (kind, run), parts in found.items():
-        batches, all_rows, all_details = zip(*parts, strict=True)
-        row_type, detail_type = ROW_TYPE[kind], DETAIL_TYPE[kind]
-        tables = (
-            np.frombuffer(b"".join(all_rows), row_type),
-            np.frombuffer(b"".join(all_details), detail_type),
-        )
-        n_rows = [len(part) // row_type.itemsize for part in all_rows]
-        lots.append(Lot(Records(kind, run, *tables), list(batches), n_rows))
-    return lots
+    @classmethod
+    def of(cls, batch: BatchId, records: Records) -> "Lot":
+        return cls(records, [batch], [len(records.rows)])
 
 
-def parse_records(
-    data: Buffer, wanted: Callable[[BatchId], bool] | None = None
-) -> list[tuple[BatchId, Records]]:
-    """The `records` of `parse_all`, in a third of the time. A ledger reads thousands of batches a second."""
-    view = np.frombuffer
-    return [
-        (batch, Records(kind, run, view(rows, ROW_TYPE[kind]), view(details, DETAIL_TYPE[kind]), pixels))
-        for batch, kind, run, rows, details, pixels in _checked_parts(data, wanted)
-    ]
+def parse_lots(data: Buffer, wanted: Callable[[BatchId], bool] | None = None) -> list[Lot]:
+    """As `parse_all`, without pixels. With no arrays for each batch, it is several times as fast.
 
-
-def _checked_parts(
-    data: Buffer, wanted: Callable[[BatchId], bool] | None = None
-) -> Iterator[tuple[BatchId, Kind, int, memoryview, memoryview, bytes | memoryview]]:
-    """Each batch's id, kind and run, and the bytes of its rows, details and pixels. The pixels are not checked."""
+    `wanted` sees each id, and may leave that batch out.
+    """
     view, end, digest = as_bytes(data), 0, xxhash.xxh3_64_intdigest
     size = len(view)
+    found = defaultdict[tuple[Kind, int, int], list[tuple[BatchId, int, memoryview, memoryview]]](list)
     while (at := end) < size:
         if (start := at + HEADER_BYTES) > size:
             raise Corrupt("A batch's header is cut short.")
         magic, version, number, stream, sequence, run, n_row, n_detail, n_pixel, checksum, sealed = (
             _READ_FIELDS.unpack_from(view, at)
         )
-        if (
-            (magic, version) != (MAGIC, VERSION)
-            or number not in _ROW_BYTES
-            or xxhash.xxh3_64_digest(view[at : start - 8]) != sealed
-        ):
+        intact = xxhash.xxh3_64_digest(view[at : start - 8]) == sealed and magic == MAGIC
+        if not intact or version != VERSION or number not in _LAYOUTS:
             Header.unpack(view[at:start])  # It raises the error that fits.
         batch, middle = BatchId(stream, sequence), start + n_row
-        end = (table_end := middle + n_detail) + n_pixel
-        if end > size:
+        if (end := (table_end := middle + n_detail) + n_pixel) > size:
             raise Corrupt(f"Batch {batch} is cut short.")
         if wanted is None or wanted(batch):
-            kind, row_bytes, detail_bytes = _ROW_BYTES[number]
+            kind, row_bytes, detail_bytes, alone = _LAYOUTS[number]
             if digest(view[start:table_end]) != checksum:
                 raise Corrupt(f"Batch {batch} fails its checksum.")
             if n_row % row_bytes or n_detail % detail_bytes:
                 raise Corrupt(f"Batch {batch} does not hold whole rows.")
-            pixels = view[table_end:end] if n_pixel else b""
-            yield batch, kind, run, view[start:middle], view[middle:table_end], pixels
+            found[kind, run, at * alone].append(
+                (batch, n_row // row_bytes, view[start:middle], view[middle:table_end])
+            )
+    lots = []
+    for (kind, run, _), parts in found.items():
+        batches, n_rows, rows, details = zip(*parts, strict=True)
+        tables = (
+            np.frombuffer(b"".join(rows), ROW_TYPE[kind]),
+            np.frombuffer(b"".join(details), DETAIL_TYPE[kind]),
+        )
+        lots.append(Lot(Records(kind, run, *tables), list(batches), list(n_rows)))
+    return lots
 
 
 def select_rows(records: Records, chosen: Sequence[int]) -> Records:

@@ -1,8 +1,8 @@
 """The two-copy log as its users see it: follow a node, save records, fetch a batch."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable, Sequence
-from contextlib import suppress
+from collections.abc import AsyncGenerator, Sequence
+from contextlib import aclosing, suppress
 from typing import NamedTuple
 
 from beamloop.config.cluster import Node
@@ -12,7 +12,7 @@ from beamloop.model.records import BatchId, Kind, Records
 from beamloop.net.calls import Caller, expect, receive_within, session
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
-from beamloop.storage.batch import Batch, parse_all, parse_records
+from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.bulk_fetch import CALL_TIMEOUT_S, BulkFetcher
 from beamloop.storage.hedge import first_success
@@ -43,7 +43,6 @@ async def follow(
     kinds: Sequence[Kind] = tuple(Kind),
     *,
     pause_s: float = 0.0,
-    wanted: Callable[[BatchId], bool] = lambda _: True,
 ) -> AsyncGenerator[Delivery, None]:
     """Each batch that `node` holds or comes to hold, once, except those in `have`.
 
@@ -51,15 +50,24 @@ async def follow(
     times a second. It ends only by raising `Unreachable`; call it again with what you have by then. To leave
     it early, wrap it in `contextlib.aclosing`.
 
-    `pause_s` between deliveries makes them fewer and larger. `wanted` sees each id, and may leave that batch out.
+    `pause_s` between deliveries makes them fewer and larger.
     """
-    async with session(host, node.address, FollowLog(have, tuple(kinds), pause_s)) as connection:
+    async with aclosing(follow_unparsed(host, node, FollowLog(have, tuple(kinds), pause_s))) as packets:
+        async for payload, caught_up in packets:
+            yield Delivery([(batch.header.id, batch.records()) for batch in parse_all(payload)], caught_up)
+
+
+async def follow_unparsed(
+    host: Host, node: Node, request: FollowLog
+) -> AsyncGenerator[tuple[memoryview, bool], None]:
+    """As `follow`, with each delivery's batches as they lie in the packet."""
+    async with session(host, node.address, request) as connection:
         while True:
             packet = await receive_within(connection, SILENCE_S)
             followed = expect(packet, Followed)
             if node.role == "edge":
                 host.membership.members.learn(followed.members)
-            yield Delivery(parse_records(packet.payload, wanted), followed.caught_up)
+            yield packet.payload, followed.caught_up
 
 
 class LogClient:
