@@ -32,6 +32,8 @@ def test_a_burst_waits_in_the_detector_and_is_saved_whole():
         await beamline.expose(800)
         assert len(beamline.queue) > 200
         beamline.queue.append(end())
+        # Saving takes 16 s. The epoch may be final before that, since the oldest images go last and are overdue.
+        await asyncio.sleep(800 / 50 - 800 / 100)
         assert await beamline.counts_when_final() == [[800, 800]]
 
     beamline.run(story)

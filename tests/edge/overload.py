@@ -44,7 +44,7 @@ class Overload:
         self.hit = chance.random(len(self.frames)) < np.where(rich, 0.1 * rich_factor, 0.1)
         self._lane_of = chance.choice(3, len(self.frames) // self._block_frames, p=[0.4, 0.33, 0.27])
         self.saved_s = np.full(len(self.frames), math.inf)
-        self.lost, self.reduced = np.zeros((2, len(self.frames)), bool)
+        self.lost, self.reduced, self.reduced_in_lane = np.zeros((3, len(self.frames)), bool)
         self.nodes = [Node(f"edge{n}", "edge", f"edge{n}:1", threads=1) for n in range(3)]
         self.lanes = []
         with patch.object(outbox, "SMALL_BLOCK_BYTES", 0):
@@ -89,7 +89,7 @@ class Overload:
     def _reducer(self, reducer, disk=None):
         def reduce(run, _, info):
             hit, rows = self.hit[info["frame"]], np.zeros(len(info), ROW)
-            self.reduced[info["frame"]] = True
+            self.reduced[info["frame"]], self.reduced_in_lane[info["frame"]] = True, disk is not None
             rows["frame"], rows["flags"], rows["pixel_bytes"] = (
                 info["frame"],
                 hit * RowFlag.HIT.value,
@@ -129,7 +129,7 @@ class Overload:
                 packet = await receive()
                 if records := getattr(packet.message, "records", None):
                     async with turn:
-                        await work(self.hit[records.rows["frame"]])
+                        await work(records.rows["frame"])
                 return packet
 
             connection.receive = slowly
@@ -141,7 +141,9 @@ class Overload:
         if self._bottleneck == "disks":
             self._slow_disk(self.world.disks[node.name])
         if self._bottleneck == "nodes":
-            self._slow_intake(node.second_address, lambda hit: asyncio.sleep(self._processor_s(hit)))
+            self._slow_intake(
+                node.second_address, lambda frames: asyncio.sleep(self._processor_s(self.hit[frames]))
+            )
 
     def _at_first_frame(self):
         """For subclasses."""

@@ -44,7 +44,8 @@ def test_an_edge_that_is_too_slow_saves_all_that_it_can_and_saves_it_fresh():
     delays_s, _ = run(lambda t: 0.6, seconds=30)
     late = [delay_s for offered_at, delay_s in delays_s.items() if offered_at >= 20]
     assert len(late) * STEP_S > 0.95 * 0.6 * 10
-    assert max(late) < 0.2  # The end of a whole stretch waits for the frames before it.
+    # A stretch arrives in 0.6 of a period and takes all of it to send, so its end waits 0.145 s, and then 0.03 s.
+    assert max(late) < 0.185
 
 
 def test_a_path_away_that_is_full_and_futile_rests_but_only_while_home_saves():
@@ -67,3 +68,24 @@ def test_a_path_away_that_keeps_up_with_a_slow_home_does_not_rest():
     assert not away.admits(1, now=1.0)
     away.answered(0.1, now=1.0, timely=True)
     assert away.admits(0, now=1.0)
+
+
+def test_a_spare_node_that_was_given_too_much_is_used_again_at_once():
+    outbox, home, spare = (
+        Outbox(5.0, 1),
+        *(Channel(n, credit_bytes=1 << 30, troubled=False) for n in range(2)),
+    )
+    outbox.channels += home, spare
+    free_at, answers, saved = {home: 0.0, spare: 0.0}, [], 0
+    for step in range(400):
+        now = step * STEP_S
+        outbox.add(Block(step, 1, info_for(step, 1), None, 0, now))
+        for _, channel, ticket in [answer for answer in answers if answer[0] <= now]:
+            outbox.saved(channel, ticket, now)
+            saved += channel is spare
+        answers = [answer for answer in answers if answer[0] > now]
+        for channel, block in outbox.assign([home, spare] * 8, now):
+            outbox.sent(channel, 1000)
+            free_at[channel] = max(free_at[channel], now) + 0.04
+            answers.append((free_at[channel], channel, block.ticket))
+    assert saved > 0.8 * 4 / 0.04

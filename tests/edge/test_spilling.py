@@ -3,6 +3,7 @@
 import asyncio
 from unittest.mock import AsyncMock
 
+import numpy as np
 import pytest
 
 from beamloop.edge import outbox
@@ -16,6 +17,17 @@ from tests.storage.site import info_for
 
 class WithIdleNodes(Overload):
     MAY_GO_RAW = True
+
+
+class WithSlowNodes(WithIdleNodes):
+    """A node reduces as fast as a lane."""
+
+    def _prepare(self, node):
+        self._slow_intake(node.second_address, self._reduce_if_raw)
+
+    async def _reduce_if_raw(self, frames):
+        if not self.reduced_in_lane[frames].any():
+            await asyncio.sleep(self._processor_s(self.hit[frames]))
 
 
 @pytest.fixture
@@ -45,6 +57,14 @@ def test_lanes_with_a_third_of_the_cpu_that_they_need_lose_nothing_and_stay_fres
     assert not run.lost.any()
     assert run.stored().all()
     assert run.delays_s(0).max() < 0.4
+
+
+def test_lanes_and_nodes_that_are_both_too_slow_stay_fresh_while_blocks_go_raw():
+    run = WithSlowNodes("lanes", lambda t: 1 / 6 if t < 8 else 1.5, 11, block_frames=8, window_s=2.0)
+    assert (run.ages_s() < 1).mean() >= 0.99
+    assert run.saved_share(1, 8) * 3 > 0.9
+    assert not (run.stored() & run.lost).any()
+    assert np.median(run.delays_s(10)) < 0.3
 
 
 def test_raw_blocks_get_the_same_rows_and_a_lane_that_has_caught_up_reduces_again(it):

@@ -50,7 +50,7 @@ class InFlightLimit:
         self._delay_rose_at = self._queued_at = -math.inf
         self._fewest_blocks = FIRST_BLOCKS
         self._bytes = self._round_bytes = self._block_bytes = 0.0
-        self._answer_s = self._last_round_s = 0.0
+        self._answer_s = self._lone_answer_s = self._last_round_s = 0.0
         self._reached_at = self._behind_since = self._round_began = -math.inf
         self._round_s: list[float] = []  # How long each answer of this round took.
         self._next_trial_at, self._between_trials_s = -math.inf, BETWEEN_TRIALS_S
@@ -92,8 +92,14 @@ class InFlightLimit:
         """The smoothed time of an answer, or 0 for a node that has not been tried lately."""
         return self._answer_s if now < self.answered_at + FORGET_AFTER_S else 0.0
 
+    def lone_answer_s(self, now: float) -> float:
+        """The same for the latest block that had none of this lane's ahead of it."""
+        return self._lone_answer_s if self.answer_s(now) else 0.0
+
     def saved(self, size_bytes: int, sent_at: float, now: float) -> None:
         took_s, limited = max(now - sent_at, 1e-6), self._reached_at >= sent_at
+        if sent_at >= self.answered_at:
+            self._lone_answer_s = took_s
         usual_s = self.answer_s(now) or took_s
         self._answer_s, self.answered_at = usual_s + 0.2 * (took_s - usual_s), now
         if not self._block_bytes:

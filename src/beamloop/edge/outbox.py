@@ -387,9 +387,9 @@ class Outbox:
             return False
         if node in (best, HOME) or not best_limit.reached_lately(now):
             return True
-        if answer_s := limit.answer_s(now):
-            return 2 * answer_s <= best_limit.answer_s(now)
-        return not held[node].blocks  # One block finds out.
+        if held[node].blocks:
+            return 0 < 2 * limit.answer_s(now) <= best_limit.answer_s(now)
+        return 2 * limit.lone_answer_s(now) <= best_limit.answer_s(now)
 
     def _bytes_to_send(self, block: Block) -> int:
         if isinstance(block.content, Packed):
