@@ -47,3 +47,12 @@ The watermark never comes back, so following one wild reading would put the rest
 - Stray frames that the counter later reaches compete with the real frames of those numbers, and raise the `identity` warning.
 - Each window of a gap that has a record costs a page, so frames scattered at random over a gap cost a page each.
 - A counter that leaps, stays for a while and then falls back leaves the rest of its series in the transition.
+
+## A leap at an agent's first reading
+
+A successor did not know how old its inherited count was, and allowed the whole hour. So a leap of up to 70 minutes of frames during a takeover went into the steady epoch. With a step of one hour at 400 Hz,
+that epoch's coverage fell to 0.4%, the interval of its hit rate became 0.07 to 1, a warning blamed the lanes, and the ledger spent seconds on empty slices.
+
+The epoch's clock times already say when the counter last rose, to within 2 s, and the ten minutes of slack cover any sane difference between two machines' clocks. A wrong clock can only put real
+frames into a transition, or bring back the old allowance. At an experiment's first start there is no count, and more than ten minutes of frames are taken for a leap.
+If the detector or the whole cluster has stood still, that time is still allowed.

@@ -65,3 +65,30 @@ there are two reviews, and weighing costs more. Epochs of 4 s overstate that, si
 2.5 s. Weighing less often was not tried, because it would delay verdicts.
 
 With 8,000 hits pending, another 6 to 9% went to picking rows of a structured array with a boolean index. `compress` does the same nine times as fast.
+
+## Waking less, and reading whole deliveries
+
+On 48 quiet machines the leading ledger took 0.52 cores, and a standby 0.23 even at 2% hits. So most of the cost was for each message and fold.
+The benchmark had hidden some of it: its watermark came every 50 ms, where the agent's comes every 25, and it had one broker for eight. It now has both right.
+
+The roofline at 35 kHz and 60% hits is about 0.05 cores. Screening takes 25 ms a second in a warm loop and the vectors 6, both measured. Receiving 26 MB a second,
+sending 11 and 640 system calls are estimated at 15. A profile at 0.40 cores gave 83 ms to judging, 91 to receiving and parsing, 109 to the fold and 63 to the dispatcher.
+
+| Change | Gain by itself |
+|---|---|
+| All edge nodes deliver at the same ticks of the wall clock, and a watermark that can bring no news gets no commit | In profiles, which also had the cheaper weighing: the review's update from 23 to 11 ms a second, the plots from 14 to 5, the dispatcher's rounds from 23 to 10. Latency did not change, since a batch had waited for the later of its two holders |
+| One loop reads the headers, with no `Header` or `Batch` objects, and the collector runs less often | Following from 72 to 51 ms a second, one profile each |
+| The batches of a delivery are joined as they are read | 0.45 to 0.42 cores, and 0.38 to 0.36 |
+| The scheduler remembers its first waiting slice, and takes whole slices without its heap | Choosing from 16 to 11 ms a second. Before, each round also searched the whole epoch once for each broker |
+| glibc keeps freed memory | Page faults from 10,000 a second, once deliveries came together, to 2,200 |
+| Scattering vectors straight from the peaks, in one kernel | **Slower** on one panel, 7.6 ms a second against 6.0. Dropped |
+| A worker repeats an unchanged credit every 0.5 s, not 0.1 | A fifth of the messages when idle. With 125 busy workers a broker went from 0.36 and 0.38 cores to 0.36 and 0.31, which is within the noise |
+
+Old and new ran side by side on the same three cores of a Zen 5, at a load average of 32 and with no steal to speak of: 0.57, 0.63 and 0.66 cores became 0.42, 0.46 and 0.44. That
+includes the cheaper weighing, and not the joined deliveries. The same old code took 0.39 on a calmer machine, so only runs side by side compare.
+
+Two mistakes. Skipping commits on small clusters too slowed the first results after a lost store, so it applies only where nodes pause for over 60 ms. And for some minutes only the
+benchmark's stand-ins used the shared ticks; a test with real edge nodes showed it.
+
+The ledger is still seven times its roofline, and its work is not divided. What is left is spread thinly over interpreted code. The next step would be to have a batch's second holder send only its id.
+Backfill also fetches 1.6 hits for each that it sends when the core is full, and we have not found why.
