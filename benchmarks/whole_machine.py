@@ -40,6 +40,9 @@ def table_for(options, rate_hz):
     table["link"]["mbit_s"] = 100_000
     table["checks"] = {"min_saved_share": 1.0, "min_fresh_share": 0.99, "backfill_complete": True}
     table["nodes"]["archive"] = options.archives
+    if options.lanes_per_edge > 1:
+        table["nodes"]["lanes_per_edge"] = options.lanes_per_edge
+        table["traffic"]["lane_weights"] *= options.lanes_per_edge
     if options.threads:
         table["nodes"]["edge_cores"] = options.threads
     if options.fault == "kill":
@@ -162,6 +165,7 @@ if __name__ == "__main__":
         "hits": 0.02,
         "seconds": 30.0,
         "edges": 8,
+        "lanes-per-edge": 2,
         "archives": 2,
         "workers": 4,
         "viewers": 8,

@@ -151,7 +151,7 @@ if __name__ == "__main__":
     for name, default in {"hits": 0.02, "seconds": 5.0, "edges": 2, "threads": 2, "data": "/dev/shm"}.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     parser.add_argument("--designs", nargs="+", choices=DESIGNS, default=DESIGNS)
-    parser.set_defaults(side=2048, seed=1, workers=1, viewers=2, fault=None)
+    parser.set_defaults(side=2048, seed=1, workers=1, viewers=2, fault=None, archives=2, lanes_per_edge=1)
     options = parser.parse_args()
     pool, _ = frame_pool(options)
     for design in options.designs:

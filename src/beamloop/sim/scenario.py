@@ -98,6 +98,7 @@ class Nodes(Part, frozen=True):
     edge: Annotated[int, Meta(ge=2)] = 2
     remote: AtLeastOne = 2
     archive: Count = 2
+    lanes_per_edge: AtLeastOne = 1
     edge_disk_gib: Positive | None = None
     slots_per_remote: AtLeastOne = 1
     hutch_indexing: bool = True
@@ -106,6 +107,10 @@ class Nodes(Part, frozen=True):
     source_nodes: Count = 0
     viewer_nodes: Count = 0
     racks: AtLeastOne | tuple[tuple[Count, ...], ...] = ()  # How many, or the edge nodes of each.
+
+    @property
+    def lanes(self) -> int:
+        return self.edge * self.lanes_per_edge
 
     def rack_members(self) -> tuple[tuple[int, ...], ...]:
         if isinstance(self.racks, int):
@@ -413,20 +418,20 @@ class Scenario(Part, frozen=True):
                 self.place(name)
 
     def _check_numbers(self) -> None:
-        lanes, weights = self.nodes.edge, self.traffic.lane_weights
+        edges, lanes, weights = self.nodes.edge, self.nodes.lanes, self.traffic.lane_weights
         _require(
             not weights or (len(weights) == lanes and sum(weights)), f"lane_weights needs {lanes} weights"
         )
         racks = self.nodes.rack_members()
         _require(
-            all(n < lanes for rack in racks for n in rack), f"racks names an edge node beyond the {lanes}"
+            all(n < edges for rack in racks for n in rack), f"racks names an edge node beyond the {edges}"
         )
         for event in self.event:
             _require(event.lane < lanes, f"Event {event.kind} names lane {event.lane}, but there are {lanes}")
             modules = math.prod(self.detector.modules)
             _require(event.module < modules, f"Event {event.kind} names module {event.module} of {modules}")
         counts = {
-            "edge": lanes,
+            "edge": edges,
             "remote": self.nodes.remote,
             "archive": self.nodes.archive,
             "rack": len(racks),

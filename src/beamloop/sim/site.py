@@ -68,7 +68,7 @@ def scenario_nodes(
             "api": 2,
             "broker": max(2, -(-wanted.remote // WORKERS_PER_BROKER)),
         }
-    weights = scenario.traffic.lane_weights or (1.0,) * wanted.edge
+    weights = scenario.traffic.lane_weights or (1.0,) * wanted.lanes
     pixels_s = detector.rate_hz * detector.shape[0] * detector.shape[1] * max(weights) / sum(weights)
     most = min(math.ceil(1.15 * cores * max(weights) / sum(weights)), 8) if cores else 8
     threads = wanted.edge_cores or int(max(min(pixels_s // _PIXELS_S_A_THREAD + 2, most), 2))

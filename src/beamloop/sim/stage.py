@@ -34,10 +34,11 @@ def rig_for(cluster_file: Path, addresses: Iterator[str], emulate_link: bool) ->
 
 
 def start_processes(rig: Rig, machine: str | None) -> None:
-    """The nodes of one machine, or all of them, and the lane of each of those edge nodes."""
+    """The nodes of one machine, or all of them, and the lanes of each of those edge nodes."""
     nodes = [node for node in rig.cluster.node if machine in (None, node.machine)]
     rig.start_all(nodes)
-    for lane, edge in enumerate(rig.cluster.nodes("edge")):
+    lanes_per_edge = read_secrets(rig.cluster_file.parent).scenario.nodes.lanes_per_edge
+    for lane, edge in enumerate(rig.cluster.nodes("edge") * lanes_per_edge):
         if edge in nodes:
             rig.start(
                 f"lane{lane}",

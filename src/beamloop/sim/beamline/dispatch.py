@@ -71,7 +71,7 @@ class Dispatch:
         """A second copy may come by any lane."""
         chance, scenario = self._truth.chance, self._truth.scenario
         frames = frames[chance.happens("duplicate", frames["tick"], scenario.traffic.duplicate_prob)]
-        lanes = (chance.uniform("duplicate's lane", frames["tick"]) * scenario.nodes.edge).astype(int)
+        lanes = (chance.uniform("duplicate's lane", frames["tick"]) * scenario.nodes.lanes).astype(int)
         planned = self._planned(frames[lanes == self._lane])
         planned["due_s"] += chance.uniform("duplicate's delay", planned["tick"]) * DUPLICATE_WITHIN_S
         return planned

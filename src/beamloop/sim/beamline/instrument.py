@@ -51,11 +51,11 @@ class SimulatedInstrument:
     @property
     def ready(self) -> bool:
         """The agent has named the run, and every lane has an edge node to send to."""
-        return bool(self.runs) and sum(self.ready_lanes.values()) == self._scenario.nodes.edge
+        return bool(self.runs) and sum(self.ready_lanes.values()) == self._scenario.nodes.lanes
 
     @property
     def finished(self) -> bool:
-        return sum(self.finished_lanes.values()) == self._scenario.nodes.edge
+        return sum(self.finished_lanes.values()) == self._scenario.nodes.lanes
 
     def begin(self) -> None:
         self.origin_s = self._host.now() + LEAD_IN_S

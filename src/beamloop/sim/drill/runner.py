@@ -42,7 +42,7 @@ async def run_drill(
     """All on this machine. The record goes to `out`, and the cluster's files to `site`, by default out/cluster."""
     site, addresses = site or out / "cluster", free_addresses()
     nodes = scenario_nodes(scenario, addresses, store, cores=len(os.sched_getaffinity(0)))
-    _check_memory(len(nodes), scenario.nodes.edge)
+    _check_memory(len(nodes), scenario.nodes.lanes)
     _make_room(out, site)
     cluster_file = write_site(site, Secrets(scenario), nodes, next(addresses), store)
     async with staged(cluster_file, addresses, progress) as stage:

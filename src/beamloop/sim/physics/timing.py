@@ -29,7 +29,7 @@ class Timing:
     def __init__(self, scenario: Scenario) -> None:
         self._detector, self._traffic = scenario.detector, scenario.traffic
         self._chance = Chance(scenario.seed)
-        weights = np.array(scenario.traffic.lane_weights or (1.0,) * scenario.nodes.edge)
+        weights = np.array(scenario.traffic.lane_weights or (1.0,) * scenario.nodes.lanes)
         self._lane_edges = np.cumsum(weights)[:-1] / weights.sum()
         self.end_tick = self.ticks_before(scenario.duration_s)
         self.series = [Series(0, self.end_tick, scenario.detector.first_frame_id)]
