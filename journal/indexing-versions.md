@@ -62,12 +62,13 @@ The default takes in all samples for a geometry, since the beam centre does not 
 ## What went wrong
 
 The tests' indexers give a resolution that follows from the vectors, the cell and their own name, so any mixture shows. Runs with faults
-drawn from a seed found three mistakes:
+drawn from a seed found four mistakes:
 
 - While a result stood, its coverage stood too, and was taken from the store. After a rollback of the store, with both ledgers wiped, it fell from
   549 frames to 97. It now comes from the book.
 - An epoch without a stored cell counted as alike with any. Against an epoch with a corrected cell, that gave "sharper".
 - After all results were lost, a resting epoch showed its old verdict under the new version's number.
+- A ledger that read its history behind an old checkpoint kept the hutch's figures of the old version.
 
 ## On real processes
 

@@ -10,6 +10,9 @@ from beamloop.sim.seeded.run import HARSH_FROM, TROUBLE_S
 from beamloop.verdicts.likeness import NOT_COMPARABLE
 from tests.ledger.corrections import OTHER_CELL, Shift, shifted
 
+# Both indexers then give another resolution, and the centre's indexes fewer hits.
+CORRECTED = shifted(5)
+
 
 def newest(results):
     return results[max(results)]
@@ -68,12 +71,12 @@ def test_a_correction_of_one_epoch_is_never_taken_for_the_effect_of_a_move():
     async def story(shift):
         await shift.moves(1, 3)
         later = newest(await shift.results())
-        assert await shift.reindex(geometry=shifted(8), epochs=(later.epoch,))
+        assert await shift.reindex(geometry=CORRECTED, epochs=(later.epoch,))
         results = await shift.until(lambda it: it[later.epoch].indexing.version)
         verdict = results[later.epoch].verdict
         assert (verdict.headline, verdict.indexing_versions) == (NOT_COMPARABLE, (1, 0))
         assert (verdict.yield_, list(verdict.change)) == ("undecided", ["hit_rate"])
-        assert await shift.reindex(geometry=shifted(8), epochs=(verdict.against,))
+        assert await shift.reindex(geometry=CORRECTED, epochs=(verdict.against,))
         await shift.until(lambda it: "yield" in it[later.epoch].verdict.change)
 
     Shift(4, story).play()
@@ -146,9 +149,11 @@ def test_every_epoch_ends_under_the_corrected_geometry(fault, behind, monkeypatc
     async def story(shift):
         shift.early_store = shift.world.disks["store0"].snapshot()
         await shift.moves(2, 3.5)
+        if fault is restart_from_older_checkpoints:
+            await asyncio.sleep(9)  # Until a checkpoint holds the hutch's last word on the first epoch.
         ledgers = shift.cluster.nodes("ledger")
         shift.snapshots = {node.name: shift.world.disks[node.name].snapshot() for node in ledgers}
-        assert await shift.reindex(geometry=shifted(8))
+        assert await shift.reindex(geometry=CORRECTED)
         await shift.until(lambda it: any(map(is_half_done, it.values())))
         await fault(shift)
         await asyncio.sleep(2)
@@ -167,7 +172,7 @@ def test_hits_whose_pixels_have_left_the_edge_are_indexed_again(monkeypatch):
         await shift.moves(1, 5)
         edge = Caller(shift.world.host("scientist"), shift.cluster.nodes("edge")[0].address)
         assert (await edge.call(HealthRequest(), Health, timeout_s=1)).gauges["trimmed_bytes_total"]
-        assert await shift.reindex(geometry=shifted(8))
+        assert await shift.reindex(geometry=CORRECTED)
 
     assert Shift(5, story, edge_gib=0.02).play().final[0].indexing.version == 1
 
@@ -175,7 +180,7 @@ def test_hits_whose_pixels_have_left_the_edge_are_indexed_again(monkeypatch):
 def test_the_live_verdict_does_not_wait_for_earlier_epochs():
     async def story(shift):
         await shift.moves(3, 6)
-        assert await shift.reindex(geometry=shifted(8))
+        assert await shift.reindex(geometry=CORRECTED)
         await shift.until(lambda it: newest(it).verdict.indexing_versions == (0, 1))
         await shift.moves(1, 0)
         moved_from = max(await shift.results())

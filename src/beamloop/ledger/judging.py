@@ -122,6 +122,8 @@ class Judge:
     def _supersede(self, book: Book) -> None:
         """It has a new indexing version. Unless the current verdict needs it, it rests until backfill comes near."""
         review, number = self.review, book.epoch.number
+        if self.hutch:
+            self.hutch.forget(number)
         if number in review.resting and number not in self.retired:
             return  # Its turn has come.
         if number >= self._first_of_verdict():

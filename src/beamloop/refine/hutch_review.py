@@ -79,8 +79,6 @@ class HutchReview:
         self._oldest_sampled = oldest
         changes = {n: (self._books[n], list[int]()) for n in news + overtaken}
         for number, (book, changed) in sorted((changes | {it[0].epoch.number: it for it in books}).items()):
-            if self._review.is_superseded(book):
-                self._forget(number)
             is_over = number < oldest and (
                 number not in self._centre.samples or book.expired >= book.captured
             )
@@ -98,6 +96,14 @@ class HutchReview:
             elif is_over:
                 self._retire(number)
         return sorted({*news, *overtaken})
+
+    def forget(self, number: int) -> None:
+        """The epoch has a new indexing version. It is sampled anew only if the current verdict needs it."""
+        self._review.forget(number)
+        for known in self._books, self._samples, self._retired, self._findings:
+            known.pop(number, None)
+        self._restored.discard(number)
+        self._unsettled.discard(number)
 
     def choose(self, room: int) -> tuple[int, list[int]] | None:
         """An epoch, and at most `room` of its hits. Those that are never noted stay out of the sample."""
@@ -224,14 +230,6 @@ class HutchReview:
         current = self._centre.steady_before(self._centre.newest + 1)
         before = None if current is None else self._centre.steady_before(current)
         return [number for number in (current, before) if number is not None]
-
-    def _forget(self, number: int) -> None:
-        """The epoch has a new indexing version. It is sampled anew only if the current verdict needs it."""
-        self._review.forget(number)
-        for known in self._books, self._samples, self._retired, self._findings:
-            known.pop(number, None)
-        self._restored.discard(number)
-        self._unsettled.discard(number)
 
     def _retire(self, number: int) -> None:
         self._review.catch_up(number)
