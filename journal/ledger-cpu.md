@@ -76,7 +76,7 @@ sending 11 and 640 system calls are estimated at 15. A profile at 0.40 cores gav
 
 | Change | Gain by itself |
 |---|---|
-| All edge nodes deliver at the same ticks of the wall clock, and a watermark that can bring no news gets no commit | In profiles, which also had the cheaper weighing: the review's update from 23 to 11 ms a second, the plots from 14 to 5, the dispatcher's rounds from 23 to 10. Latency did not change, since a batch had waited for the later of its two holders |
+| All edge nodes deliver at the same ticks of the wall clock, and a watermark that can bring no news gets no commit | Not timed apart. In one profile of each, the ticks took the review's update from 22 to 15 ms a second and the plots from 15 to 7, though the machine had become slower. Latency did not change, since a batch had waited for the later of its two holders |
 | One loop reads the headers, with no `Header` or `Batch` objects, and the collector runs less often | Following from 72 to 51 ms a second, one profile each |
 | The batches of a delivery are joined as they are read | 0.45 to 0.42 cores, and 0.38 to 0.36 |
 | The scheduler remembers its first waiting slice, and takes whole slices without its heap | Choosing from 16 to 11 ms a second. Before, each round also searched the whole epoch once for each broker |

@@ -336,3 +336,17 @@ def test_an_idle_worker_sends_few_credits_and_keeps_its_session(monkeypatch):
         assert 15 < len(heard) < 25 and len(set(heard)) == 1
 
     site.run(story)
+
+
+@pytest.mark.parametrize(
+    ("priority", "cost_s", "packets"),
+    [(Priority.BACKFILL, 0.001, 2), (Priority.URGENT, 0.001, 16), (Priority.BACKFILL, 0.02, 16)],
+)
+def test_quick_hits_share_a_packet_unless_a_verdict_waits(priority, cost_s, packets):
+    broker = Broker()
+    for worker in range(16):
+        broker.worker_offered(worker, WorkCredit(1, cost_s, 20, 1 << 20, 0.0))
+    hits = [Hit(1, frame, "cell", np.zeros((3, 3), np.float32)) for frame in range(16)]
+    broker.backlog.add("ledger", hits, priority)
+    broker.deal(0.0)
+    assert len(broker.outbox) == packets

@@ -25,7 +25,7 @@ from beamloop.refine.protocol import (
 )
 
 MAX_TRIES = 3
-_HITS_A_PACKET = 8  # For a worker with that many slots. Packets, not hits, are what a broker pays for.
+_HITS_A_PACKET, _PACKET_WORK_S = 8, 0.01  # Packets, not hits, are what a broker pays for.
 # Work held beyond a round trip. It covers the scheduler's pace, and is all that a new hit can queue behind.
 HOLD_S = 0.15
 _VECTOR_BYTES_A_SLOT = 6000  # Hits that are in a slot are in no queue. This is 500 peaks.
@@ -42,6 +42,11 @@ class _Worker:
     answered: bool = False
     timed: bool = False  # Its credit has come since a real answer, so the cost in it was measured.
     leases: list[dict[Key, Job]] = field(default_factory=lambda: [{} for _ in Priority])
+
+    def least_share(self, priority: Priority) -> int:
+        """Where no verdict waits, quick hits queue briefly at one worker instead of taking a packet each."""
+        turns = 1 if priority == Priority.URGENT else max(int(_PACKET_WORK_S / self.credit.cost_s), 1)
+        return min(self.credit.slots * turns, _HITS_A_PACKET)
 
     def room(self, priority: Priority) -> int:
         return self.credit.hits - sum(map(len, self.leases[: priority + 1]))
@@ -158,7 +163,7 @@ class Broker:
             for turns, level in pools:
                 while queue and turns:
                     worker, _ = turns.popitem(last=False)
-                    even = max(-(-len(queue) // (len(turns) + 1)), min(worker.credit.slots, _HITS_A_PACKET))
+                    even = max(-(-len(queue) // (len(turns) + 1)), worker.least_share(priority))
                     share = min(even, worker.room(level), len(queue))
                     self._lease(worker, [queue.popitem(last=False)[1] for _ in range(share)], now)
 
