@@ -82,7 +82,8 @@ sending 11 and 640 system calls are estimated at 15. A profile at 0.40 cores gav
 | The scheduler remembers its first waiting slice, and takes whole slices without its heap | Choosing from 16 to 11 ms a second. Before, each round also searched the whole epoch once for each broker |
 | glibc keeps freed memory | Page faults from 10,000 a second, once deliveries came together, to 2,200 |
 | Scattering vectors straight from the peaks, in one kernel | **Slower** on one panel, 7.6 ms a second against 6.0. Dropped |
-| A worker repeats an unchanged credit every 0.5 s, not 0.1 | A fifth of the messages when idle. With 125 busy workers a broker went from 0.36 and 0.38 cores to 0.36 and 0.31, which is within the noise |
+| A worker repeats an unchanged credit every 0.5 s, not 0.1 | A fifth of the messages when idle. With 125 busy workers a broker went from 0.36, 0.38, 0.34 and 0.41 cores to 0.36, 0.31, 0.31 and 0.27 |
+| Where no verdict waits, a worker gets up to 10 ms of hits in one packet | That broker from 0.31 and 0.27 cores to 0.27 and 0.25. A third of the benchmark's hits are urgent |
 
 Old and new ran side by side on the same three cores of a Zen 5, at a load average of 32 and with no steal to speak of: 0.57, 0.63 and 0.66 cores became 0.42, 0.46 and 0.44. That
 includes the cheaper weighing, and not the joined deliveries. The same old code took 0.39 on a calmer machine, so only runs side by side compare.

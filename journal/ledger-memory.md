@@ -86,3 +86,24 @@ That process had also compiled its kernels. Readings two seconds apart differed 
 That run showed the next thing that grew. Its settings all have the same yield, so the best one was compared with hundreds of others, once a
 second. Packing had made that worse: 33% of the ledger's time, nearly half of it unpacking, and commits up to 1.3 s apart. Only 64 settings
 now compete. The whole shift has not been run again since.
+
+## What still grows in a whole shift
+
+We walked the ledger's objects every 40 s of the benchmark, and read glibc's counts beside them. Most of the swing is pages in memory, 50 to 110 MB at a hundred times real speed.
+
+| Live data, scaled to the end of a shift | MB | Now |
+|---|---|---|
+| The packed evidence of old epochs, in two reviews | 22 | Unchanged |
+| Published windows and results | 10 | Unchanged. The store and each API process hold them too |
+| The keys and places of pages, as small objects that also pin Python's arenas | 7 | Ranges, and one table for each epoch |
+| Notes, squeezed slices, last assessments and the rest | About 15 | Unchanged |
+
+| One run each, busy | MB at each tenth | Peak | After a restart |
+|---|---|---|---|
+| Before, with that walk in the process | 492, 572, 517, 582, 639, 554, 635, 612, 654, 677 | 748 | 470 |
+| With those tables, one heap, and a trim every 10 s | 533, 465, 579, 568, 603, 604, 608, 539, 590, 632 | 690 | 397 |
+
+The changes were not measured apart. Memory is not flat: about 4 MB of live data come each hour. Bounding that means keeping old evidence and windows on disk, and then every comparison
+and every commit would have to wait for loads. We did not build it.
+
+Reading the agent, the store and the API again showed no periodic work that grows. A takeover scans the whole map and all results once, and restoring a store reads every pledge.
