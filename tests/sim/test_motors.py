@@ -71,3 +71,10 @@ def test_frames_wait_for_their_run_but_not_beyond_the_resend_window():
     dispatch.plan(0, 3)
     assert not len(dispatch.take(1.5, series_named=0))
     assert dispatch.take(2.0, series_named=1)["frame"].tolist() == list(range(1002, 2001, 2))
+
+
+def test_several_lanes_for_each_edge_node_share_the_frames():
+    scenario = parse_scenario("nodes = { edge = 2, lanes_per_edge = 3 }")
+    ticks = [Dispatch(Truth(scenario), lane).plan(0.0, 2.0) for lane in range(scenario.nodes.lanes)]
+    assert len(ticks) == 6 and all(map(len, ticks))
+    assert sorted(np.concatenate(ticks)) == list(range(2000))
