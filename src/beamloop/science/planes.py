@@ -90,7 +90,11 @@ def bring(store: Array, pixel: int, count: int) -> int:
 
     An empty `store` stands for a frame that is whole.
     """
-    return _bring(store, pixel, count) if len(store) else pixel
+    if not len(store):
+        return pixel
+    if store[_FIRST] <= pixel and pixel + count <= store[_STOP]:
+        return int(pixel - store[_FIRST])
+    return _bring(store, pixel, count)
 
 
 @step()
