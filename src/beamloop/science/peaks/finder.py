@@ -27,6 +27,7 @@ from beamloop.science.peaks.plan import Plan, make_plan
 from beamloop.science.peaks.scan import ROW_SHIFT, Scan, find_candidates, new_scan, saturated_noise
 from beamloop.science.peaks.sieve import Sieve, units_a_photon
 from beamloop.science.photons import Array, Conversion, Converter, Raw, frame_of
+from beamloop.science.planes import bring
 from beamloop.science.rough import Rough
 
 MAX_PEAKS = 4096  # For each frame. Beyond it, the weakest are dropped.
@@ -35,6 +36,7 @@ FOUND = np.dtype([*PEAK.descr, ("shape", "u1"), ("frame", "<u4")], align=True)
 """`shape` is a `Shape`; `frame` counts from the start of the batch."""
 
 _SCAN_MARGIN_SIGMAS = 1.3  # A sharp or a broad spot stands out less in the scan's 3 x 3 sum than in its own.
+_PIXELS_A_CANDIDATE = 8192  # Unshuffling that many in a row takes as long as fetching one patch from planes.
 
 
 class _Workspace(NamedTuple):
@@ -133,6 +135,8 @@ def _find(
             n_candidates = find_candidates(
                 frame, conversion, rough, plan, background, scan_sigmas, scan, sieve
             )
+        if n_candidates * _PIXELS_A_CANDIDATE > plan.bins.size:
+            bring(frame.planes, 0, plan.bins.size)
         for candidate in scan.place[:n_candidates]:
             row, column = candidate >> ROW_SHIFT, candidate & (1 << ROW_SHIFT) - 1
             shape, fs, ss, intensity = (
