@@ -18,6 +18,7 @@ from beamloop.model.records import Table
 from beamloop.science.jit import kernel
 from beamloop.science.photons import Array, Conversion, Raw, frame_of
 from beamloop.science.rough import Rough
+from beamloop.science.simd import WORDS, bits, load_words, lowest_bit
 from beamloop.science.symbols import LISTED, Escapes, pack
 
 MASKED = -(2**31)
@@ -84,8 +85,8 @@ class Compressor:
 class Unpacked(NamedTuple):
     """A frame as one long row."""
 
-    small: npt.NDArray[np.uint8]  # The counts of the pixels that are neither masked nor at `places`.
-    masked: npt.NDArray[np.bool_]
+    small: npt.NDArray[np.uint8]  # The counts of the pixels that are neither at `masked` nor at `places`.
+    masked: Array
     places: Array
     counts: npt.NDArray[np.int32]  # Of the pixels at `places`.
 
@@ -116,21 +117,34 @@ def unpack(blob: bytes | memoryview, shape: tuple[int, int]) -> Unpacked:
     except (struct.error, zstandard.ZstdError) as error:
         raise Corrupt(f"A stored frame is damaged: {error}") from None
     symbols, listed, escaped_counts = np.split(packed, [split, split + n_listed])
-    if depth < 8:
-        symbols = _one_a_byte(symbols.view(np.uint64), depth).view(np.uint8)
+    symbols = _one_a_byte(symbols.view(np.uint64), depth).view(np.uint8) if depth < 8 else symbols.copy()
     symbols, escape = symbols[:n_pixels], 15 if depth == 4 else 255
     if depth == 2:
-        symbols[_places_of(LISTED, symbols, n_listed)] = listed
-    places, counts = _places_of(escape, symbols, n_escapes), escaped_counts.view("<i4")
-    masked, counted = symbols == escape - 1, counts != MASKED
-    masked[places[~counted]] = True
-    return Unpacked(symbols, masked, places[counted], counts[counted])
+        symbols[_counted(_places_from(LISTED, symbols), n_listed)] = listed
+    rare, counts = _places_from(escape - 1, symbols), escaped_counts.view("<i4")
+    counted = symbols[rare] == escape
+    escaped = _counted(np.flatnonzero(counted), n_escapes)
+    counted[escaped] = counts != MASKED
+    return Unpacked(symbols, rare[~counted], rare[counted], counts[counts != MASKED])
 
 
-def _places_of(symbol: int, symbols: Array, expected: int) -> Array:
-    if len(places := np.flatnonzero(symbols == symbol)) != expected:
+def _counted(places: Array, expected: int) -> Array:
+    if len(places) != expected:
         raise Corrupt("A stored frame's symbols contradict its header.")
     return places
+
+
+@kernel()
+def _places_from(least: int, symbols: Array) -> Array:
+    """Of the symbols that are this high or higher."""
+    places, count, whole = np.empty(len(symbols), np.int32), 0, len(symbols) - len(symbols) % WORDS
+    for first in range(0, whole, WORDS):
+        found = bits(load_words(symbols, first) >= least)
+        while found:
+            places[count], count, found = first + lowest_bit(found), count + 1, found & (found - 1)
+    for place in range(whole, len(symbols)):
+        places[count], count = place, count + (symbols[place] >= least)
+    return places[:count].astype(np.int64)
 
 
 @kernel()

@@ -23,8 +23,7 @@ _ZLIB_HEADER, _LAST_BLOCK = b"\x78\x01", b"\x03\x00"
 def deflated_frames(blobs: Iterable[memoryview], shape: tuple[int, int]) -> Iterator[tuple[bytes, bytes]]:
     isal, size = require("isal.isal_zlib", "files"), shape[0] * shape[1]
     for blob in blobs:
-        small, masked, places, counts = unpack(blob, shape)
-        lowest, unknown = np.require(small, requirements="W"), np.flatnonzero(masked)
+        lowest, unknown, places, counts = unpack(blob, shape)
         planes = counts.view(np.uint8).reshape(-1, 4).T
         lowest[unknown], lowest[places] = 0, planes[0]
         sample = np.bincount(lowest[::_SAMPLE_STEP], minlength=256)
