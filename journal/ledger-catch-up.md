@@ -75,7 +75,7 @@ Mistakes on the way:
 - Epochs were let go after a fold, and so were published once before they had expired again. A final epoch showed as closed for one commit.
 - At 35 kHz an ordinary restart is tens of thousands of batches behind, so it takes this path too. Restored epochs that have not changed are now let go
   a hundred at a time.
-- With one epoch of twelve hours, the first result took 5.9 s. Both reviews walked its 864,000 empty slices. They now skip them; that has not been timed again.
+- With one epoch of twelve hours, the first result took 5.9 s. Both reviews walked its 864,000 empty slices. They now skip them, and it took 1.6 and 3.7 s in two runs.
 
 `python benchmarks/ledger_shift.py`, with stand-in logs and batches of three hits, on three busy cores of an AMD EPYC. The lone ledger is wiped three
 times in each run, and times include the start of its process. The runs followed each other; the wipes did not alternate.

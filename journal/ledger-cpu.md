@@ -86,10 +86,11 @@ sending 11 and 640 system calls are estimated at 15. A profile at 0.40 cores gav
 | Where no verdict waits, a worker gets up to 10 ms of hits in one packet | That broker from 0.31 and 0.27 cores to 0.27 and 0.25. A third of the benchmark's hits are urgent |
 
 Old and new ran side by side on the same three cores of a Zen 5, at a load average of 32 and with no steal to speak of: 0.57, 0.63 and 0.66 cores became 0.42, 0.46 and 0.44. That
-includes the cheaper weighing, and not the joined deliveries. The same old code took 0.39 on a calmer machine, so only runs side by side compare.
+includes the cheaper weighing. With the joined deliveries too, 0.59, 0.65 and 0.60 became 0.40, 0.43 and 0.40, and at 2% hits 0.44 became 0.25. The same old code took 0.39 on a calmer machine, so only runs side by side compare.
 
 Two mistakes. Skipping commits on small clusters too slowed the first results after a lost store, so it applies only where nodes pause for over 60 ms. And for some minutes only the
 benchmark's stand-ins used the shared ticks; a test with real edge nodes showed it.
 
 The ledger is still seven times its roofline, and its work is not divided. What is left is spread thinly over interpreted code. The next step would be to have a batch's second holder send only its id.
-Backfill also fetches 1.6 hits for each that it sends when the core is full, and we have not found why.
+Backfill at 64 nodes went only from 28,700 hits a second to 29,600 and 29,900, so the earlier 18,900 was mostly a slower machine.
+It also fetches 1.6 hits for each that it sends when the core is full, and we have not found why.

@@ -36,3 +36,19 @@ It is not flat yet. The book's own summaries, 68 bytes a slice, and their copy f
 
 We also read the agent, the store and the API for work that grows with an epoch, and found none that is periodic. An epoch's clock times are capped, and
 the timeline reads only its last pages. The store and each API process keep every published window. That was not measured.
+
+## Checkpoints by chunk
+
+At the end of twelve hours the book's summaries took 66 MB, and each checkpoint copied them twice. The two samples kept 28 MB of keys for slices that have no tally. And freed memory was given back only when an epoch ended.
+
+Summaries are now also kept compressed, in chunks of 2,000 slices, and a checkpoint renews only the chunks that changed: 0.4 ms for an unchanged book of twelve hours. Keys are kept only for slices with a tally, and the heap is trimmed every 10 s.
+These were not measured apart.
+
+| The same command, one run each | MB at each tenth | Peak |
+|---|---|---|
+| Before | 479, 532, 571, 616, 685, 643, 669, 734, 708, 675 | 855 |
+| After | 458, 498, 527, 559, 528, 571, 533, 607, 575, 601 | 622 |
+
+The first run had a walk of the ledger's objects in its process. A second run after the change, with that walk, ended at 544 MB with a peak of 650.
+It is still not flat, since every reader takes an epoch's summaries as one array. Restarts took 1.9 to 2.2 s before and 3.5 to 4.3 s after. Unpacking the chunks takes 0.2 s of that, and
+queries were twice as slow in that run too, so the machine is the likely cause. We did not time them side by side.
