@@ -2,12 +2,16 @@
 
 from functools import cache
 
+import fabio
 import numpy as np
 from scipy.spatial.transform import Rotation
 
+import beamloop
 from beamloop.science.cell import Cell
 from beamloop.science.geometry_refinement import Pattern
+from beamloop.science.indexing.lattice import near_symmetries, reduced_basis
 
+BRAVAIS = ("aP", "mP", "mC", "oP", "oC", "oI", "oF", "tP", "tI", "hP", "hH", "cP", "cI", "cF")
 WAVELENGTH_A = 1.3
 INCOMING = np.array([0, 0, 1 / WAVELENGTH_A])
 
@@ -89,3 +93,47 @@ def on_detector(q, distance_mm, error_mm=(0, 0, 0)):
     per_angstrom = -(q**2).sum() / (2 * q[:, 2].sum())
     rays = q + np.array([0, 0, per_angstrom])
     return Pattern(rays * distance_mm / rays[:, 2:] - error_mm, per_angstrom)
+
+
+def random_cell(random, bravais):
+    """Of a lattice such as "tI", with edges of 30 to 200 angstrom, and at least 2% from any higher symmetry."""
+    kinds = dict(
+        zip(
+            "amothc",
+            ("triclinic", "monoclinic", "orthorhombic", "tetragonal", "hexagonal", "cubic"),
+            strict=True,
+        )
+    )
+    while True:
+        a, b, c = np.exp(random.uniform(np.log(30), np.log(200), 3))
+        parameters = {
+            "a": (a, b, c, *random.uniform(65, 115, 3)),
+            "m": (a, b, c, 90, random.uniform(92, 125), 90),
+            "o": (a, b, c, 90, 90, 90),
+            "t": (a, a, c, 90, 90, 90),
+            "h": (a, a, c, 90, 90, 120),
+            "c": (a, a, a, 90, 90, 90),
+        }[bravais[0]]
+        cell = Cell(
+            *parameters, kinds[bravais[0]], bravais[1], {"m": "b", "t": "c", "h": "c"}.get(bravais[0], "*")
+        )
+        reduced = reduced_basis(cell.to_primitive @ cell.basis)
+        if np.linalg.det(reduced) > 5e4 and len(near_symmetries(reduced, 0.02)) == len(
+            near_symmetries(reduced, 1e-6)
+        ):
+            return cell
+
+
+def is_same_lattice(cell, true, tolerance=0.01):
+    """The same Bravais lattice, and the same three shortest vectors to within `tolerance`."""
+    ours, theirs = (np.linalg.norm(reduced_basis(it.to_primitive @ it.basis), axis=1) for it in (cell, true))
+    same_type = (cell.lattice_type, cell.centering) == (true.lattice_type, true.centering)
+    return same_type and np.allclose(ours, theirs, rtol=tolerance)
+
+
+def thaumatin(data):
+    """The patterns of the real thaumatin frames in this folder, from our own peak finder."""
+    geometry = beamloop.read_geometry(data / "geom/thaumatin_pilatus6m.geom")
+    frames = np.array([fabio.open(str(path)).data for path in sorted(data.glob("frames/thau*"))])
+    lists = beamloop.Reducer(geometry).find_peaks(frames)
+    return [on_detector(geometry.q(it["fs"], it["ss"]), geometry.distance_mm) for it in lists if len(it) > 12]

@@ -1,7 +1,6 @@
 """Finds the beam centre when it is too far off for anything to index.
 
-A diffracted ray could equally be the incident one: seen from it, the other peaks are the still of the same lattice. To
-first order, a wrong centre turns all rays alike, so that still is free of the error and can be indexed. The true beam
+A still that is seen from one of its own peaks is free of the error, and can be indexed. The true beam
 is one of the spots that its lattice predicts. Each crystal predicts several, and only the true one is common to all.
 """
 
@@ -10,7 +9,6 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from scipy.spatial.transform import Rotation
 
 from beamloop.science.geometry_refinement.pattern import BEAM, Pattern
 from beamloop.science.indexing import Indexer
@@ -68,14 +66,13 @@ def _vote(
     pattern: Pattern, indexer: Indexer, shift_mm: Floats, distance_mm: float, radius_mm: float
 ) -> _Vote | None:
     """None if the pattern does not index, or predicts no beam within `radius_mm`."""
-    rays, wavenumber = pattern.rays(shift_mm), pattern.per_angstrom
-    innermost = rays[np.argsort(-rays[:, 2])]
-    for reference in innermost[1:3]:  # A peak at the very beam is often no reflection.
-        turn = Rotation.align_vectors(BEAM, reference)[0].as_matrix()
-        if crystals := indexer.index((rays @ turn.T - BEAM) * wavenumber):
+    for rank in 1, 2:  # A peak at the very beam is often no reflection.
+        turned, turn = pattern.seen_from(rank, shift_mm)
+        if crystals := indexer.index(turned.q()):
             break
     else:
         return None
+    reference, wavenumber = BEAM @ turn, pattern.per_angstrom
     basis = indexer.cell.to_primitive @ crystals[0].basis @ turn
     told = BEAM + np.append(shift_mm[:2], 0) / (distance_mm := distance_mm + shift_mm[2])
     middle = np.rint(basis @ (told / np.linalg.norm(told) - reference) * wavenumber)

@@ -8,8 +8,14 @@ from scipy.stats import t as student
 
 from beamloop.science.geometry_refinement.centre_search import rough_shift_mm
 from beamloop.science.geometry_refinement.joint_fit import fit_jointly
-from beamloop.science.geometry_refinement.pattern import Pattern
-from beamloop.science.indexing import Crystal, Indexer
+from beamloop.science.geometry_refinement.pattern import (
+    NO_SHIFT,
+    Indexed,
+    Pattern,
+    index_all,
+    peaks_explained,
+)
+from beamloop.science.indexing import Indexer
 from beamloop.science.indexing.algebra import Floats
 
 SEARCH_PIXELS = 24  # The centre is sought at least this far, and at least:
@@ -22,8 +28,6 @@ _CONVINCING_SHARE = 0.8
 _FALSE_ALARM = 0.002  # For each coordinate.
 # Smaller errors cost no indexing, and real panels are out of place by as much.
 _LEAST_CENTRE_PIXELS, _LEAST_DISTANCE_SHARE, _LEAST_CELL_SHARE = 0.4, 0.005, 0.005
-
-Indexed = list[tuple[Pattern, Crystal]]
 
 
 @dataclass(frozen=True)
@@ -50,12 +54,12 @@ def estimate_geometry(
     if len(patterns := [it for it in patterns if len(it.positions_mm) > 3]) < _FEWEST_CRYSTALS:
         return None
     distance_mm = float(np.median(np.concatenate([it.positions_mm[:, 2] for it in patterns])))
-    before = _index(patterns, indexer, np.zeros(3))
-    shift_mm, indexed = _converge(patterns, indexer, np.zeros(3), before)
+    before = index_all(patterns, indexer, NO_SHIFT)
+    shift_mm, indexed = _converge(patterns, indexer, NO_SHIFT, before)
     if len(indexed) < max(_CONVINCING_SHARE * len(patterns), _FEWEST_CRYSTALS):
         radius_mm = max(SEARCH_PIXELS * pixel_mm, SEARCH_RADIANS * distance_mm)
         if (found := rough_shift_mm(patterns, indexer, distance_mm, radius_mm)) is not None:
-            other = _converge(patterns, indexer, found, _index(patterns, indexer, found))
+            other = _converge(patterns, indexer, found, index_all(patterns, indexer, found))
             shift_mm, indexed = max((shift_mm, indexed), other, key=lambda it: len(it[1]))
     if len(indexed) < _FEWEST_CRYSTALS:
         return None
@@ -65,7 +69,7 @@ def estimate_geometry(
     centre = sure[:2].any() and np.hypot(*fit.shift_mm[:2]) > _LEAST_CENTRE_PIXELS * pixel_mm
     distance = sure[2] and abs(fit.shift_mm[2]) > _LEAST_DISTANCE_SHARE * distance_mm
     correction_mm = np.where([centre, centre, distance], fit.shift_mm, 0.0)
-    after = _index(patterns, indexer, correction_mm) if correction_mm.any() else before
+    after = index_all(patterns, indexer, correction_mm) if correction_mm.any() else before
     held = fit_jointly(after, indexer.cell, correction_mm, free_distance=False) if after else fit
     # At small angles the edges grow in proportion to the distance.
     explaining_mm = (distance_mm + correction_mm[2]) / held.cell_scale - distance_mm
@@ -84,10 +88,6 @@ def estimate_geometry(
     )
 
 
-def _index(patterns: Sequence[Pattern], indexer: Indexer, shift_mm: Floats) -> Indexed:
-    return [(it, crystals[0]) for it in patterns if (crystals := indexer.index(it.q(shift_mm)))]
-
-
 def _converge(
     patterns: Sequence[Pattern], indexer: Indexer, shift_mm: Floats, indexed: Indexed
 ) -> tuple[Floats, Indexed]:
@@ -97,14 +97,10 @@ def _converge(
             break
         # A few crystals say little about the distance, and a wild one would lose them.
         fit = fit_jointly(indexed, indexer.cell, shift_mm, free_distance=len(indexed) > 4)
-        more = _index(patterns, indexer, fit.shift_mm)
-        gain = _explained(more) / _explained(indexed)
+        more = index_all(patterns, indexer, fit.shift_mm)
+        gain = peaks_explained(more) / peaks_explained(indexed)
         if gain >= 1:
             shift_mm, indexed = fit.shift_mm, more
         if gain < 1.02:
             break
     return shift_mm, indexed
-
-
-def _explained(indexed: Indexed) -> int:
-    return sum(len(crystal.peaks) for _, crystal in indexed)

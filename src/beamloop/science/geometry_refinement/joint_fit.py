@@ -34,7 +34,12 @@ _PRIOR = np.array(
 class JointFit(NamedTuple):
     shift_mm: Floats  # Moving the detector by this fits best.
     sigma_mm: Floats  # Its standard errors, from the scatter between crystals.
-    cell_scale: float  # The crystals' edges over those of the given cell, at the fitted position.
+    stretch: Floats  # At that position, `cell.basis @ stretch` is the crystals' mean cell.
+
+    @property
+    def cell_scale(self) -> float:
+        """The crystals' edges over those of the given cell."""
+        return float(np.cbrt(np.linalg.det(self.stretch)))
 
 
 def fit_jointly(
@@ -79,8 +84,8 @@ def fit_jointly(
         own += eliminated[:, :, -1] - eliminated[:, :, :-1] @ step
     pulls = (reduced[:, :, -1] - reduced[:, :, :-1] @ step) @ covariance
     variances = np.maximum((pulls**2).sum(axis=0), covariance.diagonal())
-    stretch = np.eye(3) + np.tensordot(shared[3:], _STRAINS, 1)
-    return JointFit(shift_mm + shared[:3], np.sqrt(variances[:3]), float(np.linalg.det(stretch) ** (-1 / 3)))
+    stretch = np.linalg.inv(np.eye(3) + np.tensordot(shared[3:], _STRAINS, 1))
+    return JointFit(shift_mm + shared[:3], np.sqrt(variances[:3]), np.asarray(stretch))
 
 
 def _whitening(misses: Floats, across: Floats, *, robust: bool) -> Floats:

@@ -45,8 +45,8 @@ class Tables(NamedTuple):
 class Lattice:
     def __init__(self, cell: Cell) -> None:
         primitive = cell.to_primitive @ cell.basis
-        self.reduced = _reduce(primitive)
-        rotations = _near_symmetries(self.reduced, 1e-3)
+        self.reduced = reduced_basis(primitive)
+        rotations = near_symmetries(self.reduced, 1e-3)
         symmetric = _symmetric_strains(self.reduced, rotations)
         strained = self.reduced @ (np.eye(3) + _draw_strains(symmetric))
         routes = [_route(order, strained) for order in _orders(self.reduced, rotations)]
@@ -58,13 +58,13 @@ class Lattice:
             ),
             np.array([route.shapes for route in routes]),
             np.array([route.to_reduced for route in routes]),
-            _without_equivalents(_near_symmetries(self.reduced, 3 * TOLERANCE), rotations)[1:],
+            _without_equivalents(near_symmetries(self.reduced, 3 * TOLERANCE), rotations)[1:],
         )
         steps = np.array([step for step in itertools.product((-1, 0, 1), repeat=3) if any(step)])
         self.spacing = float(np.linalg.norm(steps @ np.linalg.inv(self.reduced).T, axis=1).min())
 
 
-def _reduce(basis: Floats) -> Floats:
+def reduced_basis(basis: Floats) -> Floats:
     """The same lattice on its three shortest vectors, shortest first, and right-handed."""
     reduction = gemmi.GruberVector(gemmi.UnitCell(*cell_parameters(basis)), None, True)
     reduction.niggli_reduce(epsilon=1e-6)
@@ -72,19 +72,19 @@ def _reduce(basis: Floats) -> Floats:
     return np.asarray(change @ basis * np.sign(np.linalg.det(change)))
 
 
-def _strain_size(bases: Floats, reference: Floats) -> Floats:
+def strain_size(bases: Floats, reference: Floats) -> Floats:
     change = np.linalg.inv(reference) @ bases
     return np.asarray(np.linalg.norm(change @ change.transpose(0, 2, 1) - np.eye(3), axis=(1, 2)) / 2)
 
 
-def _near_symmetries(reduced: Floats, strain: float) -> Floats:
+def near_symmetries(reduced: Floats, strain: float) -> Floats:
     """Whole-number changes of basis that keep the hand, and the shape to within `strain`."""
     steps = np.array(list(itertools.product((0, 1, -1), repeat=3)), float)
     lengths = np.linalg.norm(steps @ reduced, axis=1)
     alike = [steps[abs(lengths / np.linalg.norm(vector) - 1) <= strain] for vector in reduced]
     changes = np.array(list(itertools.product(*alike)))
     changes = changes[np.linalg.det(changes).round() == 1]
-    return np.asarray(changes[_strain_size(changes @ reduced, reduced) <= strain])
+    return np.asarray(changes[strain_size(changes @ reduced, reduced) <= strain])
 
 
 def _without_equivalents(changes: Floats, rotations: Floats) -> Floats:

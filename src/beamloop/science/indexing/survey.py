@@ -21,21 +21,27 @@ _POINTS = 128
 
 def is_periodic(q: Floats) -> bool:
     """`q` is sorted by length."""
-    q = q[: _PEAKS[1]]
-    if len(q) < _PEAKS[0]:
+    if len(q := q[: _PEAKS[1]]) < _PEAKS[0]:
         return False
-    narrow, wide = np.sqrt(np.linalg.eigvalsh(q[:, :2].T @ q[:, :2] / len(q)).clip(0))
-    if narrow <= 0.3 * wide:
-        return False
-    spreads = np.array([wide, np.sqrt((q[:, 2] ** 2).mean()) + 1e-9])
-    step_a, height_step_a = np.clip(0.25 / spreads, _LEAST_STEP_A, 10).tolist()
-    rings = shell_rings(*_LENGTHS_A, step_a, height_step_a)
-    # Along the beam, a vector fits any peaks that lie on rings, or close to the beam.
-    points = _best_points(q.astype(np.float32), np.eye(3), rings[rings[:, 1] * narrow > 1], step_a)
-    good = points[:3, points[3] > _CHANCE * len(q) + _SIGMAS * _CHANCE_SPREAD * np.sqrt(len(q))].T
+    vectors, sigmas = likely_vectors(q, *_LENGTHS_A)
+    good = vectors[sigmas > _SIGMAS]
     return len(good) > 1 and bool(
         np.linalg.svd(good / np.linalg.norm(good, axis=1, keepdims=True))[1][1] > 0.3
     )
+
+
+def likely_vectors(q: Floats, shortest_a: float, longest_a: float) -> tuple[Floats, Floats]:
+    """The (n, 3) vectors of about these lengths that fit the peaks best, and how many deviations above chance."""
+    narrow, wide = np.sqrt(np.linalg.eigvalsh(q[:, :2].T @ q[:, :2] / len(q)).clip(0))
+    spreads = np.array([wide, np.sqrt((q[:, 2] ** 2).mean())]) + 1e-9
+    step_a, height_step_a = np.clip(0.25 / spreads, _LEAST_STEP_A, 10).tolist()
+    rings = shell_rings(shortest_a, longest_a, step_a, height_step_a)
+    # Along the beam, a vector fits any peaks that lie on rings, or close to the beam.
+    rings = rings[rings[:, 1] * narrow > 1]
+    if narrow <= 0.3 * wide or not len(rings):
+        return np.empty((0, 3)), np.empty(0)
+    points = _best_points(q.astype(np.float32), np.eye(3), rings, step_a).astype(np.float64)
+    return points[:3].T, (points[3] - _CHANCE * len(q)) / (_CHANCE_SPREAD * np.sqrt(len(q)))
 
 
 @kernel()
