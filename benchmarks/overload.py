@@ -21,7 +21,7 @@ import numpy as np
 import tomli_w
 
 from benchmarks.pipeline import scenario
-from tests.edge.overload import Overload
+from tests.edge.overload import Overload, kept_of_rich_trains, with_slow_syncs
 
 SETTLE_S, CHANGE_EVERY_S = 12, 8
 
@@ -111,5 +111,11 @@ if __name__ == "__main__":
     for times in map(float, options.times.split(",")):
         for bottleneck in ("lanes", "nodes", "disks") if options.virtual else ():
             virtual(options, bottleneck, times)
-        if not options.virtual:
+        if options.virtual:
+            bias = kept_of_rich_trains(times, hit_cost=50, seconds=120) - 1
+            print(f"trains, {times:g} times: the hit rate of the kept frames is off by {bias:+.1%} of itself")
+        else:
             real(options, times)
+    for sync_s in (0.1, 0.2, 0.3, 0.6) if options.virtual else ():
+        site = with_slow_syncs(sync_s, options.seed)
+        print(f"syncs of {sync_s} s: {len(site.lost)} frames lost, the slowest took {site.slowest_s():.2f} s")

@@ -26,15 +26,39 @@ old result that is shown as fresh.
 Newest period first can lose what oldest first would save, as in a burst of ten times for half a second. So a large backlog is served
 oldest first, after the opening 40 ms of each period, and without even that once it is shrinking and near the end of the window.
 
-**A bias is left.** A stretch ends when the time is up, and hits take longer than blanks, so stretches in the rich part of a train are shorter.
-Worked out for a train of 10 Hz whose first quarter has four times the hits, at 2% and 10% hits in the rest, the hit rate reads low by this share of itself:
+### A stretch must not end when the time is up
 
-| A hit costs | 1.5 times | 3 times | 10 times |
+Hits take longer than blanks, so such stretches were shorter in the rich part of a train. A length fixed beforehand would cure that, but needs the
+estimate of capacity. Instead, once frames keep being lost, the block that lies least deep in its period goes first, in any period of the window. A new
+period still goes first until it has the depth of the others, and the time that a poor one leaves over completes the rich ones. One lane, a train of 10 Hz whose
+first quarter has four times the hits, and 2% or 10% hits in the rest. The hit rate of the kept frames reads low by this share of itself:
+
+| Order, and the cost of a hit | 1.5 times | 3 times | 10 times |
 |---|---|---|---|
-| 4 blanks, as for a processor | 0.1, 0.3% | 0.4, 1.4% | 0.7, 3.2% |
-| 50 blanks, as for a disk | 0.7, 1.1% | 2.6, 3.6% | 6.7, 9.2% |
+| Newest period first; 4 blanks, as for a processor | 0.0, 0.2% | 0.3, 1.3% | 0.7, 2.9% |
+| The same; 50 blanks, as for a disk | 0.6, 0.6% | 2.3, 3.3% | 6.1, 8.5% |
+| **Least deep first**; 4 blanks | 0.0, 0.0% | 0.2, 0.1% | 0.6, 0.5% |
+| The same; 50 blanks | 0.0, 0.0% | 0.0, 0.0% | 0.5, 0.3% |
 
-Verdicts correct for the mix of places in the train. A length fixed beforehand would remove the bias, but needs the estimate of capacity. It was not built.
+The newest period may be two blocks ahead. With a lead of 3% instead, a steady lane kept going back for single blocks that were seconds old.
+The figures hold for what is finally stored. A rich stretch is completed up to a window later, so the last seconds can still read low, and verdicts go on correcting for the place in the train.
+
+### Ten times is at the limit of the arithmetic
+
+A stretch then averages 36 ms, and counts as fresh from 25 ms. One that falls short makes results stale for about 0.2 s. With the nodes' processors as the
+bottleneck and rich trains, in four seeds:
+
+| Change | Fresh |
+|---|---|
+| None | 91 to 95% |
+| Always finish the first 24 ms of the last period first | 97 to 99%, but slow disks fell from 81-95% to 70-88% |
+| The same with periods of 0.338 s, or of 0.262 s | 92 to 98%; 52 to 61% |
+| The same with answers wanted within 0.1 s | 93 to 99%. It would also hold back a busy machine that is not overloaded |
+| **Finish a stretch to 28 ms only if it has reached half of that** | 97 to 100%, in three seeds, with slow disks at 78 to 89% |
+
+For a disk, the rich quarter is 22 times its capacity, and 25 ms of it take 0.55 s. We found no order that keeps that fresh without choosing frames by their hits.
+
+At 0.6 of the rate, the end of a stretch waits 0.4 of a period, or 0.145 s. So the bound of 0.1 s that the outbox's test had under newest first cannot come back.
 
 ## How much a node may hold
 
@@ -49,13 +73,29 @@ saturated node and one with a slow sync both answer late. The first needs fewer 
 | The same, with blocks paced | No gain |
 | Lenient until more blocks only make answers later | Slow disks: fresh 24 to 78%. Syncs of 0.3 and 0.6 s lost frames |
 | A leap in the limit when answers turn late at once | Slow disks: fresh 25 to 87% |
-| **A raised target is a trial, which ends if answers rise to meet it, and is not made soon after quick answers** | No frame lost with syncs of 0.1 to 0.6 s, after a backlog of 1.5 to 5.6 s. The other figures are in docs/performance.md |
+| A raised target is a trial, which ends if answers rise to meet it, and is not made soon after quick answers | Syncs of 0.1 to 0.6 s built a backlog of 1.5 to 5.6 s, and lost up to 333 of 4,400 frames if they began during the beam. Slow disks gave 75 to 80% of their capacity |
 
 The rig's block sizes changed between these rows, so they show failures and are no ranking. The last condition came from a lane that was squeezed
 to two blocks by its neighbours, took their queue for a slow sync, and squeezed them in turn.
 
-Slow disks remain the weak case. A block needs two disks, each syncs all that it has as one group, and with so little in flight they were busy only about 80% of the time.
-A node could tell a slow sync from a full disk far better than a lane can, from the sizes and times of its own commits. That is the next thing to try.
+No rule in the lane could tell the two apart in time, but the node can. After a commit that is slower than expected, it times a sync of one byte
+(`storage/commit_times.py`). The probe runs between two commits, since beside one it would wait for the same disk. A fit of time against size was not built: the
+sizes follow the lane's limit, so a wrong fit would feed itself. Each row adds to the one before:
+
+| Change | Slow syncs: the slowest frame, in syncs | Slow disks: share of capacity at 3 times; at 10 times |
+|---|---|---|
+| Before | 9 to 16 | 75%; 75% |
+| The node tells its sync, also while the probe runs, and the lane at once allows what is offered in four of them. A saturated disk commits half of what waits | 3 to 4, against 2.8 to 3.1 for release 0.2.2, which had no limit | 75 to 83%; 73 to 77% |
+| A saturated node does not pass over a partner that is only busy | | 90 to 94%; 62 to 82% |
+| The limit counts bytes, moves gently near its target and grows a little in each round, and a node that has not been tried gets one block | | 91 to 95%; 95 to 103% |
+| No trial while the disk is saturated | | At 10 times, no seed of four fell below 91% |
+
+We had blamed the groups, and halving them gave next to nothing by itself. A trace showed one disk 98% busy and the others 60 and 72%: a node had shunned its
+partner for 3 s, so one disk wrote every batch. A seed can give over 100%, when the few frames that are kept happen to have fewer hits. The trial remains for delays that
+nobody reports, such as a long path. The lane's own lateness is added to the sync, because a lane that is short of CPU hears every answer late.
+
+A spare node that had once been given too much looked slow for 3 s, and did 19 of the 100 blocks that it could. Always allowing it one block flooded a slow path.
+It is now judged by its latest block that had none ahead of it.
 
 ## Real processes
 

@@ -13,12 +13,14 @@ from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.edge import node as edge
 from beamloop.edge import outbox
+from beamloop.edge.backlog import Backlog
+from beamloop.edge.block import Block
 from beamloop.edge.lane import Lane
 from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
 from beamloop.sim.seeded.standins import GEOMETRY, GeometryReducer, reducer_for_lane
 from beamloop.sim.virtual import World
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
-from tests.storage.site import info_for
+from tests.storage.site import Site, info_for
 
 RATE_HZ, SLICE_FRAMES, TRAIN_FRAMES = 4000, 200, 400
 HIT_BYTES, HIT_COST = 3000, 4  # A hit takes a processor as long as this many blanks.
@@ -64,9 +66,6 @@ class Overload:
 
     def delays_s(self, first_s):
         return (self.saved_s - self.frames / RATE_HZ)[round(first_s * RATE_HZ) :]
-
-    def hit_rate_bias(self):
-        return self.hit[np.isfinite(self.saved_s)].mean() / self.hit.mean() - 1
 
     def stored(self):
         stored = np.zeros(len(self.frames), bool)
@@ -182,3 +181,37 @@ class Overload:
             self.lanes[number].offer(1, info_for(block * self._block_frames, self._block_frames), pixels)
         for lane in self.lanes:
             await lane.flush()
+
+
+def kept_of_rich_trains(times, hit_cost, hit_prob=0.1, seconds=60):
+    """The hit rate of the frames that a lane keeps, over the true one. A train's first quarter is four times richer."""
+    chance = np.where(np.arange(1000 * seconds) % 100 < 25, 4 * hit_prob, hit_prob)
+    cost = 1 + (hit_cost - 1) * chance
+    backlog, kept, allowance = Backlog(5.0, 1000), np.zeros(len(chance), bool), 0.0
+    for frame in range(len(chance)):
+        now = frame / 1000
+        backlog.add(Block(frame, 1, info_for(frame, 1), None, 0, now))
+        while now - backlog.oldest.offered_at > 5.0:
+            backlog.discard(backlog.oldest.ticket)
+            backlog.lost(now)
+        if (allowance := allowance + cost.mean() / times) > 0:
+            kept[ticket := backlog.take(now).ticket] = True
+            allowance -= cost[ticket]
+            backlog.done(now)
+    steady = slice(20_000, -5000)
+    return chance[steady][kept[steady]].mean() / chance.mean()
+
+
+def with_slow_syncs(sync_s, seed=0):
+    """The site, after 6 s of raw frames in which every disk had ample bandwidth and took this long to sync."""
+    site = Site(seed)
+
+    async def story():
+        await site.start()
+        for node in site.edges:
+            site.world.disks[node.name].sync_s = sync_s
+        await site.beam(6, blocks_per_s=400, frames=1)
+        await site.flush()
+
+    site.world.run(story())
+    return site

@@ -2,8 +2,9 @@
 
 from collections import deque
 
+from beamloop.edge.away import AwayWindow
 from beamloop.edge.block import Block
-from beamloop.edge.outbox import AwayWindow, Channel, Outbox
+from beamloop.edge.outbox import Channel, Outbox
 from tests.storage.site import info_for
 
 STEP_S, WINDOW_S, LATENCY_STEPS = 0.01, 5.0, 3

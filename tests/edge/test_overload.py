@@ -6,8 +6,8 @@ import pytest
 from beamloop.edge.backlog import Backlog
 from beamloop.edge.block import Block
 from beamloop.edge.outbox import Channel, Outbox
-from tests.edge.overload import BOTTLENECKS, RATE_HZ, Overload
-from tests.storage.site import Site, info_for
+from tests.edge.overload import BOTTLENECKS, RATE_HZ, Overload, kept_of_rich_trains, with_slow_syncs
+from tests.storage.site import info_for
 
 
 @pytest.mark.parametrize("bottleneck", BOTTLENECKS)
@@ -53,25 +53,6 @@ def test_every_part_of_a_pulse_train_is_kept_equally_often():
     assert np.ptp(kept) < 0.1 * kept.mean()
 
 
-def kept_of_rich_trains(times, hit_cost, hit_prob=0.1, seconds=60):
-    """The hit rate of the frames that a lane keeps, over the true one. A train's first quarter is four times richer."""
-    chance = np.where(np.arange(1000 * seconds) % 100 < 25, 4 * hit_prob, hit_prob)
-    cost = 1 + (hit_cost - 1) * chance
-    backlog, kept, allowance = Backlog(5.0, 1000), np.zeros(len(chance), bool), 0.0
-    for frame in range(len(chance)):
-        now = frame / 1000
-        backlog.add(Block(frame, 1, info_for(frame, 1), None, 0, now))
-        while now - backlog.oldest.offered_at > 5.0:
-            backlog.discard(backlog.oldest.ticket)
-            backlog.lost(now)
-        if (allowance := allowance + cost.mean() / times) > 0:
-            kept[ticket := backlog.take(now).ticket] = True
-            allowance -= cost[ticket]
-            backlog.done(now)
-    steady = slice(20_000, -5000)
-    return chance[steady][kept[steady]].mean() / chance.mean()
-
-
 @pytest.mark.parametrize("times", [3, 10])
 def test_hits_that_take_far_longer_than_blanks_are_kept_as_often(times):
     assert kept_of_rich_trains(times, hit_cost=50) == pytest.approx(1, abs=0.015)
@@ -91,16 +72,7 @@ def test_a_block_that_ages_out_at_a_node_is_settled_by_the_answer_or_soon_after(
 
 @pytest.mark.parametrize("sync_s", [0.1, 0.2, 0.6])
 def test_disks_that_are_only_slow_to_sync_do_not_limit_the_rate(sync_s):
-    site = Site()
-
-    async def story():
-        await site.start()
-        for node in site.edges:
-            site.world.disks[node.name].sync_s = sync_s
-        await site.beam(6, blocks_per_s=400, frames=1)
-        await site.flush()
-
-    site.world.run(story())
+    site = with_slow_syncs(sync_s)
     assert not site.lost
     # A sync takes up to 1.5 times its mean. A block waits for the one under way, for its own, and once for a probe.
     assert site.slowest_s() < 3 * 1.5 * sync_s

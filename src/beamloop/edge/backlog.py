@@ -27,6 +27,7 @@ from beamloop.model.entries import SLICE_S
 # a train is kept equally often.
 PERIOD_S = 0.3618
 OPENING_S = 0.8 * SLICE_S
+# A stretch shorter than this does nothing for freshness. So one that has got this share of the way is finished first.
 FRESH_STRETCH_S, NEARLY_SHARE = 0.56 * SLICE_S, 0.5
 LIVE_S = 0.3  # A lane that is less behind than this takes blocks as they came.
 URGENT_SHARE, LAST_MOMENT_SHARE = 0.5, 0.8  # Of the resend window.

@@ -69,12 +69,12 @@ class InFlightLimit:
         """Ask only when there is a block to send.
 
         Growing by rounds would take seconds where the delay is long. So all that is offered within such a delay may
-        go at once, unless blocks have lately queued even beyond it.
+        go at once, unless the disk is saturated or blocks have lately queued even beyond it.
         """
         if unanswered.blocks < self._fewest_blocks:
             return False
         delayed_s = DELAYS_AN_ANSWER * self._delay_s
-        if delayed_s > LEAST_TARGET_S and now > self._queued_at + FORGET_AFTER_S:
+        if delayed_s > LEAST_TARGET_S and not self.saturated and now > self._queued_at + FORGET_AFTER_S:
             block_bytes = max(self._block_bytes, unanswered.size_bytes / unanswered.blocks)
             self._bytes = max(self._bytes, offered_per_s * delayed_s * block_bytes)
             self._round_bytes = max(self._round_bytes, self._bytes)

@@ -29,7 +29,9 @@ class CommitTimes:
         return self._recent_s > max(QUICK_S / 2, SATURATED_FACTOR * self._sync_s) and self._sync_s > 0
 
     def saturated_lately(self, now: float) -> bool:
-        return now < self._saturated_at + LATELY_S
+        """A slow probe shows that it was not, after all."""
+        slow_sync = SATURATED_FACTOR * self.sync_alone_s(now) > max(self._recent_s, QUICK_S)
+        return now < self._saturated_at + LATELY_S and not slow_sync
 
     def sync_alone_s(self, now: float) -> float:
         """What a commit takes however small it is. A probe counts while it runs, since lanes are waiting to hear."""
