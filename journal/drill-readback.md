@@ -27,4 +27,8 @@ very busy AMD EPYC, which also ran other benchmarks; steal was 1.4% at most.
 - Our first guess for the checks was a search in a column of a structured array, which copies the column for every result. Mending only
   that left 89 s under the profiler. Of those, 40 s went through all results for each epoch, 12 s for each setting, and 11 s for each command.
 
-What is left is mostly the reading, which divides among cores. We did not get to run it on more than three.
+- The table of copies searched for every row twice, on one core, and took 7.3 s. It now searches once, on threads, beside the making of the samples.
+  Writing the three files fell from 11.2 s to 5.7 s, of which 1.6 s was a kernel that the first run had to compile.
+
+On four busy Zen 5 cores the whole then took 38 s, against 51 s just before (one run each, under a sampling profiler). Reading the segments, which that change did not
+touch, accounts for 7 s of the difference. It took 14 s and divides among cores. About 20 s do not: 13 s of checks, 3 s for the truth, and part of the writing.

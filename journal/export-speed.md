@@ -91,3 +91,20 @@ nodes count in the CPU. Old and new ran alternately on three cores of a very bus
 
 The old time for pixels includes the reading of all rows, as in the first line. Sixteen tasks at once took 37 s for 1.2 million hits, but the machine had only
 eight cores' worth to give them. Their CPU for a hit, 237 us, was about that of four tasks in the same minutes, 219 us.
+
+## Start-up, and large hits again
+
+All on four cores of a busy Zen 5, old and new alternately, with the nodes already served on the same cores.
+
+| Change | By itself |
+|---|---|
+| Peak lines from a kernel, with the digits that `printf` gives | They had taken 0.35 s of the 2.3 s to the first stream of 4,638 hits |
+| No threads for linear algebra, which only spun | With the line above: the first stream after 1.5, 1.6 and 1.6 s against 2.3 s three times, and 1.6 to 1.8 s of CPU against 2.9 to 3.1 |
+| The three higher planes and the mask are coded as runs, from the places of their few bytes, and are never built. The noise is coded two bytes at a time | 6.7 ms a hit against 9.4. A mask has 37 kB against 59 |
+| The noise's code is kept for the next frame whose rounded weights are the same | With the line above, 8.8 ms against 15.7 at a busier moment. We expected larger files, but a chunk shrank from 1.07 to 1.04 MB, since rare bytes now get longer codes |
+| One compiled pass finds masked and escaped pixels, in place of three in numpy | 1,200 hits took 11.6 to 13.1 s of CPU against 14.5 to 16.8. Before all of these they took 22.1 to 22.7 s |
+| A shorter switch interval for the GIL, or more threads than cores | Nothing |
+| Groups of 12 MB in place of 4 | About 10%, within the noise. Not kept, since it triples the memory in flight |
+
+A hit now takes about 5.4 ms to convert: 1.8 for the Huffman codes, 1.3 for Zstandard, and 0.6 for the runs. Writing takes 2 ms more, on one thread, so one
+task cannot pass about 500 MB/s. Beyond that, run several. What is left of the start-up is imports: 0.6 s, and 0.3 s more when numba loads its first kernel.
