@@ -81,6 +81,14 @@ def test_a_distance_alone_is_a_correction_unless_a_knob_gives_it():
         with_knob.reindex(geometry=GEOMETRY.supplied(103).text())
 
 
+def test_a_correction_of_some_epochs_can_be_carried_on_to_the_others_with_that_fault():
+    shift = Shift()
+    for geometry in parse_geometry(shifted(30)), GEOMETRY, GEOMETRY:
+        shift.open(geometry)
+    assert shift.reindex(geometry=shifted(8), epochs=(2,)) == [2]
+    assert (shift.reindex(), shift.places()) == ([1], [(30, 100), (8, 100), (8, 100)])
+
+
 def test_a_cell_goes_only_to_the_same_sample():
     shift = Shift()
     for sample in "aba":

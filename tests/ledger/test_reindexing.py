@@ -197,6 +197,23 @@ def test_the_live_verdict_does_not_wait_for_earlier_epochs():
     Shift(6, story).play()
 
 
+def test_the_hutch_judges_across_a_correction_while_the_link_is_down():
+    async def story(shift):
+        await asyncio.sleep(3)
+        shift.world.set_link_down(True)
+        assert await shift.reindex(geometry=CORRECTED)
+        await asyncio.sleep(3)
+        verdict = newest(await shift.results()).verdict
+        assert (verdict.indexer, verdict.indexing_versions, "yield" in verdict.change) == (
+            "hutch",
+            (0, 1),
+            True,
+        )
+        shift.world.set_link_down(False)
+
+    Shift(7, story).play()
+
+
 def play_seed(seed):
     async def story(shift):
         random = shift.world.random

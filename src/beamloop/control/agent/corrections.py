@@ -105,13 +105,16 @@ def _named(numbers: Sequence[int], epochs: Sequence[Epoch]) -> list[Epoch]:
 
 
 def _with_old(epochs: Sequence[Epoch], value_of: Callable[[Epoch], Hashable], new: Hashable) -> list[Epoch]:
-    """Those with the newest value that is not `new`. None if a later one was corrected already, so that repeating a
-    command does not reach further and further back."""
+    """Those with the newest value that is not `new`.
+
+    If later epochs have been corrected already, it is those that still have their fault. So repeating a command does
+    not reach further and further back.
+    """
+    faults: set[Hashable] = set()
     for epoch in reversed(epochs):
         if (old := value_of(epoch)) != new:
-            return [it for it in epochs if value_of(it) == old]
-        if value_of(epoch.at_version(0)) != new:
-            break
+            return [it for it in epochs if value_of(it) in (faults or {old})]
+        faults |= {value_of(epoch.at_version(version)) for version in range(epoch.indexing.version)} - {new}
     return []
 
 
