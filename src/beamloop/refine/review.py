@@ -97,7 +97,8 @@ class Review:
         sample, then = self.samples[number], self._weighed[number]
         sample.book = book
         is_weighed = then.counts == _counts(book) != (0, 0) and not then.updates_since
-        if is_weighed and sample.is_current and not changed:
+        # Outcomes of its own indexer come without any change of the book.
+        if is_weighed and sample.is_current and not changed and not self._own_indexer:
             return
         sample.refresh(changed)
         self._weighed[number] = then._replace(updates_since=then.updates_since + 1)
