@@ -62,7 +62,7 @@ DESIGNS = {
     "contrasts, 2 s before, stricter": partial(Contrasts, 0.0005, 2.0),
     "contrasts, 4 s before": partial(Contrasts, 0.005, 4.0),
     "ours": Filtered,
-    "no risk at the deadline": partial(Filtered, {(comparison, "DEADLINE_S"): math.inf}),
+    "no risk at the deadline": partial(Filtered, {(comparison, "SINGLE_LOOK_S"): math.inf}),
     "no steps": partial(Filtered, {(steps, "STEP_ODDS"): 1e300}),
     "no roughening": _fearing(first_fear=0.0, lasting_fear=0.0, wariness=0.0, least_fear=(0.0, 0.0)),
     "no fear after the deadline": _fearing(haste=(6.0, 0.0)),

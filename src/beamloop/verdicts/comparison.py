@@ -30,13 +30,13 @@ UNSEEN_WALK, UNSEEN_VARIANCE = 0.005**2, 0.3**2
 PRIOR_STEPS, PRIOR_WATCHED_S = 0.1, 120.0
 # On a noisy jet a twofold change lies only four or five deviations out, and waiting adds little. The usual test then
 # spends almost none of its allowance of false verdicts, so from this time on the hit rate takes this further risk.
-DEADLINE_S, DEADLINE_RISK = 1.1, 0.013
+DEADLINE_S, DEADLINE_RISK = 1.5, 0.013
 # On a drifting jet the estimate soon stops changing, so that looking again adds few false verdicts, and it takes this.
-SINGLE_LOOK_RISK = 0.033
+SINGLE_LOOK_S, SINGLE_LOOK_RISK = 1.1, 0.033
 # The errors that a jet must leave by a deadline for it to be given half of each risk.
 NOISY_ERROR, DRIFTING_ERROR = 0.16, 0.115
 YIELD_RISK = 1.5  # Times the risk, once one of its factors has been called.
-HOPELESS_VARIANCE = 0.055  # Of a ratio. With more, the risk would buy few true calls.
+HOPELESS_VARIANCE = 0.05  # Of a ratio. With more, the risk would buy few true calls.
 WIDEST_SHOWN = (
     1000.0  # A ratio whose limits are further apart than this factor says nothing, and is left out.
 )
@@ -113,14 +113,15 @@ def judge(pair: Pair, moves: Sequence[Pair], terms: Terms, config: VerdictConfig
 def _risk_at_deadline(pair: Pair) -> float:
     """It depends on the jet before the move, so that a move that roughens a calm jet is held to the usual test."""
     ratio = jump(pair).get("hit_rate")
-    if ratio is None or pair.later.start.seconds < DEADLINE_S or ratio.variance > HOPELESS_VARIANCE:
+    if ratio is None or pair.later.start.seconds < SINGLE_LOOK_S or ratio.variance > HOPELESS_VARIANCE:
         return 0.0
     variance, settled = pair.earlier.lessons.jet.variance, 1 - ratio.reducible / ratio.variance
     noisy, drifting = (
         variance**3 / (variance**3 + NOISY_ERROR**6),
         variance**4 / (variance**4 + DRIFTING_ERROR**8),
     )
-    return max(DEADLINE_RISK * noisy, SINGLE_LOOK_RISK * drifting * settled)
+    is_due = pair.later.start.seconds >= DEADLINE_S
+    return max(DEADLINE_RISK * noisy * is_due, SINGLE_LOOK_RISK * drifting * settled**2)
 
 
 def _says_something(ratio: Interval) -> bool:

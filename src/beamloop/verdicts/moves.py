@@ -25,7 +25,8 @@ NEWEST_WEIGHT = 0.15  # Of one epoch, among the recent ones.
 USUAL_STAY_S, USUAL_GAP_S = 1.5, 0.5  # What is seen of a setting by a deadline, and the move before it.
 
 _AT_DEADLINE = JET.variances_at_move(np.ones(round(USUAL_STAY_S / SLICE_S)), SLICE_S) + JET.walk * USUAL_GAP_S
-_IS_CALM, _IS_SLOW = JET.size < ROUGH_SIZE, JET.time_s >= SLOW_WANDER_S
+_IS_CALM = JET.size < ROUGH_SIZE
+_IS_SLOW = (JET.time_s >= SLOW_WANDER_S) & (JET.size > 0.03)  # A wander that is too small to see has no pace.
 
 
 class Memory(NamedTuple):
@@ -56,8 +57,8 @@ class Moves:
     lasting_fear: float = 0.003
     wariness: float = 4.0  # Further fear, times `Memory.deceptive`.
     # Rough and slow. Each pair is for a jet that wandered fast, and for one that wandered slowly.
-    deadline_s: tuple[float, float] = (1.25, 1.45)
-    least_fear: tuple[float, float] = (0.022, 0.055)
+    deadline_s: tuple[float, float] = (1.25, 1.65)
+    least_fear: tuple[float, float] = (0.022, 0.07)
     # Before the deadline and after it, the fear grows by these powers of the time, up to these weights.
     most_fear: tuple[float, float] = (0.7, 0.15)
     haste: tuple[float, float] = (6.0, 11.0)
