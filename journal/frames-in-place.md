@@ -72,11 +72,39 @@ would never catch up. Where even raw sending loses most frames, as in the last r
 With lanes and edge nodes all on one core, raw blocks of 2 frames helped: 10,898 and 8,542 of 12,000 were saved, against 4,352 and 2,896. Blocks of 16 did harm: 17,024 and
 9,856 of 48,000, against 22,144 and 25,104. The limit had been on the size of a frame. Stopping only once frames kept being lost was not enough: it saved 27,248 and 25,328, and
 reducing alone all 48,000 in the run between them. Blocks of 4 frames helped and blocks of 7 did harm, which set the size. The audit's blocks are larger, so a ban
-would not have cured it. Such blocks now go to the same machine only after 40% of the window, and not while frames keep being lost.
+would not have cured it. Such blocks then went to the same machine only after 40% of the window, and not while frames kept being lost.
+
+That rule stopped sending raw just when the audit's lanes needed it. They share one process, and Linux shares a core between sessions, so they starve while each node still gets its turn.
+What decides is the share of hits, since a hit costs more to reduce than to send. Three lanes and three real nodes on one core, blocks of 16 frames of 256 x 256 for 8 s, a window of 3 s, and one run each on a busy machine. Frames lost:
+
+| Frames/s, hits, busy loops beside the lanes | Only reducing | That rule | Raw from 40% of the window | Raw from 0.1 s |
+|---|---|---|---|---|
+| 14,000, 2%, none | 46,976 | 59,104 | 60,816 | 69,072 |
+| 3,000, 2%, 10 | 7,232 | 8,144 | 8,256 | 7,968 |
+| 6,000, 30%, none | 17,344 | 20,336 | 17,696 | 16,336 |
+| 2,000, 30%, 10 | 4,400 | 4,544 | 4,032 | 4,864 |
+| 1,500, 30%, 16 | 3,568 | 3,248 | 3,088 | 2,208 |
+| 2,000, 60%, 8, in blocks of 30 | 2,640 | 3,210 | 0 | 0 |
+
+So blocks with many hits now go raw from 0.1 s. Those with few keep the old rule, and also need an event loop that runs on time. The line between them, at one hit in ten, is a guess between the measured rows.
+On two cores, which is less than it asks for, the audit gave up 620 blocks under the old rule and 140 with raw from 0.1 s. On four it gave up none under the old rule.
 Large frames were tested only in virtual time. Two overloaded machines can still send them to each other, which costs both.
 
 ## The outage
 
 The first drill with every edge node down never recovered. The drill's own power loss deleted the experiment's stamp, because it is an empty file.
-After that was mended, a run at 4,000 frames/s saved 98.6%, while the host withheld 6 cores. We did not find out where the rest went. A run with as much
-steal and no outage also lost frames, which waited over the window of 1 s to be reduced. None was lost at 500 frames/s on four Zen 5 cores, or in virtual time.
+After that was mended, a run at 4,000 frames/s saved 98.6%.
+
+On four cores at 2,200 frames/s, 3% were lost. A run with a shorter outage showed when: 1,347 in the drill's first seconds, none while the nodes were down or starting, and 4,398 in the 8 s after their return. Lanes then sent their records at up to five times the
+detector's rate, and the nodes, the archive and the indexers took the processors from the reducers. So frames with a window of 1 s were lost for records that had a minute. A fixed pace for catching up would have slowed machines
+that have cores to spare. Instead a lane that is behind tells the nodes on its machine. They slow the archive and the scrub, and tell their lanes to keep old records back.
+
+In virtual time that turns a loss into none (`tests/edge/test_catching_up.py`). On real processes the machine's speed moved by a factor of two between runs, so the pairs prove little:
+
+| Frames/s on four cores, and the outage | Frames lost after the return: before | Now |
+|---|---|---|
+| 1,000, 30 s | 0 | 0 |
+| 1,100, 25 s | 0 | 0 |
+| 1,400, 20 s | 5,062 | 2,792 |
+
+In the last row the old records did wait, and the four cores were still too few: the lanes needed 2.4 to 2.7, and the other roles 1.8. Each node also takes 2 to 3 s of CPU to start, which no lane can put off.
