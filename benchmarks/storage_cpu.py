@@ -70,8 +70,8 @@ async def serve(cluster, node, options, barrier, results):
 
 def run_node(cluster_file, name, *arguments):
     cluster = read_cluster(cluster_file)
-    if suit_memory_to := getattr(process, "suit_memory_to", None):  # Release 0.2.2 can be measured too.
-        suit_memory_to(cluster.named(name).role)
+    if tune_for := getattr(process, "tune_for", None):  # Release 0.2.2 can be measured too.
+        tune_for(cluster.named(name).role)
     uvloop.run(serve(cluster, cluster.named(name), *arguments))
 
 

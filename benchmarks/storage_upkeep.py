@@ -26,6 +26,7 @@ import numpy as np
 import uvloop
 
 from beamloop.config.cluster import Node
+from beamloop.deploy import process
 from beamloop.deploy.layout import free_addresses
 from beamloop.model.records import PEAK, ROW, BatchId, Kind, Records
 from beamloop.net.calls import Caller, Done, Router
@@ -164,8 +165,10 @@ def schedstat():
     return os.open("/proc/thread-self/schedstat", os.O_RDONLY)
 
 
-def run_node(*arguments):
-    uvloop.run(keep_log(*arguments))
+def run_node(options, *arguments):
+    if tune_for := getattr(process, "tune_for", None):  # Release 0.2.2 can be measured too.
+        tune_for(options.role)
+    uvloop.run(keep_log(options, *arguments))
 
 
 async def measure(options, n_batches):

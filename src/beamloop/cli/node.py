@@ -28,7 +28,7 @@ def node(
     from beamloop.deploy.joining import as_member, found_if_alone
     from beamloop.deploy.logs import starts_of
     from beamloop.deploy.members import earlier_experiments, present_members
-    from beamloop.deploy.process import run_process, suit_memory_to
+    from beamloop.deploy.process import run_process, tune_for
     from beamloop.deploy.roles import program_of, reader_of
     from beamloop.errors import InputError
     from beamloop.net.access import host_in, members_here
@@ -57,5 +57,5 @@ def node(
     run = reader_of(cluster, chosen.role) if log_only else program_of(chosen.role)
     starts = starts_of(cluster, chosen.name) if chosen in everyone.node else None
     folder = None if role == "worker" else host.folder
-    suit_memory_to(chosen.role)
+    tune_for(chosen.role)
     run_process(chosen.name, lambda: as_member(run, host, cluster, chosen), folder, starts)

@@ -11,6 +11,7 @@ import logging
 import os
 import resource
 import signal
+import sys
 from collections.abc import Callable, Coroutine
 from contextlib import nullcontext, suppress
 from pathlib import Path
@@ -31,6 +32,8 @@ _LIBC = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _ORDERLY_EXIT_S = 3
+# While a thread rewrites a segment, the loop waits this long after each system call. Python's own is 5 ms.
+_GIL_TURN_S = 0.001
 
 
 def run_to_end(name: str, program: Callable[[], Coroutine[Any, Any, T]]) -> T:
@@ -75,9 +78,10 @@ def keep_freed_memory() -> None:
         mallopt(_M_TRIM_THRESHOLD, 512 << 20)
 
 
-def suit_memory_to(role: str) -> None:
+def tune_for(role: str) -> None:
     if role in ("edge", "archive"):  # Each batch of pixels that they receive or read gets a new buffer.
         keep_freed_memory()
+        sys.setswitchinterval(_GIL_TURN_S)
     if role == "ledger":  # Each fold takes megabytes and thousands of objects, and frees them all again.
         keep_freed_memory()
         gc.set_threshold(20_000)

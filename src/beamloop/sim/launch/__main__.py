@@ -9,7 +9,7 @@ from pathlib import Path
 from beamloop.config.file import read_cluster
 from beamloop.deploy.joining import as_member, found_if_alone
 from beamloop.deploy.logs import starts_of
-from beamloop.deploy.process import keep_freed_memory, run_process, suit_memory_to
+from beamloop.deploy.process import keep_freed_memory, run_process, tune_for
 from beamloop.deploy.roles import program_of
 from beamloop.errors import InputError
 from beamloop.sim.launch.conditions import Routes, Told
@@ -38,7 +38,7 @@ def _main(cluster_file: str, folder: str, name: str, substitutes: str = "") -> N
     node = cluster.named(name)
     found_if_alone(cluster, node)
     host, run = RigHost(cluster, node, Path(folder)), program_of(node.role)
-    suit_memory_to(node.role)
+    tune_for(node.role)
     wall_clock = time.time
     time.time = lambda: wall_clock() + host.conditions().clock_offset_s
     keywords = pkgutil.resolve_name(substitutes)(host, cluster, node) if substitutes else {}
