@@ -3,9 +3,10 @@
 ## The problem
 
 256 x 256 at 60% hits and 10 kHz needed about 17 cores. A hit's pixels were hashed 13 times on their way to the archive, and second copies and the archive's TLS
-ran on the loop that acknowledges frames. The aim was half the processor time. It was missed: the whole drill now takes about three quarters.
+ran on the loop that acknowledges frames. The aim was half the processor time. It was missed: the whole drill takes 64%. The aim for large frames, 40% of the
+reducer's rate at 60% hits, was missed too, at 30%.
 
-All figures here are from a shared AMD EPYC machine with a load of 30 to 65 on 32 cores, where one program's processor time varied by a factor of two.
+Unless a section says otherwise, the figures are from a shared AMD EPYC machine with a load of 30 to 65 on 32 cores, where one program's processor time varied by a factor of two.
 
 ## The profile came first, and the guess was wrong
 
@@ -62,3 +63,62 @@ preempted while it holds the GIL stops the loop too. The storage path's total di
 The scrub and the repair of archived batches already rested longer on a slow node. The archive backed off only when its probes were late, and readers not at all. Refusing them was considered and dropped: export gives up
 a node that refuses, and backfill would ask its partner. A delay of 0.1 s is below the time at which either turns elsewhere, and both have few calls under way. The archive is told in the answer to its poll, so that it
 also saves its own work. It goes on at full speed once half of the edge's disk cannot be trimmed, since a full disk would cost every frame. This was tested in virtual time only; its effect on an overloaded machine was not measured by itself.
+
+## A large hit, and its floor
+
+A hit of 2048 x 2048 is 1.15 MB once it is compressed. Each step was timed alone or read from `perf`, on busy Zen 5 cores. The floor is what the kernel and the libraries take for the bytes.
+
+| Step | ms each time | Times | ms a hit |
+|---|---|---|---|
+| The simulator copies a background and draws the spots | 0.8 | 1 | 0.8 |
+| Finding peaks, with the blanks' share; packing; Zstandard | 1.5; 0.7; 1.9 | 1 | 4.1 |
+| A TCP connection, both ends: lane, partner, to and from the emulated link, the archive's partner | 0.45 | 5 | 2.3 |
+| Writing to a file in memory, which allocates and clears its pages | 0.45 | 4 | 1.8 |
+| Parity: a copy, page checksums and XOR | 0.1 | 4 | 0.4 |
+| Checksums: two for the lane's packet, the batch's, the partner's, after the read, and on each archive node | 0.04 | 7 | 0.3 |
+| Other copies: joining the blobs, leaving the receive buffer, reading for the archive | 0.1 | 3 | 0.3 |
+| TLS, both ends, which this drill leaves out | 0.7 | 0 | |
+
+That is 10 ms, of which the reducer alone is 4.1. So even with no Python and no other role, the pipeline could reach only 41% of the reducer's rate while the archive keeps up, and 54% while it waits.
+At 150 hits a second, the edge nodes took 5.4 ms a hit and the archive 4.2, where their floors are about 2.3 and 2.0. The rest is Python and waking threads, spread over hundreds of functions, and most of it is paid for each batch.
+
+On 32 Zen 3 cores, 6 to 8 stayed idle whatever was offered, as [frame-loops.md](frame-loops.md) has seen before. The edge nodes took about 7 cores at every rate from 930 to 1,490 frames/s, of which `perf` accounted
+for only 4. We did not find the cause of either.
+
+| Tried | Effect by itself | Kept |
+|---|---|---|
+| The emulated link reads into one buffer and sends from it, in place of streams | In a profile, copies and page faults fell from a quarter of its time to nothing. The drill of small frames: 4.2 s to 3.4, together with a cheaper read of the rig's conditions | Yes |
+| The catalog adds each batch to its groups, in place of merging sets | It was 14% of an edge node's loop under `cProfile`. No gain showed in the whole drill | Yes |
+| The GIL changes hands after 1 ms in place of 5 | Zen 3, `storage_cpu.py` with batches of 2.5 MB, in turn: a save's p99 was 62, 44 and 53 ms, against 87, 88 and 62. Processor time rose by up to 6% | Yes |
+| Lending a second copy's pages to the socket | Sending took 0.21 and 0.22 ms a megabyte, against 0.28 and 0.27. A buffer that is freed too soon would raise a false alarm | No |
+| Reno in place of BBR; fixed socket buffers | 0.21 to 0.26, and 0.31 | No |
+| Second copies on the other thread, again | The loops took a third less, but a save's median was 30, 57 and 46 ms, against 30, 13 and 27 | No |
+| Parity straight from large parts, with no stripe | 0.09 to 0.12 ms a megabyte, against 0.08 to 0.10 | No |
+| Writing all of the machine's memory once beforehand | A virtual machine's first touch of a page costs 2.3 ms a megabyte, against 0.4. We took that for the main cause, but it only raised the frames saved from 71 to 79% | Done before the Zen 3 figures |
+
+Two larger steps were not built. A Huffman coder of our own might save 1 ms a hit, and a simulator that undoes its spots in place of copying a background 0.7 ms.
+
+## Hits that fail
+
+Microseconds for a simulated hit with no lattice, in a tight loop on a busy Zen 5. AVX2 is the same machine with the kernels compiled for Zen 3.
+
+| Change | AVX-512 | AVX2 | Kept |
+|---|---|---|---|
+| Opposite points of a ring share their products, and the search allocates nothing | 722 to 564 | 1,342 to 1,065 | Yes |
+| Polishing 16 points at a time | | 1,065 to 1,014 | Yes |
+| 16 starts for the second and third vector in place of 32, and four steps in place of five | | A tenth less | Yes |
+| All of these and one compiled call for a hit, three runs in turn | 839 to 951, then 586 to 609 | 1,332 to 1,386, then 897 to 982 | |
+| A list of up to 80 peaks skips the middle effort | 578 to 486 | 1,014 to 825 | No: weak patterns that do index took 50 to 100% longer |
+| Three steps of polishing | | 2% less than four | No: it lost a CPV frame |
+| One second vector; a coarser last grid | | | No: they lost 2% of the weak patterns |
+| Wider loops for the fit's moments | No gain | | No |
+
+The real frames' counts did not change. Of 4,000 fresh patterns with 8 to 19 true peaks and one to 2.5 times as many spurious ones, 3,497 were right, against 3,500 before. A clean hit fell from 70 to 60.
+The scan now does about 70 points times peaks a nanosecond, which is near what four vector units allow, so further gains must come from fewer trial points. On Zen 3 the drill's workers fell from 73 to 54 s
+with the first row and the single call, one run each, and to 50 s with the rest.
+
+## Stalls in upkeep
+
+The archive's stalls of 22 to 36 ms were due to the busy machine: at a lower load they were 11 to 13 ms. Those of an edge node that trims at full speed are ours. The shorter turn at the GIL did not remove
+them: 13, 23 and 10 ms, against 11, 22 and 20. Timing the garbage collector then showed full collections of 11 to 35 ms, begun by the thread that rewrites. That remains. Higher thresholds would make them rarer
+and no shorter, and would let cycles hold on to pixels for longer.
