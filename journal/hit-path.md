@@ -79,7 +79,7 @@ A hit of 2048 x 2048 is 1.15 MB once it is compressed. Each step was timed alone
 | Other copies: joining the blobs, leaving the receive buffer, reading for the archive | 0.1 | 3 | 0.3 |
 | TLS, both ends, which this drill leaves out | 0.7 | 0 | |
 
-That is 10 ms, of which the reducer alone is 4.1. So even with no Python and no other role, the pipeline could reach only 41% of the reducer's rate while the archive keeps up, and 54% while it waits.
+That is 10 ms, of which the reducer alone is 4.1. So even with no Python and no other role, the pipeline could reach only 41% of the reducer's rate while the archive keeps up, and 56% while it waits.
 At 150 hits a second, the edge nodes took 5.4 ms a hit and the archive 4.2, where their floors are about 2.3 and 2.0. The rest is Python and waking threads, spread over hundreds of functions, and most of it is paid for each batch.
 
 On 32 Zen 3 cores, 6 to 8 stayed idle whatever was offered, as [frame-loops.md](frame-loops.md) has seen before. The edge nodes took about 7 cores at every rate from 930 to 1,490 frames/s, of which `perf` accounted
