@@ -34,8 +34,9 @@ def node_of(name):
 
 
 class ChangingSite(Site):
-    def __init__(self, **keywords):
+    def __init__(self, sealed=False, **keywords):
         super().__init__(**keywords)
+        self.sealed = sealed
         control = map(node_of, ("store0", "agent0", "agent1"))
         self.cluster = replace(self.cluster, node=(*self.cluster.node, *control))
 
@@ -84,7 +85,8 @@ class ChangingSite(Site):
         elif node.role == "archive":
             await archive.run(host, self.cluster, node)
         elif node.role == "store":  # With no agent in its file, it needs none to open it.
-            await store_node.run(host, replace(self.cluster, node=(node,)), node, file=VirtualFile(host.disk))
+            cluster = self.cluster if self.sealed else replace(self.cluster, node=(node,))
+            await store_node.run(host, cluster, node, file=VirtualFile(host.disk))
         else:
             steward, router = Steward(host, self.cluster, ExitStack()), Router()
             steward.register(router)
@@ -133,8 +135,9 @@ def test_the_archive_is_replaced_or_begun_under_load(archives):
     assert site.copies_on("archive2", "archive3") == 2
 
 
-def test_a_dead_node_of_two_is_replaced():
-    site = ChangingSite(edges=2)
+@pytest.mark.parametrize("sealed", [False, True])
+def test_a_dead_node_of_two_is_replaced(sealed):
+    site = ChangingSite(sealed, edges=2)
 
     async def story():
         await site.start()
