@@ -143,9 +143,45 @@ Waiting 6 ms for a batch to gather should have saved reports and acknowledgement
 Blocks now hold up to four large frames, and that showed an old fault: only a failure of the reducer made the gateway retry a block's frames singly.
 A damaged chunk took its neighbours with it.
 
-On a busy machine, expanding and reducing a frame cost about 4.5 ms inside the pipeline, against 2.2 to 4 on one core by itself. The frame's 8 MB are written
-and read again, and do not stay in a cache that is shared. Expanding to 8 bits where the counts allow would halve that, and was not built.
-The sieve cannot follow the decoder band by band, because it needs the whole frame's background first.
+## Batches and bit planes
+
+The ceiling of one Zen 5 core is about 1.3 ms a frame of 2048 x 2048: 0.3 to receive 1.4 MB, 0.4 for 35,000 LZ4 sequences, 0.2 to unshuffle and 0.4 to reduce.
+But an expanded frame is written, fetched for that write, and read again: about 26 MB of traffic with the sieve's tables, against a share of the last cache of 1 to 4 MB.
+On a Zen 3 of 32 cores, 16-bit and 32-bit frames both stopped at an estimated 100 to 130 GB/s.
+
+A profile first showed something else. At 500 frames a second the interpreter took twice as long as the kernels, because nearly every batch held one image, and a
+batch costs about 3 ms in the worker, the counter, the edge nodes and the ledger. So a socket is now read at most every 12 ms unless it yields eight messages, and
+a block holds eight large frames. The earlier trial of this had run short of CPU, where batches form anyway. On four cores, the edge nodes' share fell from 1.1 to 1.7 ms a frame to 0.6, though with two nodes in place of four.
+
+| Way to keep the frame out of memory | Why not, or why |
+|---|---|
+| Sieve each block as it is decoded | The sieve needs the whole frame's background first. Not built |
+| Expand to 8 bits | Still 4 MB, and one count over 253 needs a second form. Not built |
+| Keep the planes that are not zero | The flags in a real detector's gaps fill every plane of every block. Not built |
+| **Keep the planes up to the one that all higher ones repeat, and unshuffle a row at a time** | Chosen. Real frames keep 4 to 7 planes, whether they have 16 or 32 bits. Records are the same, byte for byte |
+
+`python -m benchmarks.dectris_frames` on Zen 3, in frames a second, with only that switched:
+
+| | Expanded whole | Planes |
+|---|---|---|
+| 32 processes, 16 bits | 4,588, 4,767, 4,673 | 6,434, 6,806, 6,849, 6,929, 6,543 |
+| 32 processes, 32 bits | 1,971 | 5,285 |
+| One process, 16 bits | 397 | 364 |
+
+So it pays only where memory is the limit. On four cores of a busy Zen 5 it gained nothing, and one real thaumatin frame, reduced again and again, took 6 to 26% longer.
+Through the whole pipeline at 4,000 offered, whole frames gave 2,324 and planes 2,406 and 3,156, in single runs with unequal steal. The code before batches and planes gave 2,178 on another such machine.
+With batches alone and 8,000 offered, a run whose host withheld 742 core-seconds fell behind and dropped images, as it should.
+
+| Smaller change, on a busy Zen 5 | By itself |
+|---|---|
+| LZ4 copies of 64 bytes | 0.60 to 0.53 ms |
+| Shuffles that stay within half a register, and flags set on bytes | 0.34 to 0.31 ms as AVX2 code, and 0.47 to 0.39 for 32 bits |
+| Rows with the same mask share the sieve's codes | Nothing on one core. It saves reading 4 MB a frame, which was not timed by itself on a full machine |
+| A frame with many candidates is unshuffled once, whole | A rich real hit took 10% longer than expanded, in place of 26% |
+| Prefetching the chunk, its planes' place, or the sample's planes | Nothing. Removed |
+
+In the pipeline the gateway takes 6.2 ms a frame on Zen 3, against 4.3 for these kernels, and the mock detector and the cluster take 1.6 more. At 3,200 to 3,500 frames a second,
+5 to 7 cores stayed idle, and we did not find why. Images of 32 bits could be narrowed to save a fifth, but detectors send those only at low rates.
 
 ## Two faults found by reading
 
