@@ -87,7 +87,7 @@ What decides is the share of hits, since a hit costs more to reduce than to send
 | 2,000, 60%, 8, in blocks of 30 | 2,640 | 3,210 | 0 | 0 |
 
 So blocks with many hits now go raw from 0.1 s. Those with few keep the old rule, and also need an event loop that runs on time. The line between them, at one hit in ten, is a guess between the measured rows.
-On two cores, which is less than it asks for, the audit gave up 620 blocks under the old rule and 140 with raw from 0.1 s. On four it gave up none under the old rule.
+On two cores, which is less than it asks for, the audit gave up 620 blocks under the old rule and 140 with raw from 0.1 s. On four it gave up none under the old rule, and on three none now. A run of today's rule on two cores, which a drill and tests shared, gave up 3,313.
 Large frames were tested only in virtual time. Two overloaded machines can still send them to each other, which costs both.
 
 ## The outage
@@ -108,3 +108,4 @@ In virtual time that turns a loss into none (`tests/edge/test_catching_up.py`). 
 | 1,400, 20 s | 5,062 | 2,792 |
 
 In the last row the old records did wait, and the four cores were still too few: the lanes needed 2.4 to 2.7, and the other roles 1.8. Each node also takes 2 to 3 s of CPU to start, which no lane can put off.
+A repeat at 2,200 frames/s lost frames at the same pace before the outage as after it. The lanes alone then needed 3.2 cores, against 2.2 in the first run, and we do not know why.
