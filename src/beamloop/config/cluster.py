@@ -11,6 +11,7 @@ from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig, StoreConfig
 from beamloop.config.section import Positive, Section
+from beamloop.config.tags import TagsConfig
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import InputError
 from beamloop.model.addresses import split_address
@@ -61,6 +62,7 @@ class Cluster(Section, frozen=True):
     node: tuple[Node, ...]
     store: StoreConfig = StoreConfig()
     verdicts: VerdictConfig = VerdictConfig()
+    tags: TagsConfig = TagsConfig()
     credentials: str | None = None  # A folder from `beamloop init`. Needed for any address but loopback.
     data: str = "data"  # Each node keeps its files in a folder of its name below this one.
     experiment: str = DEFAULT_EXPERIMENT  # Any other has those folders below DATA/experiments/NAME.

@@ -72,6 +72,7 @@ class Agent:
         host, cluster = self._host, self._cluster
         sequencer, sequence = await resume(host, cluster, self._store, lease.term)
         sequencer.on_indexer(Indexer(cluster.indexing.indexer, cluster.indexing.options), host.now())
+        sequencer.on_tagging(cluster.tags.tagging, host.now())
         if self._cell:
             sequencer.on_cell_file(self._cell, host.now())
         committer = Committer(host, lease, self._witness, sequencer, sequence)

@@ -16,6 +16,7 @@ class Block:
     size_bytes: int  # Held in memory: 0 for pixels that are made on demand.
     offered_at: float
     fingerprint: bytes = b""  # Of the pixels when they were offered.
+    tags: bytes = b""  # None, or one for each frame.
     queued_at: float = 0.0  # Since when it could have been sent.
     rejections: int = 0
     deaths: int = 0  # How many nodes ended their connection just after it was sent to them raw.

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from beamloop.edge.blocks import HUNG_AFTER_S
-from beamloop.edge.packing import unpack, unpack_records
+from beamloop.edge.packing import unpack, unpack_records, unpack_tags
 from beamloop.edge.protocol import REDUCER_FAILED, FrameBlock, LaneState, RecordBlock
 from beamloop.edge.reduction import LiveReducer
 from beamloop.errors import BeamloopError, Corrupt, InputError
@@ -39,6 +39,7 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
         else:
             with threads:
                 records = _reduce_in_time(live, block, packet.payload)
+        unpack_tags(block, records.rows)
         if len(records.bulk) > MAX_BATCH_BYTES:
             raise InputError("These frames are too large to store together. Send fewer at a time.")
     except Exception as error:

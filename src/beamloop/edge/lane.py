@@ -18,6 +18,7 @@ from contextlib import AsyncExitStack, closing
 from functools import partial
 from typing import Any, NoReturn, Self
 
+import numpy.typing as npt
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Node
@@ -27,7 +28,7 @@ from beamloop.edge.blocks import HUNG_AFTER_S, fingerprint, reduce_block
 from beamloop.edge.dialling import Dialling
 from beamloop.edge.lane_reducer import Build, LaneReducer
 from beamloop.edge.outbox import Channel, Outbox
-from beamloop.edge.packing import Packed, Pixels, pack, pack_records
+from beamloop.edge.packing import Packed, Pixels, pack, pack_records, pack_tags
 from beamloop.edge.protocol import BEHIND_TOLD_EVERY_S, MAX_FRAMES_A_BLOCK, BlockAnswers, LaneState
 from beamloop.edge.ranking import ranked
 from beamloop.errors import InputError
@@ -114,12 +115,20 @@ class Lane:
     def resent_blocks(self) -> int:
         return self._outbox.resent_blocks
 
-    def offer(self, run: int, info: Table, pixels: Pixels | Callable[[], Pixels]) -> None:
+    def offer(
+        self,
+        run: int,
+        info: Table,
+        pixels: Pixels | Callable[[], Pixels],
+        *,
+        tags: npt.ArrayLike | None = None,
+    ) -> None:
         """Queue frames that are saved or lost together. Never waits: when the buffer is full, the oldest are
         lost.
 
         `info` is a `FRAME_INFO` row for each frame. Neither it nor the pixels may change until the block is
         settled. A function in place of pixels is called on another thread, each time that they are needed.
+        `tags` has, for each frame, the place of its tag among the cluster file's `names`.
         """
         if info.dtype != FRAME_INFO or not 1 <= len(info) <= MAX_FRAMES_A_BLOCK:
             raise InputError(
@@ -127,6 +136,8 @@ class Lane:
             )
         ticket = next(self._tickets)
         block = Block(ticket, run, info, pixels, 0, self._host.now())
+        if tags is not None:
+            block.tags = pack_tags(tags, len(info))
         if not callable(pixels):
             block.size_bytes, block.fingerprint = (
                 pack(ticket, run, info, pixels).size_bytes,
@@ -304,9 +315,8 @@ class Lane:
             if packed := await self._packed(channel, block):
                 self._outbox.sent(channel, packed.size_bytes)
                 overloaded = self._outbox.overloaded(self._host.now())
-                connection.send(
-                    replace(packed.message, overloaded=overloaded, lane=self._number), *packed.payload
-                )
+                message = replace(packed.message, overloaded=overloaded, lane=self._number, tags=block.tags)
+                connection.send(message, *packed.payload)
 
     async def _packed(self, channel: Channel, block: Block) -> Packed | None:
         """None if it must not be sent. Once raw pixels are sent, a change to them fails the packet's checksum."""

@@ -20,7 +20,17 @@ from beamloop.edge.protocol import (
     RecordBlock,
 )
 from beamloop.errors import InputError
-from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, Table, reduction_version
+from beamloop.model.records import (
+    FRAME_INFO,
+    NO_TAG,
+    PEAK,
+    ROW,
+    Kind,
+    Records,
+    Table,
+    reduction_version,
+    set_sent_tags,
+)
 from beamloop.net.wire import Buffer, as_bytes
 
 Pixels: TypeAlias = npt.NDArray[Any] | Sequence[npt.NDArray[Any]] | Sequence[CompressedFrame]
@@ -108,6 +118,22 @@ def unpack_records(block: RecordBlock, payload: memoryview) -> Records:
     _check_numbers(rows)
     details = np.frombuffer(data[peaks_start:pixels_start], PEAK)
     return Records(Kind.FRAMES, block.run, rows, details, data[pixels_start:].data)
+
+
+def pack_tags(tags: npt.ArrayLike, count: int) -> bytes:
+    """A number that no tag can have does not cost the frame, which is then untagged."""
+    numbers = np.asarray(tags)
+    if numbers.shape != (count,) or numbers.dtype.kind not in "biu":
+        raise InputError(f"`tags` must be {count} whole numbers: each frame's place in `names` under [tags].")
+    return np.where((numbers >= 0) & (numbers < NO_TAG), numbers.astype(np.uint8), np.uint8(NO_TAG)).tobytes()
+
+
+def unpack_tags(block: FrameBlock | RecordBlock, rows: Table) -> None:
+    """Write them into the finished rows."""
+    if len(block.tags) not in (0, len(rows)):
+        raise InputError(f"{len(rows)} frames came with {len(block.tags)} tags.")
+    if block.tags:
+        set_sent_tags(rows, np.frombuffer(block.tags, np.uint8))
 
 
 def _check_numbers(rows: Table) -> None:

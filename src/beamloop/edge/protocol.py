@@ -46,6 +46,7 @@ class FrameBlock(Message, frozen=True, omit_defaults=True):
     overloaded: bool = False  # The lane is losing frames, because the edge is too slow for all of them.
     saturation: float | None = None  # Of compressed frames.
     lane: LaneNumber = 0  # For rows that leave their own `lane` at 0.
+    tags: bytes = b""  # None, or one for each frame.
 
 
 class RecordBlock(Message, frozen=True, omit_defaults=True):
@@ -57,6 +58,7 @@ class RecordBlock(Message, frozen=True, omit_defaults=True):
     digest: int  # Of the reducer that made them.
     overloaded: bool = False
     lane: LaneNumber = 0
+    tags: bytes = b""
 
 
 class SetupNews(msgspec.Struct, frozen=True, array_like=True):

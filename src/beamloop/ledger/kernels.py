@@ -5,6 +5,7 @@ import numpy.typing as npt
 
 from beamloop.model.entries import REASON_LOST, Mark
 from beamloop.model.records import REASON_BITS, VERSION_SHIFT, Status, Table
+from beamloop.model.tags import Tags
 from beamloop.refine.hash_order import NO_KEY, sample_key
 from beamloop.science.jit import kernel
 
@@ -26,14 +27,20 @@ NOTES = np.dtype(
 
 
 @kernel()
-def _row_order(marks: np.int64, checksum: np.int64) -> np.int64:
+def _row_order(marks: np.int64, checksum: np.int64, tag: np.int64) -> np.int64:
     """`records.row_rank`, with the marks to settle ties: all blanks have one checksum."""
-    return np.int64((marks & _STORED_HIT) == 0) << 48 | checksum << 16 | marks
+    return np.int64((marks & _STORED_HIT) == 0) << 56 | checksum << 24 | tag << 16 | marks
 
 
 @kernel()
 def fold_rows(
-    page: Table, places: Places, rows: Table, origins: Table, marks: npt.NDArray[np.uint16], news: Places
+    page: Table,
+    places: Places,
+    rows: Table,
+    origins: Table,
+    marks: npt.NDArray[np.uint16],
+    tags: Tags,
+    news: Places,
 ) -> int:
     """Sets `news` to 1 for the first record of each frame. Returns how many were another frame than the one held."""
     conflicts = 0
@@ -53,11 +60,11 @@ def fold_rows(
             both_hits = entry.marks & marks[i] & _STORED_HIT and not (entry.marks | marks[i]) & _OTHER
             if entry.stamp != stamp or (both_hits and entry.checksum != row.checksum):
                 conflicts += 1
-            held = _row_order(np.int64(entry.marks), np.int64(entry.checksum))
-            if held <= _row_order(np.int64(marks[i]), np.int64(row.checksum)):
+            held = _row_order(np.int64(entry.marks), np.int64(entry.checksum), np.int64(entry.tag))
+            if held <= _row_order(np.int64(marks[i]), np.int64(row.checksum), np.int64(tags[i])):
                 continue
         entry.marks, entry.checksum, entry.n_peaks = marks[i], row.checksum, row.n_peaks
-        entry.stamp, entry.slot, entry.lane = stamp, row.slot, row.lane
+        entry.stamp, entry.slot, entry.lane, entry.tag = stamp, row.slot, row.lane & 0xFF, tags[i]
         entry.stream, entry.sequence = origin.stream, origin.sequence
         entry.row, entry.first_peak = origin.row, origin.first_detail
     return conflicts

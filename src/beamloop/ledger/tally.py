@@ -253,8 +253,8 @@ class Tally:
         records, news = parcel.records(chosen), np.zeros(len(chosen), np.int64)
         if parcel.kind == Kind.FRAMES:
             q, origins = self.reader.vectors(records, book.epoch), parcel.origins.take(chosen)
-            marks = self.reader.marks(records, book.epoch, q)
-            book.findings.conflicts += kernels.fold_rows(page, places, records.rows, origins, marks, news)
+            read = self.reader.marks(records, book.epoch, q), book.epoch.tagging.of(records.rows)
+            book.findings.conflicts += kernels.fold_rows(page, places, records.rows, origins, *read, news)
             if (key := (book.epoch.number, number)) in self.vectors or not self._is_history(book, number):
                 self.vectors.keep(key, page, places, origins, records.rows, q)
         else:

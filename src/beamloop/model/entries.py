@@ -27,7 +27,8 @@ ENTRY = np.dtype(
         ("n_peaks", "<u2"),
         ("stamp", "<u2"),  # The low bits of its time, to notice two frames under one number.
         ("slot", "<u2"),
-        ("lane", "<u2"),
+        ("lane", "u1"),  # The low byte of its number.
+        ("tag", "u1"),  # By the epoch's `Tagging`. Meaningless if that has no names.
         ("status", "u1"),  # records.Status.
         ("reason", "u1"),  # records.Reason.
         ("n_crystals", "u1"),

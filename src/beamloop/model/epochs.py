@@ -12,6 +12,7 @@ from beamloop.model.clock_time import FrameTimes
 from beamloop.model.header import DetectorHeader
 from beamloop.model.indexing import Indexing
 from beamloop.model.setups import Setup
+from beamloop.model.tags import Tagging
 
 
 class Epoch(msgspec.Struct, frozen=True):
@@ -40,6 +41,7 @@ class Epoch(msgspec.Struct, frozen=True):
     leap: bool = False
     indexing: Indexing = Indexing()  # The newest version, whose cell is `cell`.
     superseded: tuple[tuple[Indexing, str], ...] = ()  # The versions before it, each with its cell.
+    tagging: Tagging = Tagging()
 
     def at_version(self, version: int) -> "Epoch":
         """As it was before any later version."""

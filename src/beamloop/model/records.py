@@ -29,7 +29,7 @@ FRAME_INFO = np.dtype(
 ROW = np.dtype(
     [
         *FRAME_INFO.descr,
-        ("flags", "<u2"),  # RowFlag.
+        ("flags", "<u2"),  # RowFlag, and above it the tag that the sender gave: see `sent_tags`.
         ("reduction", "<u2"),  # Version of the settings that made this row: see `reduction_version`.
         ("n_peaks", "<u2"),  # Peaks stored for this frame: 0 for a blank.
         ("n_found", "<u2"),  # Peaks found, also for a blank.
@@ -57,6 +57,8 @@ OUTCOME = np.dtype(
         ("checksum", "<u4"),  # Of the crystals. Breaks ties between two outcomes of one hit.
     ]
 )
+
+TAG_SHIFT, NO_TAG = 8, 255
 
 VERSION_SHIFT = 3
 REASON_BITS, MAX_VERSION = (1 << VERSION_SHIFT) - 1, 255 >> VERSION_SHIFT
@@ -138,11 +140,20 @@ DETAIL_TYPE: dict[Kind, np.dtype[Any]] = {
 }
 
 
+def sent_tags(rows: Table) -> npt.NDArray[np.uint8]:
+    """The tag that the sender gave each frame, or `NO_TAG`. A row holds one more, so that zero means none."""
+    return np.asarray((rows["flags"] >> TAG_SHIFT).astype(np.uint8) - np.uint8(1))
+
+
+def set_sent_tags(rows: Table, tags: npt.NDArray[np.uint8]) -> None:
+    rows["flags"] = rows["flags"] & 0xFF | (tags + np.uint8(1)).astype(np.uint16) << TAG_SHIFT
+
+
 def row_rank(rows: Table) -> npt.NDArray[np.uint64]:
-    """Of two records of one frame, the one with the lower rank counts: hit over blank, then lowest checksum."""
+    """Of two records of one frame, the one with the lower rank counts: hit over blank, lowest checksum, lowest tag."""
     blank = (rows["flags"] & RowFlag.HIT.value) == 0
     rank: npt.NDArray[np.uint64] = (blank.astype(np.uint64) << np.uint64(32)) | rows["checksum"]
-    return rank
+    return rank << np.uint64(8) | sent_tags(rows)
 
 
 def outcome_version(outcomes: Table) -> npt.NDArray[np.uint8]:

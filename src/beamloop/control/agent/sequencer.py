@@ -37,6 +37,7 @@ from beamloop.control.reduction import StoredSetup
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.indexing import Indexer, Reindex
+from beamloop.model.tags import Tagging
 
 SERIES_WAITS_S = 1.0  # At most, from the beginning of a rest that is being confirmed.
 INHERITED_LAG_S = 3600.0  # Nobody knows how old the count is that a predecessor left.
@@ -47,6 +48,7 @@ EDITED = "reduction: The edge nodes have started with another geometry, mask, ca
 EDITED_INDEXER = (
     "indexer: The cluster file names another indexer, or other options, than the epoch before had."
 )
+EDITED_TAGS = "tags: The cluster file gives frames other tags than the epoch before had."
 EDITED_GEOMETRY = (
     "reduction: The geometry file had been edited, and came into force together with this change."
 )
@@ -260,6 +262,16 @@ class Sequencer:
                 self._begin("steady", "hand", self.head.setting, EDITED_INDEXER)
             self._write(now)
 
+    def on_tagging(self, tagging: Tagging, now: float) -> None:
+        """At the start of a tenure. Earlier epochs keep the one that they have."""
+        if tagging != self.head.tagging:
+            if self.timeline.epoch:
+                self.end_outdated_epoch(now)
+            self.head.tagging = tagging
+            if self.steady and self.timeline.open:
+                self._begin("steady", "hand", self.head.setting, EDITED_TAGS)
+            self._write(now)
+
     def on_unblocked(self, now: float) -> None:
         if self.head.blocked_by:
             self.head.blocked_by = ""
@@ -351,7 +363,8 @@ class Sequencer:
             self._write(span.received)
         elif epoch is not None:
             # The new series began after the last counter reading, so the next readback vouches for all of it.
-            timeline.begin(replace(epoch, cause="restart" if epoch.kind == "steady" else epoch.cause))
+            cause = "restart" if epoch.kind == "steady" else epoch.cause
+            timeline.begin(replace(epoch, cause=cause, tagging=self.head.tagging))
             self._write(span.received)
 
     def _cross(self, span: Span) -> None:
@@ -417,7 +430,7 @@ class Sequencer:
         epoch = Epoch(
             0, kind, 0, 0, None, setting, version, head.cell, cause, warnings, setup=setup, indexing=indexing
         )
-        self.timeline.begin(epoch)
+        self.timeline.begin(epoch := replace(epoch, tagging=head.tagging))
         self.catalogue.note(epoch)
         if head.move and "distance_mm" in head.move.targets:
             self.timeline.doubt_distance()

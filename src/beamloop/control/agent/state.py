@@ -17,6 +17,7 @@ from beamloop.errors import Unreachable
 from beamloop.model.commands import Decision
 from beamloop.model.epochs import Watermark
 from beamloop.model.indexing import Indexer
+from beamloop.model.tags import Tagging
 
 HEAD_KEY = "agent/head"
 MAX_UNCOMMITTED = 1000  # Beyond it the agent resigns, and its successor starts from what the store has.
@@ -39,6 +40,7 @@ class Head(msgspec.Struct):
     cell: str = ""
     cell_on_file: str = ""  # The cluster's own, as an agent last read it.
     indexer: Indexer = Indexer()  # The cluster's, likewise.
+    tagging: Tagging = Tagging()  # The cluster's, likewise.
     cell_asked: str | None = None  # With the new sample of the command under way.
     commanded: Setting = {}  # The targets of the commands since that epoch, stopped ones included.
     held: Setting = {}  # Knobs that a person has set and confirmed.

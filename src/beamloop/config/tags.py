@@ -1,0 +1,44 @@
+"""`[tags]`: which kinds of frame are counted apart, such as those with and without a pump laser."""
+
+import re
+
+from beamloop.config.section import Section
+from beamloop.errors import InputError
+from beamloop.model.tags import MAX_TAGS, UNTAGGED, Tagging, TagSource
+
+MAX_PATTERN = 1024
+_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.+-]{0,23}")
+
+
+class TagsConfig(Section, frozen=True):
+    names: tuple[
+        str, ...
+    ] = ()  # The others are compared with the first. A sender gives a place in this list.
+    by: TagSource | None = None  # What gives a frame its tag.
+    pattern: tuple[str, ...] = ()  # For the frame or slot numbers 0, 1, 2 and so on. By default, `names`.
+
+    def __post_init__(self) -> None:
+        if not (self.names or self.by or self.pattern):
+            return
+        if not 2 <= len(set(self.names)) == len(self.names) <= MAX_TAGS:
+            raise InputError(f'[tags] needs 2 to {MAX_TAGS} different `names`, such as ["off", "on"].')
+        for name in self.names:
+            if not _NAME.fullmatch(name) or name == UNTAGGED:
+                raise InputError(
+                    f"{name!r} cannot name a tag. Use up to 24 of A-Z, a-z, 0-9 and _.+-, begin with a letter or "
+                    f"a digit, and do not use {UNTAGGED!r}."
+                )
+        if self.by is None:
+            raise InputError('[tags] needs `by`: "frame" or "slot" for a repeating pattern, or "sender".')
+        if self.pattern and self.by == "sender":
+            raise InputError('A `pattern` of tags goes with by = "frame" or "slot", and not with "sender".')
+        if self.pattern and (odd := set(self.pattern) ^ set(self.names)):
+            raise InputError(f"`pattern` and `names` must hold the same tags, and only one has {min(odd)!r}.")
+        if len(self.pattern) > MAX_PATTERN:
+            raise InputError(f'A `pattern` may be {MAX_PATTERN} tags long. For more, use by = "sender".')
+
+    @property
+    def tagging(self) -> Tagging:
+        if self.by is None or self.by == "sender":
+            return Tagging(self.names)
+        return Tagging(self.names, self.by, tuple(map(self.names.index, self.pattern or self.names)))

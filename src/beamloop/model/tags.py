@@ -1,0 +1,46 @@
+"""The tag of a frame, such as laser on or off. It is a function of the frame's row and its epoch's `Tagging`."""
+
+from typing import Literal
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.model.records import Table, sent_tags
+
+MAX_TAGS = 8
+UNTAGGED = "untagged"  # For frames whose sender gave no tag, or a number that has no name.
+
+TagSource = Literal["sender", "frame", "slot"]
+Tags = npt.NDArray[np.uint8]
+
+
+class Tagging(msgspec.Struct, frozen=True, omit_defaults=True):
+    """How an epoch's frames get their tags. A tag is a place in `labels`. Without names, no tags are in use."""
+
+    names: tuple[str, ...] = ()
+    by: TagSource = "sender"
+    pattern: tuple[
+        int, ...
+    ] = ()  # Unless by the sender: the tags of the numbers 0, 1, 2 and so on, repeated.
+
+    @property
+    def labels(self) -> tuple[str, ...]:
+        return (*self.names, UNTAGGED) if self.names and self.by == "sender" else self.names
+
+    def of(self, rows: Table) -> Tags:
+        """The tag of each ROW. All 0 if no tags are in use."""
+        if not self.names:
+            return np.zeros(len(rows), np.uint8)
+        if self.by == "sender":
+            return np.minimum(sent_tags(rows), np.uint8(len(self.names)))
+        return np.asarray(np.array(self.pattern, np.uint8).take(rows[self.by] % len(self.pattern)))
+
+    def captured(self, first_frame: int, end_frame: int) -> list[int] | None:
+        """How many of these frames each tag has. None if only a frame's own record can tell its tag."""
+        if self.by != "frame":
+            return None
+        size, counts = len(self.pattern), [0] * len(self.names)
+        for place, tag in enumerate(self.pattern):
+            counts[tag] += (end_frame - 1 - place) // size - (first_frame - 1 - place) // size
+        return counts
