@@ -9,6 +9,8 @@ own noise.
 [judging-the-move.md](judging-the-move.md) has what came of real jets: estimates near the move, in place of the whole means below.
 The figures here are of release 0.2.2, and of `experiments/verdict_designs.py` as it was then.
 
+[fear-and-the-deadline.md](fear-and-the-deadline.md) has the rule that replaced the fading fear.
+
 ## The options
 
 `python -m experiments.verdict_designs` plays 1,000 changes of each kind at 10 kHz and 2% to 60% hits, for the hit rate

@@ -353,8 +353,8 @@ def test_a_shift_whose_jet_has_been_rough_and_slow_waits_longer():
     assert seconds_to_call(0.35) > 1.3 * seconds_to_call(0.0)
 
 
-@pytest.mark.parametrize(("factor", "seconds", "call"), [(2.0, 0.4, "better"), (1.45, 1.6, "undecided")])
-def test_a_twofold_change_is_called_at_once_and_what_a_slow_swing_could_make_is_not(factor, seconds, call):
+@pytest.mark.parametrize(("factor", "seconds", "call"), [(2.0, 0.4, "better"), (1.45, 0.8, "undecided")])
+def test_a_twofold_change_is_called_at_once_and_what_a_slow_swing_could_make_must_wait(factor, seconds, call):
     review = Review(GRID)
     for number in range(3):
         finished(review, number, 0.1, seconds=15)

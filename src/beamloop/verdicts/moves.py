@@ -58,7 +58,7 @@ class Moves:
     wariness: float = 4.0  # Further fear, times `Memory.deceptive`.
     # Rough and slow. Each pair is for a jet that wandered fast, and for one that wandered slowly.
     deadline_s: tuple[float, float] = (1.25, 1.65)
-    least_fear: tuple[float, float] = (0.022, 0.07)
+    least_fear: tuple[float, float] = (0.012, 0.15)
     # Before the deadline and after it, the fear grows by these powers of the time, up to these weights.
     most_fear: tuple[float, float] = (0.7, 0.15)
     haste: tuple[float, float] = (6.0, 11.0)
