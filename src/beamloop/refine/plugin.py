@@ -4,26 +4,21 @@ A plug-in is a context manager, `plugin(cell, options)`, that yields a function 
 only finds lattices. Which peaks they explain, and so their resolution, is worked out here, alike for every plug-in.
 """
 
-import os
 import pkgutil
-import select
-import signal
-import struct
 import sys
-import threading
-import time
-import traceback
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack
 from enum import IntEnum
+from functools import partial
 from importlib.metadata import entry_points
-from typing import BinaryIO, TypeAlias
+from typing import TypeAlias
 
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.errors import BeamloopError, InputError
+from beamloop.errors import InputError
 from beamloop.model.records import CRYSTAL, Table
+from beamloop.refine.child import Request, serve
 from beamloop.science.cell import Cell, Matrix, parse_cell
 from beamloop.science.resolution import resolution_a
 
@@ -32,17 +27,13 @@ FindBases: TypeAlias = Callable[[Matrix], Iterable[npt.ArrayLike]]
 
 Plugin: TypeAlias = Callable[[Cell, Sequence[str]], AbstractContextManager[FindBases]]
 
-HEADER = struct.Struct("<BI")  # A `Frame`, and the length of what follows.
 MAX_CRYSTALS = 32
 _FITS_TURNS = 0.2
-TIDY_UP_S = 2.0  # Between the SIGINT that ends a child and the SIGKILL.
 
 
 class Frame(IntEnum):
     CELL = 0  # The text of a cell file. The reply is empty.
     PEAKS = 1  # float32 vectors. The reply holds CRYSTALs.
-    DONE = 2
-    ERROR = 3  # A message. The child then ends.
 
 
 def load_plugin(name: str) -> Plugin:
@@ -67,61 +58,20 @@ def describe(q: Matrix, bases: Iterable[npt.ArrayLike], cell: Cell) -> Table:
     return np.array(sorted(crystals, key=lambda crystal: -crystal[2])[:MAX_CRYSTALS], CRYSTAL)
 
 
-def _serve(
-    name: str, options: Sequence[str], requests: BinaryIO, reply: Callable[[Frame, bytes], None]
+def _answer(
+    name: str, options: Sequence[str], requests: Iterator[Request], reply: Callable[[bytes], None]
 ) -> None:
     with ExitStack() as stack:
-        while header := requests.read(HEADER.size):
-            kind, size = HEADER.unpack(header)
-            content = requests.read(size)
+        for kind, content in requests:
             if kind == Frame.CELL:
                 stack.close()
                 cell = parse_cell(content.decode())
                 find_bases = stack.enter_context(load_plugin(name)(cell, options))
-                reply(Frame.DONE, b"")
+                reply(b"")
             else:
                 q = np.frombuffer(content, "<f4").reshape(-1, 3).astype(np.float64)
-                reply(Frame.DONE, describe(q, find_bases(q), cell).tobytes())
-        signal.signal(signal.SIGINT, signal.SIG_IGN)
-
-
-def _end_with_the_worker(requests: BinaryIO) -> None:
-    """Even in the middle of a hit that hangs, and with whatever the plug-in has started."""
-    hung_up = select.poll()
-    hung_up.register(requests, select.POLLHUP)
-    hung_up.poll()
-    os.killpg(0, signal.SIGINT)
-    time.sleep(TIDY_UP_S)
-    os.killpg(0, signal.SIGKILL)
-
-
-def _interrupt_once(*_: object) -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    raise SystemExit
-
-
-def _main(name: str, *options: str) -> None:
-    os.setsid()  # From here on, the process group is this child and whatever the plug-in starts.
-    # The plug-in may print or read as it likes, without reaching the worker's pipes.
-    requests, replies = os.fdopen(os.dup(0), "rb"), os.fdopen(os.dup(1), "wb")
-    os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
-    os.dup2(2, 1)
-    threading.Thread(target=_end_with_the_worker, args=[requests], daemon=True).start()
-
-    def reply(kind: Frame, content: bytes) -> None:
-        replies.write(HEADER.pack(kind, len(content)) + content)
-        replies.flush()
-
-    signal.signal(signal.SIGINT, _interrupt_once)
-    try:
-        _serve(name, options, requests, reply)
-    except Exception as error:
-        if not isinstance(error, BeamloopError):
-            traceback.print_exc()
-        reply(Frame.ERROR, (str(error) if isinstance(error, BeamloopError) else repr(error)).encode())
-    finally:
-        os.killpg(0, signal.SIGKILL)
+                reply(describe(q, find_bases(q), cell).tobytes())
 
 
 if __name__ == "__main__":
-    _main(*sys.argv[1:])
+    serve(partial(_answer, sys.argv[1], sys.argv[2:]))

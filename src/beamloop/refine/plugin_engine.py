@@ -7,18 +7,16 @@ For the same reason children start in the background, where no time limit of a h
 
 import asyncio
 import os
-import signal
-import sys
 from collections import Counter
 from collections.abc import Callable
-from contextlib import suppress
 
 import numpy as np
 
 from beamloop.config.cluster import Cluster
 from beamloop.errors import BeamloopError, InputError
 from beamloop.model.records import CRYSTAL, Table
-from beamloop.refine.plugin import HEADER, TIDY_UP_S, Frame
+from beamloop.refine.child import Child
+from beamloop.refine.plugin import Frame
 from beamloop.refine.protocol import Hit
 from beamloop.refine.time_limit import within
 from beamloop.science.cell import read_cell
@@ -30,51 +28,9 @@ class IndexerCrashed(BeamloopError):
     """This try at a hit killed the indexer. The engine can still be used."""
 
 
-class _Child:
-    def __init__(self, process: asyncio.subprocess.Process) -> None:
-        self._process = process
-        self.cell = ""
-
-    @property
-    def ended(self) -> bool:
-        return self._process.returncode is not None
-
-    @property
-    def alive(self) -> bool:
-        """Its pipe closes a moment before its status is known."""
-        requests = self._process.stdin
-        return not self.ended and requests is not None and not requests.is_closing()
-
-    async def ask(self, kind: Frame, content: bytes) -> bytes:
-        """Unless this returns, the child is killed."""
-        requests, replies = self._process.stdin, self._process.stdout
-        if requests is None or replies is None:
-            raise ValueError("the child has no pipes")
-        try:
-            if not self.alive:
-                raise IndexerCrashed("The indexer has ended.")
-            requests.write(HEADER.pack(kind, len(content)) + content)
-            reply, size = HEADER.unpack(await replies.readexactly(HEADER.size))
-            content = await replies.readexactly(size)
-            if reply == Frame.ERROR:
-                raise IndexerCrashed(content.decode(errors="replace"))
-        except BaseException as error:
-            requests.close()  # A child that is still starting has no group yet, and ends when it sees this.
-            self._signal(signal.SIGINT)
-            asyncio.get_running_loop().call_later(TIDY_UP_S, self._signal, signal.SIGKILL)
-            if isinstance(error, asyncio.IncompleteReadError):
-                raise IndexerCrashed(f"The indexer ended with status {await self._process.wait()}.") from None
-            raise
-        return content
-
-    async def dismiss(self) -> None:
-        if self._process.stdin:
-            self._process.stdin.close()
-        await self._process.wait()
-
-    def _signal(self, number: int) -> None:
-        with suppress(ProcessLookupError):
-            os.killpg(self._process.pid, number)
+class _Child(Child):
+    noun, crashed = "indexer", IndexerCrashed
+    cell = ""  # The one that it has loaded.
 
 
 class PluginEngine:
@@ -153,10 +109,7 @@ class PluginEngine:
         self._changed.set()
 
     async def _start(self) -> _Child:
-        command = sys.executable, "-m", "beamloop.refine.plugin", self._config.indexer, *self._config.options
-        pipe = asyncio.subprocess.PIPE
-        child = _Child(
-            await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe, cwd=self._folder)
-        )
+        arguments = self._config.indexer, *self._config.options
+        child = await _Child.start("beamloop.refine.plugin", arguments, self._folder)
         self._children = [child, *(other for other in self._children if not other.ended)]
         return child
