@@ -6,7 +6,7 @@ understood or refused with its number: none is skipped, because a skipped line w
 
 import math
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import TypeAlias
 
@@ -48,6 +48,10 @@ _ANGLE_UNITS = {"deg": 1.0, "°": 1.0, "degree": 1.0, "degrees": 1.0, "rad": 180
 _UNITS = dict.fromkeys(("a", "b", "c"), _LENGTH_UNITS) | dict.fromkeys(("al", "be", "ga"), _ANGLE_UNITS)
 _WORDS = {"lattice_type": tuple(_CENTERINGS), "centering": tuple("pabcifrh"), "unique_axis": tuple("abc*?")}
 _SPELLINGS = {"alpha": "al", "beta": "be", "gamma": "ga", "centring": "centering"}
+# It stands in a comment, because CrystFEL has no such key.
+_SPACE_GROUP = re.compile(
+    r"^[ \t]*[;#][ \t]*space[_ ]?group[ \t]*=([^;#\r\n]*)", re.IGNORECASE | re.MULTILINE
+)
 
 
 @dataclass(frozen=True)
@@ -63,6 +67,7 @@ class Cell:
     lattice_type: str = "triclinic"
     centering: str = "P"
     unique_axis: str = "*"
+    space_group: str = field(default="", compare=False)  # If the file names one. Indexing does not use it.
 
     def __post_init__(self) -> None:
         if not all(EDGE_LIMITS_A[0] <= edge <= EDGE_LIMITS_A[1] for edge in self.parameters[:3]):
@@ -93,7 +98,7 @@ class Cell:
         if group is None:
             raise InputError(f"{space_group!r} is not a space group. Write it like P43212 or C 1 2 1.")
         lattice_type = group.crystal_system_str().replace("trigonal", "hexagonal")
-        return _settled(parameters, lattice_type, group.hm[0], "*")
+        return replace(_settled(parameters, lattice_type, group.hm[0], "*"), space_group=group.hm)
 
     @property
     def parameters(self) -> tuple[float, ...]:
@@ -122,6 +127,8 @@ class Cell:
             lines.append(f"unique_axis = {self.unique_axis}")
         for key, value in zip(_UNITS, self.parameters, strict=True):
             lines.append(f"{key} = {value:.8g} {'A' if len(key) == 1 else 'deg'}")
+        if self.space_group:
+            lines.append(f"; space_group = {self.space_group}")
         return "\n".join(lines) + "\n"
 
 
@@ -146,7 +153,8 @@ def parse_cell(text: str, source: str = "the cell file") -> Cell:
     try:
         if record := re.search(r"^CRYST1.*", text, re.MULTILINE):
             return _from_pdb(record[0])
-        return _from_lines(text)
+        named = _SPACE_GROUP.search(text)
+        return replace(_from_lines(text), space_group=named[1].strip() if named else "")
     except InputError as error:
         raise InputError(f"In {source}: {error}") from None
 

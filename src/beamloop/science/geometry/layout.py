@@ -180,10 +180,8 @@ class Geometry:
         """The inverse of `q`: (fs, ss) where the rays of these (n, 3) vectors land. NaN where one misses."""
         rays = np.asarray(q, np.float64) * (EV_ANGSTROM / self._value("photon_ev", photon_ev))
         rays[:, 2] += 1
-        axes = self._axes_mm.copy()
-        axes[:, 2, 2] += self._value("distance_mm", distance_mm)
         fs, ss = np.full((2, len(rays)), np.nan)
-        for panel, inverse in zip(self.panels, np.linalg.inv(axes), strict=True):
+        for panel, inverse in zip(self.panels, self.projections(distance_mm), strict=True):
             u, v, scale = (rays @ inverse).T
             with np.errstate(divide="ignore", invalid="ignore"):
                 u, v = u / scale, v / scale
@@ -191,6 +189,12 @@ class Geometry:
             lands &= (v >= panel.rows.start - 0.5) & (v < panel.rows.stop - 0.5)
             fs[lands], ss[lands] = u[lands], v[lands]
         return fs, ss
+
+    def projections(self, distance_mm: float | None = None) -> Floats:
+        """(panels, 3, 3): a ray times a panel's matrix is a multiple of (fs, ss, 1) in that panel's plane."""
+        axes = self._axes_mm.copy()
+        axes[:, 2, 2] += self._value("distance_mm", distance_mm)
+        return np.asarray(np.linalg.inv(axes), np.float64)
 
     def radius_mm(self) -> npt.NDArray[np.float32]:
         """Each pixel's distance from the beam axis; 0 outside the panels."""
