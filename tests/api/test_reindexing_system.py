@@ -1,24 +1,17 @@
 """A wrong beam centre is corrected on real processes, with the real reducer and indexer."""
 
-import asyncio
 import json
-import subprocess
-import sys
-import threading
 
 import pytest
 from playwright.sync_api import expect
 
 import beamloop
-from beamloop.deploy.layout import free_addresses
-from beamloop.model.addresses import split_address
 from beamloop.science.cell import read_cell
 from beamloop.science.geometry import read_geometry
 from beamloop.science.stream import read_stream
-from beamloop.sim.demo import simulated_beamline
 from beamloop.sim.physics.sensor import Sensor
 from beamloop.sim.scenario import Detector, Nodes, Sample, Scenario
-from tests.api.support import wait_until
+from tests.api.beamlines import run, running_beamline
 
 pytestmark = pytest.mark.system
 
@@ -32,28 +25,8 @@ SCENARIO = Scenario(
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
-    folder, urls, done = tmp_path_factory.mktemp("site"), [], threading.Event()
-
-    async def serve():
-        async with simulated_beamline(SCENARIO, folder, split_address(next(free_addresses()))[1]) as url:
-            urls.append(url)
-            await asyncio.to_thread(done.wait)
-
-    (thread := threading.Thread(target=asyncio.run, args=(serve(),))).start()
-    try:
-        wait_until(lambda: urls or not thread.is_alive(), 300)
-        yield folder, urls[0]
-    finally:
-        done.set()
-        thread.join()
-
-
-def run(folder, *arguments):
-    ran = subprocess.run(
-        [sys.executable, "-m", "beamloop", *arguments], cwd=folder, capture_output=True, text=True
-    )
-    assert ran.returncode == 0, ran.stdout + ran.stderr
-    return ran.stdout
+    with running_beamline(SCENARIO, folder := tmp_path_factory.mktemp("site")) as url:
+        yield folder, url
 
 
 def test_indexing_again_gives_the_frames_that_the_true_geometry_gives(site):

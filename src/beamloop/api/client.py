@@ -25,7 +25,7 @@ from beamloop.config.api import DEFAULT_URL
 from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.indexing import Reindex
-from beamloop.model.results import Result
+from beamloop.model.results import Advice, Result
 from beamloop.model.trials import DEFAULT_MOVES, DEFAULT_SECONDS, Trial, TrialRequest
 
 T = TypeVar("T")
@@ -194,6 +194,22 @@ class Client:
             epoch = self.current().epoch
         request = Reindex(geometry, cell, None if epochs is None else tuple(epochs))
         return self.steer(reindex=request, epoch=epoch, id=id)
+
+    def advice(self, epoch: int | None = None, timeout_s: float = 60.0) -> Advice:
+        """What a sample of hits says about the geometry and the cell. It waits for the first, as `follow` would."""
+        with closing(self.follow(epoch, timeout_s)) as results:
+            if advice := next((it.advice for it in results if it.advice), None):
+                return advice
+        raise Unreachable(
+            f"There is no advice after {timeout_s:g} s. It needs hits without ice or salt, and some idle CPU time on "
+            "the ledger's machine."
+        )
+
+    def accept(self, advice: Advice) -> Reply:
+        """Apply its offer, as by `reindex`. It is rejected if what the advice was measured on has changed since."""
+        if advice.offer is None:
+            raise InputError("No correction is on offer, so nothing was changed.")
+        return self.steer(reindex=advice.offer, epoch=self.current().epoch)
 
     def decision(self, reply: Reply) -> Decision:
         """What has become of a command."""
@@ -385,7 +401,7 @@ class Client:
 def _is_answer(result: Result, metric: str) -> bool:
     if result.state == "final":
         return True
-    decided = result.verdict[metric] != "undecided"
+    decided = result.verdict[metric if result.indexing.has_cell else "hit_rate"] != "undecided"
     return bool(decided) and not (result.state == "open" and result.edge.stale)
 
 

@@ -110,6 +110,8 @@ def planned(request: TrialRequest, current: Result, cluster: Cluster) -> Trial:
         raise InputError(
             "No fresh frames are being counted, so nothing could be judged. See `beamloop status`."
         )
+    if not current.indexing.has_cell:
+        raise InputError("A trial is judged by yield, which needs a cell. See `beamloop advice`.")
     command = Command(request.id, request.epoch, request.set, request.step)
     rules.check_size(command)
     knobs = cluster.instrument.knobs

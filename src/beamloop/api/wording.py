@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from beamloop.model.results import Interval, JetStep, Result, UnitCell
+from beamloop.model.results import Interval, JetStep, Result
 from beamloop.model.trials import has_won
 
 Tone = Literal["better", "worse", "same", "mixed", "undecided", "moving"]
@@ -45,7 +45,7 @@ def headline(result: Result) -> Headline:
         return Headline("better", "Won its trial", "the other setting was surely worse")
     if verdict.against is None:
         return Headline("undecided", "First setting", "change a knob to see whether it helps")
-    tone: Tone = verdict.yield_
+    tone: Tone = verdict.yield_ if result.indexing.has_cell else verdict.hit_rate
     if {verdict.yield_, verdict.resolution} == {"better", "worse"}:
         tone = "mixed"
     elif verdict.yield_ == "same" and verdict.resolution != "undecided":
@@ -63,14 +63,6 @@ def knob_value(value: float | str | None) -> str:
 
 def setting_text(setting: Mapping[str, float | str]) -> str:
     return "  ".join(f"{knob}={knob_value(value)}" for knob, value in setting.items())
-
-
-def cell_text(cell: UnitCell) -> str:
-    edges, angles = (
-        " ".join(f"{value:.5g}" for value in values)
-        for values in ((cell.a, cell.b, cell.c), (cell.alpha, cell.beta, cell.gamma))
-    )
-    return f"{edges} Å, {angles}°, {cell.lattice_type} {cell.centering}"
 
 
 def indexing_text(result: Result) -> str:

@@ -15,7 +15,6 @@ from rich.text import Text
 from beamloop.api.wording import (
     SYMBOLS,
     basis_text,
-    cell_text,
     change_text,
     clock_time,
     headline,
@@ -77,7 +76,9 @@ def result_view(result: Result, against: Result | None) -> RenderableType:
         parts += [Text(basis_text(result), "dim")] * bool(result.verdict.frames)
     parts += [_MetricTable(result, against), _coverage_table(result)]
     if result.cell:
-        parts.append(Text(f" cell     {cell_text(result.cell)}"))
+        parts.append(Text(f" cell     {result.cell}"))
+    if result.advice and result.advice.geometry:
+        parts.append(plain(f" {result.advice.summary}", "dim"))
     if indexing := indexing_text(result):
         parts.append(Text(f" indexing {indexing}"))
     parts += [Text(f"* {news}", "bold yellow") for news in step_news(result)]

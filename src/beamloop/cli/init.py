@@ -11,7 +11,9 @@ _LEFT_OUT = {"HUTCH": (), "CENTRE": ("node.*", "*.token"), "WORKER": ("node.*", 
 def init(
     folder: Annotated[Path, typer.Argument(help="Where cluster.toml and the credentials go.")] = Path(),
     geom: Annotated[Path | None, typer.Option(help="A CrystFEL geometry, to be copied there.")] = None,
-    cell: Annotated[Path | None, typer.Option(help="The sample's unit cell, likewise.")] = None,
+    cell: Annotated[
+        Path | None, typer.Option(help="The sample's unit cell, likewise. Default: find it.")
+    ] = None,
     rate_hz: Annotated[float, typer.Option(min=0.001, help="The detector's mean frame rate.")] = 1000.0,
     edge: Annotated[list[str] | None, typer.Option(help="An edge machine. Repeat it for each.")] = None,
     control: Annotated[
@@ -53,6 +55,8 @@ def init(
     if cell:
         read_cell(cell)
     names = [source.name if source else default for default, source in inputs.items()]
+    if not cell and not (folder / names[1]).exists():
+        names[1] = ""
     machines = Machines(*(list(dict.fromkeys(hosts or ())) for hosts in (edge, control, centre, worker)))
     try:
         folder.mkdir(parents=True, exist_ok=True)
@@ -65,7 +69,11 @@ def init(
         raise InputError(f"Cannot use {error.filename}: {error.strerror}.") from None
     print(f"Wrote {cluster_file} and {folder / 'credentials'}. Keep the credentials private.")
     print(f"The dashboard and the API will be at {read_cluster(cluster_file).nodes('api')[0].address}.")
-    for name in names:
+    if not names[1]:
+        print(
+            "No cell is named, so it will be sought in the first hits. If you know it, set `cell` in that file."
+        )
+    for name in filter(None, names):
         if not (folder / name).exists():
             print(f"Still needed: {folder / name}")
     if not edge:

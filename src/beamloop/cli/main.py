@@ -16,7 +16,18 @@ from beamloop.errors import BeamloopError
 
 GROUPS = {
     "To try it": ("demo", "replay", "index"),
-    "During a shift": ("status", "watch", "steer", "try", "reindex", "epochs", "compare", "export", "audit"),
+    "During a shift": (
+        "status",
+        "watch",
+        "steer",
+        "try",
+        "advice",
+        "reindex",
+        "epochs",
+        "compare",
+        "export",
+        "audit",
+    ),
     "To run a beamline": ("init", "experiment", "cluster", "calibrate", "up", "node", "gateway", "pv"),
     "To test it": ("drill", "simulate"),
 }

@@ -2,13 +2,17 @@
 
 import re
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated, NoReturn
 
 import typer
 
 from beamloop.cli._options import Json, Url, print_json
 from beamloop.cli.steer import EXIT_CODES, say_unless_accepted
 from beamloop.errors import InputError
+
+if TYPE_CHECKING:
+    from beamloop.api.client import Client
+    from beamloop.model.commands import Reply
 
 _MOST_EPOCHS = 10_000
 
@@ -28,7 +32,6 @@ def reindex(
     With neither, earlier epochs get the indexer, geometry and cell that are in force now.
     """
     from beamloop.api.client import connect
-    from beamloop.api.wording import epochs_text
     from beamloop.science.cell import read_cell
     from beamloop.science.geometry import read_geometry
 
@@ -40,18 +43,24 @@ def reindex(
     numbers = None if epochs is None else parse_epochs(epochs)
     with connect(url) as client:
         reply = client.reindex(geometry=texts[0], cell=texts[1], epochs=numbers, epoch=epoch, id=command_id)
-        if as_json:
-            print_json(reply)
-        else:
-            say_unless_accepted(client, reply, "changed")
-        if reply.status == "accepted" and not as_json:
-            chosen = client.decision(reply).reindexed
-            print(f"Accepted as command {reply.order}. To be indexed again: {epochs_text(chosen)}.")
-        if reply.status == "accepted" and wait:
-            results = client.wait_for_reindexing(reply, timeout_s=wait)
-            if not as_json:
-                indexed, hits = sum(it.remote.indexed for it in results), sum(it.edge.hits for it in results)
-                print(f"Done: {indexed:,} of their {hits:,} hits are indexed.")
+        report_reindexing(client, reply, wait, as_json)
+
+
+def report_reindexing(client: "Client", reply: "Reply", wait: float, as_json: bool) -> NoReturn:
+    from beamloop.api.wording import epochs_text
+
+    if as_json:
+        print_json(reply)
+    else:
+        say_unless_accepted(client, reply, "changed")
+    if reply.status == "accepted" and not as_json:
+        chosen = client.decision(reply).reindexed
+        print(f"Accepted as command {reply.order}. To be indexed again: {epochs_text(chosen)}.")
+    if reply.status == "accepted" and wait:
+        results = client.wait_for_reindexing(reply, timeout_s=wait)
+        if not as_json:
+            indexed, hits = sum(it.remote.indexed for it in results), sum(it.edge.hits for it in results)
+            print(f"Done: {indexed:,} of their {hits:,} hits are indexed.")
     raise typer.Exit(EXIT_CODES[reply.status])
 
 

@@ -20,7 +20,7 @@ _MOST_NOTES = 10
 
 def replay(
     files: Annotated[list[Path], typer.Argument(metavar="FILE...", help="CBF, CXI or NXmx master files.")],
-    cell: Annotated[Path, typer.Option(help="A CrystFEL cell file, or a PDB file.")],
+    cell: Annotated[Path | None, typer.Option(help="A CrystFEL cell or PDB file. Default: find it.")] = None,
     geom: Annotated[Path | None, typer.Option(help="A CrystFEL geometry. Default: the files' own.")] = None,
     distance_mm: Annotated[float | None, typer.Option(help="In place of the geometry's.")] = None,
     photon_ev: Annotated[float | None, typer.Option(help="In place of the geometry's.")] = None,
@@ -82,6 +82,7 @@ def _show(reports: "list[FrameReport]", result: "Result") -> None:
     from rich import box
     from rich.table import Table
 
+    from beamloop.advice.wording import without_instructions
     from beamloop.cli._render import plain, show
 
     table = Table(
@@ -102,5 +103,7 @@ def _show(reports: "list[FrameReport]", result: "Result") -> None:
     print(
         f"{result.edge.coverage.included:,} frames, {result.edge.hits:,} hits, {result.remote.indexed:,} indexed."
     )
+    if result.advice and result.advice.cell and result.indexing.version:
+        show(plain(f"The cell was found in the hits: {result.cell}. {result.advice.summary}"))
     for warning in result.warnings:
-        show(plain(f"! {warning}", "bold yellow"))
+        show(plain(f"! {without_instructions(warning)}", "bold yellow"))

@@ -12,6 +12,7 @@ from beamloop.api.documents import Instrument
 from beamloop.cli._options import Json, Url, print_json
 from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.errors import InputError, Unreachable
+from beamloop.model.indexing import NO_CELL
 
 if TYPE_CHECKING:
     from beamloop.api.client import Client
@@ -37,6 +38,9 @@ def steer(
     cell: Annotated[
         Path | None, typer.Option(exists=True, dir_okay=False, help="With sample=NAME: its .cell file.")
     ] = None,
+    no_cell: Annotated[
+        bool, typer.Option("--no-cell", help="With sample=NAME: its cell is not known, so find it.")
+    ] = False,
     stop: Annotated[bool, typer.Option("--stop", help="Halt the move that is under way.")] = False,
     confirm: Annotated[bool, typer.Option("--confirm", help="Say that a manual knob has been set.")] = False,
     wait: Annotated[float, typer.Option(min=0, help="Wait up to this many seconds for the verdict.")] = 0,
@@ -47,8 +51,11 @@ def steer(
     targets, steps = parse_moves(moves or [])
     if bool(targets) + bool(steps) + stop + confirm != 1:
         raise InputError("Give either targets (jet_um=5), or steps (jet_um+=5), or --stop, or --confirm.")
+    if cell and no_cell:
+        raise InputError("Give either --cell or --no-cell.")
     with connect(url) as client:
-        cell_text = cell.read_text(encoding="utf-8-sig", errors="replace") if cell else None
+        unknown = NO_CELL if no_cell else None
+        cell_text = cell.read_text(encoding="utf-8-sig", errors="replace") if cell else unknown
         reply = client.steer(
             targets, step=steps, stop=stop, confirm=confirm, cell=cell_text, epoch=epoch, id=command_id
         )

@@ -8,7 +8,7 @@ from beamloop.config.section import Section
 
 
 class IndexingConfig(Section, frozen=True):
-    cell: str  # A CrystFEL .cell file.
+    cell: str | None = None  # A CrystFEL .cell file. Without one, the cell is sought in the first hits.
     indexer: str = (
         "builtin"  # Or a plug-in: the name of a `beamloop.indexers` entry point, or "module:function".
     )

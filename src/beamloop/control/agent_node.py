@@ -19,7 +19,7 @@ from beamloop.control.steering import CommandDecided, SubmitCommand
 from beamloop.control.store import open_store
 from beamloop.control.store.protocol import SEAL_KEY
 from beamloop.errors import BeamloopError, Refused
-from beamloop.model.indexing import Indexer
+from beamloop.model.indexing import NO_CELL, Indexer
 from beamloop.net.calls import Router, keep_trying
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
@@ -47,8 +47,10 @@ class Agent:
         self._steward = Steward(host, cluster, stack)
         self._devices = Devices(host, cluster.instrument)
         # Each epoch keeps its cell. Without the file here, epochs follow whichever one the ledger has.
-        cell_file = cluster.path(cluster.indexing.cell)
-        self._cell = read_cell(cell_file).text() if cell_file.is_file() else ""
+        self._cell = NO_CELL
+        if cluster.indexing.cell is not None:
+            cell_file = cluster.path(cluster.indexing.cell)
+            self._cell = read_cell(cell_file).text() if cell_file.is_file() else ""
         self._tenure: Tenure | None = None
         self._seal_trouble: str | None = None
 

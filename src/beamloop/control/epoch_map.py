@@ -25,6 +25,7 @@ from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.indexing import Revision
 from beamloop.model.records import BatchId
+from beamloop.model.setups import content_name
 from beamloop.net.host import Host
 
 PREFIX = "map/"
@@ -52,6 +53,12 @@ def map_writes(epochs: list[Epoch], watermark: Watermark | None) -> dict[str, by
 def geometry_name(epoch: Epoch) -> str:
     """Of the one that its hits are indexed with."""
     return epoch.indexing.geometry or (epoch.setup.geometry if epoch.setup else INHERITED)
+
+
+def basis_of(epoch: Epoch) -> str:
+    """A name for all that advice on its geometry and cell depends on."""
+    facts = geometry_name(epoch), epoch.setting.get("distance_mm"), epoch.setting.get("sample"), epoch.cell
+    return content_name(msgspec.json.encode(facts))
 
 
 def revision_writes(order: int, revisions: list[Revision]) -> dict[str, bytes]:

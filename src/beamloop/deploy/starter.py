@@ -29,7 +29,7 @@ rate_hz = {rate_hz}
 # mask = "mask.npy"
 
 [indexing]
-cell = {cell}
+{cell}
 
 [instrument]
 counter = {counter}    # Where the detector's gateway or sender answers for the frame counter.
@@ -42,6 +42,7 @@ counter = {counter}    # Where the detector's gateway or sender answers for the 
 [store]
 kind = {store}
 """
+_WITHOUT_A_CELL = "Without it, the cell is sought in the first hits, and offered."
 _STANDBY = 'standby_counters = ["{}"]    # A second DECTRIS gateway. Delete this line for another detector.\n'
 
 
@@ -88,12 +89,13 @@ def starter_file(
     values = {
         "geometry": geometry,
         "rate_hz": rate_hz,
-        "cell": cell,
+        "cell": cell or "sample.cell",
         "counter": f"{edges[0]}:{first_port}",
         "store": "etcd" if stores == 3 else "sqlite",
     }
     # JSON writes strings and numbers as TOML does.
     texts = {key: msgspec.json.encode(value).decode() for key, value in values.items()}
+    texts["cell"] = f"cell = {texts['cell']}" if cell else f"# cell = {texts['cell']}    # {_WITHOUT_A_CELL}"
     standby = "".join(_STANDBY.format(f"{host}:{first_port}") for host in edges[1:2])
     head = _HEAD.format(**texts, standby=standby)
     return "\n".join([head, *(f"[[node]]\n{msgspec.toml.encode(node).decode()}" for node in nodes)])

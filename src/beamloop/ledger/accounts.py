@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from beamloop.config.cluster import Cluster
 from beamloop.control.epoch_map import EpochMap
+from beamloop.ledger.advice_shown import AdviceShown
 from beamloop.ledger.book import SavedBook
 from beamloop.ledger.capture_clock import CaptureClock, Place
 from beamloop.ledger.floor import Progress
@@ -34,6 +35,7 @@ class Accounts:
         self.clock = CaptureClock()
         self.tally = tally = Tally(Grid.at(cluster.detector.rate_hz), reader)
         self.judge = Judge(tally, cluster.verdicts, at_hutch=cluster.indexing.at_hutch)
+        self.advice = AdviceShown()
         self.reports = Reports(BatchSet())
         self.following = Following(host, cluster.nodes("edge"), self.reports, self._take, lambda: tally.full)
         self.unsaved: set[int] = set()  # Epochs that have changed since the last checkpoint.

@@ -188,8 +188,10 @@ class Book:
 
     @property
     def final(self) -> bool:
-        """Closed, with every frame covered or missing, and every hit answered."""
+        """Closed, with every frame covered or missing, and every hit answered if there is a cell to index it with."""
         totals = self.totals
+        if not self.epoch.has_cell:
+            return self.epoch.end_frame is not None and totals["included"] + self.missing == self.captured
         return (
             self.epoch.end_frame is not None
             and totals["refined"] == totals["hits"]

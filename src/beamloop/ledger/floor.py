@@ -62,7 +62,8 @@ def result_above(new: Result, old: Result | None) -> Result:
         edge = replace(edge, hits=max(edge.hits, old.edge.hits), missing=missing)
     # Hits that have vanished end as failures, as they do on a ledger that saw them go.
     same_version = new.indexing.version == old.indexing.version
-    refined = edge.hits if new.state == "final" else max(new.remote.hits_refined, old.remote.hits_refined)
+    all_answered = new.state == "final" and new.indexing.has_cell
+    refined = edge.hits if all_answered else max(new.remote.hits_refined, old.remote.hits_refined)
     pending = min(new.remote.hits_pending, edge.hits - refined)
     remote = replace(
         new.remote,
@@ -74,7 +75,8 @@ def result_above(new: Result, old: Result | None) -> Result:
     )
     warnings = (*new.warnings, lost_warning(vanished)) if vanished and new.edge.missing else new.warnings
     # A pledge that is gone is made again in a moment.
-    done = old.state == "final" and (edge.coverage, edge.hits) == (old.edge.coverage, refined)
+    done = old.state == "final" and edge.coverage == old.edge.coverage
+    done &= edge.hits == refined or not new.indexing.has_cell
     done &= new.indexing == old.indexing
     state = "final" if done and edge.missing == old.edge.missing else new.state
     return replace(new, state=state, edge=edge, remote=remote, warnings=warnings)

@@ -23,7 +23,7 @@ class RemoteAge:
         self._waiting = 0  # That hit's slice, or the next slice that could hold it.
 
     def age_s(self, book: Book, edge_age_s: float, now: float) -> float:
-        if book.epoch.end_frame is not None:
+        if book.epoch.end_frame is not None or not book.epoch.has_cell:
             return edge_age_s
         slices, end = book.slices, book.newest_full_slice + 1
         first = max(self._waiting, end - RECENT_SLICES)
@@ -62,7 +62,7 @@ class IndexingWatch:
         self._since = math.inf  # Hits have waited, with no outcome, from this time on.
 
     def look(self, unfinished: Iterable[Book], now: float) -> None:
-        totals = {book.epoch.number: book.totals for book in unfinished}
+        totals = {book.epoch.number: book.totals for book in unfinished if book.epoch.has_cell}
         refined = {number: it["refined"] for number, it in totals.items() if it["refined"]}
         self._waiting = sum(it["hits"] - it["refined"] for it in totals.values())
         if not self._waiting or refined != self._refined:

@@ -197,7 +197,7 @@ class Judge:
 
     def show(self, book: Book) -> Shown:
         number, (hit_rate, remote, verdict, steps) = book.epoch.number, self.assess(book)
-        if self.hutch is None or book.epoch.kind != "steady":
+        if self.hutch is None or book.epoch.kind != "steady" or not book.epoch.has_cell:
             return Shown(hit_rate, remote, None, verdict, steps)
         verdict, found = self.hutch.own_verdict(number, verdict), self.hutch.findings(number)
         return Shown(
@@ -220,6 +220,11 @@ class Judge:
             return kept._replace(verdict=self.review.own_verdict(number))
         report = self.review.report(number)
         self._pending[number] = report.pending
+        if not book.epoch.has_cell:  # Slices without a hit would make up a yield of zero.
+            steps = tuple(step for step in report.jet_steps if step.metric != "yield")
+            return Assessment(
+                report.hit_rate, remote_result(book, 0, None, None, None), report.verdict, steps
+            )
         remote = remote_result(book, report.pending, report.index_rate, report.yield_, report.resolution_a)
         return Assessment(report.hit_rate, remote, report.verdict, report.jet_steps)
 

@@ -9,12 +9,13 @@ import asyncio
 import gc
 import logging
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, aclosing, closing, nullcontext, suppress
-from functools import cache
+from functools import cache, partial
 from typing import NoReturn
 
 import msgspec
 import numpy as np
 
+from beamloop.advice.question import answer
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.control.epoch_map import WATERMARK_KEY
@@ -24,6 +25,7 @@ from beamloop.control.store import Store, open_store
 from beamloop.errors import Corrupt, Unreachable
 from beamloop.ledger import published
 from beamloop.ledger.accounts import Accounts
+from beamloop.ledger.advisor import Advisor
 from beamloop.ledger.backlog import Backlog
 from beamloop.ledger.desk import Desk
 from beamloop.ledger.expiry import keep_expiring
@@ -43,6 +45,8 @@ from beamloop.ledger.tenure import Tenure
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records, Status
+from beamloop.model.results import Advice
+from beamloop.net.background import Background
 from beamloop.net.calls import Router
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
@@ -50,6 +54,7 @@ from beamloop.refine import hutch_sample, review
 from beamloop.refine.dispatch import Dispatcher
 from beamloop.refine.engine import Engine
 from beamloop.refine.protocol import OfferSlots
+from beamloop.science.first_cell import ANY_CELL
 from beamloop.science.geometry import Geometry, tiled_geometry
 from beamloop.storage.client import LogClient
 
@@ -77,7 +82,9 @@ async def run(
         return nullcontext(engine) if engine else builtin_in_a_child(cluster)
 
     reader = reader_for(cluster, geometry, cell)
-    await host.offload(_warm_up, reader, cluster.detector)
+    # Stand-ins for the files or the indexer come with made-up peaks, on which there is nothing to advise.
+    advises = not (geometry or cell or engine)
+    await host.offload(_warm_up, cluster.detector)
     shelf, floor = Shelf(host.disk, reader.meaning), Floor()
     lending = Lending(host, _others(cluster, node), cluster.detector.rate_hz)
     with (
@@ -88,7 +95,7 @@ async def run(
             try:
                 await Ledger(
                     host, cluster, node, reader, store, edges, shelf, lending, floor, open_engine
-                ).run()
+                ).run(advises=advises)
             except* Overtaken:
                 shelf = Shelf(host.disk, reader.meaning)
             except* Corrupt as errors:
@@ -101,10 +108,10 @@ def _others(cluster: Cluster, node: Node) -> list[str]:
     return [other.address for other in cluster.nodes("ledger") if other != node]
 
 
-def _warm_up(reader: Reader, detector: DetectorConfig) -> None:
+def _warm_up(detector: DetectorConfig) -> None:
     """Compile the kernels now, so that the first frames do not wait for them. Any geometry will do for that."""
     epoch, geometry = Epoch(0, "steady", 0, 0, 1, {}), tiled_geometry((8, 8), 1.0, 100.0, 9500.0)
-    tally = Tally(Grid.at(1), Reader(geometry, reader.cell_of(epoch), detector))
+    tally = Tally(Grid.at(1), Reader(geometry, ANY_CELL.text(), detector))
     tally.chart([epoch], None)
     for kind in (Kind.FRAMES, Kind.OUTCOMES):
         rows, details = np.zeros(1, ROW_TYPE[kind]), np.zeros(1, DETAIL_TYPE[kind])
@@ -161,7 +168,7 @@ class Ledger:
         self._indexing = IndexingWatch()
         self._ready = False  # It has caught up with the edge logs at some time.
 
-    async def run(self) -> None:
+    async def run(self, *, advises: bool = False) -> None:
         host, accounts, router = self._host, self._accounts, Router()
         answer_health(router, self._health)
         hear_members(router, host)
@@ -192,10 +199,24 @@ class Ledger:
                 tasks.create_task(work)
             if self._hutch:
                 tasks.create_task(self._hutch.run(lambda: self._ready))
+            if advises:
+                tasks.create_task(self._keep_advising())
             while not accounts.following.caught_up():
                 await asyncio.sleep(FOLD_EVERY_S)
             self._ready = True
             await lead(host, self._store, LEASE, self._tenure.serve, self._ledgers)
+
+    async def _keep_advising(self) -> None:
+        accounts = self._accounts
+
+        def give(advice: Advice) -> None:
+            accounts.advice.give(advice)
+            accounts.tally.touch(advice.epoch)
+
+        accounts.advice.is_expected = True
+        async with Background() as background:
+            backlog, analyse = Backlog(accounts.tally, self._edge_log), partial(background.run, answer)
+            await Advisor(self._host, accounts.tally, backlog, analyse).run(lambda: self._tenure.active, give)
 
     async def _keep_folding(self) -> NoReturn:
         """Each commit folds too, so this only fills the gaps."""

@@ -16,6 +16,7 @@ from beamloop.model.insights import CELL_PARAMETERS, Histogram, Histogram2D, Plo
 from beamloop.model.records import Records, Table
 from beamloop.model.results import Interval
 from beamloop.science.cell import cell_parameters, parse_cell
+from beamloop.science.first_cell import ANY_CELL
 from beamloop.science.geometry import Geometry
 from beamloop.science.jit import kernel, step
 
@@ -43,7 +44,7 @@ def _axes(reader: Reader, geometry_text: str, distance_mm: float | None, cell: s
     fs, ss = _corners(geometry := reader.geometry_from(geometry_text))
     across_mm = float(np.abs(geometry.xy_mm(fs, ss)).max())
     inverse_d = float(np.linalg.norm(geometry.q(fs, ss, distance_mm), axis=1).max())
-    given = parse_cell(cell).parameters
+    given = (parse_cell(cell) if cell else ANY_CELL).parameters  # Without a cell, nothing is drawn on them.
     spans = [edge * EDGE_SPAN for edge in given[:3]] + [ANGLE_SPAN_DEGREES] * 3
     ranges = tuple((value - span, value + span) for value, span in zip(given, spans, strict=True))
     return Axes((-across_mm, across_mm), (0.0, inverse_d), ranges)

@@ -174,10 +174,11 @@ class Publisher:
 
     def _result(self, book: Book, old: Result | None) -> Result:
         """Never below `old`."""
-        if old is None or old.indexing.version == book.epoch.indexing.version:
-            return result_above(self._newest(book, old), old)
-        ready = not self._tally.is_unread(book.epoch.number) and self._judge.has_weighed(book)
-        return result_above(reindexing.shown(self._newest(book, old), old, book, ready=ready), old)
+        new = self._newest(book, old)
+        if old and old.indexing.version != book.epoch.indexing.version:
+            ready = not self._tally.is_unread(book.epoch.number) and self._judge.has_weighed(book)
+            new = reindexing.shown(new, old, book, ready=ready)
+        return result_above(self._accounts.advice.added_to(new, book, old), old)
 
     def _newest(self, book: Book, old: Result | None) -> Result:
         """Under the epoch's newest indexing version."""

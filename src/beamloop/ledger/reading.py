@@ -11,7 +11,7 @@ import xxhash
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig
 from beamloop.control.epoch_map import INHERITED, geometry_name
-from beamloop.errors import Corrupt
+from beamloop.errors import Corrupt, InputError
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Records, RowFlag
@@ -68,10 +68,11 @@ class Reader:
         return self.geometry_from(self.geometry_text(epoch))
 
     def cell_of(self, epoch: Epoch) -> str:
-        return epoch.cell or self._file_cell()
+        """Empty if it has none yet."""
+        return (epoch.cell or self._file_cell()) if epoch.has_cell else ""
 
-    def unit_cell_of(self, epoch: Epoch) -> UnitCell:
-        return _unit_cell(self.cell_of(epoch))
+    def unit_cell_of(self, epoch: Epoch) -> UnitCell | None:
+        return _unit_cell(self.cell_of(epoch)) if epoch.has_cell else None
 
     def min_peaks_of(self, epoch: Epoch) -> int:
         return epoch.setup.min_peaks if epoch.setup else int(epoch.setting.get("min_peaks", self._min_peaks))
@@ -115,8 +116,16 @@ def _unit_cell(text: str) -> UnitCell:
 
 def reader_for(cluster: Cluster, geometry: Geometry | None = None, cell: str | None = None) -> Reader:
     """`geometry` and `cell`, which is a text, stand in for the files that the cluster names."""
+
+    def file_cell() -> str:
+        if cluster.indexing.cell is None:
+            raise InputError(
+                "Some epochs follow the cluster file's cell. Name it again, as `cell` under [indexing]."
+            )
+        return read_cell(cluster.path(cluster.indexing.cell)).text()
+
     return Reader(
         geometry or (lambda: geometry_for(cluster)),
-        cell or (lambda: read_cell(cluster.path(cluster.indexing.cell)).text()),
+        cell or file_cell,
         cluster.detector,
     )

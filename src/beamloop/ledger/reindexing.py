@@ -16,7 +16,8 @@ _ON_OUTCOMES = "second_cell:", "indexer:"
 
 
 def state_of(epoch: Epoch) -> IndexingState:
-    return IndexingState(epoch.indexing.version, epoch.indexing.indexer.name, epoch.indexing.indexer.options)
+    indexer = epoch.indexing.indexer
+    return IndexingState(epoch.indexing.version, indexer.name, indexer.options, has_cell=epoch.has_cell)
 
 
 def shown(new: Result, old: Result, book: Book, *, ready: bool) -> Result:

@@ -15,6 +15,10 @@ LEAST_LOST_S = 0.25
 LEAST_FOREIGN = 4
 LEAST_FOREIGN_SHARE = 0.015  # Of the failures. The indexer examines only one in eight of them.
 LEAST_OTHER_REDUCTION_SHARE = 0.05  # A few are normal just after a change of mask or thresholds.
+UNEXPLAINED_LATTICES = (
+    "second_cell: many hits that fail to index lie on another lattice than the given cell. The beam centre, the "
+    "distance or the cell file may be wrong, or the sample may have a second crystal form."
+)
 _NEED_THE_DISTANCE = Finding.ICE | Finding.SALT | Finding.NO_JET
 
 
@@ -117,10 +121,7 @@ def _on_lattices(book: Book) -> Iterator[str]:
     if share := book.findings.second_form_share:
         yield f"second_cell: {share:.0%} of the crystals have a cell of their own. See the cell histograms."
     elif foreign >= max(LEAST_FOREIGN, LEAST_FOREIGN_SHARE * (foreign + reasons[Reason.NO_LATTICE])):
-        yield (
-            "second_cell: many hits that fail to index lie on another lattice than the given cell. The sample "
-            "has a second crystal form, or the cell file or the detector distance is wrong."
-        )
+        yield UNEXPLAINED_LATTICES
 
 
 def _on_indexer(book: Book) -> Iterator[str]:

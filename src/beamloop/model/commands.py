@@ -16,7 +16,7 @@ class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     step: dict[str, float] = {}
     stop: bool = False
     after: str | None = None  # The same client's previous command.
-    cell: str | None = None  # With a new `sample`: the text of its cell file.
+    cell: str | None = None  # With a new `sample`: the text of its cell file, or "none".
     by: str = ""  # Who says they sent it.
     confirm: bool = False  # A person has done what the current epoch waits for.
     experiment: str = ""  # That of the result which showed `epoch`. In any other, only a stop is carried out.

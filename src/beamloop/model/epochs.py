@@ -10,7 +10,7 @@ import msgspec
 
 from beamloop.model.clock_time import FrameTimes
 from beamloop.model.header import DetectorHeader
-from beamloop.model.indexing import Indexing
+from beamloop.model.indexing import NO_CELL, Indexing
 from beamloop.model.setups import Setup
 from beamloop.model.tags import Tagging
 
@@ -23,7 +23,9 @@ class Epoch(msgspec.Struct, frozen=True):
     end_frame: int | None  # None while the epoch is open.
     setting: dict[str, float | str]
     reduction: int = 0  # Rows of another version are counted, but stay out of verdicts.
-    cell: str = ""  # The text of the sample's cell file. Empty: the one that the cluster file names.
+    cell: str = (
+        ""  # The text of the sample's cell file, or `NO_CELL`. Empty: the one that the cluster file names.
+    )
     cause: str = ""  # The id of the command behind it, or "start", "hand", "restart", "late".
     warnings: tuple[str, ...] = ()
     # A run's last transition, if the counter did not see that run end. Frames beyond `end_frame` may still join it.
@@ -42,6 +44,10 @@ class Epoch(msgspec.Struct, frozen=True):
     indexing: Indexing = Indexing()  # The newest version, whose cell is `cell`.
     superseded: tuple[tuple[Indexing, str], ...] = ()  # The versions before it, each with its cell.
     tagging: Tagging = Tagging()
+
+    @property
+    def has_cell(self) -> bool:
+        return self.cell != NO_CELL
 
     def at_version(self, version: int) -> "Epoch":
         """As it was before any later version."""

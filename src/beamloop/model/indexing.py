@@ -6,6 +6,8 @@ version that made it, and only the outcomes of one version are ever counted toge
 
 import msgspec
 
+NO_CELL = "none"  # In place of the text of a cell file: the cell is not known yet.
+
 
 class Indexer(msgspec.Struct, frozen=True, omit_defaults=True):
     """As under `[indexing]`. No name: a release before 0.3 opened the epoch, and each worker uses its own."""
@@ -33,6 +35,11 @@ class Reindex(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     geometry: str | None = None  # The text of a geometry file.
     cell: str | None = None  # The text of a cell file.
     epochs: tuple[int, ...] | None = None
+    # In place of `geometry`: move every panel of the current epoch by this much along x, y and the beam.
+    shift_mm: tuple[float, float, float] | None = None
+    basis: str = (
+        ""  # That of the advice which offered this. It is rejected unless the current epoch has the same.
+    )
 
 
 class Revision(msgspec.Struct, frozen=True):

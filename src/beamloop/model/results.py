@@ -5,6 +5,7 @@ from typing import Any, Literal
 import msgspec
 
 from beamloop.model.clock_time import FrameTimes
+from beamloop.model.indexing import Reindex
 
 Call = Literal["better", "worse", "same", "undecided"]
 # Whose outcomes a figure rests on: the built-in indexer at the hutch, or the compute centre's.
@@ -105,6 +106,55 @@ class UnitCell(Snapshot, frozen=True):
     lattice_type: str
     centering: str
 
+    def __str__(self) -> str:
+        edges, angles = (
+            " ".join(f"{value:.5g}" for value in values)
+            for values in ((self.a, self.b, self.c), (self.alpha, self.beta, self.gamma))
+        )
+        return f"{edges} Å, {angles}°, {self.lattice_type} {self.centering}"
+
+
+class Measured(Snapshot, frozen=True):
+    value: float
+    error: float  # One standard error.
+
+
+class GeometryAdvice(Snapshot, frozen=True):
+    """How far the truth lies from the epoch's geometry. x and y are those of the lab, as in a geometry file."""
+
+    centre_x_px: Measured  # Where the beam meets the detector, less where the geometry has it.
+    centre_y_px: Measured
+    distance_mm: Measured  # The true distance less the given one.
+    centre_is_off: bool  # Surely, and by enough to matter.
+    distance_is_off: bool
+    cell_scale: float  # The crystals' edges over those of the cell, after the correction.
+    distance_or_cell: bool  # One of the two is off, and these peaks cannot tell which.
+
+
+class Form(Snapshot, frozen=True):
+    """A crystal form that was found in the peaks."""
+
+    cell: UnitCell
+    hits: int  # Those of the sample that it indexes, and no form before it does.
+    file: str  # The text of its cell file.
+
+
+class Advice(Snapshot, frozen=True):
+    """What a sample of hits says about the geometry and the cell, and the correction that is offered."""
+
+    epoch: int  # Whose hits it rests on. A new epoch shows an earlier one's while that still applies.
+    basis: str  # Names the geometry, distance, sample and cell that it holds for.
+    hits: int  # In the sample.
+    of_hits: int  # The epoch's hits when the sample was taken.
+    indexed: int = 0  # Of the sample, with the epoch's geometry and cell.
+    indexed_after: int = 0  # With the offer.
+    geometry: GeometryAdvice | None = None  # None if no position of the detector makes the hits index.
+    cell: Form | None = None  # If the epoch has no cell, or one that does not fit.
+    other_forms: tuple[Form, ...] = ()
+    offer: Reindex | None = None  # Send it as a command's `reindex`.
+    summary: str = ""  # The measurement in words.
+    warnings: tuple[str, ...] = ()  # What is wrong. They are also among the result's warnings.
+
 
 class IndexingState(Snapshot, frozen=True):
     """The indexing version that a result rests on. The result's `cell` and `geometry` are this version's."""
@@ -116,6 +166,9 @@ class IndexingState(Snapshot, frozen=True):
         None  # While the epoch is being indexed again. It is shown once it has every hit.
     )
     next_hits_refined: int = 0
+    has_cell: bool = (
+        True  # Without one nothing is indexed, and all hits count as shed, also in a final result.
+    )
 
 
 class Result(Snapshot, frozen=True):
@@ -148,6 +201,7 @@ class Result(Snapshot, frozen=True):
         "centre"  # Whose figures to show: the verdict's, or the hutch's while the centre's are stale.
     )
     indexing: IndexingState = IndexingState()
+    advice: Advice | None = None
 
     @property
     def figures(self) -> HutchResult | RemoteResult:

@@ -35,7 +35,9 @@ class Background:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        self._end_child()
+        if child := self._end_child():
+            with suppress(TimeoutError):  # On a full machine it may not even get the time to end.
+                await asyncio.wait_for(child.wait(), 1.0)
 
     async def run(self, function: Callable[..., T], *arguments: Any) -> T:
         """`function` must be importable by its name. Cancelling the call kills the child."""
@@ -63,11 +65,12 @@ class Background:
         (length,) = _LENGTH.unpack(await child.stdout.readexactly(_LENGTH.size))
         return await child.stdout.readexactly(length)
 
-    def _end_child(self) -> None:
+    def _end_child(self) -> asyncio.subprocess.Process | None:
         child, self._child = self._child, None
         if child:
             with suppress(ProcessLookupError):
                 child.kill()
+        return child
 
 
 def _serve() -> None:

@@ -43,14 +43,15 @@ class BuiltinEngine:
 
     def __init__(self, host: Host, cluster: Cluster, slots: int) -> None:
         # Imported here, so that a process with another engine never loads numba.
-        from beamloop.science.cell import parse_cell, read_cell
+        from beamloop.science.cell import parse_cell
+        from beamloop.science.first_cell import first_cell
         from beamloop.science.indexing import Indexer
 
         self._host = host
         threads = min(slots, len(os.sched_getaffinity(0)))
         self.in_place = threads == 1  # Then `index` never waits.
         self._cores = asyncio.Semaphore(threads)
-        self._first = Indexer(read_cell(cluster.path(cluster.indexing.cell)))
+        self._first = Indexer(first_cell(cluster))
         self._indexer_for = lru_cache(8)(lambda text: Indexer(parse_cell(text)))
 
     async def prepare(self) -> None:

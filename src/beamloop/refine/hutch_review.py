@@ -108,7 +108,8 @@ class HutchReview:
     def choose(self, room: int) -> tuple[int, list[int]] | None:
         """An epoch, and at most `room` of its hits. Those that are never noted stay out of the sample."""
         for number in self._sampled_epochs():
-            if number in self._samples and (frames := self._samples[number].choose(room)):
+            sample = self._samples.get(number)
+            if sample and sample.book.epoch.has_cell and (frames := sample.choose(room)):
                 return number, frames
         return None
 

@@ -19,7 +19,7 @@ from beamloop.refine.child import Child
 from beamloop.refine.plugin import Frame
 from beamloop.refine.protocol import Hit
 from beamloop.refine.time_limit import within
-from beamloop.science.cell import read_cell
+from beamloop.science.first_cell import first_cell
 
 START_S = 600.0  # The longest that a plug-in may take to load a cell.
 
@@ -37,7 +37,7 @@ class PluginEngine:
     def __init__(self, cluster: Cluster) -> None:
         self._config = cluster.indexing
         self._folder = cluster.path(".")
-        self._cell_file = cluster.path(cluster.indexing.cell)
+        self._cluster = cluster
         self._children: list[_Child] = []
         self._idle: list[_Child] = []
         self._wanted: Counter[str] = Counter()  # By cell: the hits that wait for a child.
@@ -47,7 +47,7 @@ class PluginEngine:
         self._changed = asyncio.Event()
 
     async def prepare(self) -> None:
-        child = await self._child_for(read_cell(self._cell_file).text())
+        child = await self._child_for(first_cell(self._cluster).text())
         self._idle.append(child)  # Not in one statement: the wait replaces the list.
 
     async def index(self, hit: Hit, limit_s: Callable[[], float] | None = None) -> Table:

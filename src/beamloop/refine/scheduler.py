@@ -12,7 +12,7 @@ import heapq
 import math
 import sys
 from collections.abc import Container, Mapping
-from typing import NamedTuple
+from typing import NamedTuple, TypeGuard
 
 import numpy as np
 
@@ -76,7 +76,7 @@ class Scheduler:
         return [order for order in orders if order.frames]
 
     def has_work(self) -> bool:
-        return any(sample.has_waiting() for sample in self._review.samples.values())
+        return any(it.has_waiting() and it.book.epoch.has_cell for it in self._review.samples.values())
 
     def urgent_epochs(self) -> list[int]:
         """The epochs that a verdict is waiting for."""
@@ -90,7 +90,7 @@ class Scheduler:
             return []
         against = review.steady_before(current)
         if (
-            against in review.samples
+            self._can_index(against)
             and _is_thin(reference := review.samples[against])
             and reference.has_waiting()
         ):
@@ -100,7 +100,10 @@ class Scheduler:
     def _current(self) -> int | None:
         """During a transition this is still the steady epoch before it, which the next will be compared with."""
         number = self._review.steady_before(self._review.newest + 1)
-        return number if number in self._review.samples else None
+        return number if self._can_index(number) else None
+
+    def _can_index(self, number: int | None) -> TypeGuard[int]:
+        return number in self._review.samples and self._review.samples[number].book.epoch.has_cell
 
     def _inherited(self, room: int) -> list[Order]:
         """After a failover, the holes in the two samples of the current verdict."""
@@ -108,7 +111,7 @@ class Scheduler:
             return []
         orders: list[Order] = []
         for number in (current, self._review.steady_before(current)):
-            if number in self._review.samples:
+            if self._can_index(number):
                 frames = self._review.samples[number].take_inherited(room - _size(orders))
                 orders.append(Order(number, frames, Priority.URGENT))
         return orders
@@ -124,7 +127,9 @@ class Scheduler:
     def _backfill(self, room: int, priority: Priority, stalled: Container[int]) -> list[Order]:
         orders: list[Order] = []
         slices_left = SLICES_AT_ONCE + room // 4
-        for number in sorted(each for each in self._review.samples if each not in stalled):
+        for number in sorted(
+            each for each in self._review.samples if each not in stalled and self._can_index(each)
+        ):
             if room <= 0 or slices_left <= 0:
                 break
             sample, frames = self._review.samples[number], list[int]()

@@ -12,11 +12,12 @@ from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.header import DetectorHeader
+from beamloop.model.indexing import NO_CELL
 from beamloop.model.results import Call, Verdict
 from beamloop.verdicts.best import Merit, Ranking, merit_of
 from beamloop.verdicts.comparison import MOST_JUMPS, Pair, Terms, judge
 from beamloop.verdicts.evidence import Evidence, Lessons
-from beamloop.verdicts.likeness import Indexed, on_hit_rate_alone
+from beamloop.verdicts.likeness import Indexed, on_hit_rate_alone, without_a_cell
 from beamloop.verdicts.ratios import STANDARDS
 
 UNPACKED_EPOCHS = 96
@@ -160,7 +161,9 @@ class History:
         verdict = self._judge(
             self._pair(earlier, later), moves if len(moves) > 1 else (), terms, self._config
         )
-        if differences := self.differences(earlier, later):
+        if NO_CELL in (first.indexed.cell, second.indexed.cell):
+            verdict = without_a_cell(verdict)
+        elif differences := self.differences(earlier, later):
             verdict = on_hit_rate_alone(verdict, differences)
         if any(versions):
             verdict = replace(
@@ -170,7 +173,10 @@ class History:
 
     def best(self, among: Iterable[int]) -> int | None:
         """Of those that were indexed like the newest."""
-        merits, steady = {}, sorted(filter(self.is_steady, among))
+        merits, steady = (
+            {},
+            sorted(n for n in among if self.is_steady(n) and self.spans[n].indexed.cell != NO_CELL),
+        )
         unlike = cache(lambda indexed: indexed.differences(self.spans[steady[-1]].indexed))
         for number in (n for n in steady if not unlike(self.spans[n].indexed)):
             if number not in self._merits:

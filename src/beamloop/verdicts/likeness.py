@@ -6,12 +6,14 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.model.epochs import Epoch
-from beamloop.model.indexing import Indexer, Indexing
+from beamloop.model.indexing import NO_CELL, Indexer, Indexing
 from beamloop.model.results import Verdict
 from beamloop.model.setups import content_name
 from beamloop.science.cell import parse_cell
+from beamloop.verdicts.headline import TOO_EARLY
 
 NOT_COMPARABLE = "Not comparable"
+_BY_HIT_RATE = {"better": "More hits", "worse": "Fewer hits", "same": "Same hit rate", "undecided": TOO_EARLY}
 
 
 class Indexed(msgspec.Struct, frozen=True):
@@ -19,7 +21,7 @@ class Indexed(msgspec.Struct, frozen=True):
 
     indexing: Indexing = Indexing()
     sample: str = ""
-    cell: str = ""  # A digest.
+    cell: str = ""  # A digest, or `NO_CELL`.
 
     @classmethod
     def of(cls, epoch: Epoch) -> "Indexed":
@@ -43,7 +45,7 @@ class Indexed(msgspec.Struct, frozen=True):
 @lru_cache(maxsize=64)
 def cell_name(text: str) -> str:
     """The same for all ways of writing one cell."""
-    return text and content_name(parse_cell(text).text().encode())
+    return text if text in ("", NO_CELL) else content_name(parse_cell(text).text().encode())
 
 
 def on_hit_rate_alone(verdict: Verdict, differences: list[str]) -> Verdict:
@@ -55,4 +57,12 @@ def on_hit_rate_alone(verdict: Verdict, differences: list[str]) -> Verdict:
         detail=f"The two epochs were indexed with different {' and '.join(differences)}, so only their hit rates are "
         "compared. `beamloop reindex` indexes earlier epochs again, with what is in force now.",
         frames=verdict.frames,
+    )
+
+
+def without_a_cell(verdict: Verdict) -> Verdict:
+    return replace(
+        on_hit_rate_alone(verdict, []),
+        headline=f"{_BY_HIT_RATE[verdict.hit_rate]}; no yield without a cell",
+        detail="Only hit rates are compared until both epochs have a cell. Ice and clumps raise the hit rate too.",
     )

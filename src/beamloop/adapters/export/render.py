@@ -46,8 +46,8 @@ class Subject(msgspec.Struct, frozen=True):
         """Transitions lie apart, so that nobody merges them with steady epochs unawares."""
         return "." if self.epoch.kind == "steady" else TRANSITIONS
 
-    def cell(self) -> Cell:
-        return parse_cell(reader_for(self.cluster).cell_of(self.epoch))
+    def cell(self) -> Cell | None:
+        return parse_cell(reader_for(self.cluster).cell_of(self.epoch)) if self.epoch.has_cell else None
 
 
 class Rendered(NamedTuple):

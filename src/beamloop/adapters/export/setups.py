@@ -44,7 +44,8 @@ class SetupWriter:
             description |= msgspec.structs.asdict(setup) | {"files": files}
         stem = self._folder / subject.subfolder / subject.epoch_stem
         put(stem.with_suffix(".json"), msgspec.json.format(msgspec.json.encode(description)) + b"\n")
-        put(stem.with_suffix(".cell"), subject.cell().text().encode())
+        if cell := subject.cell():
+            put(stem.with_suffix(".cell"), cell.text().encode())
 
     async def _file(self, purpose: str, name: str) -> str:
         """Returns its path from the export's folder."""

@@ -3,8 +3,9 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,7 +17,8 @@ from beamloop.control.instrument import Series, serve_counter
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.edge.lane import Lane
 from beamloop.errors import BeamloopError, InputError, Unreachable
-from beamloop.model.results import Result
+from beamloop.ledger.advisor import FIRST_SAMPLE, FULL_SAMPLE
+from beamloop.model.results import Advice, Result
 from beamloop.net.access import host_in
 from beamloop.net.calls import Router
 from beamloop.science.geometry import geometry_for
@@ -25,8 +27,10 @@ from beamloop.science.reducer import reducer_for
 PATIENCE_S = 240.0  # For any sign of progress. The indexer may have to be compiled first.
 _BLOCKS_IN_FLIGHT = 8
 _POLL_S = 0.05
+_FEW_INDEXED = 0.5  # Of the hits. With fewer, the advice that may say why is worth waiting for.
 
 Progress = Callable[[str], None]
+Done = Callable[[Result], bool]
 
 
 async def replay(cluster_file: Path, files: list[FrameFile], progress: Progress) -> Result:
@@ -72,13 +76,32 @@ async def replay(cluster_file: Path, files: list[FrameFile], progress: Progress)
 
         with connect(f"http://{cluster.nodes('api')[0].address}") as client:
             await _until(client, supervisor, progress, lambda result: result.edge.coverage.included == total)
+            until = partial(_until, client, supervisor, progress)
+            found = None if cluster.indexing.cell else await _find_cell(client, until)
             series = replace(series, ended=True)
-            return await _until(client, supervisor, progress, lambda result: result.state == "final")
+            result = await until(lambda it: it.state == "final" and it.indexing.version == bool(found))
+            if found:
+                return replace(result, advice=found)
+            if result.edge.hits >= FIRST_SAMPLE and result.remote.indexed < _FEW_INDEXED * result.edge.hits:
+                result = await until(_is_advised)
+            return result
 
 
-async def _until(
-    client: Client, supervisor: Supervisor, progress: Progress, done: Callable[[Result], bool]
-) -> Result:
+async def _find_cell(client: Client, until: Callable[[Done], Awaitable[Result]]) -> Advice | None:
+    """Nobody is there to accept an offer, so the cell is applied at once. None if none was found."""
+    advice = (await until(_is_advised)).advice
+    if advice is None or advice.offer is None:
+        return None
+    if (reply := await asyncio.to_thread(client.accept, advice)).status != "accepted":
+        raise BeamloopError(f"A cell was found, but could not be applied. {reply.reason}")
+    return advice
+
+
+def _is_advised(result: Result) -> bool:
+    return (result.advice.of_hits if result.advice else 0) >= min(result.edge.hits, FULL_SAMPLE)
+
+
+async def _until(client: Client, supervisor: Supervisor, progress: Progress, done: Done) -> Result:
     said, deadline_s = "", time.monotonic() + PATIENCE_S
     while time.monotonic() < deadline_s:
         with suppress(Unreachable, InputError):

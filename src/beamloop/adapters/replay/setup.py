@@ -38,7 +38,7 @@ _FRAMES_A_WORKER = 200
 @dataclass(frozen=True)
 class Request:
     files: Sequence[Path]
-    cell: Path
+    cell: Path | None
     geometry: Path | None = None
     distance_mm: float | None = None
     photon_ev: float | None = None
@@ -51,7 +51,7 @@ class Request:
 
 def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
     """The cluster file, and the files to send."""
-    cell = read_cell(request.cell)
+    cell = read_cell(request.cell) if request.cell else None
     given = (
         read_geometry(request.geometry, request.distance_mm, request.photon_ev) if request.geometry else None
     )
@@ -73,7 +73,8 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
     n_frames = sum(map(len, files))
 
     (folder / "detector.geom").write_text(geometry.without_maps(only_in_data_files=True).text(), "utf-8")
-    (folder / "sample.cell").write_text(cell.text())
+    if cell:
+        (folder / "sample.cell").write_text(cell.text())
     calibration = (
         request.calibration.resolve() if request.calibration else _scale_from(geometry, files, folder)
     )
@@ -92,7 +93,7 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
             resend_window_s=RESEND_WINDOW_S,
         ),
         instrument=InstrumentConfig(counter=next(addresses)),
-        indexing=IndexingConfig("sample.cell", at_hutch=False),
+        indexing=IndexingConfig("sample.cell" if cell else None, at_hutch=False),
         node=local_nodes(counts, addresses),
     )
     write_cluster(cluster, folder / "cluster.toml")

@@ -13,19 +13,24 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
 from beamloop.control.agent.catalogue import Catalogue, layout_of, moved_like
-from beamloop.control.epoch_map import MAX_GEOMETRY_BYTES, geometry_name, geometry_writes
+from beamloop.control.epoch_map import MAX_GEOMETRY_BYTES, basis_of, geometry_name, geometry_writes
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
-from beamloop.model.indexing import Indexing, Reindex, Revision
+from beamloop.model.indexing import NO_CELL, Indexing, Reindex, Revision
 from beamloop.model.records import MAX_VERSION
 from beamloop.model.setups import content_name
 from beamloop.science.cell import parse_cell
 from beamloop.science.geometry import Geometry, parse_geometry
+from beamloop.science.geometry.shifting import shifted
 
 MAX_GEOMETRIES = 48  # With the limit on their bytes, this keeps a correction within one commit.
 NOTHING_TO_DO = (
     "That would change nothing: the epochs have this indexer, geometry and cell already. To index some again all the "
     "same, name them. Where the distance is a knob or stands under [detector], correct it by `coffset`, not `clen`."
+)
+OUTDATED_OFFER = (
+    "That offer has been applied already, or the geometry, distance, sample or cell has changed since it was measured. "
+    "See `beamloop advice` for what holds now."
 )
 
 
@@ -47,6 +52,14 @@ def plan(request: Reindex, cluster: Cluster, catalogue: Catalogue, cell_on_file:
     epochs = catalogue.epochs
     named = None if request.epochs is None else _named(request.epochs, epochs)
     current, in_force = epochs[-1], request == Reindex()
+    if request.basis not in ("", basis_of(current)):
+        raise InputError(OUTDATED_OFFER)
+    if request.shift_mm:
+        if request.geometry is not None or named:
+            raise InputError(
+                "A shift moves the current geometry, so it goes with neither `geometry` nor `epochs`."
+            )
+        request = replace(request, geometry=shifted(_stored(current, catalogue), request.shift_mm).text())
     cell = current.cell if request.cell is None else parse_cell(request.cell).text()
     target = None
     if request.geometry is not None:
@@ -55,7 +68,8 @@ def plan(request: Reindex, cluster: Cluster, catalogue: Catalogue, cell_on_file:
         target = _Target(geometry, geometry, catalogue.layout_of(current))
 
     def cell_of(epoch: Epoch) -> Hashable:
-        return (text := epoch.cell or cell_on_file) and parse_cell(text).text()
+        text = epoch.cell or cell_on_file
+        return text if text in ("", NO_CELL) else parse_cell(text).text()
 
     def indexer_of(epoch: Epoch) -> Hashable:
         return epoch.indexing.indexer if epoch.indexing.indexer.name else current.indexing.indexer
@@ -66,7 +80,8 @@ def plan(request: Reindex, cluster: Cluster, catalogue: Catalogue, cell_on_file:
         new_geometry = _with_old(epochs, catalogue.layout_of, target.layout) if target else []
         alike = [it for it in epochs if it.setting.get("sample") == current.setting.get("sample")]
         wanted = cell_of(replace(current, cell=cell))
-        new_cell = _with_old(alike, cell_of, wanted) if in_force or request.cell is not None else []
+        gives_cell = (in_force or request.cell is not None) and wanted != NO_CELL
+        new_cell = _with_old(alike, cell_of, wanted) if gives_cell else []
         chosen = _with_old(epochs, indexer_of, current.indexing.indexer) * in_force + new_geometry + new_cell
     with_geometry, with_cell = ({it.number for it in each} for each in (new_geometry, new_cell))
     groups, texts = defaultdict[tuple[Indexing, str], list[int]](list), dict[str, str]()

@@ -13,6 +13,7 @@ from beamloop.control.instrument import Setting
 from beamloop.errors import InputError
 from beamloop.model.commands import Command, Decision
 from beamloop.model.epochs import Epoch
+from beamloop.model.indexing import NO_CELL, Reindex
 from beamloop.model.trials import trial_behind
 from beamloop.science.cell import parse_cell
 
@@ -35,13 +36,14 @@ class Turn(NamedTuple):
 
 def check_size(command: Command) -> None:
     """A command that fails here cannot be stored as it is."""
-    values = [*command.set.values(), *command.step.values()]
-    texts = [command.id, command.by, command.after or "", *command.set, *command.step, *values]
+    reindex = command.reindex or Reindex()
+    values = [*command.set.values(), *command.step.values(), *(reindex.shift_mm or ())]
+    texts = [reindex.basis, command.id, command.by, command.after or "", *command.set, *command.step, *values]
     if any(isinstance(text, str) and len(text) > MAX_TEXT_CHARS for text in texts):
         raise InputError(f"Ids, names and values have at most {MAX_TEXT_CHARS} characters.")
     if len(values) > MAX_KNOBS:
         raise InputError(f"A command moves at most {MAX_KNOBS} knobs.")
-    cells = command.cell, command.reindex and command.reindex.cell
+    cells = command.cell, reindex.cell
     if any(len(msgspec.json.encode(cell)) > MAX_CELL_BYTES for cell in cells):
         raise InputError(f"A cell file has at most {MAX_CELL_BYTES} bytes.")
     if any(not isinstance(value, str) and not math.isfinite(value) for value in values):
@@ -100,7 +102,8 @@ def targets_of(command: Command, cluster: Cluster, setting: Setting) -> Setting:
     if command.cell is not None:
         if "sample" not in command.set:
             raise InputError("A cell goes with a new sample. Set the knob `sample` in the same command.")
-        parse_cell(command.cell)
+        if command.cell != NO_CELL:
+            parse_cell(command.cell)
     targets: Setting = {}
     for name, value in {**command.set, **command.step}.items():
         if name not in knobs and name not in REDUCTION_KNOBS:

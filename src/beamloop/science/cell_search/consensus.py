@@ -19,6 +19,7 @@ from beamloop.science.geometry_refinement.pattern import (
     in_threads,
     index_all,
     peaks_explained,
+    without,
 )
 from beamloop.science.indexing import Crystal, Indexer
 from beamloop.science.indexing.algebra import Floats
@@ -58,7 +59,7 @@ def find_cells(patterns: Sequence[Pattern], pixel_mm: float, known: Sequence[Cel
     left = [Pattern(it.positions_mm + correction_mm, it.per_angstrom) for it in left]
     earlier = [each for cell in known for each in index_all(left, Indexer(cell, max_crystals=1))]
     found: list[FoundCell] = []
-    while len(left := _without(left, earlier)) >= fewest and len(found) < MOST_CELLS:
+    while len(left := without(left, earlier)) >= fewest and len(found) < MOST_CELLS:
         if (known or found) and not (guess := _best_guess(left, trust_centre=bool(estimate))):
             break
         cell, indexed = _refined(guess, left)
@@ -179,8 +180,3 @@ def _agrees(candidate: _Candidate, basis: Floats) -> bool:
 
 def _volume(cell: Cell) -> float:
     return float(np.linalg.det(cell.to_primitive @ cell.basis))
-
-
-def _without(patterns: list[Pattern], indexed: Indexed) -> list[Pattern]:
-    taken = {id(pattern) for pattern, _ in indexed}
-    return [pattern for pattern in patterns if id(pattern) not in taken]

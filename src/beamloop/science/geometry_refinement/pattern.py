@@ -57,3 +57,8 @@ def in_threads(work: Callable[[T], U], items: Sequence[T]) -> list[U]:
 
 def peaks_explained(indexed: Indexed) -> int:
     return sum(len(crystal.peaks) for _, crystal in indexed)
+
+
+def without(patterns: Sequence[Pattern], indexed: Indexed) -> list[Pattern]:
+    taken = {id(pattern) for pattern, _ in indexed}
+    return [pattern for pattern in patterns if id(pattern) not in taken]

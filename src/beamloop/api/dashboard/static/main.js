@@ -1,5 +1,6 @@
 // The page holds the newest result that it has met, whichever API process sent it, and ages it on its own timer.
 
+import { showAdvice } from "./advice.js";
 import { STRIP_CELLS, showAnswer, showFreshness, showStrips, showSummary } from "./answer.js";
 import { drawKnobs } from "./charts.js";
 import { say } from "./commands.js";
@@ -29,6 +30,7 @@ function redraw() {
   if (!held || held === drawn) return;
   showAnswer(held, cards.get(held.result.verdict.against)?.result, cards.get(held.result.epoch)?.news ?? []);
   showSetting(held.result);
+  showAdvice(held.result);
   showBest(cards.get(best)?.result, held.result);
   drawn = held;
 }

@@ -1,0 +1,36 @@
+"""What the ledger sends to the analysis, and gets back. Importing this loads none of the analysis."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+import numpy.typing as npt
+
+from beamloop.model.results import Advice
+from beamloop.science.geometry import Geometry
+
+
+@dataclass(frozen=True)
+class Question:
+    """A sample of one epoch's hits, with what they are indexed with."""
+
+    blank: Advice  # With the epoch, the basis and the counts of hits.
+    q: Sequence[npt.NDArray[np.float32]]  # Each hit's scattering vectors under `geometry`.
+    geometry: Geometry  # With the epoch's distance.
+    cell: str  # Empty if it has none.
+    # The cells that a recent search of this sample found. None asks for a new search, if one is needed.
+    found_before: tuple[str, ...] | None = None
+
+
+class Answer(NamedTuple):
+    advice: Advice
+    searched: tuple[str, ...] | None  # The cells that a search found. None if there was no search.
+    cpu_s: float
+
+
+def answer(question: Question) -> Answer:
+    """For the background process."""
+    from beamloop.advice.analysis import analyse
+
+    return analyse(question)

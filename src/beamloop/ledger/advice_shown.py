@@ -1,0 +1,46 @@
+"""Which advice a result shows, and what that does to its warnings. No I/O."""
+
+from msgspec.structs import replace
+
+from beamloop.advice.wording import NO_CELL_YET
+from beamloop.control.epoch_map import basis_of
+from beamloop.ledger.book import Book
+from beamloop.ledger.warnings import UNEXPLAINED_LATTICES
+from beamloop.model.results import Advice, Result
+
+KEPT = 64
+AWAITED_S = 10.0  # Of an epoch. Until then no guess is made at why its hits fail to index.
+
+
+class AdviceShown:
+    """Holds the newest advice. Once that is published it stays in its epoch's result, also under another ledger."""
+
+    def __init__(self) -> None:
+        self.is_expected = False  # This ledger has an advisor.
+        self._given: dict[int, Advice] = {}
+
+    def give(self, advice: Advice) -> None:
+        self._given[advice.epoch] = advice
+        if len(self._given) > KEPT:
+            del self._given[min(self._given)]
+
+    def added_to(self, result: Result, book: Book, old: Result | None) -> Result:
+        """Advice is shown only with the geometry and cell that it was measured on."""
+        epoch = book.epoch
+        if epoch.kind != "steady":
+            return result
+        # An epoch that is being read or indexed again carries its published warnings over.
+        published = (NO_CELL_YET, *(old.advice.warnings if old and old.advice else ()))
+        warnings = tuple(it for it in result.warnings if it not in published)
+        is_open, basis = epoch.end_frame is None, basis_of(epoch)
+        candidates = [self._given.get(epoch.number), old.advice if old else None]
+        candidates += reversed(self._given.values()) if is_open else ()
+        if (advice := next((it for it in candidates if it and it.basis == basis), None)) is None:
+            if self.is_expected and is_open and book.captured < AWAITED_S * book.grid.rate_hz:
+                warnings = tuple(it for it in warnings if it != UNEXPLAINED_LATTICES)
+            return replace(result, warnings=(*warnings, *[NO_CELL_YET] * (not epoch.has_cell)))
+        if advice.offer:
+            warnings = tuple(it for it in warnings if not it.startswith("second_cell:"))
+        elif advice.other_forms:
+            warnings = tuple(it for it in warnings if it != UNEXPLAINED_LATTICES)
+        return replace(result, advice=advice, warnings=(*warnings, *advice.warnings))
