@@ -7,6 +7,7 @@ from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 
+from beamloop.api.completeness import add_completeness_routes
 from beamloop.api.dashboard import add_dashboard
 from beamloop.api.display import add_display_routes, add_insight_routes
 from beamloop.api.metrics import add_metrics
@@ -26,6 +27,7 @@ def make_app(services: Services, trials: Trials) -> FastAPI:
     add_trial_routes(routes, services, trials)
     add_display_routes(routes, services)
     add_insight_routes(routes, services)
+    add_completeness_routes(routes, services)
     add_metrics(app, services)
     add_dashboard(app)
 

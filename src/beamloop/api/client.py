@@ -13,10 +13,11 @@ from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, Self, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import msgspec
 
+from beamloop.api.completeness_wording import Worded
 from beamloop.api.held import Held, StreamClock
 from beamloop.api.transport import Answer, Transport, refusal
 from beamloop.api.trial_client import attend
@@ -24,6 +25,7 @@ from beamloop.api.wording import METRIC_NAMES
 from beamloop.config.api import DEFAULT_URL
 from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
+from beamloop.model.completeness import Aim
 from beamloop.model.indexing import Reindex
 from beamloop.model.results import Advice, Result
 from beamloop.model.trials import DEFAULT_MOVES, DEFAULT_SECONDS, Trial, TrialRequest
@@ -99,6 +101,26 @@ class Client:
     def compare(self, against: int, epoch: int) -> Result:
         """The result of `epoch`, with its verdict taken against the epoch `against`."""
         return self.get(f"epochs/{epoch}/against/{against}", Result)
+
+    def completeness(
+        self, epoch: int | None = None, *, wait_s: float = 60, **aim: float | str | None
+    ) -> Worded:
+        """Have we enough of this epoch's sample? The keywords are the fields of `model.completeness.Aim`.
+
+        It waits for a prediction that is no older than the call. After `wait_s`, it gives the last one.
+        """
+        if unknown := aim.keys() - Aim.__struct_fields__:
+            raise InputError(f"{min(unknown)} is not one of {', '.join(Aim.__struct_fields__)}.")
+        query = urlencode({name: value for name, value in aim.items() if value is not None})
+        path = f"epochs/{self.current().epoch if epoch is None else epoch}/completeness?{query}"
+        began_s = time.monotonic()
+        while True:
+            answer: Worded = self.get(path, Worded)
+            waited_s = time.monotonic() - began_s
+            fresh = answer.age_s is not None and answer.age_s <= waited_s + 0.2
+            if fresh or waited_s >= wait_s or answer.state != "working":
+                return answer
+            time.sleep(0.2)
 
     def watch(self, timeout_s: float = math.inf) -> Generator[Result, None, None]:
         """Each new result of the current epoch, for `timeout_s`. A slow caller skips to the newest.

@@ -25,6 +25,7 @@ GROUPS = {
         "reindex",
         "epochs",
         "compare",
+        "enough",
         "export",
         "audit",
     ),

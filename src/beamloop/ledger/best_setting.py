@@ -10,17 +10,17 @@ from beamloop.refine.review import Review
 
 
 def of_same_sample(books: Sequence[Book], book: Book) -> list[Book]:
-    sample = _sample_of(book)
-    return [each for each in books if _sample_of(each) == sample]
+    sample = sample_of(book)
+    return [each for each in books if sample_of(each) == sample]
 
 
 def newest_steady_like(books: Sequence[Book], book: Book) -> int:
     """Of the same sample."""
-    later = (each.epoch for each in reversed(books) if _sample_of(each) == _sample_of(book))
+    later = (each.epoch for each in reversed(books) if sample_of(each) == sample_of(book))
     return next(epoch.number for epoch in later if epoch.kind == "steady")
 
 
-def _sample_of(book: Book) -> tuple[object, str]:
+def sample_of(book: Book) -> tuple[object, str]:
     return book.epoch.setting.get("sample"), book.epoch.cell
 
 

@@ -27,6 +27,7 @@ from beamloop.ledger import published
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.advisor import Advisor
 from beamloop.ledger.backlog import Backlog
+from beamloop.ledger.completeness.service import CompletenessService
 from beamloop.ledger.desk import Desk
 from beamloop.ledger.expiry import keep_expiring
 from beamloop.ledger.floor import PROGRESS_KEY, Floor
@@ -165,6 +166,7 @@ class Ledger:
             host, store, node.address, accounts, floor, self._history, self._rivals, self._dispatcher
         )
         self._desk = Desk(accounts, edge_log, lambda: tenure.active)
+        self._completeness = CompletenessService(host, cluster, accounts, edge_log, lambda: tenure.active)
         self._indexing = IndexingWatch()
         self._ready = False  # It has caught up with the edge logs at some time.
 
@@ -173,6 +175,7 @@ class Ledger:
         answer_health(router, self._health)
         hear_members(router, host)
         self._desk.register(router)
+        self._completeness.register(router)
         self._keeper.register(router)
         self._rivals.register(router)
         router.session(OfferSlots, self._dispatcher.serve)
@@ -195,6 +198,7 @@ class Ledger:
                 self._keep_reading_beat(),
                 self._keep_watching_indexing(),
                 self._keep_samples_few(),
+                self._completeness.run(),
             ):
                 tasks.create_task(work)
             if self._hutch:

@@ -1,5 +1,7 @@
 """An epoch's summary: lost time, lattices, and how far its sample is from a target number of indexed frames."""
 
+from collections.abc import Sequence
+
 from beamloop.ledger import plots
 from beamloop.ledger.best_setting import of_same_sample
 from beamloop.ledger.book import Book
@@ -14,23 +16,7 @@ from beamloop.model.results import Interval
 def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_indexed: int) -> Summary:
     totals, rate_hz = book.totals, book.grid.rate_hz
     books = of_same_sample(tally.books[: book.epoch.number + 1], book)
-    indexed = expected = 0.0
-    for other in books:
-        counts = other.totals
-        # An epoch that is being indexed again counts as before, until the new version has caught up.
-        refined, its = max(
-            (counts["refined"], counts["indexed"]), other.findings.earlier, key=lambda it: it[0]
-        )
-        indexed += its
-        expected += (counts["hits"] - refined) * its / max(1, refined)
-    left = max(0.0, target_indexed - indexed - expected)
-    # Frames that are lost or go missing now will be in future too.
-    usable_hz = rate_hz * totals["usable"] / max(1, totals["included"] + book.missing)
-    shown = judge.show(book)
-    yield_ = (shown.hutch if shown.hutch and shown.verdict.indexer == "hutch" else shown.remote).yield_
-    needed_s = None if left else Interval(0.0, 0.0, 0.0)
-    if left and yield_ and yield_.low * usable_hz > 0:
-        needed_s = Interval(*(left / (usable_hz * each) for each in (yield_.value, yield_.high, yield_.low)))
+    indexed, expected = indexed_and_expected(books)
     return Summary(
         epoch=book.epoch.number,
         beam_s=(book.included if book.sparse else book.captured) / rate_hz,
@@ -40,8 +26,35 @@ def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_inde
         cell=plots.cell_of(drawn, plots.axes_of(tally.reader, book.epoch)) if knows_its_setting(book) else {},
         second_form_share=plots.second_form_share(drawn) if knows_its_setting(book) else 0.0,
         best_epoch=judge.best.among(each.epoch.number for each in books),
-        indexed_so_far=int(indexed),
-        indexed_expected=round(indexed + expected),
+        indexed_so_far=indexed,
+        indexed_expected=round(expected),
         target_indexed=target_indexed,
-        beam_time_needed_s=needed_s,
+        beam_time_needed_s=beam_time_needed_s(book, judge, target_indexed - expected),
     )
+
+
+def indexed_and_expected(books: Sequence[Book]) -> tuple[int, float]:
+    """The indexed frames now, and once the shed hits have been indexed too."""
+    indexed = expected = 0.0
+    for other in books:
+        counts = other.totals
+        # An epoch that is being indexed again counts as before, until the new version has caught up.
+        refined, its = max(
+            (counts["refined"], counts["indexed"]), other.findings.earlier, key=lambda it: it[0]
+        )
+        indexed += its
+        expected += (counts["hits"] - refined) * its / max(1, refined)
+    return int(indexed), indexed + expected
+
+
+def beam_time_needed_s(book: Book, judge: Judge, more_indexed: float) -> Interval | None:
+    """At this epoch's yield. None while that may be zero."""
+    left, totals, rate_hz = max(0.0, more_indexed), book.totals, book.grid.rate_hz
+    # Frames that are lost or go missing now will be in future too.
+    usable_hz = rate_hz * totals["usable"] / max(1, totals["included"] + book.missing)
+    shown = judge.show(book)
+    yield_ = (shown.hutch if shown.hutch and shown.verdict.indexer == "hutch" else shown.remote).yield_
+    needed_s = None if left else Interval(0.0, 0.0, 0.0)
+    if left and yield_ and yield_.low * usable_hz > 0:
+        needed_s = Interval(*(left / (usable_hz * each) for each in (yield_.value, yield_.high, yield_.low)))
+    return needed_s

@@ -8,11 +8,13 @@ from functools import partial
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.errors import Corrupt
+from beamloop.net.background import Background
 from beamloop.net.calls import Router, keep_trying, receive_within
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Connection, Host
 from beamloop.refine.broker import Broker
 from beamloop.refine.intake import Intake
+from beamloop.refine.predicting import take_jobs
 from beamloop.refine.protocol import (
     CREDIT_EVERY_S,
     MISHAPS,
@@ -31,9 +33,10 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
     router = Router()
     router.session(OfferSlots, broker.serve_worker)
     answer_health(router, broker.health)
-    async with host.listen(node.address, router), asyncio.TaskGroup() as tasks:
+    async with host.listen(node.address, router), Background() as background, asyncio.TaskGroup() as tasks:
         for ledger in cluster.nodes("ledger"):
             tasks.create_task(keep_trying(partial(broker.intake.take_from, ledger.address)))
+            tasks.create_task(keep_trying(partial(take_jobs, host, ledger.address, background.run)))
         tasks.create_task(broker.keep_hedging())
         await broker.keep_dealing()
 

@@ -6,6 +6,7 @@ import { drawKnobs } from "./charts.js";
 import { say } from "./commands.js";
 import { setUpComparison } from "./compare.js";
 import { setUpDiffraction } from "./diffraction.js";
+import { setUpEnough } from "./enough.js";
 import { showBest, showEpochs } from "./epochs.js";
 import { showNodes } from "./nodes.js";
 import { byId, inView } from "./page.js";
@@ -108,4 +109,5 @@ every(1, async () => held && inView(byId("coverage")) && showStrips(await get(`t
 const refreshTimeline = setUpTimeline(cards, newestFrameS);
 every(1, async () => held && instrument && inView(byId("timeline")) && refreshTimeline());
 whileInView("comparison", setUpComparison(cards));
+whileInView("enough", setUpEnough(() => [...cards.keys()].at(-1), cards));
 whileInView("detector", setUpDiffraction(() => [...cards.keys()].at(-1)));

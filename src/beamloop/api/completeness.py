@@ -1,0 +1,37 @@
+"""The route of "Have we enough?", and its answer in words."""
+
+import msgspec
+from fastapi import Response
+
+from beamloop.api.completeness_wording import Worded, worded
+from beamloop.api.routes import Number, known_epoch
+from beamloop.api.schema import Routes, as_json
+from beamloop.api.services import Services
+from beamloop.errors import InputError
+from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
+from beamloop.model.completeness import Aim
+
+
+def add_completeness_routes(routes: Routes, services: Services) -> None:
+    @routes.get("/epochs/{n}/completeness", Worded)
+    async def completeness(
+        n: Number,
+        tag: str = "",
+        space_group: str = "",
+        resolution_a: float | None = None,
+        completeness: float = Aim().completeness,
+        multiplicity: float = Aim().multiplicity,
+        half_width: float | None = None,
+    ) -> Response:
+        """The completeness and multiplicity that the orientations of this epoch's sample predict.
+
+        It answers at once with the last prediction and its age. Asking has a new one made, so ask again.
+        """
+        given = Aim(tag, space_group, resolution_a, completeness, multiplicity, half_width)
+        try:
+            aim = msgspec.convert(msgspec.structs.asdict(given), Aim)
+        except msgspec.ValidationError as error:
+            raise InputError(f"{error}. A completeness is a share, such as 0.95.") from None
+        await known_epoch(services, n)
+        answer = await services.ask_ledger(CompletenessQuery(n, aim), CompletenessAnswer)
+        return as_json(worded(answer.completeness))

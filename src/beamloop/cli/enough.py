@@ -1,0 +1,82 @@
+"""`beamloop enough`: the completeness and multiplicity that the indexed orientations predict."""
+
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from beamloop.cli._options import Json, Url, print_json
+
+if TYPE_CHECKING:
+    from beamloop.api.completeness_wording import Worded
+
+
+def enough(
+    epoch: Annotated[
+        int | None, typer.Option(min=0, help="Any epoch of the sample. Default: the current one.")
+    ] = None,
+    tag: Annotated[
+        str | None, typer.Option(help="Only this tag. Default: all frames, and then each tag.")
+    ] = None,
+    space_group: Annotated[str, typer.Option(help="Such as P43212. Default: that of the cell file.")] = "",
+    resolution: Annotated[
+        float | None, typer.Option(help="In angstrom. Default: the crystals' median.")
+    ] = None,
+    completeness: Annotated[
+        float | None, typer.Option(help="The aim for every shell. Default: 0.95.")
+    ] = None,
+    multiplicity: Annotated[float | None, typer.Option(help="The aim for every shell. Default: 10.")] = None,
+    half_width: Annotated[
+        float | None, typer.Option(help="About the Ewald sphere, in 1/angstrom. Default: measured.")
+    ] = None,
+    wait: Annotated[
+        float, typer.Option(min=0, help="The most seconds to wait for each fresh prediction.")
+    ] = 60,
+    url: Url = None,
+    as_json: Json = False,
+) -> None:
+    """Predict the sample's completeness and multiplicity, and the beam time still needed."""
+    from beamloop.api.client import connect
+
+    with connect(url) as client:
+        number, tags = client.current().epoch if epoch is None else epoch, [tag or ""]
+        for each in tags:
+            answer = client.completeness(
+                number,
+                wait_s=wait,
+                tag=each,
+                space_group=space_group,
+                resolution_a=resolution,
+                completeness=completeness,
+                multiplicity=multiplicity,
+                half_width=half_width,
+            )
+            (print_json if as_json else _show)(answer)
+            if answer.predicted is None and each == tags[0]:
+                raise typer.Exit(1)
+            if tag is None and not each:
+                tags += answer.tags
+
+
+def _show(answer: "Worded") -> None:
+    from rich import box
+    from rich.table import Column, Table
+
+    from beamloop.cli._render import plain, show
+
+    sample = "This sample" if answer.sample is None else f"Sample {answer.sample}"
+    frames = f", tag {answer.aim.tag}" if answer.aim.tag else ", all tags" * bool(answer.tags)
+    show(plain(f"{sample}{frames}: {answer.headline}", "bold"))
+    if predicted := answer.predicted:
+        names = "Shell (Å)", "Reflections", "Predicted completeness", "Predicted multiplicity"
+        table = Table(*(Column(name, justify="right") for name in names), box=box.SIMPLE_HEAD)
+        for shell in (*predicted.shells, predicted.overall):
+            low = "∞" if shell.low_a is None else f"{shell.low_a:.2f}"
+            table.add_row(
+                "All" if shell is predicted.overall else f"{low} to {shell.high_a:.2f}",
+                f"{shell.reflections:,}",
+                f"{shell.completeness:.1%}",
+                f"{shell.multiplicity:,.1f}",
+            )
+        show(table)
+    for note in (*answer.notes, ""):
+        show(plain(note))

@@ -1,0 +1,1 @@
+"""The ledger's part in "Have we enough?": it chooses crystals, and the compute centre predicts from them."""

@@ -1,0 +1,196 @@
+"""A bounded, fair sample of the crystals of one sample and tag, read from the edge nodes.
+
+The entries say which outcome of a frame counts, so each crystal is taken once. Epochs are cut into stretches. Fixed
+hashes choose stretches, and frames within them. So every crystal has the same chance, and the choice seldom changes.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from beamloop.errors import BeamloopError, Unreachable
+from beamloop.ledger.book import Book
+from beamloop.ledger.reading import Reader
+from beamloop.model.entries import ENTRY, Mark
+from beamloop.model.records import BatchId, Kind, Status, Table, outcome_version
+from beamloop.refine.hash_order import sample_keys
+from beamloop.refine.predicting import ORIENTED, Spotted
+from beamloop.storage.batch import Lot
+from beamloop.storage.client import LogClient
+from beamloop.storage.frame_range import RangeReader
+from beamloop.storage.protocol import AskRange
+from beamloop.storage.streams import of_streams, stream_kind
+
+MAX_FRAMES = 60_000  # Indexed ones. Beyond it the share that is taken is halved.
+STRETCH_FRAMES = 8192  # At least. A stretch is whole windows.
+ENOUGH_STRETCHES, MAX_STRETCHES = 128, 2048
+SPOTTED = 48  # About so many crystals come with their peaks.
+REST_S = 0.01  # After each stretch.
+_KEYS = float(1 << 62)
+
+
+@dataclass
+class Stretch:
+    """What was read of some windows of one epoch."""
+
+    version: int
+    share: float  # Of its frames, that were taken.
+    indexed: int  # Frames.
+    tagged: int = 0  # Those of them that have the tag.
+    frames: int = 0  # Those whose crystals are here.
+    crystals: Table = field(default_factory=lambda: np.zeros(0, ORIENTED))
+    spotted: list[Spotted] = field(default_factory=list)
+
+
+class CrystalSample:
+    """Reads again only the stretches whose indexed frames have changed."""
+
+    def __init__(self, tag: str) -> None:
+        self.stretches: dict[tuple[int, int], Stretch] = {}  # By epoch and number.
+        self.indexed = 0  # The frames, of all tags, that it is a sample of.
+        self._tag = tag
+        self._read_at: dict[int, tuple[int, int]] = {}  # By epoch: `progress` when it was last read.
+
+    def tag_share(self, epoch: int | None = None) -> float:
+        """Of the indexed frames. An epoch that has few in the sample gets the share of all."""
+        own = [it for key, it in self.stretches.items() if epoch in (key[0], None)]
+        indexed = sum(it.indexed for it in own)
+        if epoch is not None and indexed < 100:
+            return self.tag_share()
+        return sum(it.tagged for it in own) / indexed if indexed else 1.0
+
+    async def refresh(self, books: Sequence[Book], source: "StretchReader") -> None:
+        """Raises `Unreachable` if no edge node gives an outcome that counts. What was read until then is kept."""
+        known_share = self.tag_share()
+        await self._refresh(books, source)
+        if self.tag_share() < known_share / 2:  # A rare tag needs a larger share of the frames.
+            await self._refresh(books, source)
+
+    async def _refresh(self, books: Sequence[Book], source: "StretchReader") -> None:
+        before = {book.epoch.number: progress(book) for book in books}
+        chosen, share, is_all = self._choose(books)
+        for book, number in chosen:
+            known = self.stretches.get(key := (book.epoch.number, number))
+            if not (known and known.share == share and self._is_unchanged(known, book, number)):
+                spotted = -(-SPOTTED // len(chosen))
+                self.stretches[key] = await source.read(book, number, self._tag, share, spotted)
+                await asyncio.sleep(REST_S)
+        self.stretches = {(key := (book.epoch.number, n)): self.stretches[key] for book, n in chosen}
+        self._read_at = before
+        counts = [it.indexed for it in self.stretches.values()] if is_all else [n for _, n in before.values()]
+        self.indexed = sum(counts)
+
+    def _is_unchanged(self, known: Stretch, book: Book, number: int) -> bool:
+        if known.version != book.epoch.indexing.version:
+            return False
+        if self._read_at.get(book.epoch.number) == progress(book):  # Its slices may be compressed.
+            return True
+        size = _windows_a_stretch(book) * book.grid.window_slices
+        return bool(book.slices["indexed"][number * size : (number + 1) * size].sum() == known.indexed)
+
+    def _choose(self, books: Sequence[Book]) -> tuple[list[tuple[Book, int]], float, bool]:
+        """The stretches, the share of the frames in each, and whether those are all stretches."""
+        sizes = [-(-len(book.windows) // _windows_a_stretch(book)) for book in books]
+        frames = sum(book.totals["indexed"] for book in books) * self.tag_share()
+        share = _power_of_two(MAX_FRAMES / max(frames, 1))
+        of_stretches = max(share, _power_of_two(2 * ENOUGH_STRETCHES / max(sum(sizes), 1)))
+        of_stretches = min(of_stretches, _power_of_two(MAX_STRETCHES / max(sum(sizes), 1)))
+        chosen = [
+            (book, number)
+            for book, size in zip(books, sizes, strict=True)
+            for number in np.flatnonzero(
+                sample_keys(book.epoch.number, 0, size) < of_stretches * _KEYS
+            ).tolist()
+        ]
+        return chosen, min(share / of_stretches, 1.0), of_stretches == 1
+
+
+@dataclass(frozen=True)
+class StretchReader:
+    """Joins the ledger's entries to the outcomes on the edge nodes."""
+
+    reader: Reader
+    log: LogClient
+    ranges: RangeReader
+
+    async def read(self, book: Book, number: int, tag: str, share: float, spotted: int) -> Stretch:
+        epoch, size = book.epoch, _windows_a_stretch(book)
+        first_frame, places, entries = book.first_frame_of_window(number * size), [], []
+        for window in book.windows[number * size : (number + 1) * size]:
+            page = await book.loaded_page(window)
+            own = np.flatnonzero((page["marks"] & Mark.HIT.value != 0) & (page["status"] == Status.INDEXED))
+            places.append(own + book.first_frame_of_window(window))
+            entries.append(page[own])
+        frames, indexed = np.concatenate(places), np.concatenate(entries, dtype=ENTRY)
+        stretch = Stretch(epoch.indexing.version, share, len(frames))
+        if tag:
+            wanted = np.array([label == tag for label in (*epoch.tagging.labels, None)])[indexed["tag"]]
+            frames, indexed = frames[wanted], indexed[wanted]
+        stretch.tagged = len(frames)
+        # Another run's keys, since under load only the hits with the lowest of this run's are indexed.
+        keys = sample_keys(epoch.run ^ 0x5A5A5, first_frame, size * book.grid.window_frames)
+        taken = (keys[frames - first_frame] < share * _KEYS) & (indexed["marks"] & Mark.LOST.value == 0)
+        if taken.any():
+            await self._fill(stretch, book, frames[taken], indexed[taken], spotted)
+        return stretch
+
+    async def _fill(self, stretch: Stretch, book: Book, frames: Table, entries: Table, spotted: int) -> None:
+        epoch, counts = book.epoch, entries["n_crystals"].astype(np.int64)
+        starts, found = np.cumsum(counts) - counts, np.zeros(len(frames), bool)
+        crystals = np.zeros(counts.sum(), ORIENTED)
+
+        def take(lot: Lot) -> None:
+            if lot.records.run != epoch.run:
+                return
+            rows, details = lot.records.rows, lot.records.details
+            places = np.minimum(np.searchsorted(frames, rows["frame"]), len(frames) - 1)
+            counts_here = (frames[places] == rows["frame"]) & (outcome_version(rows) == stretch.version)
+            counts_here &= rows["checksum"] == entries["outcome_checksum"][places]
+            counts_here &= rows["n_crystals"] == counts[places]
+            firsts = np.cumsum(rows["n_crystals"], dtype=np.int64) - rows["n_crystals"]
+            found[places[counts_here]] = True
+            for lattice in range(int(rows["n_crystals"][counts_here].max(initial=0))):
+                has = counts_here & (rows["n_crystals"] > lattice)
+                for name in details.dtype.names or ():
+                    crystals[name][starts[places[has]] + lattice] = details[name][firsts[has] + lattice]
+
+        held = await self.ranges.locate(AskRange(epoch.run, int(frames[0]), int(frames[-1]) + 1))
+        await self.ranges.read({name: of_streams(it, _is_of_outcomes) for name, it in held.items()}, take)
+        if not found.all() and (self.ranges.silent or book.epoch.indexing.version != stretch.version):
+            raise Unreachable("No edge node gave some outcomes.")
+        geometry_ev = crystals["photon_ev"] = self.reader.geometry_of(epoch).photon_ev or np.nan
+        for place in np.flatnonzero(found)[:spotted].tolist():
+            entry = entries[place]
+            with suppress(BeamloopError):
+                records = await self.log.fetch(
+                    BatchId(int(entry["stream"]), int(entry["sequence"])), [entry["row"]]
+                )
+                # A frame's own photon energy stands for those after it in the stretch.
+                crystals["photon_ev"][starts[place] :] = np.nan_to_num(
+                    records.rows["photon_ev"], nan=geometry_ev
+                )
+                q = self.reader.vectors(records, epoch)
+                stretch.spotted.append(Spotted(crystals[starts[place]].tobytes(), q.tobytes()))
+        if np.isnan(crystals["photon_ev"][found.repeat(counts)]).any():
+            raise Unreachable("No edge node gave a frame's photon energy.")
+        stretch.frames, stretch.crystals = int(found.sum()), crystals[found.repeat(counts)]
+
+
+def progress(book: Book) -> tuple[int, int]:
+    return book.epoch.indexing.version, book.totals["indexed"]
+
+
+def _windows_a_stretch(book: Book) -> int:
+    return -(-STRETCH_FRAMES // book.grid.window_frames)
+
+
+def _is_of_outcomes(stream: int) -> bool:
+    return stream_kind(stream) == Kind.OUTCOMES
+
+
+def _power_of_two(share: float) -> float:
+    """The next lower one, and at most 1."""
+    return float(2 ** np.floor(np.log2(min(share, 1.0))))

@@ -1,0 +1,258 @@
+"""Answers `CompletenessQuery` with the last prediction, and has a new one made while somebody keeps asking.
+
+Nothing is stored: a ledger that restarts or takes over reads the crystals again when it is first asked.
+"""
+
+import asyncio
+import logging
+import math
+from collections import OrderedDict
+from collections.abc import Callable, Hashable, Sequence
+from contextlib import closing
+from dataclasses import dataclass, field
+from typing import NoReturn
+
+import msgspec
+
+from beamloop.config.cluster import Cluster
+from beamloop.errors import BeamloopError, InputError, Refused
+from beamloop.ledger.accounts import Accounts
+from beamloop.ledger.best_setting import of_same_sample, sample_of
+from beamloop.ledger.book import Book
+from beamloop.ledger.completeness.crystals import SPOTTED, CrystalSample, StretchReader, progress
+from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
+from beamloop.ledger.reading import distance_of
+from beamloop.ledger.summary import beam_time_needed_s, indexed_and_expected
+from beamloop.model.completeness import Aim, Completeness, Prediction, State
+from beamloop.model.results import Interval
+from beamloop.net.calls import Answer, Done, Router
+from beamloop.net.host import Host
+from beamloop.refine import predicting
+from beamloop.storage.client import LogClient
+from beamloop.storage.frame_range import RangeReader
+
+log = logging.getLogger(__name__)
+
+MAX_QUESTIONS, MAX_SAMPLES = 64, 12  # The longest unused are forgotten. A sample takes up to 4 MB.
+WANTED_FOR_S = 10.0  # After a question was last asked.
+# Before the same one is worked out again, it rests for so many times the work that it took, within these bounds.
+PAUSE_FACTOR, LEAST_PAUSE_S, LONGEST_PAUSE_S = 4, 3.0, 30.0
+CENTRE_SILENT_AFTER_S = 3.0
+LOOK_EVERY_S = 0.1
+
+
+@dataclass
+class _Question:
+    """One aim for one sample, with its last answer."""
+
+    aim: Aim
+    book: Book  # Any of the sample.
+    asked_at: float = 0.0
+    due_at: float = 0.0
+    progress: list[tuple[int, int]] | None = None  # Of the sample's epochs, when it was last worked out.
+    predicted: Prediction | None = None
+    as_of: float = 0.0
+    reason: str = ""
+    frames_a_crystal: float = 1.0  # Indexed frames of all tags, for each crystal of this tag.
+    tag_share_ratio: float = (
+        1.0  # The tag's share of the indexed frames: so far, over that in the newest epoch.
+    )
+
+
+@dataclass
+class _Job:
+    number: int
+    encoded: bytes
+    held_at: float = -math.inf
+    answer: asyncio.Future[Prediction | str] = field(default_factory=asyncio.Future)
+
+
+class CompletenessService:
+    """One job is out at a time. It goes to another broker when its holder falls silent."""
+
+    def __init__(
+        self,
+        host: Host,
+        cluster: Cluster,
+        accounts: Accounts,
+        edge_log: LogClient,
+        active: Callable[[], bool],
+    ) -> None:
+        self._host = host
+        self._edges = cluster.nodes("edge")
+        self._accounts = accounts
+        self._edge_log = edge_log
+        self._active = active
+        self._questions: OrderedDict[Hashable, _Question] = OrderedDict()
+        self._samples: OrderedDict[Hashable, CrystalSample] = OrderedDict()
+        self._job: _Job | None = None
+        self._asked = asyncio.Event()
+        self._centre_heard_at = host.now()
+
+    def register(self, router: Router) -> None:
+        router.call(CompletenessQuery, self._answer)
+        router.call(predicting.AskPredictionJob, self._offer)
+        router.call(predicting.AskJobPiece, self._piece)
+        router.call(predicting.Predicted, self._take)
+
+    async def _answer(self, query: CompletenessQuery, _: memoryview) -> CompletenessAnswer:
+        tally, aim, now = self._accounts.tally, query.aim, self._host.now()
+        if not self._active() or tally.unread or not 0 <= query.epoch < len(tally.books):
+            raise Refused("The ledger is a standby, or is still reading the records. Try again in a moment.")
+        book = tally.books[query.epoch]
+        books = self._steady_like(book)
+        tags = tuple(dict.fromkeys(label for each in books for label in each.epoch.tagging.labels))
+        if aim.tag and aim.tag not in tags:
+            raise InputError(
+                f"This sample has no tag {aim.tag!r}. Its tags are: {', '.join(tags) or 'none'}."
+            )
+        key = *sample_of(book), aim
+        question = self._questions.setdefault(key, _Question(aim, book))
+        self._questions.move_to_end(key)
+        question.book, question.asked_at = book, now
+        if len(self._questions) > MAX_QUESTIONS:
+            self._questions.popitem(last=False)
+        self._asked.set()
+        if (state := self._state(question, books)) == "current":
+            question.as_of = now
+        newest = books[-1] if books else book
+        return CompletenessAnswer(
+            Completeness(
+                newest.epoch.number,
+                book.epoch.setting.get("sample"),
+                aim,
+                tags,
+                question.predicted,
+                round(now - question.as_of, 1) if question.predicted else None,
+                state,
+                question.reason if state == "failed" else "",
+                *self._still_needed(question, newest),
+            )
+        )
+
+    def _steady_like(self, book: Book) -> list[Book]:
+        """A transition's distance and sample are not sure."""
+        books = of_same_sample(self._accounts.tally.books, book)
+        return [each for each in books if each.epoch.kind == "steady" and not each.sparse]
+
+    def _state(self, question: _Question, books: Sequence[Book]) -> State:
+        if any(book.findings.earlier[0] > book.totals["refined"] for book in books):
+            return "indexing_again"
+        unchanged = question.progress == list(map(progress, books))
+        if question.reason:
+            return "failed"
+        if not any(book.totals["indexed"] for book in books) or (unchanged and not question.predicted):
+            return "no_crystals"
+        if self._host.now() > self._centre_heard_at + CENTRE_SILENT_AFTER_S and not (
+            unchanged and all(book.totals["refined"] == book.totals["hits"] for book in books)
+        ):
+            return "centre_silent"
+        return "current" if unchanged else "working"
+
+    def _still_needed(self, question: _Question, newest: Book) -> tuple[int | None, Interval | None]:
+        predicted, accounts = question.predicted, self._accounts
+        if predicted is None or predicted.crystals_needed is None:
+            return None, None
+        accounts.fold()
+        books = of_same_sample(accounts.tally.books[: newest.epoch.number + 1], newest)
+        in_transitions = sum(book.totals["indexed"] for book in books if book.epoch.kind != "steady")
+        more: float = predicted.crystals_needed - predicted.crystals
+        if math.isinf(more := more * question.tag_share_ratio if more > 0 else more):
+            return None, None
+        target = max(1, round((predicted.crystals + more) * question.frames_a_crystal) + in_transitions)
+        return target, beam_time_needed_s(newest, accounts.judge, target - indexed_and_expected(books)[1])
+
+    async def run(self) -> NoReturn:
+        while True:
+            await self._asked.wait()
+            now = self._host.now()
+            wanted = [it for it in self._questions.values() if now < it.asked_at + WANTED_FOR_S]
+            if not wanted:
+                self._asked.clear()
+            elif (question := min(wanted, key=lambda it: it.due_at)).due_at <= now:
+                try:
+                    await self._renew(question)
+                except BeamloopError as error:
+                    log.warning("completeness is not predicted for now: %s", error)
+                pause_s = PAUSE_FACTOR * (self._host.now() - now)
+                question.due_at = self._host.now() + min(max(pause_s, LEAST_PAUSE_S), LONGEST_PAUSE_S)
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _renew(self, question: _Question) -> None:
+        books, began = self._steady_like(question.book), self._host.now()
+        state, reached = self._state(question, books), list(map(progress, books))
+        # While epochs are indexed again, the last figures stand, as those of a result do.
+        if state in ("current", "no_crystals") or (state == "indexing_again" and question.predicted):
+            return
+        if began > self._centre_heard_at + CENTRE_SILENT_AFTER_S:
+            return
+        key = *sample_of(question.book), question.aim.tag
+        sample = self._samples.setdefault(key, CrystalSample(question.aim.tag))
+        self._samples.move_to_end(key)
+        if len(self._samples) > MAX_SAMPLES:
+            self._samples.popitem(last=False)
+        edges = self._host.membership.members.known.read(self._edges)
+        with closing(RangeReader(self._host, edges)) as ranges:
+            await sample.refresh(books, StretchReader(self._accounts.tally.reader, self._edge_log, ranges))
+        stretches = sample.stretches.values()
+        if used := sum(len(it.crystals) for it in stretches):
+            total = round(sample.indexed * sample.tag_share() * used / sum(it.frames for it in stretches))
+            if (answer := await self._at_the_centre(self._job_for(question, sample, total))) is None:
+                return
+            question.predicted, question.reason = (None, answer) if isinstance(answer, str) else (answer, "")
+            lately = sample.tag_share(books[-1].epoch.number)
+            question.frames_a_crystal = sample.indexed / total
+            question.tag_share_ratio = sample.tag_share() / lately if lately else math.inf
+        else:
+            question.predicted, question.reason = None, ""
+        question.progress, question.as_of = reached, began
+
+    def _job_for(self, question: _Question, sample: CrystalSample, total: int) -> predicting.Job:
+        reader, books = self._accounts.tally.reader, self._accounts.tally.books
+        geometries: dict[str, int] = {}
+        crystals: dict[int, list[bytes]] = {}
+        for (number, _), stretch in sample.stretches.items():
+            if len(stretch.crystals):
+                crystals.setdefault(number, []).append(stretch.crystals.tobytes())
+        parts = []
+        for number, pieces in crystals.items():
+            epoch = books[number].epoch
+            text = reader.geometry_text(epoch) or reader.geometry_of(epoch).text()
+            place = geometries.setdefault(text, len(geometries))
+            parts.append(predicting.Part(place, distance_of(epoch), b"".join(pieces)))
+        spotted = [each for stretch in sample.stretches.values() for each in stretch.spotted]
+        some = spotted[:: max(1, len(spotted) // (2 * SPOTTED))]
+        return predicting.Job(
+            question.aim, reader.cell_of(question.book.epoch), [*geometries], parts, some, total
+        )
+
+    async def _at_the_centre(self, job: predicting.Job) -> Prediction | str | None:
+        """None if the centre has fallen silent."""
+        out = self._job = _Job(self._host.random.getrandbits(62) + 1, msgspec.msgpack.encode(job))
+        try:
+            while not out.answer.done() and self._host.now() < self._centre_heard_at + CENTRE_SILENT_AFTER_S:
+                await asyncio.wait([out.answer], timeout=LOOK_EVERY_S)
+            return out.answer.result() if out.answer.done() else None
+        finally:
+            self._job = None
+
+    async def _offer(self, ask: predicting.AskPredictionJob, _: memoryview) -> predicting.PredictionJob:
+        now = self._centre_heard_at = self._host.now()
+        if ask.holding:
+            self._held(ask.holding).held_at = now
+        elif (job := self._job) and now > job.held_at + CENTRE_SILENT_AFTER_S:
+            job.held_at = now
+            return predicting.PredictionJob(job.number, len(job.encoded))
+        return predicting.PredictionJob()
+
+    async def _piece(self, ask: predicting.AskJobPiece, _: memoryview) -> Answer:
+        return Done(), [self._held(ask.number).encoded[ask.offset : ask.offset + predicting.PIECE_BYTES]]
+
+    async def _take(self, predicted: predicting.Predicted, _: memoryview) -> Done:
+        self._held(predicted.number).answer.set_result(predicted.answer)
+        return Done()
+
+    def _held(self, number: int) -> _Job:
+        if self._job is None or self._job.number != number or self._job.answer.done():
+            raise Refused("That prediction is no longer wanted.")
+        return self._job

@@ -1,0 +1,1 @@
+"""The completeness and multiplicity that indexed orientations predict. See journal/completeness.md."""

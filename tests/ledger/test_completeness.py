@@ -1,0 +1,111 @@
+"""Which crystals a prediction rests on, on a whole cluster in virtual time."""
+
+import asyncio
+from contextlib import closing
+
+import msgspec
+import numpy as np
+import pytest
+
+from beamloop.errors import BeamloopError
+from beamloop.ledger.completeness import crystals
+from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
+from beamloop.ledger.queries import SummaryAnswer, SummaryQuery
+from beamloop.model.completeness import Aim
+from beamloop.net.background import Background
+from beamloop.net.calls import Caller
+from beamloop.refine.predicting import ORIENTED, Job
+from tests.ledger.corrections import Shift, shifted
+
+AIM = Aim(resolution_a=8.0, half_width=0.005, completeness=0.01, multiplicity=1e4)
+
+
+@pytest.fixture(autouse=True)
+def jobs(monkeypatch):
+    done = []
+
+    async def run_in_place(_, function, encoded):
+        await asyncio.sleep(1)
+        done.append(msgspec.msgpack.decode(encoded, type=Job))
+        return function(encoded)
+
+    monkeypatch.setattr(Background, "run", run_in_place)
+    return done
+
+
+async def ask(shift, query, kind):
+    with closing(Caller(shift.world.host("scientist"), f"{await shift.active('ledger')}:1")) as ledger:
+        return await ledger.call(query, kind, timeout_s=1)
+
+
+async def until(shift, condition):
+    async with asyncio.timeout(60):
+        while True:
+            await asyncio.sleep(0.2)
+            try:
+                answer = (await ask(shift, CompletenessQuery(0, AIM), CompletenessAnswer)).completeness
+            except (BeamloopError, TypeError):  # No ledger leads.
+                continue
+            if condition(answer):
+                return answer
+
+
+async def at_rest(shift):
+    """The steady epochs' results, and the prediction, once the detector has stopped."""
+    shift._detector.stop()
+    await asyncio.sleep(shift.cluster.detector.resend_window_s + 3)
+    results = await shift.until(lambda it: all(r.remote.hits_refined == r.edge.hits for r in it.values()))
+    steady = [it for it in results.values() if it.kind == "steady"]
+    return steady, await until(shift, lambda it: it.state == "current")
+
+
+def test_each_crystal_counts_once_through_faults_and_indexing_again(jobs):
+    async def story(shift):
+        await shift.moves(1, 2)
+        await until(shift, lambda it: it.predicted)
+        shift.world.set_link_down(True)
+        silent = await until(shift, lambda it: it.state == "centre_silent" and it.age_s > 5)
+        assert await shift.reindex(geometry=shifted(5))
+        again = await until(shift, lambda it: it.state == "indexing_again")
+        assert again.predicted == silent.predicted and again.age_s > silent.age_s
+        shift.world.set_link_down(False)
+        await shift.faults.restart(shift.cluster.named(await shift.active("ledger")))
+        await until(shift, lambda it: it.predicted and it.state == "working")
+        await asyncio.gather(*map(shift.faults.restart, shift.cluster.nodes("broker")))
+        steady, answer = await at_rest(shift)
+        indexed = [it.remote.indexed for it in steady]
+        assert answer.predicted.crystals == answer.predicted.crystals_used == sum(indexed)
+        parts = [np.frombuffer(part.crystals, ORIENTED) for part in jobs[-1].parts]
+        assert list(map(len, parts)) == indexed and jobs[-1].geometries == [shifted(5)]
+        for result, part in zip(steady, parts, strict=True):
+            assert part["resolution_a"] == pytest.approx(result.remote.resolution_a.value, rel=0.01)
+
+    Shift(1, story).play()
+
+
+def test_a_long_shift_is_sampled_and_nothing_is_done_unasked(jobs, monkeypatch):
+    monkeypatch.setattr(crystals, "MAX_FRAMES", 60)
+    monkeypatch.setattr(crystals, "STRETCH_FRAMES", 1)
+    monkeypatch.setattr(crystals, "ENOUGH_STRETCHES", 4)
+
+    async def story(shift):
+        await shift.moves(1, 10)
+        assert not jobs
+        steady, answer = await at_rest(shift)
+        assert answer.predicted.crystals == sum(it.remote.indexed for it in steady) > 200
+        assert 10 < answer.predicted.crystals_used < 90
+
+    Shift(2, story).play()
+
+
+def test_the_beam_time_is_the_summarys_for_the_same_target(monkeypatch):
+    monkeypatch.setattr("beamloop.science.completeness.predict.SHELLS", 1)
+
+    async def story(shift):
+        await shift.moves(1, 4)
+        _, answer = await at_rest(shift)
+        summary = (await ask(shift, SummaryQuery(answer.epoch, answer.target_indexed), SummaryAnswer)).summary
+        assert answer.beam_time_needed_s == summary.beam_time_needed_s
+        assert answer.beam_time_needed_s.value > 0
+
+    Shift(3, story).play()
