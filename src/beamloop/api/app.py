@@ -15,6 +15,7 @@ from beamloop.api.routes import add_command_routes, add_result_routes
 from beamloop.api.schema import Routes, problem
 from beamloop.api.services import Services
 from beamloop.api.trials import Trials, add_trial_routes
+from beamloop.api.user_metrics import add_user_metric_routes
 from beamloop.errors import BeamloopError, InputError, Refused
 
 
@@ -28,6 +29,7 @@ def make_app(services: Services, trials: Trials) -> FastAPI:
     add_display_routes(routes, services)
     add_insight_routes(routes, services)
     add_completeness_routes(routes, services)
+    add_user_metric_routes(routes, services)
     add_metrics(app, services)
     add_dashboard(app)
 
@@ -42,7 +44,7 @@ def make_app(services: Services, trials: Trials) -> FastAPI:
 
     @app.exception_handler(RequestValidationError)
     async def malformed(_: Request, error: RequestValidationError) -> Response:
-        return problem(400, " ".join(f"{each['loc'][-1]}: {each['msg']}." for each in error.errors()))
+        return problem(400, " ".join(f"{each['loc'][1]}: {each['msg']}." for each in error.errors()))
 
     @app.exception_handler(ClientDisconnect)
     async def abandoned(_: Request, __: ClientDisconnect) -> Response:

@@ -29,6 +29,7 @@ from beamloop.model.completeness import Aim
 from beamloop.model.indexing import Reindex
 from beamloop.model.results import Advice, Result
 from beamloop.model.trials import DEFAULT_MOVES, DEFAULT_SECONDS, Trial, TrialRequest
+from beamloop.model.user_metrics import UserMetric, UserMetrics
 
 T = TypeVar("T")
 R = TypeVar("R", Command, TrialRequest)
@@ -121,6 +122,11 @@ class Client:
             if fresh or waited_s >= wait_s or answer.state != "working":
                 return answer
             time.sleep(0.2)
+
+    def user_metrics(self, *epochs: int) -> dict[str, UserMetric]:
+        """Your own metrics by name, with their means in these epochs, or in all."""
+        answer: UserMetrics = self.get("user-metrics?" + "&".join(f"epoch={n}" for n in epochs), UserMetrics)
+        return {metric.name: metric for metric in answer.metrics}
 
     def watch(self, timeout_s: float = math.inf) -> Generator[Result, None, None]:
         """Each new result of the current epoch, for `timeout_s`. A slow caller skips to the newest.

@@ -33,6 +33,7 @@ class Services:
         self.steering = Steering(host, cluster)
         self.trial_store = TrialStore(host, self.store)
         self.monitor = Monitor(host, cluster)
+        self.metric_node = next((Caller(host, node.address) for node in cluster.nodes("metric")), None)
         self._ledgers: dict[str, Caller] = {}
         self._ledger_room = asyncio.Semaphore(MAX_LEDGER_QUERIES)
 
@@ -45,8 +46,8 @@ class Services:
                     tasks.create_task(self.trial_store.follow())
                     await self.feed.run()
         finally:
-            for ledger in self._ledgers.values():
-                ledger.close()
+            for caller in filter(None, [*self._ledgers.values(), self.metric_node]):
+                caller.close()
 
     def health(self) -> Health:
         return Health(ready=self.feed.held() is not None, gauges={"viewers": self.broadcast.viewers})

@@ -11,8 +11,10 @@ from rich.live import Live
 from beamloop.api.client import Client
 from beamloop.api.wording import headline
 from beamloop.cli._render import EpochTable, is_stale, plain, result_line, result_view, yield_is_stale
+from beamloop.cli._user_metrics import fetch, lines
 from beamloop.errors import Unreachable
 from beamloop.model.results import Result
+from beamloop.model.user_metrics import UserMetric
 
 REDRAW_S = 0.2
 PANEL_LINES = 24
@@ -38,12 +40,14 @@ class LiveView:
         with Live(console=self._console, auto_refresh=False, vertical_overflow="crop") as live:
             for result in results:
                 epochs = earlier.before(result)
-                parts: list[RenderableType] = [result_view(result, epochs.get(result.verdict.against))]
+                parts: list[RenderableType] = [
+                    result_view(result, epochs.get(result.verdict.against), earlier.own)
+                ]
                 parts += [plain(self.note, "italic")] * bool(self.note)
-                notes = len(result.warnings) + len(result.jet_steps)
+                notes = len(result.warnings) + len(result.jet_steps) + len(lines(earlier.own, result, None))
                 room = min(MAX_EARLIER_EPOCHS, self._console.height - PANEL_LINES - notes)
                 if rows := list(epochs.values())[::-1][: max(room, 0)]:
-                    parts.append(EpochTable(rows))
+                    parts.append(EpochTable(rows, earlier.own))
                 live.update(Group(*parts), refresh=True)
                 if self.done.is_set():
                     return
@@ -52,7 +56,9 @@ class LiveView:
     def _print_lines(self, results: Iterable[Result]) -> None:
         """A line when the answer changes, and now and then while it does not."""
         said, noted, due_s = None, "", 0.0
+        earlier = _EarlierEpochs(self._client)
         for result in results:
+            earlier.before(result)
             if self.note != noted:
                 self._console.print(plain(noted := self.note), soft_wrap=True)
             news = (
@@ -63,7 +69,7 @@ class LiveView:
                 len(result.jet_steps),
             )
             if news != said or time.monotonic() >= due_s:
-                self._console.print(result_line(result), soft_wrap=True)
+                self._console.print(result_line(result, earlier.own), soft_wrap=True)
                 said, due_s = news, time.monotonic() + LINE_EVERY_S
             if self.done.is_set():
                 return
@@ -74,6 +80,7 @@ class _EarlierEpochs:
 
     def __init__(self, client: Client) -> None:
         self._client = client
+        self.own: list[UserMetric] = []
         self._results: list[Result] = []
         self._fetching: Thread | None = None
         self._due = (-1, 0.0)
@@ -89,3 +96,4 @@ class _EarlierEpochs:
     def _fetch(self) -> None:
         with suppress(Unreachable):
             self._results = self._client.epochs(last=4 * MAX_EARLIER_EPOCHS)
+            self.own = fetch(self._client, *(result.epoch for result in self._results))

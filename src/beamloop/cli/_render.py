@@ -25,7 +25,9 @@ from beamloop.api.wording import (
     position_text,
     step_news,
 )
+from beamloop.cli import _user_metrics
 from beamloop.model.results import Coverage, Result
+from beamloop.model.user_metrics import UserMetric
 
 COLOURS = {
     "better": "green",
@@ -54,7 +56,7 @@ def plain(text: str, style: str = "") -> Text:
     return Text(printable(text), style)
 
 
-def result_view(result: Result, against: Result | None) -> RenderableType:
+def result_view(result: Result, against: Result | None, own: Sequence[UserMetric] = ()) -> RenderableType:
     tone, title, detail = astuple(headline(result))
     stale = is_stale(result)
     parts: list[RenderableType] = []
@@ -74,7 +76,10 @@ def result_view(result: Result, against: Result | None) -> RenderableType:
     if against is not None:
         parts.append(plain(f"against epoch {against.epoch}: {change_text(against.setting, result.setting)}"))
         parts += [Text(basis_text(result), "dim")] * bool(result.verdict.frames)
-    parts += [_MetricTable(result, against), _coverage_table(result)]
+    parts.append(_MetricTable(result, against))
+    if lines := _user_metrics.lines(own, result, against):
+        parts += [*(plain(line, "yellow" * line.startswith("!")) for line in lines), ""]
+    parts.append(_coverage_table(result))
     if result.cell:
         parts.append(Text(f" cell     {result.cell}"))
     if result.advice and result.advice.geometry:
@@ -99,13 +104,23 @@ def result_view(result: Result, against: Result | None) -> RenderableType:
 class EpochTable:
     """Padded by hand, since rich's own table takes a second over the epochs of a whole shift."""
 
-    def __init__(self, results: Sequence[Result]) -> None:
-        self._results = results
+    def __init__(self, results: Sequence[Result], own: Sequence[UserMetric] = ()) -> None:
+        self._results, self._own = results, own
 
     def __rich_console__(self, console: Console, options: ConsoleOptions) -> RenderResult:
         knobs = list(dict.fromkeys(knob for result in self._results for knob in result.setting))
-        rows = [["epoch", "began", *map(printable, knobs), *FIGURES, "verdict", "state"]]
-        rows += [_epoch_cells(result, knobs) for result in self._results]
+        rows = [
+            [
+                "epoch",
+                "began",
+                *map(printable, knobs),
+                *(it.name for it in self._own),
+                *FIGURES,
+                "verdict",
+                "state",
+            ]
+        ]
+        rows += [_epoch_cells(result, knobs, self._own) for result in self._results]
         widths = {place: max(map(cell_len, column)) for place, column in enumerate(zip(*rows, strict=True))}
         verdict = len(widths) - 2
         if all(result.began_unix_s is None for result in self._results):
@@ -124,7 +139,7 @@ class EpochTable:
             yield Segment.line()
 
 
-def _epoch_cells(result: Result, knobs: list[str]) -> list[str]:
+def _epoch_cells(result: Result, knobs: list[str], own: Sequence[UserMetric]) -> list[str]:
     tone, title, _ = astuple(headline(result))
     return [
         str(result.epoch),
@@ -133,6 +148,7 @@ def _epoch_cells(result: Result, knobs: list[str]) -> list[str]:
             printable(knob_value(result.setting.get(knob))) if result.kind == "steady" else ""
             for knob in knobs
         ),
+        *(_user_metrics.marked(it.epochs.get(result.epoch)) if result.kind == "steady" else "" for it in own),
         *(metric.value if result.kind == "steady" else "" for metric in metrics(result)),
         f"{result.edge.coverage.included:,}",
         f"{SYMBOLS[tone]} {title}",
@@ -143,7 +159,7 @@ def _epoch_cells(result: Result, knobs: list[str]) -> list[str]:
     ]
 
 
-def result_line(result: Result) -> Text:
+def result_line(result: Result, own: Sequence[UserMetric] = ()) -> Text:
     """For logs and pipes, where nothing can be redrawn."""
     tone, title, detail = astuple(headline(result))
     judged = result.verdict.against is not None
@@ -156,6 +172,7 @@ def result_line(result: Result) -> Text:
         values or "no rates yet",
         *["indexed at the hutch"] * (result.indexer == "hutch"),
         f"{coverage.included:,} of {coverage.captured:,} frames",
+        *map(str.strip, _user_metrics.lines(own, result, None)),
         *filter(None, [result.verdict.detail]),
         *(f"* {news}" for news in step_news(result)),
         *(f"! {warning}" for warning in result.warnings),

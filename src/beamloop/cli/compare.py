@@ -22,5 +22,6 @@ def compare(
             print_json(result)
         else:
             from beamloop.cli._render import result_view, show
+            from beamloop.cli._user_metrics import fetch
 
-            show(result_view(result, client.epoch(a)))
+            show(result_view(result, client.epoch(a), fetch(client, a, b)))

@@ -16,15 +16,17 @@ def epochs(
 ) -> None:
     """List the epochs, with their settings, yields and verdicts."""
     from beamloop.api.client import connect
+    from beamloop.cli._user_metrics import fetch
 
     with connect(url) as client:
         results = client.epochs(last=last)
+        own = [] if as_json else fetch(client)
     if as_json:
         print_json(results)
     else:
         from beamloop.cli._render import EpochTable, show
 
         passing = set() if every else passing_epochs({it.epoch: it.cause for it in results})
-        show(EpochTable([it for it in results if it.epoch not in passing]))
+        show(EpochTable([it for it in results if it.epoch not in passing], own))
         if passing:
             print(f"{len(passing)} epochs within trials are left out. Add --all to see them.")

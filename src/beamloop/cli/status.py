@@ -15,13 +15,14 @@ def status(url: Url = None, as_json: Json = False) -> None:
         from beamloop.api.documents import NodeReport
         from beamloop.cli._nodes import node_view
         from beamloop.cli._render import result_view, show
+        from beamloop.cli._user_metrics import fetch
 
         # The nodes are shown even if there is no result: they say why.
         nodes = node_view(client.get("nodes", list[NodeReport]))
         try:
             result = client.current()
             against = None if result.verdict.against is None else client.epoch(result.verdict.against)
-            show(result_view(result, against))
+            show(result_view(result, against, fetch(client, result.epoch, result.verdict.against)))
         except Unreachable:
             raise Unreachable(
                 "There are no results yet, or none that can be confirmed. They need a ledger, the control store "

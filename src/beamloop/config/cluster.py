@@ -10,13 +10,14 @@ from msgspec import Meta
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig, StoreConfig
+from beamloop.config.metrics import MetricConfig, MetricName
 from beamloop.config.section import Positive, Section
 from beamloop.config.tags import TagsConfig
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import InputError
 from beamloop.model.addresses import split_address
 
-Role = Literal["edge", "store", "agent", "ledger", "api", "broker", "worker", "archive"]
+Role = Literal["edge", "store", "agent", "ledger", "api", "broker", "worker", "archive", "metric"]
 REMOTE_ROLES: frozenset[Role] = frozenset({"broker", "worker", "archive"})
 DEFAULT_EXPERIMENT = "default"
 EXPERIMENTS_FOLDER = "experiments"
@@ -63,6 +64,7 @@ class Cluster(Section, frozen=True):
     store: StoreConfig = StoreConfig()
     verdicts: VerdictConfig = VerdictConfig()
     tags: TagsConfig = TagsConfig()
+    metrics: dict[MetricName, MetricConfig] = {}
     credentials: str | None = None  # A folder from `beamloop init`. Needed for any address but loopback.
     data: str = "data"  # Each node keeps its files in a folder of its name below this one.
     experiment: str = DEFAULT_EXPERIMENT  # Any other has those folders below DATA/experiments/NAME.

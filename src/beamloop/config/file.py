@@ -35,6 +35,11 @@ def read_cluster(path: Path) -> Cluster:
             raise InputError(
                 f'{path} has {count} nodes with role = "{role}", and a cluster needs at least {least}.'
             )
+    if (count := len(cluster.nodes("metric"))) > 1 or (cluster.metrics and not count):
+        raise InputError(
+            f'{path} has {count} nodes with role = "metric", and [metrics] needs exactly one, at the hutch. '
+            "docs/user-metrics.md has an example."
+        )
     return cluster
 
 

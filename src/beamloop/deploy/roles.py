@@ -20,6 +20,7 @@ _MODULE_OF: dict[Role, str] = {
     "broker": "refine.broker_node",
     "worker": "refine.worker_node",
     "archive": "archive.node",
+    "metric": "user_metrics.node",
 }
 
 

@@ -70,15 +70,20 @@ class Child:
             if reply == _ERROR:
                 raise self.crashed(content.decode(errors="replace"))
         except BaseException as error:
-            requests.close()  # A child that is still starting has no group yet, and ends when it sees this.
-            self._signal(signal.SIGINT)
-            asyncio.get_running_loop().call_later(TIDY_UP_S, self._signal, signal.SIGKILL)
+            self.end()
             if isinstance(error, asyncio.IncompleteReadError):
                 raise self.crashed(
                     f"The {self.noun} ended with status {await self._process.wait()}."
                 ) from None
             raise
         return content
+
+    def end(self) -> None:
+        if self._process.stdin:
+            # A child that is still starting has no group yet, and ends when it sees this.
+            self._process.stdin.close()
+        self._signal(signal.SIGINT)
+        asyncio.get_running_loop().call_later(TIDY_UP_S, self._signal, signal.SIGKILL)
 
     async def dismiss(self) -> None:
         if self._process.stdin:

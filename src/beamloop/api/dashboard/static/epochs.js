@@ -3,6 +3,7 @@
 import { METRICS } from "./answer.js";
 import { INDEXED_AT, SYMBOLS, addOption, byId, clockTime, count, duration, element, knobValue, newsText, setText, settingText, suggest } from "./page.js";
 import { propose } from "./steering.js";
+import { userMetricCells, userMetricTitles } from "./user-metrics.js";
 
 const LISTS = ["compare-from", "compare-to", "detector-epoch"];
 const ROW_KEYS = { ArrowUp: -1, ArrowDown: 1, PageUp: -10, PageDown: 10, Home: -Infinity, End: Infinity };
@@ -14,7 +15,7 @@ const head = element("thead", {});
 byId("epochs").append(head, body);
 
 export function showEpochs(cards, knobs, best) {
-  const titles = ["Epoch", "Began", "Stay", ...knobs, ...METRICS.map(({ name }) => name), "Verdict", "Frames", "Indexed", "State", ""];
+  const titles = ["Epoch", "Began", "Stay", ...knobs, ...METRICS.map(({ name }) => name), ...userMetricTitles(), "Verdict", "Frames", "Indexed", "State", ""];
   head.replaceChildren(element("tr", {}, ...titles.map((title) => element("th", {}, title))));
   for (const card of cards) {
     const { epoch, version } = card.result;
@@ -24,7 +25,7 @@ export function showEpochs(cards, knobs, best) {
     }
     if (!rows.has(epoch)) addEpoch(card.result);
     const row = rows.get(epoch);
-    const signature = `${version} ${epoch === best} ${knobs.length}`;
+    const signature = `${version} ${epoch === best} ${knobs.length} ${JSON.stringify(userMetricCells(epoch))}`;
     if (row.dataset.signature === signature) continue;
     row.dataset.signature = signature;
     while (row.children.length > 1) row.firstChild.remove();
@@ -83,6 +84,7 @@ function cells({ result, headline, ended_unix_s, news }, knobs, isBest) {
       const [interval, atHutch] = [of(result), key !== "hit_rate" && result.indexer === "hutch"];
       return interval ? element("td", { title: `${text(interval.low)} to ${text(interval.high)}${atHutch ? `, ${INDEXED_AT.hutch}` : ""}` }, `${text(interval.value)}${atHutch ? " (h)" : ""}`) : cell("–");
     }),
+    ...userMetricCells(result.epoch).map((properties) => element("td", properties)),
     element("td", { className: `toned ${headline.tone}`, title: notes.join("\n") }, `${SYMBOLS[headline.tone]} ${headline.title}${news.length ? " ⚡" : ""}`),
     cell(count(result.edge.coverage.included)),
     cell(count(result.remote.indexed)),

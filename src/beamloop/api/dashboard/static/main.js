@@ -13,6 +13,7 @@ import { byId, inView } from "./page.js";
 import { events, every, get, now } from "./server.js";
 import { setUpSteering, showSetting } from "./steering.js";
 import { setUpTimeline } from "./timeline.js";
+import { refreshUserMetrics, showUserMetrics } from "./user-metrics.js";
 
 const REDRAW_MS = 200;
 const TARGET_INDEXED = +new URLSearchParams(location.search).get("target") || 100000;
@@ -30,6 +31,7 @@ function redraw() {
   showFreshness(held, held && now() - held.sentAt, connected, trouble);
   if (!held || held === drawn) return;
   showAnswer(held, cards.get(held.result.verdict.against)?.result, cards.get(held.result.epoch)?.news ?? []);
+  showUserMetrics(held.result);
   showSetting(held.result);
   showAdvice(held.result);
   showBest(cards.get(best)?.result, held.result);
@@ -104,6 +106,7 @@ document.addEventListener("visibilitychange", redraw);
 every(0.3, follow);
 every(1, refreshEpochs);
 every(1, refreshSummary);
+every(1, refreshUserMetrics);
 every(2, refreshNodes);
 every(1, async () => held && inView(byId("coverage")) && showStrips(await get(`timeline?seconds=${STRIP_CELLS}`)));
 const refreshTimeline = setUpTimeline(cards, newestFrameS);

@@ -1,0 +1,1 @@
+"""The `metric` role: functions of the scientist's own, averaged for each epoch from the stored records."""

@@ -1,0 +1,166 @@
+"""Takes one metric through every steady epoch, newest first, and through each from its start.
+
+A step covers one second of frames. A metric that is behind covers several with one of them, drawn at random. Within
+that second it tries frames in a random order for as long as it has time. Each value is weighted by the frames
+that it stands for, so a second counts the same whether the function was quick or slow in it.
+"""
+
+import asyncio
+import copy
+import logging
+import math
+from collections import Counter
+from collections.abc import Iterable
+from itertools import islice
+from typing import NoReturn
+
+import xxhash
+
+from beamloop.config.metrics import MetricConfig
+from beamloop.control.epoch_map import EpochMap
+from beamloop.errors import BeamloopError, InputError, Unreachable
+from beamloop.model.epochs import Epoch
+from beamloop.model.user_metrics import UserMetric
+from beamloop.net.host import Host
+from beamloop.user_metrics.frames import Frames, Second
+from beamloop.user_metrics.function import Failure
+from beamloop.user_metrics.runner import FunctionChanged, Runner
+from beamloop.user_metrics.sampling import sample
+from beamloop.user_metrics.saved import SavedSums
+from beamloop.user_metrics.sums import EpochSums
+
+log = logging.getLogger(__name__)
+
+EPOCHS_AT_ONCE = 2  # So that an open epoch cannot hold up the earlier ones.
+LEAST_ROUND_S = 0.4  # It bounds how fast the edge nodes are read.
+RETRY_S = 3.0
+BUDGET_S = 0.6, 10.0  # For the calls of one step: four of the last step's slowest, within these limits.
+BACKFILL_STEPS = 32  # About so many seconds are read of an epoch that is far ahead of the metric.
+
+
+class Averager:
+    """Each metric has its own, so that a slow one holds up no other."""
+
+    def __init__(
+        self, host: Host, name: str, config: MetricConfig, runner: Runner, frames: Frames, epoch_map: EpochMap
+    ) -> None:
+        self.name = name
+        self.trouble = ""
+        self.saved = SavedSums(host, name)
+        self.changed_at: dict[int, float] = {}  # By epoch, on the host's clock.
+        self._host, self._config, self._runner, self._frames, self._map = (
+            host,
+            config,
+            runner,
+            frames,
+            epoch_map,
+        )
+        self._takes_photons = False
+        self._slowest_s = self._round_s = 0.0
+
+    async def run(self) -> NoReturn:
+        try:
+            while True:
+                began, trouble = self._host.now(), ""
+                try:
+                    await self._load()
+                    unfinished = filter(self._seconds_left, reversed(self._map.epochs))
+                    self._round_s = sum(
+                        [await self._step(it) for it in list(islice(unfinished, EPOCHS_AT_ONCE))]
+                    )
+                except FunctionChanged:
+                    continue
+                except BeamloopError as error:
+                    trouble = str(error)
+                except OSError as error:
+                    trouble = f"Its sums cannot be saved: {error.strerror}. Check the metric node's disk."
+                if trouble and trouble != self.trouble:
+                    log.warning("Metric %s: %s", self.name, trouble)
+                self.trouble = trouble
+                await asyncio.sleep(RETRY_S if trouble else began + LEAST_ROUND_S - self._host.now())
+        finally:
+            await self._runner.close()
+
+    def shown(self, epochs: Iterable[int]) -> UserMetric:
+        config, known = self._config, self._map.epochs
+        noun = "stored blanks" if config.over == "blanks" and self._takes_photons else config.over
+        means = {}
+        for sums in filter(None, map(self.saved.epochs.get, sorted(epochs))):
+            epoch = known[sums.epoch] if sums.epoch < len(known) else None
+            complete = epoch is not None and epoch.first_frame + sums.passed == epoch.end_frame
+            means[sums.epoch] = sums.shown(noun, self._frames.rate_hz, complete)
+        return UserMetric(
+            self.name, config.function, config.over, config.unit, self.saved.version, self.trouble, means
+        )
+
+    async def _load(self) -> None:
+        loaded, config = await self._runner.load(), self._config
+        if loaded.takes_photons and config.over == "frames":
+            raise InputError(
+                f"{config.function} takes photon counts, which are stored only for hits and one blank in a "
+                'thousand. Set over = "hits" or "blanks", or take only (row, peaks).'
+            )
+        self._takes_photons = loaded.takes_photons
+        version = xxhash.xxh3_64_hexdigest(f"{config.function} {config.over} {loaded.hash}".encode())[:8]
+        if version != self.saved.version:
+            await self.saved.begin(version)
+            self._slowest_s = self._round_s = 0.0
+            log.info("Metric %s is now version %s. Every epoch is averaged with that.", self.name, version)
+
+    def _seconds_left(self, epoch: Epoch) -> range:
+        """The first frame of each. Only a closed epoch ends with part of a second."""
+        if epoch.kind != "steady":
+            return range(0)
+        sums, size = self.saved.epochs.get(epoch.number), self._frames.per_second
+        end = self._map.final_end(epoch) - (size - 1) * (epoch.end_frame is None)
+        return range(epoch.first_frame + (sums.passed if sums else 0), end, size)
+
+    async def _step(self, epoch: Epoch) -> float:
+        """Returns the time that it took, without any wait for frames to arrive."""
+        size, left, end = self._frames.per_second, self._seconds_left(epoch), self._map.final_end(epoch)
+        count = math.ceil(self._round_s * self._frames.rate_hz / size) if len(left) > 2 else 1
+        if len(left) > BACKFILL_STEPS:
+            count = max(count, (end - epoch.first_frame) // size // BACKFILL_STEPS)
+        covered = left[: max(min(count, (end - left.start) // size), 1)]  # A part of a second stands alone.
+        first = self._host.random.choice(covered)
+        second = await self._frames.second(epoch, range(first, min(first + size, end)))
+
+        sums = copy.deepcopy(self.saved.epochs.get(epoch.number)) or EpochSums(
+            self.saved.version, epoch.number
+        )
+        began = self._host.now()
+        await self._add(sums, epoch, second, len(covered))
+        sums.passed = min(covered[-1] + size, end) - epoch.first_frame
+        sums.missing += second.missing * len(covered)
+        sums.estimated |= len(covered) > 1
+        await self.saved.put(sums)
+        self.changed_at[epoch.number] = self._host.now()
+        return second.read_s + self._host.now() - began
+
+    async def _add(self, sums: EpochSums, epoch: Epoch, second: Second, stands_for: int) -> None:
+        rows = second.records.rows
+        chosen = second.among(self._config.over, self._takes_photons).tolist()
+        self._host.random.shuffle(chosen)
+        budget_s = min(max(4 * self._slowest_s, BUDGET_S[0]), BUDGET_S[1])
+        kept, left_out = await sample(
+            chosen, lambda index: self._call(second, index), self._host.now, budget_s
+        )
+        self._slowest_s = max((it.took_s for it in kept + left_out), default=self._slowest_s)
+
+        labels = epoch.tagging.labels or (None,)
+        tags = [labels[tag] for tag in epoch.tagging.of(rows).tolist()]
+        counts = Counter(tags[index] for index in chosen)
+        for tag in labels:
+            sums.add_frames(counts[tag] * stands_for, tag)
+        for tried, weight in ((kept, stands_for * len(chosen) / max(len(kept), 1)), (left_out, 0)):
+            for index, value, _ in tried:
+                sums.add(int(rows["frame"][index]), tags[index], value, weight)
+
+    async def _call(self, second: Second, index: int) -> float | Failure:
+        try:
+            frame = (
+                await self._frames.with_pixels(second, index) if self._takes_photons else second.frame(index)
+            )
+        except Unreachable:
+            return Failure("no pixels", "No edge node gave them. They may have been trimmed.")
+        return await self._runner.call(frame, second.shape)
