@@ -17,6 +17,7 @@ from beamloop.ledger.reading import Reader
 from beamloop.ledger.tally import Tally
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, BatchId, Kind, Records, RowFlag, Status
+from beamloop.model.tags import Tagging
 from beamloop.refine.hutch_review import HutchReview
 from beamloop.refine.review import Report, Review
 from beamloop.refine.scheduler import Scheduler
@@ -39,6 +40,8 @@ _RING_FRAMES = 1 << 23  # The truth is kept for this many of the newest frames.
 
 class Shift(WatchedShift):
     """All of a ledger's judging and scheduling, with a model of the compute centre and of the hutch's indexer."""
+
+    tagging = Tagging()
 
     def __init__(
         self, indexer: Indexer, seed: int, rate_hz: float, at_hutch: bool = True, every_look: bool = False
@@ -138,9 +141,9 @@ class Shift(WatchedShift):
         if old := self._epoch:
             number, closed = (
                 old.number + 1,
-                [Epoch(old.number, old.kind, 1, old.first_frame, self._captured, {})],
+                [Epoch(old.number, old.kind, 1, old.first_frame, self._captured, {}, tagging=self.tagging)],
             )
-        self._epoch = Epoch(number, kind, 1, self._captured, None, {})
+        self._epoch = Epoch(number, kind, 1, self._captured, None, {}, tagging=self.tagging)
         self.tally.chart([*closed, self._epoch], None)
 
     def _capture(self, kind: str, frames: Frames, setting: Setting) -> Iterator[float]:

@@ -20,7 +20,7 @@ from beamloop.adapters.snapshot import Snapshot
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.epoch_map import EpochMap, geometry_name
 from beamloop.ledger.reading import Reader, reader_for
-from beamloop.ledger.recount import Counts, Recount, differences
+from beamloop.ledger.recount import Counts, Recount, differences, total
 from beamloop.model.records import BatchId
 from beamloop.model.results import Result
 from beamloop.net.access import host_in
@@ -40,6 +40,7 @@ class EpochAudit(msgspec.Struct, frozen=True):
     recount: dict[str, int]  # Of all that is stored.
     single_copy_frames: int
     differences: list[str]
+    tags: dict[str, dict[str, int]] = {}  # The recount of each.
 
 
 class Audit(msgspec.Struct, frozen=True):
@@ -49,10 +50,10 @@ class Audit(msgspec.Struct, frozen=True):
 
 
 class Recounted(NamedTuple):
-    """The counts of one part: of all that is stored, and of what could be read from two nodes."""
+    """The counts of one part, by tag: of all that is stored, and of what could be read from two nodes."""
 
-    once: Counts
-    twice: Counts
+    once: list[Counts]
+    twice: list[Counts]
     silent: frozenset[str]
 
 
@@ -110,7 +111,8 @@ async def audit_records(
         result = results.get(epoch.number)
         # Results are published in order, so a ledger that stopped behind the map has said nothing wrong.
         compared = epoch.number <= newest_published
-        stored, safe = _sum([it.once for it in its]), _sum([it.twice for it in its])
+        once, twice = _sum([it.once for it in its]), _sum([it.twice for it in its])
+        stored, safe = total(once), total(twice)
         found.append(
             EpochAudit(
                 epoch.number,
@@ -118,7 +120,8 @@ async def audit_records(
                 (epoch.end_frame or 0) - epoch.first_frame,
                 dict(zip(Counts._fields, stored, strict=True)),
                 stored.included - safe.included,
-                list(differences(epoch, result, safe, stored)) if compared else [],
+                list(differences(epoch, result, twice, once)) if compared else [],
+                {name: counts._asdict() for name, counts in zip(epoch.tagging.labels, once, strict=False)},
             )
         )
     names = [node.name for node in nodes if node.name in unread]
@@ -131,11 +134,11 @@ async def _recount(
     """Two copies of each batch are read and checked. An id has one content, so the second is not counted again."""
     span = replace(part.epoch, first_frame=part.first_frame, end_frame=part.end_frame)
 
-    async def count(held: dict[str, BatchSet]) -> tuple[Counts, BatchSet]:
+    async def count(held: dict[str, BatchSet]) -> tuple[list[Counts], BatchSet]:
         recount = Recount(reader, [span])
         # A recount never asks where a record lies, so a whole lot may pass for its first batch.
         came = await ranges.read(held, lambda lot: recount.add(BatchId(*lot.batches[0]), lot.records))
-        return recount.counts()[0], came
+        return recount.tag_counts()[0], came
 
     with closing(RangeReader(host, [node for node in nodes if node.name not in silent])) as ranges:
         held = await ranges.locate(part.request)
@@ -159,5 +162,5 @@ def _recount_in_process(
     return uvloop.run(recount())
 
 
-def _sum(counts: list[Counts]) -> Counts:
-    return Counts(*map(sum, zip(*counts, strict=True)))
+def _sum(parts: list[list[Counts]]) -> list[Counts]:
+    return [total(of_tag) for of_tag in zip(*parts, strict=True)]

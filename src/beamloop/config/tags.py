@@ -4,16 +4,14 @@ import re
 
 from beamloop.config.section import Section
 from beamloop.errors import InputError
-from beamloop.model.tags import MAX_TAGS, UNTAGGED, Tagging, TagSource
+from beamloop.model.tags import MAX_NAME_CHARS, MAX_TAGS, UNTAGGED, Tagging, TagSource
 
 MAX_PATTERN = 1024
-_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.+-]{0,23}")
+_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.+-]*")
 
 
 class TagsConfig(Section, frozen=True):
-    names: tuple[
-        str, ...
-    ] = ()  # The others are compared with the first. A sender gives a place in this list.
+    names: tuple[str, ...] = ()  # The others are compared with the first.
     by: TagSource | None = None  # What gives a frame its tag.
     pattern: tuple[str, ...] = ()  # For the frame or slot numbers 0, 1, 2 and so on. By default, `names`.
 
@@ -23,10 +21,10 @@ class TagsConfig(Section, frozen=True):
         if not 2 <= len(set(self.names)) == len(self.names) <= MAX_TAGS:
             raise InputError(f'[tags] needs 2 to {MAX_TAGS} different `names`, such as ["off", "on"].')
         for name in self.names:
-            if not _NAME.fullmatch(name) or name == UNTAGGED:
+            if not _NAME.fullmatch(name) or len(name) > MAX_NAME_CHARS or name == UNTAGGED:
                 raise InputError(
-                    f"{name!r} cannot name a tag. Use up to 24 of A-Z, a-z, 0-9 and _.+-, begin with a letter or "
-                    f"a digit, and do not use {UNTAGGED!r}."
+                    f"{name!r} cannot name a tag. Use up to {MAX_NAME_CHARS} of A-Z, a-z, 0-9 and _.+-, begin with a "
+                    f"letter or a digit, and do not use {UNTAGGED!r}."
                 )
         if self.by is None:
             raise InputError('[tags] needs `by`: "frame" or "slot" for a repeating pattern, or "sender".')

@@ -17,6 +17,7 @@ import zstandard
 
 from beamloop.ledger import kernels
 from beamloop.ledger.pages import PLOTS_PAGE, Pages, by_byte, from_by_byte
+from beamloop.ledger.tag_counts import TagCounts
 from beamloop.ledger.window_order import WindowOrder
 from beamloop.model.entries import SLICE, Grid, Mark
 from beamloop.model.epochs import Epoch
@@ -48,6 +49,7 @@ class SavedBook(msgspec.Struct, frozen=True):
     notes: bytes
     findings: Findings
     windows: list[int] | None = None  # Of a sparse epoch.
+    tags: bytes = b""
 
 
 class Book:
@@ -59,6 +61,7 @@ class Book:
         # Slices that are not finished, though they have frames and no hit without an outcome.
         self.answered: set[int] = set()
         self.findings = Findings()
+        self.tags = TagCounts(len(epoch.tagging.labels))
         # The end of the newest run of frames, as long as a slice, of which most are included. 0: there is none.
         self.full_until = 0
         self._pages = pages
@@ -78,6 +81,7 @@ class Book:
     def restored(cls, saved: SavedBook, grid: Grid, pages: Pages) -> "Book":
         book = cls(saved.epoch, grid, pages)
         book.captured, book.findings = saved.captured, saved.findings
+        book.tags = TagCounts(len(saved.epoch.tagging.labels), saved.tags)
         book._open, book._chunks = None, list(saved.slices)
         book._notes = np.frombuffer(bytearray(saved.notes), kernels.NOTES)
         book._order = None if saved.windows is None else WindowOrder(saved.windows)
@@ -92,7 +96,15 @@ class Book:
         self._renew_chunks()
         findings = msgspec.structs.replace(self.findings)
         windows = list(self.windows) if self.sparse else None
-        return SavedBook(self.epoch, self.captured, self._chunks[:], self.notes.tobytes(), findings, windows)
+        return SavedBook(
+            self.epoch,
+            self.captured,
+            self._chunks[:],
+            self.notes.tobytes(),
+            findings,
+            windows,
+            self.tags.saved(),
+        )
 
     def revise(self, epoch: Epoch) -> None:
         """Go on to a new indexing version, of which nothing is counted yet. No page is read, and coverage stays."""
@@ -108,6 +120,7 @@ class Book:
             self._slices[name] = self._totals[_FIELDS.index(name)] = 0
         self._outdated_chunks.update(range(len(self._chunks)))
         self._notes["reasons"] = 0
+        self.tags.forget_outcomes()
         self.answered = {index for index in self.answered if not self._slices["hits"][index]}
 
     def squeeze(self) -> bool:
@@ -348,6 +361,7 @@ class Book:
             kernels.summarise(page, size, np.array(which), slices)
             kernels.measure_samples(page, self.epoch.run, first_frame, size, np.array(which), slices)
             kernels.take_notes(page, self._notes[place : place + 1])
+            self.tags.recount(place, page)
             self._totals += _sums(slices)
             self._find_full_run(first_frame, page, which[-1])
         self._finish_whole()

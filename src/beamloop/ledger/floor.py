@@ -21,6 +21,7 @@ from beamloop.ledger.published import (
     result_key,
     windows_key,
 )
+from beamloop.ledger.tag_results import tags_above
 from beamloop.ledger.warnings import lost_warning
 from beamloop.model.results import Coverage, Result, Window
 from beamloop.storage.batchset import BatchSet
@@ -53,8 +54,10 @@ def _higher(new: Coverage, old: Coverage) -> Coverage:
 
 
 def result_above(new: Result, old: Result | None) -> Result:
-    if old is None:
-        return new
+    return tags_above(_counts_above(new, old) if old else new, old)
+
+
+def _counts_above(new: Result, old: Result) -> Result:
     edge = replace(new.edge, coverage=_higher(new.edge.coverage, old.edge.coverage))
     vanished = edge.coverage.included - new.edge.coverage.included
     if vanished or new.state != "final":

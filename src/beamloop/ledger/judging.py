@@ -13,9 +13,10 @@ from beamloop.ledger.assessment import Assessment, Shown, remote_result
 from beamloop.ledger.best_setting import BestSetting, newest_steady_like
 from beamloop.ledger.book import Book
 from beamloop.ledger.tally import Changes, Tally
-from beamloop.model.results import Result, Verdict
+from beamloop.model.results import Result, TagResult, Verdict
 from beamloop.refine.hutch_review import HutchReview
 from beamloop.refine.review import Review
+from beamloop.refine.tag_review import judged_tags
 
 # Backfill goes oldest first. So many epochs with shed hits stay in the review, and more until they have so many hits.
 LEAST_AWAKE, AWAKE_HITS, MOST_AWAKE_SLICES = 3, 300_000, 40_000
@@ -203,6 +204,16 @@ class Judge:
         return Shown(
             hit_rate, remote, found.result if found else None, verdict, self.hutch.jet_steps(number, steps)
         )
+
+    def tags(self, result: Result, old: Result | None) -> list[TagResult]:
+        """Each tag's figures and verdict, by the indexers that the result's own rest on. Calls of `old` may stand."""
+        number, last = (
+            result.epoch,
+            old.tags if old and old.indexing.version == result.indexing.version else (),
+        )
+        reviews = {"centre": self.review, "hutch": self.hutch or self.review}
+        shown, judging = (reviews[site].tags_of(number) for site in (result.indexer, result.verdict.indexer))
+        return judged_tags(number, result.verdict, last, shown=shown, judging=judging)
 
     def uphold(self, published: Result) -> None:
         """Take over what another ledger published."""

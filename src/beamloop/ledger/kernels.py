@@ -5,7 +5,6 @@ import numpy.typing as npt
 
 from beamloop.model.entries import REASON_LOST, Mark
 from beamloop.model.records import REASON_BITS, VERSION_SHIFT, Status, Table
-from beamloop.model.tags import Tags
 from beamloop.refine.hash_order import NO_KEY, sample_key
 from beamloop.science.jit import kernel
 
@@ -39,7 +38,7 @@ def fold_rows(
     rows: Table,
     origins: Table,
     marks: npt.NDArray[np.uint16],
-    tags: Tags,
+    tags: npt.NDArray[np.uint8],
     news: Places,
 ) -> int:
     """Sets `news` to 1 for the first record of each frame. Returns how many were another frame than the one held."""

@@ -7,6 +7,7 @@ A viewer must find every epoch before the current one. So after an outage, the c
 commit can hold.
 """
 
+from collections.abc import Sequence
 from functools import partial
 
 import msgspec
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 
 from beamloop.control.epoch_map import INHERITED, geometry_name
 from beamloop.control.store import Writes
-from beamloop.ledger import reindexing
+from beamloop.ledger import reindexing, tag_results
 from beamloop.ledger.accounts import UNKNOWN_AGE_S, Accounts
 from beamloop.ledger.assessment import Shown
 from beamloop.ledger.book import Book
@@ -33,7 +34,15 @@ from beamloop.ledger.published import (
 from beamloop.ledger.tally import Changes
 from beamloop.ledger.warnings import warnings_of
 from beamloop.model.clock_time import unix_time_of
-from beamloop.model.results import REMOTE_STALE_AFTER_S, STALE_AFTER_S, EdgeResult, Result, Verdict, Window
+from beamloop.model.results import (
+    REMOTE_STALE_AFTER_S,
+    STALE_AFTER_S,
+    EdgeResult,
+    Result,
+    TagResult,
+    Verdict,
+    Window,
+)
 
 MAX_EPOCHS_A_COMMIT = 6
 MAX_PAGES_A_COMMIT = 24
@@ -188,7 +197,8 @@ class Publisher:
             missing = min(old.edge.missing, max(book.captured - totals["included"], 0)) if old else 0
             new = self._composed(book, totals, missing, as_published(book, totals, old))
             best = old.best_epoch if old else None
-            return replace(new, warnings=warnings_while_unread(book, old), best_epoch=best)
+            tags = tag_results.counted(book, old.tags if old else ())
+            return replace(new, warnings=warnings_while_unread(book, old), best_epoch=best, tags=tags)
         if number not in self._upheld:
             self._uphold(number)
         totals, shown = book.totals, self._judge.show(book)
@@ -204,7 +214,17 @@ class Publisher:
         ):
             shown = shown._replace(hutch=old.hutch)
         new = self._composed(book, totals, book.missing, shown)
+        if book.epoch.tagging.names:
+            new = replace(new, tags=tag_results.counted(book, self._tag_figures(book, new, old)))
         return replace(new, warnings=self._warnings(book), best_epoch=self._judge.best.so_far(book))
+
+    def _tag_figures(self, book: Book, new: Result, old: Result | None) -> Sequence[TagResult]:
+        if self._judge.review.is_superseded(book):
+            return tag_results.without_outcomes(self._judge.tags(replace(new, verdict=Verdict()), None))
+        if old and self._carried.stands(book, old):
+            return old.tags
+        figures = self._judge.tags(new, old)
+        return figures if book.epoch.has_cell else tag_results.without_outcomes(figures)
 
     def _composed(self, book: Book, totals: dict[str, int], missing: int, shown: Shown) -> Result:
         epoch = book.epoch

@@ -42,6 +42,10 @@ class Counts(NamedTuple):
     indexed: int
 
 
+def total(counts: Sequence[Counts]) -> Counts:
+    return Counts(*map(sum, zip(*counts, strict=True)))
+
+
 class Recount:
     def __init__(self, reader: Reader, epochs: Sequence[Epoch]) -> None:
         """`epochs` are in order, and each has an `end_frame` and the indexing version to be counted."""
@@ -61,16 +65,24 @@ class Recount:
             self._rank()
 
     def counts(self) -> list[Counts]:
+        return [total(by_tag) for by_tag in self.tag_counts()]
+
+    def tag_counts(self) -> list[list[Counts]]:
+        """For each epoch and each of its tags. An epoch without tags counts as having one."""
         self._rank()
         found = []
-        for chunks in self._best:
-            sums = np.zeros(len(Counts._fields), np.int64)
+        for epoch, chunks in zip(self._epochs, self._best, strict=True):
+            sums = np.zeros((len(Counts._fields), len(epoch.tagging.labels) or 1), np.int64)
             for rows, outcomes in chunks.values():
                 hit = (rows != 0) & (~rows & np.uint64(Mark.HIT.value) != 0)
-                answers = outcomes[hit][outcomes[hit] != 0]
-                indexed = ~answers >> np.uint64(32) == Status.INDEXED.value
-                sums += [np.count_nonzero(each) for each in (rows, hit, answers, indexed)]
-            found.append(Counts(*sums.tolist()))
+                answered = hit & (outcomes != 0)
+                indexed = answered & (~outcomes >> np.uint64(32) == Status.INDEXED.value)
+                tags = (~rows >> np.uint64(16)).astype(np.uint8)
+                sums += [
+                    np.bincount(tags[it], minlength=sums.shape[1])
+                    for it in (rows != 0, hit, answered, indexed)
+                ]
+            found.append([Counts(*counts) for counts in sums.T.tolist()])
         return found
 
     def _new_chunk(self) -> Table:
@@ -90,7 +102,9 @@ class Recount:
                 records = parcel.records(parcel.waiting[first:end])
                 if parcel.kind == Kind.FRAMES:
                     marks = self._reader.marks(records, epoch, self._reader.vectors(records, epoch))
-                    ranks = row_rank(records.rows) << np.uint64(16) | marks
+                    # The tag that the epoch gives the frame takes the place of the sender's.
+                    ranks = row_rank(records.rows) & ~np.uint64(0xFF) | epoch.tagging.of(records.rows)
+                    ranks = ranks << np.uint64(16) | marks
                 else:
                     counts = outcome_version(records.rows) == epoch.indexing.version
                     ranks = np.where(counts, outcome_rank(records.rows), ~np.uint64(0))
@@ -101,8 +115,10 @@ class Recount:
         self._batches, self._rows = {}, 0
 
 
-def differences(epoch: Epoch, result: Result | None, twice: Counts, once: Counts) -> Iterator[str]:
-    """How a result departs from the map, and from recounts of what is stored `twice` and at least `once`.
+def differences(
+    epoch: Epoch, result: Result | None, twice: Sequence[Counts], once: Sequence[Counts]
+) -> Iterator[str]:
+    """How a result departs from the map, and from recounts of what is stored `twice` and at least `once`, by tag.
 
     No result may count more than is stored, and a final one must count all that is stored twice.
     """
@@ -117,6 +133,15 @@ def differences(epoch: Epoch, result: Result | None, twice: Counts, once: Counts
     if edge.coverage.captured > captured or (result.state != "open" and edge.coverage.captured < captured):
         yield f"{edge.coverage.captured:,} frames were published as captured, and the map has {captured:,}"
     published = edge.coverage.included, edge.hits, remote.hits_refined, remote.indexed
+    yield from _outside(result, Counts(*published), total(twice), total(once))
+    tags = {tag.name: Counts(tag.included, tag.hits, tag.hits_refined, tag.indexed) for tag in result.tags}
+    for name, least, most in zip(epoch.tagging.labels, twice, once, strict=False):
+        yield from (
+            f"tag {name}, {it}" for it in _outside(result, tags.get(name, Counts(0, 0, 0, 0)), least, most)
+        )
+
+
+def _outside(result: Result, published: Counts, twice: Counts, once: Counts) -> Iterator[str]:
     for name, said, least, most in zip(Counts._fields, published, twice, once, strict=True):
         if said > most:
             yield f"{name}: {said:,} were published, and only {most:,} are stored"

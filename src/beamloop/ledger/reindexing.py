@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from beamloop.ledger.book import Book
 from beamloop.ledger.floor import Floor
+from beamloop.ledger.tag_results import with_outcomes_of
 from beamloop.model.epochs import Epoch
 from beamloop.model.results import IndexingState, Result, Window
 
@@ -36,6 +37,7 @@ def shown(new: Result, old: Result, book: Book, *, ready: bool) -> Result:
         indexer=old.indexer,
         verdict=old.verdict,
         jet_steps=old.jet_steps,
+        tags=with_outcomes_of(new.tags, old.tags),
         warnings=(*warnings, *(it for it in old.warnings if it.startswith(_ON_OUTCOMES))),
         cell=old.cell,
         geometry=old.geometry,

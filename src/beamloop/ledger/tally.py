@@ -298,6 +298,7 @@ def _require_same(book: Book, epoch: Epoch) -> None:
     """A book from a checkpoint is older than the map, and may be from another history."""
     known = book.epoch
     same = (known.kind, known.run, known.first_frame) == (epoch.kind, epoch.run, epoch.first_frame)
+    same &= known.tagging == epoch.tagging
     if epoch.end_frame is not None:
         open_end = max(known.first_frame + book.captured, epoch.end_frame)
         same &= epoch.end_frame == (open_end if known.end_frame is None else known.end_frame)

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from beamloop.ledger.book import Book
+from beamloop.ledger.tag_results import tag_warnings
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.records import Reason
 from beamloop.refine.protocol import MISHAPS
@@ -30,6 +31,7 @@ def warnings_of(book: Book) -> tuple[str, ...]:
         *_on_coverage(book),
         *_on_lattices(book),
         *_on_indexer(book),
+        *tag_warnings(book),
     )
 
 

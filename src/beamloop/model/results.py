@@ -4,6 +4,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from beamloop.errors import InputError
 from beamloop.model.clock_time import FrameTimes
 from beamloop.model.indexing import Reindex
 
@@ -83,6 +84,37 @@ class Verdict(Snapshot, frozen=True):
     confidence: float = 0.95  # The least share of moves without effect that never get a direction.
     indexer: Site = "centre"  # Both epochs' figures are this one's.
     indexing_versions: tuple[int, int] = (0, 0)  # That it rests on: of this epoch, and of the other.
+
+
+class Contrast(Snapshot, frozen=True):
+    """One tag against another, within one epoch."""
+
+    against: str
+    hit_rate: Call = "undecided"
+    index_rate: Call = "undecided"
+    yield_: Call = msgspec.field(name="yield", default="undecided")
+    resolution: Call = "undecided"
+    # For each metric, by its name in JSON: this tag's value over the other's.
+    ratio: dict[str, Interval] = {}
+
+
+class TagResult(Snapshot, frozen=True):
+    """The frames of an epoch that have one tag. Over all tags, each count adds up to the epoch's."""
+
+    name: str
+    captured: int | None = None  # None if only a frame's own record can tell its tag.
+    included: int = 0
+    # Once the epoch is closed. Without `captured`, every frame that is not included counts against every tag.
+    least_coverage: float | None = None
+    hits: int = 0
+    hits_refined: int = 0
+    indexed: int = 0
+    hit_rate: Interval | None = None
+    index_rate: Interval | None = None  # These three are by the result's `indexer`.
+    yield_: Interval | None = msgspec.field(name="yield", default=None)
+    resolution_a: Interval | None = None
+    verdict: Verdict = Verdict()  # On the move, for this tag's frames.
+    contrast: Contrast | None = None  # Against the first tag.
 
 
 class JetStep(Snapshot, frozen=True):
@@ -202,6 +234,7 @@ class Result(Snapshot, frozen=True):
     )
     indexing: IndexingState = IndexingState()
     advice: Advice | None = None
+    tags: tuple[TagResult, ...] = ()
 
     @property
     def figures(self) -> HutchResult | RemoteResult:
@@ -210,6 +243,13 @@ class Result(Snapshot, frozen=True):
 
     def figures_of(self, indexer: Site) -> HutchResult | RemoteResult:
         return self.remote if indexer == "centre" else self.hutch or HutchResult(0, 0, None, None, None)
+
+    def tag(self, name: str) -> TagResult:
+        for tag in self.tags:
+            if tag.name == name:
+                return tag
+        names = ", ".join(tag.name for tag in self.tags) or "none, as the cluster file had no [tags]"
+        raise InputError(f"Epoch {self.epoch} has no tag {name!r}. It has: {names}.")
 
     @property
     def exposed_frames(self) -> int:

@@ -1,18 +1,16 @@
 """The tag of a frame, such as laser on or off. It is a function of the frame's row and its epoch's `Tagging`."""
 
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
-import numpy as np
-import numpy.typing as npt
 
-from beamloop.model.records import Table, sent_tags
+if TYPE_CHECKING:
+    from beamloop.model.records import Table
 
-MAX_TAGS = 8
+MAX_TAGS, MAX_NAME_CHARS = 8, 24
 UNTAGGED = "untagged"  # For frames whose sender gave no tag, or a number that has no name.
 
 TagSource = Literal["sender", "frame", "slot"]
-Tags = npt.NDArray[np.uint8]
 
 
 class Tagging(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -20,20 +18,23 @@ class Tagging(msgspec.Struct, frozen=True, omit_defaults=True):
 
     names: tuple[str, ...] = ()
     by: TagSource = "sender"
-    pattern: tuple[
-        int, ...
-    ] = ()  # Unless by the sender: the tags of the numbers 0, 1, 2 and so on, repeated.
+    pattern: tuple[int, ...] = ()  # The tags of the frame or slot numbers 0, 1, 2 and so on, repeated.
 
     @property
     def labels(self) -> tuple[str, ...]:
         return (*self.names, UNTAGGED) if self.names and self.by == "sender" else self.names
 
-    def of(self, rows: Table) -> Tags:
-        """The tag of each ROW. All 0 if no tags are in use."""
+    def of(self, rows: "Table") -> "Table":
+        """The tag of each ROW, as a byte. All 0 if no tags are in use."""
+        # Commands such as `status` read epochs, and must start without numpy.
+        import numpy as np
+
+        from beamloop.model.records import sent_tags
+
         if not self.names:
             return np.zeros(len(rows), np.uint8)
         if self.by == "sender":
-            return np.minimum(sent_tags(rows), np.uint8(len(self.names)))
+            return np.asarray(np.minimum(sent_tags(rows), np.uint8(len(self.names))))
         return np.asarray(np.array(self.pattern, np.uint8).take(rows[self.by] % len(self.pattern)))
 
     def captured(self, first_frame: int, end_frame: int) -> list[int] | None:

@@ -20,6 +20,7 @@ from beamloop.model.results import HutchResult, JetStep, Verdict
 from beamloop.refine.hutch_sample import FIRST_S, NEAR_S, HutchSample
 from beamloop.refine.review import SHOWN_STEPS, Review
 from beamloop.refine.sample import Book
+from beamloop.refine.tag_review import TagReview
 from beamloop.verdicts.tally import TALLY
 
 # The share of the hutch's sample that the centre must have answered to take over, and then to stay.
@@ -151,6 +152,9 @@ class HutchReview:
         if self._centre_leads(later, earlier):
             return self._centre.verdict(number, against)
         return replace(self._review.verdict(number, against), indexer="hutch")
+
+    def tags_of(self, number: int) -> TagReview:
+        return self._review.tags_of(number)
 
     def uphold(self, number: int, published: Verdict) -> None:
         """Take over what another ledger published."""

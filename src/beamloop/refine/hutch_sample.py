@@ -32,12 +32,14 @@ class HutchSample(Sample):
     """Tallies an epoch like any sample, but with the hutch's outcomes. None of them is ever in `sent`."""
 
     def __init__(self, book: Book, grid: Grid) -> None:
-        super().__init__(book)
+        super().__init__(
+            book,
+            np.zeros((0, FIRST_HITS), _PICK),
+            np.zeros(0, np.int64),  # The fingerprint that each slice had when it was tallied.
+            # In its first row, the answered and the indexed hits of the slices that are no longer kept.
+            np.zeros((0, 2), np.int64),
+        )
         self._grid = grid
-        self._by_row.append(np.zeros((0, FIRST_HITS), _PICK))
-        self._by_row.append(np.zeros(0, np.int64))  # The fingerprint that each slice had when it was tallied.
-        # In its first row, the answered and the indexed hits of the slices that are no longer kept.
-        self._by_row.append(np.zeros((0, 2), np.int64))
         self._noted: set[int] = set()  # Slices with outcomes that are not tallied yet.
         self._due: set[int] = set()  # Slices that may have hits to be indexed.
 
@@ -116,7 +118,7 @@ class HutchSample(Sample):
         keys = sample_keys(self.book.epoch.run, first_frame, len(entries))
         size = FIRST_HITS if index * self._grid.slice_s < FIRST_S else LATER_HITS
         own, answered, picked = _pick(self._picks[row := self.kept.row_of(index)], entries, keys, size)
-        count_slice(self._tallies, row, first_frame, own, answered)
+        self._tally(row, first_frame, own, answered)
         if picked > self._tallies["answered"][row]:
             self._due.add(index)
 

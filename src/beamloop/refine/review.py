@@ -19,7 +19,9 @@ from beamloop.model.records import Table
 from beamloop.model.results import Interval, JetStep, Verdict
 from beamloop.refine.long_epochs import weigh_kept
 from beamloop.refine.sample import Book, Sample, compile_kernels
+from beamloop.refine.tag_review import TagReview
 from beamloop.verdicts.comparison import Pair, Terms, judge
+from beamloop.verdicts.contrast import tag_ratios
 from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
 from beamloop.verdicts.history import History, Span
 from beamloop.verdicts.likeness import Indexed
@@ -50,6 +52,7 @@ class _Checkpoint(msgspec.Struct, frozen=True):
     evidence: bytes
     verdict: Verdict
     tallies: bytes = b""
+    tags: bytes = b""
 
 
 class _Weighed(NamedTuple):
@@ -78,7 +81,8 @@ class Review:
         self.samples: dict[int, Sample] = {}
         self.resting: dict[int, Book] = {}  # Epochs with shed hits that have no sample for now.
         self.newest = -1
-        self._history = History(config or VerdictConfig())
+        self._history = History(config := config or VerdictConfig())
+        self._tags = TagReview(self._history, self.samples, grid.slice_s, config)
         self._outdated: set[int] = set()
         self._weighed: dict[int, _Weighed] = {}
         self._restored: dict[int, _Checkpoint] = {}
@@ -122,6 +126,7 @@ class Review:
             known.pop(number, None)
         self._outdated.discard(number)
         self._history.forget(number)
+        self._tags.forget(number)
 
     def differences(self, number: int, other: int) -> list[str]:
         return self._history.differences(number, other)
@@ -156,6 +161,11 @@ class Review:
     def verdict(self, number: int, against: int) -> Verdict:
         self.evidence(max(number, against))
         return self._history.verdict(number, against)
+
+    def tags_of(self, number: int) -> TagReview:
+        """The review of the tags, once it knows of all that this epoch holds."""
+        self._weigh_up_to(number)
+        return self._tags
 
     def uphold(self, number: int, published: Verdict, jet_steps: Iterable[JetStep] = ()) -> None:
         """Take over what another ledger published. It stands for as long as it would have there."""
@@ -209,6 +219,7 @@ class Review:
             self.catch_up(number)
             self.evidence(number)
             self._history.pack(number)
+            self._tags.retire(number)
             del self.samples[number], self._weighed[number]
 
     def checkpoint(self, number: int) -> bytes:
@@ -218,13 +229,14 @@ class Review:
         )
         if sample := self.samples.get(number):
             saved = replace(saved, tallies=sample.saved_tallies())
-        return msgspec.msgpack.encode(saved)
+        return msgspec.msgpack.encode(replace(saved, tags=self._tags.checkpoint(number)))
 
     def restore(self, number: int, checkpoint: bytes) -> None:
         saved = msgspec.msgpack.decode(checkpoint, type=_Checkpoint)
         self._enter(number, saved.span)
         self._history.record(number, saved.evidence)
         self._history.standing[number] = saved.verdict
+        self._tags.restore(number, saved.tags)
         if saved.tallies:
             self._restored[number] = saved
 
@@ -248,6 +260,7 @@ class Review:
                 steady = history.is_steady(each)
                 tables = sample.kept, sample.tallies, sample.sent
                 history.record(each, weigh_kept(*tables, *past, self.grid.slice_s, steady=steady))
+                self._tags.outdate(each)
 
     def _enter(self, number: int, span: Span) -> None:
         self.newest = max(self.newest, number)
@@ -278,5 +291,6 @@ def _counts(book: Book) -> tuple[int, int]:
 
 def warm_up() -> None:
     """Compile or load every kernel, so that the first result does not wait for them."""
-    evidence = weigh(compile_kernels(), np.zeros(0, SENT), Lessons(), (), 1.0)
+    evidence = weigh(tallies := compile_kernels(), np.zeros(0, SENT), Lessons(), (), 1.0)
+    tag_ratios(tallies, tallies)
     judge(Pair(evidence, evidence, 1.0), (), Terms(0), VerdictConfig())

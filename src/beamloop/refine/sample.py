@@ -23,6 +23,7 @@ from beamloop.refine.hash_order import NO_KEY, Integers, highest_answered, next_
 from beamloop.refine.long_epochs import KeptSlices
 from beamloop.science.jit import kernel
 from beamloop.verdicts.outcomes import SENT
+from beamloop.verdicts.tag_tally import count_tag
 from beamloop.verdicts.tally import TALLY, count_slice, resolution_code
 
 # Beyond this many tickets, most of them answered, the front moves past the others. Those then count as inherited.
@@ -72,13 +73,13 @@ class Book(Protocol):
 
 
 class Sample:
-    def __init__(self, book: Book) -> None:
+    def __init__(self, book: Book, *more_by_row: Table) -> None:
         self.book = book
         self.kept = KeptSlices()
         self._size = 0
-        self._by_row = [
-            np.zeros(0, TALLY)
-        ]  # Tables with a row for each kept slice. The first holds the tallies.
+        self._tags = len(book.epoch.tagging.labels)
+        # Tables with a row for each kept slice. The first holds the tallies, and the last ones those of each tag.
+        self._by_row = [np.zeros(0, TALLY), *more_by_row, *(np.zeros(0, TALLY) for _ in range(self._tags))]
         self._reach = np.zeros(0, _REACH)  # By row too, but of no use to another ledger.
         self._pending, self._waiting = np.zeros(0, np.int32), np.zeros(0, np.int32)
         self._first_waiting = 0  # No slice before it has a waiting hit.
@@ -98,6 +99,10 @@ class Sample:
     @property
     def _tallies(self) -> Table:
         return self._by_row[0]
+
+    @property
+    def tag_tallies(self) -> list[Table]:
+        return [table[: len(self.tallies)] for table in self._by_row[len(self._by_row) - self._tags :]]
 
     def tallies_of(self, first: int, end: int) -> Table:
         """Those that are kept of these slices."""
@@ -284,13 +289,18 @@ class Sample:
         tickets = self._tickets.get(index, _NO_TICKETS)
         tallied, any_held = _tallied(entries, keys, inherited, tickets, self._front, self._sent)
         if (row := self.kept.row_of(index)) >= 0:
-            count_slice(self._tallies, row, first_frame, entries, tallied)
+            self._tally(row, first_frame, entries, tallied)
         if not any_held:
             self._tickets.pop(index, None)
         if row >= 0 and self._tallies["unanswered"][row]:
             self._holes.add(index)
         else:
             self._holes.discard(index)
+
+    def _tally(self, row: int, first_frame: int, entries: Table, sampled: npt.NDArray[np.bool_]) -> None:
+        count_slice(self._tallies, row, first_frame, entries, sampled)
+        for tag in range(self._tags):
+            count_tag(self._by_row[tag - self._tags], row, first_frame, entries, sampled, tag, self._tallies)
 
 
 def compile_kernels() -> Table:
@@ -303,6 +313,7 @@ def compile_kernels() -> Table:
     _note_answers(sent, 1, entries, tickets)
     highest_answered(entries, keys)
     count_slice(tallies, 0, 0, entries, _tallied(entries, keys, NO_KEY, tickets, 1, sent)[0])
+    count_tag(tallies.copy(), 0, 0, entries, np.ones(1, np.bool_), 0, tallies)
     return tallies
 
 
@@ -330,7 +341,8 @@ def _give_tickets(
     for offset in range(len(rows)):
         row, place = rows[offset], sent[start + offset]
         place["slice"], place["status"], place["resolution"] = index, 0, 0
-        place["usable"] = entries[row]["marks"] & _USABLE != 0 and keys[row] > reach[0]["inherited"]
+        counts = entries[row]["marks"] & _USABLE != 0 and keys[row] > reach[0]["inherited"]
+        place["usable"] = 1 + entries[row]["tag"] if counts else 0
         tickets[row] = front + start + offset
         reach[0]["taken"] = max(reach[0]["taken"], keys[row])
 
@@ -359,5 +371,7 @@ def _tallied(
         if held:
             any_held = True
             counts = entries[row]["marks"] & _USABLE != 0 and entries[row]["marks"] & _HIT != 0
-            sent[tickets[row] - front]["usable"] = counts and not tallied[row]
+            sent[tickets[row] - front]["usable"] = (
+                1 + entries[row]["tag"] if counts and not tallied[row] else 0
+            )
     return tallied, any_held

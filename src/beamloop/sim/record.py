@@ -28,6 +28,7 @@ TRUTH = np.dtype(
         ("jet", "?"),
         ("indexable", "?"),
         ("lane", "<u2"),
+        ("tag", "u1"),
     ]
 )
 

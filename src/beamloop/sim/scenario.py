@@ -14,6 +14,7 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import force_setattr, replace
 
+from beamloop.config.tags import TagsConfig
 from beamloop.errors import InputError
 from beamloop.science.cell import Cell
 from beamloop.sim.trace import read_trace
@@ -163,6 +164,7 @@ class Instrument(Part, frozen=True):
 
 class Sample(Part, frozen=True):
     hit_prob: Share = 0.1
+    tag_hit_factor: dict[str, Amount] = {}  # By the tag's name. 1 for any other.
     wander_sigma: Amount = 0.0
     wander_tau_s: Positive = 0.5
     slow_sigma: Amount = 0.0
@@ -365,6 +367,7 @@ class Scenario(Part, frozen=True):
     link: Link = Link()
     instrument: Instrument = msgspec.field(default_factory=Instrument)
     sample: Sample = msgspec.field(default_factory=Sample)
+    tags: TagsConfig = TagsConfig()
     viewers: Viewers = Viewers()
     setting: tuple[Setting, ...] = ()  # The first is always the one in force at the start.
     command: tuple[ExtraCommand, ...] = ()
@@ -380,6 +383,7 @@ class Scenario(Part, frozen=True):
         force_setattr(self, "setting", tuple(named))
         self._check_settings()
         self._check_numbers()
+        self._check_tags()
 
     def place(self, setting_id: str) -> int:
         """The index of a setting."""
@@ -416,6 +420,13 @@ class Scenario(Part, frozen=True):
         for name in (*triggers, *copied, *(event.setting for event in self.event), *self.viewers.favourites):
             if isinstance(name, str):
                 self.place(name)
+
+    def _check_tags(self) -> None:
+        unknown = {name for sample in self.samples() for name in sample.tag_hit_factor} - set(self.tags.names)
+        _require(not unknown, f"tag_hit_factor names {min(unknown, default='')!r}, which is not under [tags]")
+        _require(
+            self.tags.by != "slot" or self.detector.train, 'Tags by "slot" need a `train` under [detector]'
+        )
 
     def _check_numbers(self) -> None:
         edges, lanes, weights = self.nodes.edge, self.nodes.lanes, self.traffic.lane_weights

@@ -122,6 +122,7 @@ def write_site(
             counter_lag_s=instrument.counter_lag_s,
         ),
         indexing=IndexingConfig(cell="sample.cell", at_hutch=scenario.nodes.hutch_indexing),
+        tags=scenario.tags,
         node=tuple(nodes),
         store=StoreConfig(kind=store),
         credentials=credentials,

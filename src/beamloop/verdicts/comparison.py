@@ -61,6 +61,9 @@ class Terms(NamedTuple):
     )
     backwards: bool = False  # The earlier epoch is judged against the later.
     is_open: bool = False  # The later epoch is still taking frames.
+    strictness: float = (
+        1.0  # A factor on the odds, for one test of several. Such a test takes no further risk.
+    )
 
 
 def judge(pair: Pair, moves: Sequence[Pair], terms: Terms, config: VerdictConfig) -> Verdict:
@@ -77,13 +80,13 @@ def judge(pair: Pair, moves: Sequence[Pair], terms: Terms, config: VerdictConfig
     new, old = (pair.earlier.end, pair.later.start) if backwards else (pair.later.start, pair.earlier.end)
     calls: dict[str, Call] = dict.fromkeys(STANDARDS, "undecided")
     limits: dict[str, Interval] = {}
-    deadline_risk = _risk_at_deadline(pair)
+    deadline_risk = _risk_at_deadline(pair) if terms.strictness == 1 else 0.0
     for metric, ratio in ratios.items():
         standard, risk = STANDARDS[metric], deadline_risk * (metric == "hit_rate")
         if metric == "yield" and {calls["hit_rate"], calls["index_rate"]} & {"better", "worse"}:
             standard, risk = YIELD_AFTER_A_FACTOR, deadline_risk * YIELD_RISK
         margin = config.resolution_margin if metric == "resolution" else config.rate_margin
-        calls[metric], found = standard.call(
+        calls[metric], found = standard.stricter(terms.strictness).call(
             ratio.inverse() if backwards else ratio, margin, standing[metric], risk
         )
         nothing_now, nothing_before = (each.estimates[metric].none_seen for each in (new, old))

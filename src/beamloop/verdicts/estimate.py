@@ -5,8 +5,8 @@ data are `odds` times likelier if the truth lies elsewhere than if it is that va
 under the model the chance that it ever gets there is about 1 / `odds` at most, however often anyone looks.
 """
 
+import dataclasses
 import math
-from dataclasses import dataclass
 
 import msgspec
 import numpy as np
@@ -90,7 +90,7 @@ class Estimate(msgspec.Struct, frozen=True, gc=False):
         return replace(self, below=self.below.plus(more), above=self.above.plus(more))
 
 
-@dataclass(frozen=True, slots=True)
+@dataclasses.dataclass(frozen=True, slots=True)
 class Standard:
     """The standard of proof for one metric."""
 
@@ -98,6 +98,9 @@ class Standard:
     effect: float  # The size of log change that the test is quickest to find.
     higher_is_better: bool = True
     fearful: bool = True  # A call must hold even if the move has made the jet rough.
+
+    def stricter(self, factor: float) -> "Standard":
+        return self if factor == 1 else dataclasses.replace(self, odds=self.odds * factor)
 
     def interval(self, estimate: Estimate) -> Interval:
         return self._limits(estimate, estimate.errors.expected, estimate.errors.expected, INTERVAL_ODDS)

@@ -8,10 +8,11 @@ any ledger that holds the same records agrees.
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
+import zstandard
 
 from beamloop.model.records import Table
 from beamloop.model.results import Interval
@@ -32,6 +33,8 @@ SETTLING_S = (
     2.0  # A step this soon after a move may be the move's doing, or the end of a disturbance that it made.
 )
 KEPT_STEPS = 32  # Of one epoch: the first, and the newest.
+
+_Packed = TypeVar("_Packed")
 
 
 class Step(NamedTuple):
@@ -75,15 +78,18 @@ class Evidence:
             return Interval(0.0, 0.0, min(interval.high, 1.0))
         return Interval(*(min(share, 1.0) for share in (interval.value, interval.low, interval.high)))
 
-    def encode(self) -> bytes:
-        return msgspec.msgpack.encode(self, enc_hook=_plain)
 
-    @staticmethod
-    def decode(data: bytes) -> "Evidence":
-        def floats(_: type, buffer: Any) -> Floats:
-            return np.frombuffer(buffer, np.float64).copy()
+def pack(evidence: object) -> bytes:
+    """Evidence, or a dataclass that holds some, in a fraction of the room."""
+    # Copied, because zstandard keeps the room that the worst case would have needed.
+    return bytes(memoryview(zstandard.compress(msgspec.msgpack.encode(evidence, enc_hook=_plain), 1)))
 
-        return msgspec.msgpack.decode(data, type=Evidence, dec_hook=floats)
+
+def unpack(packed: bytes, kind: type[_Packed]) -> _Packed:
+    def floats(_: type, buffer: Any) -> Floats:
+        return np.frombuffer(buffer, np.float64).copy()
+
+    return msgspec.msgpack.decode(zstandard.decompress(packed), type=kind, dec_hook=floats)
 
 
 def weigh(

@@ -7,7 +7,6 @@ from itertools import islice, pairwise
 from typing import NamedTuple
 
 import msgspec
-import zstandard
 from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
@@ -16,7 +15,7 @@ from beamloop.model.indexing import NO_CELL
 from beamloop.model.results import Call, Verdict
 from beamloop.verdicts.best import Merit, Ranking, merit_of
 from beamloop.verdicts.comparison import MOST_JUMPS, Pair, Terms, judge
-from beamloop.verdicts.evidence import Evidence, Lessons
+from beamloop.verdicts.evidence import Evidence, Lessons, pack, unpack
 from beamloop.verdicts.likeness import Indexed, on_hit_rate_alone, without_a_cell
 from beamloop.verdicts.ratios import STANDARDS
 
@@ -37,6 +36,15 @@ class Span(msgspec.Struct, frozen=True):
     resolution_doubt: float
     header: DetectorHeader | None
     indexed: Indexed = Indexed()
+
+
+class Part(NamedTuple):
+    """Some of the frames of two epochs, such as those with one tag."""
+
+    earlier: Evidence
+    later: Evidence
+    last: Verdict
+    strictness: float
 
 
 class _Holds(NamedTuple):
@@ -94,12 +102,7 @@ class History:
 
     def packed(self, number: int) -> bytes:
         evidence = self._evidence.get(number, _NO_EVIDENCE)
-        # Copied, because zstandard keeps the room that the worst case would have needed.
-        return (
-            evidence
-            if isinstance(evidence, bytes)
-            else bytes(memoryview(zstandard.compress(evidence.encode(), 1)))
-        )
+        return evidence if isinstance(evidence, bytes) else pack(evidence)
 
     def pack(self, number: int) -> None:
         """Keep an epoch's evidence in a fraction of the room, since it will seldom be needed again."""
@@ -138,12 +141,12 @@ class History:
             self._holdings[number] = _Holds("yield" in evidence.mean.estimates, bool(evidence.end.estimates))
         return self._holdings[number]
 
-    def verdict(self, number: int, against: int) -> Verdict:
+    def verdict(self, number: int, against: int, part: Part | None = None) -> Verdict:
         """Undecided throughout unless the epochs are two, and both steady. Swapping them mirrors the verdict."""
         if number == against or not (self.is_steady(number) and self.is_steady(against)):
             return Verdict(against)
         earlier, later = sorted((number, against))
-        last = self.standing.get(later, Verdict())
+        last = part.last if part else self.standing.get(later, Verdict())
         first, second = self.spans[earlier], self.spans[later]
         versions = second.indexed.indexing.version, first.indexed.indexing.version
         stands = (last.against, last.indexing_versions) == (earlier, versions)
@@ -157,10 +160,11 @@ class History:
             backwards=number < against,
             is_open=second.is_open,
         )
-        moves = self._moves(earlier, later)
-        verdict = self._judge(
-            self._pair(earlier, later), moves if len(moves) > 1 else (), terms, self._config
-        )
+        pair, moves = self._pair(earlier, later), () if part else self._moves(earlier, later)
+        if part:
+            pair = Pair(part.earlier, part.later, pair.gap_s)
+            terms = terms._replace(strictness=part.strictness)
+        verdict = self._judge(pair, moves if len(moves) > 1 else (), terms, self._config)
         if NO_CELL in (first.indexed.cell, second.indexed.cell):
             verdict = without_a_cell(verdict)
         elif differences := self.differences(earlier, later):
@@ -224,4 +228,4 @@ class History:
 
 
 def _unpack(packed: bytes) -> Evidence:
-    return Evidence.decode(zstandard.decompress(packed))
+    return unpack(packed, Evidence)

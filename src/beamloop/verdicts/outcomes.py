@@ -21,7 +21,8 @@ from beamloop.verdicts.tally import CODE_ORIGIN, CODE_STEP, CODES
 from beamloop.verdicts.wander import Errors, Floats, Series, effective_count
 
 # Hits in the order of sending, from the first that is unanswered. Their outcomes are not in the tallies.
-SENT = np.dtype([("slice", "<i4"), ("status", "u1"), ("usable", "?"), ("resolution", "<u2")], align=True)
+# `usable` is 0 for one that counts for nothing here, and otherwise one more than its tag.
+SENT = np.dtype([("slice", "<i4"), ("status", "u1"), ("usable", "u1"), ("resolution", "<u2")], align=True)
 
 MIN_PREFIX = 40  # A shorter one would be chosen only for a lucky run of quick outcomes.
 MIN_CRYSTALS = 8  # Fewer have no median worth showing.

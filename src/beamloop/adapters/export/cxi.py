@@ -10,15 +10,17 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from beamloop.adapters.export.frame_fields import frame_fields
 from beamloop.errors import require
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import Table
+from beamloop.model.records import ROW, Table
 from beamloop.science.geometry import Geometry
 from beamloop.science.photons import Array
 
 DATA, MASK, PEAKS = "/entry_1/data_1/data", "/entry_1/data_1/mask", "/entry_1/result_1"
 PHOTON_ENERGY = "/entry_1/instrument_1/source_1/photon_energy_eV"
 _OURS = "/entry_1/beamloop"
+_NO_ROWS = np.zeros(0, ROW)
 _PEAK_FIELDS = {"peakXPosRaw": "fs", "peakYPosRaw": "ss", "peakTotalIntensity": "intensity"}
 
 
@@ -53,7 +55,7 @@ class CxiWriter:
         self, path: Path, epoch: Epoch, geometry: Geometry, most_peaks: int, *, geometry_known: bool = True
     ) -> None:
         self._file = file = require("h5py", "files").File(path, "w")
-        self._most_peaks = most_peaks
+        self._epoch, self._most_peaks = epoch, most_peaks
         file["cxi_version"] = 160
         file[f"{_OURS}/epoch"], file[f"{_OURS}/run"] = epoch.number, epoch.run
         file[_OURS].attrs.update(epoch.setting)
@@ -70,8 +72,7 @@ class CxiWriter:
             *((f"{PEAKS}/{name}", "<f4", (most_peaks,), 64) for name in _PEAK_FIELDS),
             (f"{PEAKS}/nPeaks", "<i4", (), 1024),
             (PHOTON_ENERGY, "<f8", (), 1024),
-            (f"{_OURS}/frame", "<i8", (), 1024),
-            (f"{_OURS}/time_s", "<f8", (), 1024),
+            *((f"{_OURS}/{name}", it.dtype, (), 1024) for name, it in frame_fields(_NO_ROWS, epoch).items()),
             (f"{_OURS}/n_crystals", "u1", (), 1024),
             (f"{_OURS}/findings", "u1", (), 1024),
         ):
@@ -97,8 +98,7 @@ class CxiWriter:
         for name, column in {
             f"{PEAKS}/nPeaks": rows["n_peaks"],
             PHOTON_ENERGY: events.photon_ev,
-            f"{_OURS}/frame": rows["frame"],
-            f"{_OURS}/time_s": rows["time_s"],
+            **{f"{_OURS}/{name}": column for name, column in frame_fields(rows, self._epoch).items()},
             f"{_OURS}/n_crystals": events.n_crystals,
             f"{_OURS}/findings": events.findings,
         }.items():

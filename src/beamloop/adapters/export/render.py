@@ -8,6 +8,7 @@ import numpy as np
 
 from beamloop.adapters.export.cxi import Events, geometry_text
 from beamloop.adapters.export.deflate import deflated_frames
+from beamloop.adapters.export.frame_fields import stream_headers
 from beamloop.adapters.export.source import Hits
 from beamloop.config.cluster import Cluster
 from beamloop.ledger.reading import distance_of, reader_for
@@ -86,7 +87,7 @@ class Renderer:
                 hits.crystals["basis"].astype(np.float64), hits.crystals["resolution_a"].tolist(), strict=True
             )
         ]
-        chunks = []
+        chunks, headers = [], stream_headers(rows, epoch)
         spans = zip(_spans(rows["n_peaks"]), _spans(hits.n_crystals), strict=True)
         for place, (own_peaks, own_crystals) in enumerate(spans):
             fields = {
@@ -94,7 +95,7 @@ class Renderer:
                 "photon_energy_eV": f"{photon_ev[place]:f}",
                 "header/int/run": str(epoch.run),
                 "header/int/epoch": str(epoch.number),
-                "header/int/frame": str(rows["frame"][place]),
+                **headers[place],
             }
             if epoch.kind == "transition":
                 fields["header/int/transition"] = "1"

@@ -124,7 +124,10 @@ class SimulatedLane:
                 block = slice(first, min(first + self._block_frames, end))
                 pixels = partial(self._render, due[block])
                 self._lane.offer(
-                    self._runs[series[first]], info[block], _TornOnce(pixels) if torn[first] else pixels
+                    self._runs[series[first]],
+                    info[block],
+                    _TornOnce(pixels) if torn[first] else pixels,
+                    tags=due["tag"][block] if self._truth.scenario.tags.by == "sender" else None,
                 )
 
     def _saved(self, run: int, info: Table) -> None:

@@ -27,6 +27,12 @@ def check_counting(scenario: Scenario, record: Record) -> Iterator[Check]:
         (breach for result in record.final for breach in _miscounts(scenario, record, result)),
         epochs,
     )
+    if scenario.tags.names:
+        yield breaches(
+            "Promise 2: each tag's counts equal a recount, and add up to the epoch's",
+            (breach for result in record.final for breach in _miscounted_tags(scenario, record, result)),
+            epochs,
+        )
     yield breaches("Promise 2: no result runs ahead of the detector or moves a boundary", _premature(record))
     yield breaches(
         "Transitions take in at most 150 ms of settled frames", _long_transitions(scenario, record)
@@ -95,6 +101,27 @@ def _miscounts(scenario: Scenario, record: Record, result: Json) -> Iterator[str
             yield f"epoch {result['epoch']} says {name} = {said}, but it is {least}" + f" to {most}" * (
                 least != most
             )
+
+
+def _miscounted_tags(scenario: Scenario, record: Record, result: Json) -> Iterator[str]:
+    """The epoch's own counts are checked apart. If they hold, no tag can have too few unless another has too many."""
+    span, tags = record.span(result), {tag["name"]: tag for tag in result["tags"]}
+    if list(tags) != list(scenario.tags.names):
+        yield f"epoch {result['epoch']} has the tags {list(tags)}"
+        return
+    stored, beyond = record.stored[span], any(fault.beyond_promise for fault in scenario.fault)
+    held = stored["copies"] >= 1
+    for name, whole, counts in (
+        ("included", result["edge"]["coverage"]["included"], held),
+        ("hits", result["edge"]["hits"], held & (stored["hit"] > 0)),
+        ("indexed", result["remote"]["indexed"], held & (stored["outcome"] == Status.INDEXED)),
+    ):
+        if (total := sum(tag[name] for tag in tags.values())) != whole:
+            yield f"epoch {result['epoch']} says {name} = {whole}, and its tags add up to {total}"
+        most = np.bincount(record.truth["tag"][span][counts], minlength=len(tags))
+        for tag, limit in zip(tags.values(), most.tolist(), strict=True):
+            if tag[name] > limit and not beyond:
+                yield f"epoch {result['epoch']} says {name} = {tag[name]} for {tag['name']}, but it is {limit}"
 
 
 def _premature(record: Record) -> Iterator[str]:

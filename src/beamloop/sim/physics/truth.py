@@ -30,6 +30,7 @@ FRAME_TRUTH = np.dtype(
         ("t", "<f8"),
         ("slot", "<u2"),
         ("lane", "<u2"),
+        ("tag", "u1"),  # Its place among the scenario's names.
         ("phase", "<i4"),
         ("setting", "<i4"),  # Its place in the scenario, or MOVING.
         ("beam", "?"),
@@ -98,6 +99,7 @@ class Truth:
             rows["frame"] = ticks - series.first_tick + series.first_frame
             rows["t"] = t = self.timing.capture_s(ticks)
             rows["lane"] = self.timing.lanes(ticks, rows["frame"])
+            rows["tag"] = self._tags(rows)
             starts, settings = zip(*self.labels, strict=True)
             rows["setting"] = np.array(settings)[np.searchsorted(starts, t, "right") - 1]
             first, last = self.phase_at(t[0]), self.phase_at(t[-1])
@@ -115,6 +117,14 @@ class Truth:
             inside |= (event.at_s <= t) & (t < event.until_s)
         return inside
 
+    def _tags(self, rows: Table) -> Integers | int:
+        """A sender gives its frames the tags in turn."""
+        tags = self.scenario.tags
+        if not tags.names:
+            return 0
+        cycle = np.array([tags.names.index(name) for name in tags.pattern or tags.names])
+        return np.asarray(cycle[rows["slot" if tags.by == "slot" else "frame"] % len(cycle)])
+
     def _fill(self, rows: Table, sample: Sample) -> None:
         t, chance = rows["t"], self.chance
         jet_factor, jet_runs = self._jet.at(t, sample)
@@ -126,6 +136,8 @@ class Truth:
             trace = read_trace(sample.trace)
             hit_prob *= trace[rows["frame"] % len(trace)]
         hit_prob *= slot_factors[rows["frame"] % len(slot_factors)]
+        if factors := sample.tag_hit_factor:
+            hit_prob *= np.array([factors.get(name, 1.0) for name in self.scenario.tags.names])[rows["tag"]]
         for event in self.scenario.events("settling"):
             progress = (t - event.at_s) / min(event.for_s, self.scenario.duration_s)
             hit_prob *= np.where((progress >= 0) & (progress < 1), 1 + (event.hit_factor - 1) * progress, 1)
