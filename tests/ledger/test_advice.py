@@ -1,0 +1,75 @@
+"""Advice, offers and epochs without a cell, on a whole cluster in virtual time. The analysis is a stand-in."""
+
+import asyncio
+from contextlib import nullcontext
+from types import SimpleNamespace
+
+from msgspec.structs import replace
+
+from beamloop.advice.question import Answer
+from beamloop.ledger import advisor, node
+from beamloop.model.indexing import Reindex
+from tests.ledger.corrections import OTHER_CELL, Shift
+
+
+def with_analysis(monkeypatch, cpu_s=0.0):
+    """Returns the questions that it is asked. It always offers a shift."""
+    asked, run = [], node.Ledger.run
+
+    async def analyse(_, question):
+        asked.append(question)
+        await asyncio.sleep(0.5)
+        offer = Reindex(shift_mm=(0.0, 1.0, 0.0), basis=question.blank.basis)
+        return Answer(replace(question.blank, offer=offer, warnings=("geometry: it is off.",)), None, cpu_s)
+
+    monkeypatch.setattr(node, "Background", lambda: nullcontext(SimpleNamespace(run=analyse)))
+    monkeypatch.setattr(node.Ledger, "run", lambda ledger, advises: run(ledger, advises=True))
+    return asked
+
+
+def newest(results):
+    return results[max(results)]
+
+
+def test_advice_comes_without_the_link_outlasts_its_ledger_and_applies_once(monkeypatch):
+    async def story(shift):
+        advised = newest(await shift.until(lambda it: it and newest(it).advice))
+        assert advised.warnings.count("geometry: it is off.") == 1 and not advised.remote.hits_refined
+        shift.world.set_link_down(False)
+        shift.world.kill(ledger := await shift.active("ledger"))
+        later = await shift.until(lambda it: newest(it).edge.hits > advised.edge.hits + 50)
+        assert later[advised.epoch].advice.basis == advised.advice.basis
+        shift.world.start(ledger)
+        assert await shift.command(reindex=advised.advice.offer)
+        assert not await shift.command(reindex=advised.advice.offer)
+        corrected = (await shift.until(lambda it: it[advised.epoch].indexing.version))[advised.epoch]
+        assert corrected.advice is None or corrected.advice.basis != advised.advice.basis
+
+    asked = with_analysis(monkeypatch)
+    (shift := Shift(2, story)).world.set_link_down(True)
+    shift.play()
+    assert all(0 < len(it.q) <= advisor.FULL_SAMPLE for it in asked)
+
+
+def test_costly_analyses_stop_when_their_budget_is_spent(monkeypatch):
+    asked = with_analysis(monkeypatch, cpu_s=0.6 * advisor.BURST_CPU_S)
+    Shift(2, lambda shift: shift.moves(3, 3)).play()
+    assert len(asked) == 2
+
+
+def test_epochs_without_a_cell_end_show_no_yield_and_are_indexed_once_it_is_given():
+    async def story(shift):
+        await shift.moves(5, 2)
+        await asyncio.gather(*map(shift.faults.restart, shift.cluster.nodes("ledger")))
+        await shift.until(lambda it: all(it[n].state == "final" for n in it if n < max(it)))
+        assert await shift.reindex(cell=OTHER_CELL)
+
+    shift = Shift(3, story)
+    shift.cluster = replace(shift.cluster, indexing=replace(shift.cluster.indexing, cell=None))
+    without = [it for it in shift.play().seen if not it.indexing.has_cell]
+    assert {
+        (it.cell, it.remote.yield_, it.remote.hits_refined, it.hutch, it.best_epoch) for it in without
+    } == {(None, None, 0, None, None)}
+    assert any("without a cell" in it.verdict.headline for it in without)
+    assert all(it.warnings[-1].startswith("no cell:") for it in without if it.kind == "steady")
+    assert all(it.cell and it.remote.hits_refined == it.edge.hits for it in shift.final.values())
