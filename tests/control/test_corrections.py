@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from beamloop.config.instrument import KnobConfig
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.corrections import plan
-from beamloop.control.epoch_map import PREFIX, EpochMap, map_writes, revision_writes
+from beamloop.control.epoch_map import PREFIX, EpochMap, basis_of, map_writes, revision_writes
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
-from beamloop.model.indexing import Indexer, Reindex
+from beamloop.model.indexing import NO_CELL, Indexer, Reindex
 from beamloop.model.records import MAX_VERSION
 from beamloop.model.setups import Setup, content_name
 from beamloop.science.geometry import parse_geometry, tiled_geometry
@@ -87,6 +87,36 @@ def test_a_correction_of_some_epochs_can_be_carried_on_to_the_others_with_that_f
         shift.open(geometry)
     assert shift.reindex(geometry=shifted(8), epochs=(2,)) == [2]
     assert (shift.reindex(), shift.places()) == ([1], [(30, 100), (8, 100), (8, 100)])
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda shift, offer: shift.reindex(**offer),
+        lambda shift, _: shift.reindex(geometry=shifted(3)),
+        lambda shift, _: shift.open(GEOMETRY.supplied(150)),
+        lambda shift, _: shift.open(sample="b"),
+        lambda shift, _: shift.open(cell=OTHER_CELL),
+    ],
+)
+def test_an_offer_holds_only_for_what_it_was_measured_on(change):
+    shift = Shift()
+    shift.open()
+    offer = {"shift_mm": (0.0, 1.0, 0.0), "basis": basis_of(shift.catalogue.epochs[0])}
+    shift.open()
+    assert plan(Reindex(**offer), shift.cluster, shift.catalogue, "").revisions[0].epochs == (0, 1)
+    change(shift, offer)
+    with pytest.raises(InputError, match="applied already"):
+        shift.reindex(**offer)
+
+
+def test_a_sample_without_a_cell_takes_none_away_from_its_earlier_epochs():
+    shift = Shift()
+    shift.open()
+    shift.open(cell=NO_CELL)
+    with pytest.raises(InputError, match="change nothing"):
+        shift.reindex()
+    assert shift.reindex(cell=OTHER_CELL) == [1]
 
 
 def test_a_cell_goes_only_to_the_same_sample():

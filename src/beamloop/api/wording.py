@@ -122,7 +122,8 @@ def step_news(result: Result) -> list[str]:
 
 
 def basis_text(result: Result) -> str:
-    verdict, where = result.verdict, INDEXED_AT[result.verdict.indexer]
+    verdict = result.verdict
+    where = INDEXED_AT[verdict.indexer] if result.indexing.has_cell else "by hit rate alone"
     own, other = verdict.indexing_versions
     versions = f", by indexing versions {other} and {own}" * bool(own or other)
     return f"from {verdict.frames:,} frames, at {100 * verdict.confidence:.3g}% confidence, {where}{versions}"

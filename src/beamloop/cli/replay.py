@@ -105,5 +105,7 @@ def _show(reports: "list[FrameReport]", result: "Result") -> None:
     )
     if result.advice and result.advice.cell and result.indexing.version:
         show(plain(f"The cell was found in the hits: {result.cell}. {result.advice.summary}"))
+        if result.advice.offer and result.advice.offer.shift_mm:
+            print("The geometry was corrected for that before the hits were indexed.")
     for warning in result.warnings:
         show(plain(f"! {without_instructions(warning)}", "bold yellow"))

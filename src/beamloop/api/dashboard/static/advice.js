@@ -24,7 +24,7 @@ export function showAdvice({ advice }) {
   byId("apply-advice").hidden = !offer;
   setText("apply-advice", `${actions.replace(/^./, (first) => first.toUpperCase())}, and index earlier epochs too`);
   const others = other_forms.map((form, place) => saveButton(form, `Save the cell of form ${place + 2}`, `form${place + 2}.cell`));
-  byId("found-cells").replaceChildren(...(cell ? [saveButton(cell, "Save this cell", "found.cell")] : []), ...others);
+  byId("found-cells").replaceChildren(...(cell ? [saveButton(cell, "Save this cell", "found.cell")] : []), ...others.flatMap((button) => [" ", button]));
 }
 
 function saveButton({ file }, words, name) {

@@ -1,0 +1,47 @@
+# Connecting the geometry estimate and the cell search to a running cluster
+
+[The estimate](geometry-refinement.md) and [the search](cell-search.md) take 1 to 10 s of CPU. They had to run unasked and without the link, and delay no verdict.
+
+## Where the analysis runs
+
+| Option | Why it was or was not taken |
+|---|---|
+| A worker | Not built. It needs the link, and a beam time may well begin without it |
+| Each API process | Not built. Every process would repeat the work and offer slightly different numbers, and nothing would be stored. The warning that blamed a second form is the ledger's, so it could not have been put right from there |
+| **A child of the publishing ledger** | The ledger already has the scattering vectors of recent hits, and knows which show ice. The advice becomes a field of the result, so it is committed, survives a failover, and reaches every viewer with no new route |
+
+The child runs under `SCHED_IDLE`, which any other process preempts at once. The price is that a full machine gives no advice. So for an epoch's first 10 s the
+ledger makes no guess at why hits fail, and after that, without advice, its own warning lists the beam centre first.
+
+The ledger keeps vectors and not pixel positions. Each hit's vectors lie on its own Ewald sphere, which gives its wavelength, and `Geometry.pixels` then gives the positions back.
+
+## An offer is a shift, with the name of what it was measured on
+
+Sending the corrected geometry's text would put up to 100 KB in every result. It could also be applied after somebody else's correction, and undo it. A check in the
+API cannot prevent that, since only the agent orders commands. So the offer is three numbers and a digest of the geometry, distance, sample and cell, and the agent compares
+that digest in the commit that applies it.
+
+## Epochs without a cell
+
+| Option | Why it was or was not taken |
+|---|---|
+| Answer each hit with a failure | Not built. It would store a yield of zero that every reader had to hide, and would need the link |
+| Leave the epoch `closed` | Not built. Such epochs would hold the ledger's few places for backfill, and a script that waits for `final` would wait for ever |
+| **Leave the hits shed, and let the epoch become `final`** | Nothing false is stored, and accepting a cell is an ordinary new indexing version |
+
+**A wrong guess.** We thought that with no outcomes there could be no yield. But a slice without hits has a known yield of zero, so the first run on real processes published
+0% with an interval up to 98%. The figures are now withheld for such an epoch.
+
+## Trials on real data
+
+The 302 peak lists of the CPV stream were drawn as spots on frames of its 64-panel geometry, with each frame's own distance and energy in the file's header, and replayed.
+
+| Geometry | Cell | Indexed of 299 hits | Advice |
+|---|---|---|---|
+| The authors' | Given | 287 | Not waited for |
+| The authors' | None | 287 | Cubic I, 105.42 Å against the given 106.1. Centre 0.21 pixels and distance 0.20 mm off: no correction |
+| 15 pixels and 2 mm off | Given | 38 | 15.1 pixels and 1.80 mm; 190 of 200 would index |
+| 15 pixels and 2 mm off | None | 286 | Cubic I, 105.68 Å, with that correction |
+
+The two thaumatin hits give tetragonal P, 57.93 and 151.63 Å, with the detector 2.95 mm nearer than the header says. The reference is 57.8 and 150.0 Å, so c is 1.1% off.
+DIALS gives 58.5 and 152.4 Å at the header's distance. Two crystals are few for a distance, and we cannot check it.
