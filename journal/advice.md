@@ -10,8 +10,8 @@
 | Each API process | Not built. Every process would repeat the work and offer slightly different numbers, and nothing would be stored. The warning that blamed a second form is the ledger's, so it could not have been put right from there |
 | **A child of the publishing ledger** | The ledger already has the scattering vectors of recent hits, and knows which show ice. The advice becomes a field of the result, so it is committed, survives a failover, and reaches every viewer with no new route |
 
-The child runs under `SCHED_IDLE`, which any other process preempts at once. The price is that a full machine gives no advice. So for an epoch's first 10 s the
-ledger makes no guess at why hits fail, and after that, without advice, its own warning lists the beam centre first.
+The child runs under `SCHED_IDLE`, which any other process preempts at once. The price is that a full machine gives no advice. So the ledger keeps its own
+warning about foreign lattices for when there is none. It lists the beam centre first, and is held back for 10 s where under a quarter of the hits index.
 
 The ledger keeps vectors and not pixel positions. Each hit's vectors lie on its own Ewald sphere, which gives its wavelength, and `Geometry.pixels` then gives the positions back.
 

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from beamloop.advice.question import Answer
+from beamloop.advice.wording import NO_CELL_YET
 from beamloop.ledger import advisor, node
 from beamloop.model.indexing import Reindex
 from tests.ledger.corrections import OTHER_CELL, Shift
@@ -71,5 +72,6 @@ def test_epochs_without_a_cell_end_show_no_yield_and_are_indexed_once_it_is_give
         (it.cell, it.remote.yield_, it.remote.hits_refined, it.hutch, it.best_epoch) for it in without
     } == {(None, None, 0, None, None)}
     assert any("without a cell" in it.verdict.headline for it in without)
-    assert all(it.warnings[-1].startswith("no cell:") for it in without if it.kind == "steady")
+    waiting = [it for it in without if it.kind == "steady" and it.indexing.next_version is None]
+    assert {it.warnings.count(NO_CELL_YET) for it in waiting} == {1}
     assert all(it.cell and it.remote.hits_refined == it.edge.hits for it in shift.final.values())

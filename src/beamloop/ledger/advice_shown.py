@@ -9,7 +9,8 @@ from beamloop.ledger.warnings import UNEXPLAINED_LATTICES
 from beamloop.model.results import Advice, Result
 
 KEPT = 64
-AWAITED_S = 10.0  # Of an epoch. Until then no guess is made at why its hits fail to index.
+# While less than this share of the hits index, a second form is a poor guess. It is held back for so long of an epoch.
+FEW_INDEXED, AWAITED_S = 0.25, 10.0
 
 
 class AdviceShown:
@@ -36,7 +37,8 @@ class AdviceShown:
         candidates = [self._given.get(epoch.number), old.advice if old else None]
         candidates += reversed(self._given.values()) if is_open else ()
         if (advice := next((it for it in candidates if it and it.basis == basis), None)) is None:
-            if self.is_expected and is_open and book.captured < AWAITED_S * book.grid.rate_hz:
+            few = result.remote.indexed < FEW_INDEXED * result.remote.hits_refined
+            if self.is_expected and few and is_open and book.captured < AWAITED_S * book.grid.rate_hz:
                 warnings = tuple(it for it in warnings if it != UNEXPLAINED_LATTICES)
             return replace(result, warnings=(*warnings, *[NO_CELL_YET] * (not epoch.has_cell)))
         if advice.offer:

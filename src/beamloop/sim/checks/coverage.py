@@ -51,6 +51,12 @@ def _inconsistency(result: Json, open_ended: bool) -> str | None:
             return f"{said}: it is {result['state']}, and its {tier} fraction is {coverage['fraction']}"
     if remote["hits_refined"] + remote["hits_pending"] + remote["hits_shed"] != edge["hits"]:
         return f"{said}: refined, pending and shed do not add up to {edge['hits']} hits"
+    if not result.get("indexing", {}).get("has_cell", True):
+        return (
+            f"{said}: it has outcomes or a yield, but no cell"
+            if remote["hits_refined"] or remote["yield"]
+            else None
+        )
     if result["state"] == "final" and remote["hits_refined"] != edge["hits"]:
         return f"{said}: it is final with hits unrefined"
     return None
