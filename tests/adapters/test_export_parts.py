@@ -53,6 +53,9 @@ def assert_each_hit_once(out, expected):  # noqa: F811
                 frames.append(chunk.fields["header/int/frame"])
                 with h5py.File(out / chunk.filename) as file:
                     assert file["entry_1/beamloop/frame"][int(chunk.event[2:])] == int(frames[-1])
+                    for key in "int/slot", "int/lane", "int/sent_tag", "float/monitor", "float/time_s":
+                        stored = file[f"entry_1/beamloop/{key.partition('/')[2]}"][int(chunk.event[2:])]
+                        assert str(stored) == chunk.fields[f"header/{key}"]
     assert sorted(frames) == sorted(expected["hits"]) and not list(out.rglob("*.unfinished"))
 
 

@@ -314,13 +314,17 @@ class Client:
         *,
         metric: str = "yield",
         against: int | None = None,
+        tag: str | None = None,
         timeout_s: float = 60.0,
     ) -> Result:
         """The first fresh result of `epoch` that has a verdict on `metric`; at `timeout_s`, its latest one.
 
         By default it is the steady epoch that follows this client's last move, or else the current one, and it is
         judged against the one before it. Raises `Unreachable` if that epoch has not begun in time.
+        With `tag`, it waits for the verdict in `result.tag(tag)`.
         """
+        if tag is not None and against is not None:
+            raise InputError("A tag is judged only against the epoch before. Leave out `against` or `tag`.")
         if metric not in METRIC_NAMES:
             raise InputError(f"There is no verdict on {metric!r}. Choose one of: {', '.join(METRIC_NAMES)}.")
         latest = None
@@ -328,7 +332,7 @@ class Client:
             for result in results:
                 with suppress(Unreachable):
                     latest = result if against is None else self.compare(against, result.epoch)
-                    if _is_answer(latest, metric):
+                    if _is_answer(latest, metric, tag):
                         break
         if latest is None:
             raise Unreachable(
@@ -426,10 +430,11 @@ class Client:
         return reply
 
 
-def _is_answer(result: Result, metric: str) -> bool:
+def _is_answer(result: Result, metric: str, tag: str | None) -> bool:
+    verdict = result.verdict if tag is None else result.tag(tag).verdict
     if result.state == "final":
         return True
-    decided = result.verdict[metric if result.indexing.has_cell else "hit_rate"] != "undecided"
+    decided = verdict[metric if result.indexing.has_cell else "hit_rate"] != "undecided"
     return bool(decided) and not (result.state == "open" and result.edge.stale)
 
 

@@ -67,6 +67,7 @@ class LiveView:
                 is_stale(result),
                 yield_is_stale(result),
                 len(result.jet_steps),
+                [tag.verdict.yield_ for tag in result.tags],
             )
             if news != said or time.monotonic() >= due_s:
                 self._console.print(result_line(result, earlier.own), soft_wrap=True)

@@ -26,6 +26,7 @@ from beamloop.api.wording import (
     step_news,
 )
 from beamloop.cli import _user_metrics
+from beamloop.cli._tags import tag_line, tag_view
 from beamloop.model.results import Coverage, Result
 from beamloop.model.user_metrics import UserMetric
 
@@ -86,6 +87,8 @@ def result_view(result: Result, against: Result | None, own: Sequence[UserMetric
         parts.append(plain(f" {result.advice.summary}", "dim"))
     if indexing := indexing_text(result):
         parts.append(Text(f" indexing {indexing}"))
+    if result.tags:
+        parts.append(tag_view(result, COLOURS))
     parts += [Text(f"* {news}", "bold yellow") for news in step_news(result)]
     since = "" if result.began_unix_s is None else f" since {clock_time(result.began_unix_s)}"
     parts += [plain(f"! {warning}", "bold yellow") for warning in result.warnings]
@@ -173,6 +176,7 @@ def result_line(result: Result, own: Sequence[UserMetric] = ()) -> Text:
         *["indexed at the hutch"] * (result.indexer == "hutch"),
         f"{coverage.included:,} of {coverage.captured:,} frames",
         *map(str.strip, _user_metrics.lines(own, result, None)),
+        *map(tag_line, result.tags),
         *filter(None, [result.verdict.detail]),
         *(f"* {news}" for news in step_news(result)),
         *(f"! {warning}" for warning in result.warnings),

@@ -48,6 +48,9 @@ def _print(found: "Audit") -> None:
         counts = (f"{count:,}" for count in (each.captured, *each.recount.values(), each.single_copy_frames))
         agrees = "NO" if each.differences else "-" if each.state == "unpublished" else "yes"
         table.add_row(str(each.epoch), each.state, *counts, agrees)
+        for name, recount in each.tags.items():
+            if recount["included"]:
+                table.add_row("", f"tag:{name}", "", *(f"{count:,}" for count in recount.values()))
     Console().print(table)
     for each in found.epochs:
         for difference in each.differences:

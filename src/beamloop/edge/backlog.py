@@ -17,7 +17,7 @@ import math
 from bisect import insort
 from collections import OrderedDict, deque
 from collections.abc import Iterator
-from itertools import chain, islice, takewhile
+from itertools import chain, islice, pairwise, takewhile
 
 from beamloop.edge.block import Block
 from beamloop.edge.pace import PACE_OVER_S, Pace
@@ -26,6 +26,8 @@ from beamloop.model.entries import SLICE_S
 # A tenth of it is more than half a slice. It steps through pulse trains of 10 Hz by the golden ratio, so every part of
 # a train is kept equally often.
 PERIOD_S = 0.3618
+# These step well through such trains too. They serve a pattern of tags that would keep in step with the first.
+OTHER_PERIODS_S = 0.3382, 0.3724, 0.3276, 0.3586, 0.3414, 0.3732, 0.3268
 OPENING_S = 0.8 * SLICE_S
 # A stretch shorter than this does nothing for freshness. So one that has got this share of the way is finished first.
 FRESH_STRETCH_S, NEARLY_SHARE = 0.56 * SLICE_S, 0.5
@@ -41,12 +43,24 @@ RECENT_S = 1.0  # With capacity to spare, blocks that are younger go before the 
 Period = tuple[int, int]  # A run, and a number within it.
 
 
+def period_for(rate_hz: float, pattern_frames: int) -> float:
+    """The first period whose stretches soon reach every part of a pattern that repeats after this many frames."""
+    pattern_s = max(pattern_frames, 1) / rate_hz
+
+    def longest_gap_s(period_s: float) -> float:
+        starts = sorted(period_s * n % pattern_s for n in range(24 + round(pattern_s / period_s)))
+        gap_s = max(b - a for a, b in pairwise([*starts, pattern_s]))
+        return max(gap_s, FRESH_STRETCH_S, pattern_s / 8)
+
+    return min((PERIOD_S, *OTHER_PERIODS_S), key=longest_gap_s)
+
+
 class Backlog:
     """Blocks that wait for one kind of work, each for at most `window_s`. `rate_hz` is the detector's."""
 
-    def __init__(self, window_s: float, rate_hz: float) -> None:
+    def __init__(self, window_s: float, rate_hz: float, period_s: float = PERIOD_S) -> None:
         self._window_s = window_s
-        self._period_frames, self._opening_frames = PERIOD_S * rate_hz, OPENING_S * rate_hz
+        self._period_frames, self._opening_frames = period_s * rate_hz, OPENING_S * rate_hz
         self._enough_frames = FRESH_STRETCH_S * rate_hz
         self._periods: list[Period] = []  # Those that have a block, in order.
         self._blocks: dict[Period, OrderedDict[int, Block]] = {}

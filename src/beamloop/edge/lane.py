@@ -348,7 +348,7 @@ class Lane:
         channel.credit_bytes, channel.troubled = answers.credit_bytes, bool(answers.trouble)
         channel.crowded = answers.crowded
         self._members.learn(answers.members)
-        self._outbox.set_rate(answers.rate_hz, now)
+        self._outbox.set_rate(answers.rate_hz, answers.pattern_frames, now)
         self._outbox.set_disks(channel.node, answers.sync_s, now, saturated=answers.saturated)
         self._trouble = answers.trouble or ("" if answers.saved else self._trouble)
         if self._threads and answers.news.serial != channel.news_serial:

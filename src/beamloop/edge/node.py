@@ -62,8 +62,9 @@ _Waiting = tuple[_Sender, ReducedBlock]
 
 
 class Edge:
-    def __init__(self, host: Host, storage: Storage, followers: Followers, rate_hz: float) -> None:
-        self._host, self._rate_hz = host, rate_hz
+    def __init__(self, host: Host, storage: Storage, followers: Followers, cluster: Cluster) -> None:
+        self._host, self._rate_hz = host, cluster.detector.rate_hz
+        self._pattern_frames = len(cluster.tags.tagging.pattern) * (cluster.tags.by == "frame")
         self._followers = followers
         followers.tell = self._answer_all
         self._storage = storage
@@ -204,6 +205,7 @@ class Edge:
                 saturated=self._storage.log.times.saturated_lately(now),
                 crowded=now < self._crowded_until,
                 members=members,
+                pattern_frames=self._pattern_frames,
             )
         )
 
@@ -231,7 +233,7 @@ async def run(
     storage = Storage(host, node, nodes)
     load = load or _load_reducer
     live = LiveReducer(host, cluster, load if reducer is None else lambda _: reducer)
-    edge = Edge(host, storage, live.followers, cluster.detector.rate_hz)
+    edge = Edge(host, storage, live.followers, cluster)
     answer_health(storage.router, lambda: edge.health(live.alarms()))
     storage.router.call(LoadReduction, live.answer)
     storage.router.call(StoreSetup, SetupSaver(host, live, storage.writer).answer)

@@ -16,7 +16,7 @@ from functools import partial
 from operator import attrgetter
 
 from beamloop.edge.away import AwayWindow
-from beamloop.edge.backlog import QUIET_S, Backlog
+from beamloop.edge.backlog import QUIET_S, Backlog, period_for
 from beamloop.edge.block import Block
 from beamloop.edge.in_flight import InFlightLimit, Load
 from beamloop.edge.pace import Pace
@@ -86,7 +86,7 @@ class Outbox:
         self._held_bytes = self._raw_bytes = 0
         self._reducing = False
         self._raw: OrderedDict[int, Block] = OrderedDict()  # All that still need their pixels, oldest first.
-        self._rate_hz = USUAL_RATE_HZ
+        self._rate_hz, self._pattern_frames = USUAL_RATE_HZ, 0
         self._to_reduce = Backlog(window_s, self._rate_hz)
         self._fresh = Backlog(window_s, self._rate_hz)  # Never sent.
         self._again: OrderedDict[int, Block] = OrderedDict()  # To be sent again. These go first.
@@ -128,9 +128,9 @@ class Outbox:
             self._reducing = reducing
             self._queue_anew(now)
 
-    def set_rate(self, rate_hz: float, now: float) -> None:
-        if rate_hz and rate_hz != self._rate_hz:
-            self._rate_hz = rate_hz
+    def set_rate(self, rate_hz: float, pattern_frames: int, now: float) -> None:
+        if rate_hz and (rate_hz, pattern_frames) != (self._rate_hz, self._pattern_frames):
+            self._rate_hz, self._pattern_frames = rate_hz, pattern_frames
             self._queue_anew(now)
 
     def forget_node(self, node: int) -> None:
@@ -397,8 +397,9 @@ class Outbox:
 
     def _queue_anew(self, now: float) -> None:
         waiting = sorted([*self._to_reduce, *self._fresh], key=attrgetter("ticket"))
-        self._to_reduce = Backlog(self._window_s, self._rate_hz)
-        self._fresh = Backlog(self._records_kept_s if self._reducing else self._window_s, self._rate_hz)
+        pace = self._rate_hz, period_for(self._rate_hz, self._pattern_frames)
+        self._to_reduce = Backlog(self._window_s, *pace)
+        self._fresh = Backlog(self._records_kept_s if self._reducing else self._window_s, *pace)
         for block in waiting:
             self._queue(block, now)
 

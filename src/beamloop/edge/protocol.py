@@ -96,6 +96,7 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     saturated: bool = False  # Its disk has lately been short of bandwidth, so more blocks would only wait.
     crowded: bool = False  # A lane on its machine is behind with reducing, so old records should wait.
     members: MemberList | None = None  # The nodes that were added or retired, whenever that is news here.
+    pattern_frames: Count = 0  # After so many frames the pattern of tags repeats. 0: there is none.
 
 
 class AskSetup(Message, frozen=True):

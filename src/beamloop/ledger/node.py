@@ -47,6 +47,7 @@ from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, BatchId, Kind, Records, Status
 from beamloop.model.results import Advice
+from beamloop.model.tags import Tagging
 from beamloop.net.background import Background
 from beamloop.net.calls import Router
 from beamloop.net.health import Health, answer_health
@@ -111,7 +112,8 @@ def _others(cluster: Cluster, node: Node) -> list[str]:
 
 def _warm_up(detector: DetectorConfig) -> None:
     """Compile the kernels now, so that the first frames do not wait for them. Any geometry will do for that."""
-    epoch, geometry = Epoch(0, "steady", 0, 0, 1, {}), tiled_geometry((8, 8), 1.0, 100.0, 9500.0)
+    epoch = Epoch(0, "steady", 0, 0, 1, {}, tagging=Tagging(("any",)))
+    geometry = tiled_geometry((8, 8), 1.0, 100.0, 9500.0)
     tally = Tally(Grid.at(1), Reader(geometry, ANY_CELL.text(), detector))
     tally.chart([epoch], None)
     for kind in (Kind.FRAMES, Kind.OUTCOMES):

@@ -19,7 +19,7 @@ from beamloop.adapters.export.ownership import claim_folder
 from beamloop.adapters.export.part_export import PartExporter
 from beamloop.adapters.export.receipts import Receipt
 from beamloop.adapters.export.source import Source
-from beamloop.adapters.export.tables import write_csv, write_report
+from beamloop.adapters.export.tables import write_csv, write_report, write_tags_csv
 from beamloop.adapters.export.transitions import geometry_known
 from beamloop.adapters.parts import Part, ended_epochs, parts_of
 from beamloop.adapters.snapshot import open_cluster
@@ -143,6 +143,9 @@ def _write_tables(source: Source, epochs: list[Epoch], folder: Path) -> None:
         for name, write in (("epochs.csv", write_csv), ("report.html", write_report)):
             with whole_file(folder / name) as path:
                 write(results, source.cluster.detector.rate_hz, path)
+        if any(result.tags for result in results):
+            with whole_file(folder / "tags.csv") as path:
+                write_tags_csv(results, path)
 
 
 def _chosen(epochs: list[Epoch], numbers: Sequence[int], run: int | None) -> list[Epoch]:

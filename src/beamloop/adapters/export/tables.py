@@ -1,13 +1,16 @@
 """The table of epochs as CSV, and the shift report as one HTML page. Names and notes stay text in both."""
 
 import csv
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from html import escape
 from pathlib import Path
 
 from beamloop.api import wording
-from beamloop.model.results import Result
+from beamloop.api.tag_wording import tag_intervals
+from beamloop.model.results import Interval, Result, TagResult, Verdict
 from beamloop.model.trials import passing_epochs
+
+Cells = list[tuple[str, object]]
 
 _STYLE = """
 body { font: 15px/1.45 system-ui, sans-serif; margin: 2em auto; max-width: 78em; padding: 0 1em; color: #1b1f24 }
@@ -22,18 +25,12 @@ svg { width: 11em; height: 1.2em } rect { fill: #9ec5ee } line { stroke: #0a3d75
 
 def write_csv(results: Sequence[Result], rate_hz: float, path: Path) -> None:
     knobs = list(dict.fromkeys(knob for result in results for knob in result.setting))
-    with path.open("w", encoding="utf-8", newline="") as file:
-        writer = csv.writer(file)
-        for number, result in enumerate(results):
-            cells = _cells(result, rate_hz, knobs)
-            if number == 0:
-                writer.writerow(_inert(name) for name, _ in cells)
-            writer.writerow(_inert(value) for _, value in cells)
+    _write_rows([_cells(result, rate_hz, knobs) for result in results], path)
 
 
-def _cells(result: Result, rate_hz: float, knobs: list[str]) -> list[tuple[str, object]]:
+def _cells(result: Result, rate_hz: float, knobs: list[str]) -> Cells:
     edge, remote = result.edge, result.remote
-    cells: list[tuple[str, object]] = [
+    cells: Cells = [
         *((name, result[name]) for name in ("epoch", "run", "kind", "state", "first_frame", "end_frame")),
         ("began", result.began_unix_s and wording.clock_time(result.began_unix_s, "%Y-%m-%dT%H:%M:%S%z")),
         ("seconds", round(result.exposed_frames / rate_hz, 3)),
@@ -45,13 +42,44 @@ def _cells(result: Result, rate_hz: float, knobs: list[str]) -> list[tuple[str, 
         *((name, remote[name]) for name in ("hits_refined", "indexed")),
         ("against", result.verdict.against),
     ]
-    for metric, interval in wording.intervals(result).items():
-        name = "resolution_a" if metric == "resolution" else metric
-        for suffix, part in (("", "value"), ("_low", "low"), ("_high", "high")):
-            cells.append((name + suffix, round(interval[part], 6) if interval else None))
-        cells.append((f"{metric}_verdict", result.verdict[metric]))
+    cells += _metric_cells(wording.intervals(result), result.verdict)
     cells += [("warnings", " | ".join(result.warnings)), ("indexer", result.indexer)]
     return [*cells, ("indexing_version", result.indexing.version)]
+
+
+def write_tags_csv(results: Sequence[Result], path: Path) -> None:
+    _write_rows([_tag_cells(result, tag) for result in results for tag in result.tags], path)
+
+
+def _tag_cells(result: Result, tag: TagResult) -> Cells:
+    counts = "captured", "included", "least_coverage", "hits", "hits_refined", "indexed"
+    cells: Cells = [("epoch", result.epoch), ("kind", result.kind), ("tag", tag.name)]
+    cells += [*((name, tag[name]) for name in counts), ("against", tag.verdict.against)]
+    cells += _metric_cells(tag_intervals(tag), tag.verdict)
+    cells.append(("against_tag", tag.contrast and tag.contrast.against))
+    for metric in wording.METRIC_NAMES:
+        cells += _interval_cells(f"{metric}_ratio", tag.contrast.ratio.get(metric) if tag.contrast else None)
+    return cells
+
+
+def _metric_cells(intervals: Mapping[str, Interval | None], verdict: Verdict) -> Cells:
+    cells: Cells = []
+    for metric, interval in intervals.items():
+        cells += _interval_cells("resolution_a" if metric == "resolution" else metric, interval)
+        cells.append((f"{metric}_verdict", verdict[metric]))
+    return cells
+
+
+def _interval_cells(name: str, interval: Interval | None) -> Cells:
+    parts = ("", "value"), ("_low", "low"), ("_high", "high")
+    return [(name + suffix, round(interval[part], 6) if interval else None) for suffix, part in parts]
+
+
+def _write_rows(rows: Sequence[Cells], path: Path) -> None:
+    with path.open("w", encoding="utf-8", newline="") as file:
+        writer = csv.writer(file)
+        writer.writerows([_inert(name) for name, _ in cells] for cells in rows[:1])
+        writer.writerows([_inert(value) for _, value in cells] for cells in rows)
 
 
 def _inert(value: object) -> object:

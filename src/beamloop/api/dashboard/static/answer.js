@@ -1,6 +1,6 @@
 // The first thing on the page: did the change help, how sure is that, and how complete and fresh is the answer?
 
-import { INDEXED_AT, SYMBOLS, WITHOUT_A_MOVE, angstrom, byId, changeText, clockTime, count, duration, element, figures, knobValue, newsText, percent, positionText, setText } from "./page.js";
+import { INDEXED_AT, SYMBOLS, WITHOUT_A_MOVE, angstrom, byId, changeText, clockTime, count, duration, element, factorText, figures, knobValue, newsText, percent, positionText, setText } from "./page.js";
 
 const STALE_AFTER_S = 1;
 export const STRIP_CELLS = 30;
@@ -78,7 +78,6 @@ export function metricTiles(result, against) {
   return METRICS.map(({ key, name, of, text, span }) => {
     const [interval, before] = [steady && of(result), against && of(against, result.indexer)];
     const [call, change] = [result.verdict[key], result.verdict.change[key]];
-    const factor = change && `×${change.value.toFixed(2)} (${change.low.toFixed(2)} to ${change.high.toFixed(2)})`;
     return element(
       "div",
       { className: `metric ${call} of-${key}` },
@@ -87,7 +86,7 @@ export function metricTiles(result, against) {
       element("p", { className: "quiet" }, interval ? `${text(interval.low)} to ${text(interval.high)}` : ""),
       element("p", {}, before ? `was ${text(before.value)}` : ""),
       ratioBar(change, span),
-      element("p", { className: "quiet" }, factor ?? ""),
+      element("p", { className: "quiet" }, factorText(change)),
     );
   });
 }

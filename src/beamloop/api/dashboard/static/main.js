@@ -12,6 +12,7 @@ import { showNodes } from "./nodes.js";
 import { byId, inView } from "./page.js";
 import { events, every, get, now } from "./server.js";
 import { setUpSteering, showSetting } from "./steering.js";
+import { showTags } from "./tags.js";
 import { setUpTimeline } from "./timeline.js";
 import { refreshUserMetrics, showUserMetrics } from "./user-metrics.js";
 
@@ -31,6 +32,7 @@ function redraw() {
   showFreshness(held, held && now() - held.sentAt, connected, trouble);
   if (!held || held === drawn) return;
   showAnswer(held, cards.get(held.result.verdict.against)?.result, cards.get(held.result.epoch)?.news ?? []);
+  showTags(held.result);
   showUserMetrics(held.result);
   showSetting(held.result);
   showAdvice(held.result);

@@ -43,6 +43,7 @@ export function inView(target) {
 export const count = (number) => number.toLocaleString("en");
 export const percent = (share) => `${(100 * share).toFixed(share < 0.1 ? 2 : 1)}%`;
 export const angstrom = (length) => `${length.toFixed(2)} Å`;
+export const factorText = (ratio) => (ratio ? `×${ratio.value.toFixed(2)} (${ratio.low.toFixed(2)} to ${ratio.high.toFixed(2)})` : "");
 export const knobValue = (value) => (typeof value === "number" ? `${+value.toPrecision(6)}` : (value ?? "default"));
 
 export function duration(seconds) {

@@ -1,0 +1,42 @@
+"""A result's tags as they look in a terminal."""
+
+from collections.abc import Mapping
+
+from rich import box
+from rich.console import Group, RenderableType
+from rich.table import Column, Table
+from rich.text import Text
+
+from beamloop.api.tag_wording import tag_counts_text, tag_metrics
+from beamloop.api.wording import METRIC_NAMES, SYMBOLS, Metric
+from beamloop.model.results import Result, TagResult
+
+
+def tag_view(result: Result, colours: Mapping[str, str]) -> RenderableType:
+    """For each tag its figures, what the move did to them, and how they stand to the first tag's."""
+
+    def calls(metrics: list[Metric]) -> list[Text]:
+        return [
+            Text(f"{SYMBOLS[it.call]} {f'x{it.change.value:.2f}' if it.change else ''}", colours[it.call])
+            for it in metrics
+        ]
+
+    columns = (Column(name, justify="right") for name in METRIC_NAMES.values())
+    table = Table("tag", "", *columns, box=box.SIMPLE_HEAD, pad_edge=False, show_edge=False)
+    for tag in result.tags if result.kind == "steady" else ():
+        moved = tag_metrics(tag, tag.verdict)
+        table.add_row(Text(tag.name, "bold"), "", *(Text(it.value, "bold") for it in moved))
+        if tag.verdict.against is not None:
+            table.add_row("", f"against epoch {tag.verdict.against}", *calls(moved))
+        if tag.contrast:
+            table.add_row("", Text(f"against {tag.contrast.against}"), *calls(tag_metrics(tag, tag.contrast)))
+    counts = Table.grid(padding=(0, 2))
+    for tag in result.tags:
+        counts.add_row(Text(f" {tag.name}"), tag_counts_text(tag))
+    return Group("", table, "", counts) if table.rows else Group("", counts)
+
+
+def tag_line(tag: TagResult) -> str:
+    judged, metrics = tag.verdict.against is not None, tag_metrics(tag, tag.verdict)
+    values = ", ".join(f"{it.name} {it.value}{f' ({it.call})' * judged}" for it in metrics if it.interval)
+    return f"tag {tag.name}: {values or 'no rates yet'}"

@@ -1,0 +1,84 @@
+"""A frame keeps its sender's tag on every path, and an overload starves no part of a pattern of tags."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from beamloop.config.tags import TagsConfig
+from beamloop.edge.backlog import PERIOD_S, Backlog, period_for
+from beamloop.edge.block import Block
+from beamloop.errors import InputError
+from beamloop.model.records import NO_TAG, ROW, RowFlag, sent_tags
+from beamloop.model.tags import Tagging
+from tests.edge.test_reducing_lanes import it, spotted  # noqa: F401
+from tests.science.frames import numbered
+from tests.storage.site import info_for
+
+
+@pytest.mark.parametrize("options", [{}, {"threads": 0}], ids=["reduced by the lane", "sent raw"])
+def test_the_senders_tags_are_stored_and_a_number_that_no_tag_can_have_costs_no_frame(it, options):  # noqa: F811
+    async def story():
+        await it.start(**options)
+        it.lane.offer(1, numbered(5), spotted().repeat(5, axis=0), tags=[1, 0, 9, -1, 256])
+        it.lane.offer(1, numbered(1, 5), spotted(), tags=np.array([True]))
+        it.lane.offer(1, numbered(1, 6), spotted())
+        for wrong in ["on"], [0, 1], [0.5]:
+            with pytest.raises(InputError, match="must be 1 whole numbers"):
+                it.lane.offer(1, numbered(1, 7), spotted(), tags=wrong)
+        await it.lane.flush()
+
+    it.hutch.run(story)
+    rows = np.array([row for _, row in sorted(it.rows().items())])
+    assert (len(it.raw), sent_tags(rows).tolist()) == (
+        7 * bool(options),
+        [1, 0, 9, NO_TAG, NO_TAG, 1, NO_TAG],
+    )
+    assert (rows["flags"] & RowFlag.HIT).all()
+    assert Tagging(("off", "on")).of(rows).tolist() == [1, 0, 2, 2, 2, 1, 2]
+
+
+def test_a_pattern_by_slot_starts_again_with_each_train_and_one_by_frame_does_not():
+    rows = np.zeros(10, ROW)
+    rows["frame"], rows["slot"] = 101 + np.arange(10), np.arange(10) % 5
+    by_slot, by_frame = (
+        TagsConfig(("off", "on"), by, ("on", "off", "off")).tagging for by in ("slot", "frame")
+    )
+    assert by_slot.of(rows).tolist() == [1, 0, 0, 1, 0] * 2
+    assert by_frame.of(rows).tolist() == [0, 1, 0, 0, 1, 0, 0, 1, 0, 0]
+    assert (by_slot.captured(101, 111), by_frame.captured(101, 111)) == (None, [7, 3])
+
+
+@pytest.mark.parametrize(
+    ("table", "words"),
+    [
+        ({"names": ["on"], "by": "frame"}, "2 to 8 different"),
+        ({"names": ["on", "on"], "by": "frame"}, "2 to 8 different"),
+        ({"names": list("abcdefghi"), "by": "frame"}, "2 to 8 different"),
+        ({"names": ["off", "on\n"], "by": "frame"}, "cannot name a tag"),
+        ({"names": ["off", "untagged"], "by": "sender"}, "cannot name a tag"),
+        ({"names": ["off", "on"]}, "needs `by`"),
+        ({"names": ["off", "on"], "by": "sender", "pattern": ["on", "off"]}, "goes with"),
+        ({"names": ["off", "on"], "by": "frame", "pattern": ["on", "of"]}, "only one has 'of'"),
+    ],
+)
+def test_a_wrong_table_of_tags_says_what_is_wrong(table, words):
+    with pytest.raises((InputError, msgspec.ValidationError), match=words):
+        msgspec.convert(table, TagsConfig)
+
+
+def least_share_kept(pattern_frames, period_s):
+    """At 10 kHz and ten times the capacity, of any block's place in the pattern."""
+    backlog, kept = Backlog(1e9, 10_000, period_s), np.zeros(pattern_frames // 3)
+    for block in range(40_000):
+        backlog.add(Block(block, 1, info_for(3 * block, 3), None, 0, block * 3e-4))
+        if block % 10 == 0:
+            kept[backlog.take(block * 3e-4).ticket % len(kept)] += 1
+    return kept.min() / kept.mean()
+
+
+def test_an_overload_starves_no_part_of_a_pattern_that_would_keep_in_step_with_the_usual_period():
+    assert least_share_kept(603, PERIOD_S) == 0
+    assert least_share_kept(603, period_for(10_000, 603)) > 0.7
+    assert {period_for(rate_hz, frames) for rate_hz in (120, 1000, 10_000) for frames in (0, 2, 3)} == {
+        PERIOD_S
+    }
