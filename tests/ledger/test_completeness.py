@@ -83,29 +83,20 @@ def test_each_crystal_counts_once_through_faults_and_indexing_again(jobs):
     Shift(1, story).play()
 
 
-def test_a_long_shift_is_sampled_and_nothing_is_done_unasked(jobs, monkeypatch):
+def test_a_long_shift_is_sampled_only_when_asked_and_its_beam_time_is_the_summarys(jobs, monkeypatch):
     monkeypatch.setattr(crystals, "MAX_FRAMES", 60)
     monkeypatch.setattr(crystals, "STRETCH_FRAMES", 1)
     monkeypatch.setattr(crystals, "ENOUGH_STRETCHES", 4)
+    monkeypatch.setattr("beamloop.science.completeness.predict.SHELLS", 1)
 
     async def story(shift):
-        await shift.moves(1, 10)
+        await shift.moves(1, 6)
         assert not jobs
         steady, answer = await at_rest(shift)
         assert answer.predicted.crystals == sum(it.remote.indexed for it in steady) > 200
         assert 10 < answer.predicted.crystals_used < 90
-
-    Shift(2, story).play()
-
-
-def test_the_beam_time_is_the_summarys_for_the_same_target(monkeypatch):
-    monkeypatch.setattr("beamloop.science.completeness.predict.SHELLS", 1)
-
-    async def story(shift):
-        await shift.moves(1, 4)
-        _, answer = await at_rest(shift)
         summary = (await ask(shift, SummaryQuery(answer.epoch, answer.target_indexed), SummaryAnswer)).summary
         assert answer.beam_time_needed_s == summary.beam_time_needed_s
         assert answer.beam_time_needed_s.value > 0
 
-    Shift(3, story).play()
+    Shift(2, story).play()

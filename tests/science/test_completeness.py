@@ -100,7 +100,9 @@ def test_a_preferred_orientation_levels_off():
     random = np.random.default_rng(1)
     about_beam = Rotation.from_euler("z", random.uniform(0, 7, (6000, 1)))
     turns = (about_beam * Rotation.from_rotvec(random.normal(0, np.radians(5), (6000, 3)))).as_matrix()
-    flat = predicted(oriented(LYSOZYME.basis @ turns.mT, 2.5))
+    flat = predicted(crystals := oriented(LYSOZYME.basis @ turns.mT, 2.5))
+    shift = predicted(crystals, 200_000_000)
+    assert shift.outlook == "levelled_off" and shift.overall.completeness < flat.overall.completeness + 0.03
     assert (flat.outlook, flat.crystals_needed) == ("levelled_off", None)
     assert flat.growth[-1][1] < min(0.8, flat.growth[31][1] + 0.04)
     assert predicted(at_random(6000)).outlook == "enough"

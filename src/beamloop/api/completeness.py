@@ -1,9 +1,12 @@
-"""The route of "Have we enough?", and its answer in words."""
+"""The route of the question "Have we enough?", whose answer the viewers of one second share."""
+
+from functools import partial
 
 import msgspec
 from fastapi import Response
 
 from beamloop.api.completeness_wording import Worded, worded
+from beamloop.api.recent import Recent
 from beamloop.api.routes import Number, known_epoch
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
@@ -13,6 +16,12 @@ from beamloop.model.completeness import Aim
 
 
 def add_completeness_routes(routes: Routes, services: Services) -> None:
+    recent = Recent()
+
+    async def encoded(epoch: int, aim: Aim) -> bytes:
+        answer = await services.ask_ledger(CompletenessQuery(epoch, aim), CompletenessAnswer)
+        return msgspec.json.encode(worded(answer.completeness))
+
     @routes.get("/epochs/{n}/completeness", Worded)
     async def completeness(
         n: Number,
@@ -33,5 +42,4 @@ def add_completeness_routes(routes: Routes, services: Services) -> None:
         except msgspec.ValidationError as error:
             raise InputError(f"{error}. A completeness is a share, such as 0.95.") from None
         await known_epoch(services, n)
-        answer = await services.ask_ledger(CompletenessQuery(n, aim), CompletenessAnswer)
-        return as_json(worded(answer.completeness))
+        return as_json(msgspec.Raw(await recent.get((n, aim), partial(encoded, n, aim))))

@@ -33,7 +33,7 @@ def worded(it: Completeness) -> Worded:
     sampled = predicted.crystals_used < predicted.crystals
     old = it.state != "current" and (it.state != "working" or (it.age_s or 0) > OLD_AFTER_S)
     notes = [
-        old and f"These figures are {_duration(it.age_s or 0)} old. {_STATES[it.state]}",
+        old and f"These figures are {_duration(it.age_s or 0)} old. {it.reason or _STATES[it.state]}",
         f"Enough means {100 * aim.completeness:g}% and a multiplicity of {aim.multiplicity:g} in every shell."
         + (" The resolution is the crystals' median." if aim.resolution_a is None else ""),
         f"It rests on the orientations of {predicted.crystals:,} crystals"

@@ -111,19 +111,18 @@ async def _fetch(caller: Caller, job: PredictionJob) -> bytes:
 def work_out(encoded: bytes) -> Prediction | str:
     """For the child. A broker itself loads no kernels."""
     from beamloop.science.cell import parse_cell
-    from beamloop.science.completeness.counting import WIDTH_QUANTILE, sphere_offsets
+    from beamloop.science.completeness.counting import half_width_of
     from beamloop.science.completeness.predict import Exposed, predict
     from beamloop.science.geometry import stored_geometry
 
     job = msgspec.msgpack.decode(encoded, type=Job)
-    offsets: list[float] = []
+    widths = []
     for each in job.spotted:
         (crystal,), q = np.frombuffer(each.crystal, ORIENTED), np.frombuffer(each.q, "<f4").reshape(-1, 3)
-        basis, n_indexed = crystal["basis"].astype(np.float64), int(crystal["n_indexed"])
-        offsets += sphere_offsets(
-            basis, q.astype(np.float64), n_indexed, float(crystal["photon_ev"])
-        ).tolist()
-    measured = float(f"{np.quantile(offsets, WIDTH_QUANTILE):.2g}") if offsets else USUAL_HALF_WIDTH
+        if n_indexed := min(int(crystal["n_indexed"]), len(q)):
+            basis, photon_ev = crystal["basis"].astype(np.float64), float(crystal["photon_ev"])
+            widths.append(half_width_of(basis, q.astype(np.float64), n_indexed, photon_ev))
+    measured = float(f"{np.median(widths):.2g}") if widths else USUAL_HALF_WIDTH
     try:
         geometries = [stored_geometry(text) for text in job.geometries]
         exposed = [

@@ -27,7 +27,7 @@ from beamloop.storage.streams import of_streams, stream_kind
 MAX_FRAMES = 60_000  # Indexed ones. Beyond it the share that is taken is halved.
 STRETCH_FRAMES = 8192  # At least. A stretch is whole windows.
 ENOUGH_STRETCHES, MAX_STRETCHES = 128, 2048
-SPOTTED = 48  # About so many crystals come with their peaks.
+SPOTTED = 128  # About so many crystals come with their peaks.
 REST_S = 0.01  # After each stretch.
 _KEYS = float(1 << 62)
 

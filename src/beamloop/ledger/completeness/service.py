@@ -199,7 +199,10 @@ class CompletenessService:
             total = round(sample.indexed * sample.tag_share() * used / sum(it.frames for it in stretches))
             if (answer := await self._at_the_centre(self._job_for(question, sample, total))) is None:
                 return
-            question.predicted, question.reason = (None, answer) if isinstance(answer, str) else (answer, "")
+            if isinstance(answer, str):
+                question.reason = answer
+                return
+            question.predicted, question.reason = answer, ""
             lately = sample.tag_share(books[-1].epoch.number)
             question.frames_a_crystal = sample.indexed / total
             question.tag_share_ratio = sample.tag_share() / lately if lately else math.inf

@@ -18,12 +18,13 @@ WIDTH_QUANTILE = 0.95
 COUNTS = np.dtype([("times", "<i4"), ("groups", "u1"), ("first", "u1"), ("last", "u1")], align=True)
 
 
-def sphere_offsets(basis: Matrix, q: Matrix, n_indexed: int, photon_ev: float) -> Matrix:
-    """How far from the Ewald sphere the lattice points lie that are nearest to a crystal's own peaks."""
+def half_width_of(basis: Matrix, q: Matrix, n_indexed: int, photon_ev: float) -> float:
+    """The distance from the Ewald sphere within which nearly all lattice points of a crystal's own peaks lie."""
     points = np.rint(q @ basis.T) @ np.linalg.inv(basis).T
     own = np.argsort(np.linalg.norm(points - q, axis=1))[:n_indexed]
     wavenumber = photon_ev / EV_ANGSTROM
-    return np.asarray(abs(np.linalg.norm(points[own] + (0, 0, wavenumber), axis=1) - wavenumber))
+    offsets = abs(np.linalg.norm(points[own] + (0, 0, wavenumber), axis=1) - wavenumber)
+    return float(np.quantile(offsets, WIDTH_QUANTILE, method="weibull"))
 
 
 class Counter:

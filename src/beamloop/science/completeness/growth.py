@@ -13,6 +13,7 @@ import numpy as np
 from beamloop.model.records import Table
 
 LEVELLED_OFF_FACTOR = 30  # It would take this many times the crystals that evenly spread orientations need.
+SURE_AMOUNT = 2.0  # Once it levels off, the model promises too much beyond this.
 LEAST_MEETINGS = 0.5  # For each reflection. With fewer, too few are met twice to show a spread.
 
 
@@ -43,6 +44,13 @@ class Growth:
             -math.log1p(more * self.spread) / self.spread if self.spread else -more
         )
 
+    def scaled(self, amount: float, aim: float) -> float:
+        """The completeness to show for this amount. Where it levels off, that is nearly what was counted."""
+        if self.amount_for(max(aim, 0.99)) == math.inf:
+            needed = self.amount_for(aim)
+            amount = min(amount, SURE_AMOUNT * (needed if needed < math.inf else 1))
+        return self.completeness(amount)
+
     def amount_for(self, completeness: float) -> float:
         """At least 1. Infinite if it has levelled off."""
         if (folds := math.log(max(self.missing / (1 - completeness), 1))) == 0:
@@ -52,6 +60,6 @@ class Growth:
         if not self.meetings:
             return math.inf
         even = -math.log1p(-completeness) / self.meetings
-        if amount > LEVELLED_OFF_FACTOR * even:
+        if amount > max(LEVELLED_OFF_FACTOR * even, SURE_AMOUNT):
             return LEVELLED_OFF_FACTOR * even if self.meetings < LEAST_MEETINGS else math.inf
         return amount

@@ -60,7 +60,7 @@ def predict(cell: Cell, exposed: Sequence[Exposed], total: int, aim: Aim, half_w
                 shells[-1].high_a if shells else None,
                 round(resolution_a * (n_shells / (number + 1)) ** (1 / 3), 3),
                 len(own) * reflections.step**3,
-                growth.completeness(amount),
+                growth.scaled(amount, aim.completeness),
                 multiplicity * amount,
             )
         )

@@ -1,0 +1,89 @@
+# Predicted completeness
+
+## The problem
+
+The only measure of "enough" was a count of indexed frames, which knows nothing of symmetry, resolution or orientation.
+The orientations are stored, so the reflections that they meet can be counted. A shift has up to 200 million crystals.
+
+## Where it runs
+
+Only the chosen design was built. The others were ruled out by reasoning.
+
+| Option | Judgement |
+|---|---|
+| Archive nodes, which hold every outcome | The demo and a replay have none. They lag behind an outage, and would have to work out again which record, tag and version count |
+| A new role | Existing cluster files would have to change |
+| Brokers count the answers that pass through | Each sees only a part, some twice, and forgets them when it restarts |
+| Workers | They keep every core busy with work that verdicts wait for, and reach the ledger only through a broker |
+| The ledger chooses crystals, and a broker's child predicts from them | Chosen. Every cluster has brokers, they dial the ledgers already, and any can do the job |
+
+The job is a pure function of at most about 3 MB, so recovery is asking again. It also lets each question bring its own space
+group and resolution. The price is that each prediction counts all its crystals anew. It is made only while somebody asks, so an
+unwatched cluster pays two small calls a second for each broker and ledger.
+
+The ledger's entries name the outcome that counts by its checksum, and hold the tag, but not the crystals. Those are read from the edge
+nodes by ranges of frames, which come in blocks of 64 batches. So the sample has two stages: at least 128 stretches of about a second, and
+frames within them. The frames' hash differs from that of the indexing order, since under load only its low keys have outcomes.
+
+## Against the truth
+
+`tests/science/direct_count.py` tries every reflection against the simulator's true lattices, with a flat detector of its own and
+gemmi's asymmetric unit. It takes the half-width and the shells from the prediction, which got its crystals from the real indexer.
+With six space groups (P1, C2, P43212, P63, H3, I213), at 30, 150 and 600 crystals, the overall figures ran from 10% to 99.9%.
+
+| Largest difference, in points | Overall | In one shell |
+|---|---|---|
+| No indexing ambiguity | 0.3 | 1.0 |
+| With one, where chance chooses each labelling | 0.5 | 2.8 |
+
+The first comparison was off by 2.6 points overall, and by 18 in the last shell. The direct count had used numpy's default 95% quantile for a
+crystal's resolution, which lies 0.08 Å lower than that of `science/resolution.py`. So the last shell depends strongly on that definition.
+The simulator draws only a crystal's brightest spots, and nothing here predicts which those are.
+
+## Real orientations
+
+| Set | Crystals | Half-width, 1/Å | To | Complete | Multiplicity | Scaled up from the first 64 | With the authors' lattices, and ours of the same frames |
+|---|---|---|---|---|---|---|---|
+| CPV, I23 | 384 | 0.00019 | 2.17 Å | 94.2% | 4.11 | 94.7%, 4.12 | 88.9%, 88.4% |
+| LD91, P43212 | 300 | 0.00029 | 2.68 Å | 93.5% | 4.06 | 93.5%, 4.06 | 93.2%, 93.5% |
+
+Both used CPV's 64 panels, since LD91's file has no geometry. The dashboard's fixed 0.0005 for predicted spots would have made their
+multiplicities about twice as high, so the width is measured. The 95% quantile of all peaks pooled gave 0.00047 and 0.00037 for one
+simulated sample, because crystals with many peaks decide it. It is now the median of each crystal's own.
+
+## Beam time, and preferred orientation
+
+Completeness as `1 - exp(-multiplicity)` can never level off. Chao's estimate of a ceiling would find one wherever rates differ within a
+shell. So the reflections met once and twice give the mean and the spread of the rates of the missing ones, as a gamma distribution.
+Meetings are counted by 64 groups of neighbouring crystals, or a crystal that stays for four frames would leave nothing met once.
+
+| Tilt of lysozyme about the beam, each axis | After 100, 2,000 and 32,000 crystals | Outlook at 100 | Crystals asked for at 100, and at 2,000 |
+|---|---|---|---|
+| 5° | 40%, 50%, 53% | Levelled off | |
+| 10° | 57%, 70%, 77% | Levelled off | |
+| 20° | 75%, 95%, 99.8% | Rising | 858, 3,053 |
+
+So with a mild preference, the first estimates are too short. None of 140 evenly spread sets of 1 to 1,000 crystals was said to level off.
+
+The model promises too much far ahead: from 2,000 of the crystals at 10°, it gave 88% for all 32,000. A shift's sample would have been
+scaled to nearly 100%. A shell that levels off is therefore scaled by a factor of two at most.
+
+## Symmetry
+
+The lattice's full symmetry is right for most proteins, but where it is wrong it says "enough" too early, and the sample may then be gone.
+So the lowest is assumed. LD91 then shows 82.6% in place of 93.5%.
+
+Large cells use a coarser lattice of reflections. Steps of 5 or 7 alone, meant to keep screw axes apart, left so few that those on mirror
+planes weighed too much, and the figure was 4.4 points low. Any step is now allowed, with at least half a million points.
+
+## Cost
+
+CPU time for 60,000 crystals on 64 panels, one run each, on an AMD Zen 5 core at a load of about 50 on 32 cores:
+
+| Cell | Time | Peak memory |
+|---|---|---|
+| Lysozyme to 2 Å | 8 s | 0.3 GB |
+| 281, 281, 165 Å to 2.5 Å | 21 s | 0.3 GB |
+| 900 Å cubic to 2 Å | 43 s | 0.5 GB |
+
+Nothing waits for it, so it was not tuned.

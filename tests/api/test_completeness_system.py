@@ -1,0 +1,80 @@
+"""Have we enough? On real processes, with the real reducer and indexer, through each interface."""
+
+import json
+
+import numpy as np
+import pytest
+from playwright.sync_api import expect
+
+import beamloop
+from beamloop.errors import BeamloopError
+from beamloop.sim import demo
+from beamloop.sim.physics.sensor import Sensor
+from beamloop.sim.scenario import Detector, Nodes, Sample, Scenario
+from tests.api.beamlines import run, running_beamline
+from tests.science.direct_count import direct_count, true_crystals
+
+pytestmark = pytest.mark.system
+
+SCENARIO = Scenario(
+    duration_s=3600,
+    detector=Detector(shape=(512, 512), pixel_mm=0.2, rate_hz=100, resend_window_s=60),
+    nodes=Nodes(edge=2, remote=1, archive=0),
+    sample=Sample(hit_prob=0.3),
+)
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    def with_tags(*arguments, write_site=demo.write_site):
+        file = write_site(*arguments)
+        file.write_text(
+            file.read_text()
+            + '\n[tags]\nnames = ["off", "on"]\nby = "frame"\npattern = ["off", "off", "on"]\n'
+        )
+        return file
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(demo, "write_site", with_tags)
+        with (
+            running_beamline(SCENARIO, folder := tmp_path_factory.mktemp("site")) as url,
+            beamloop.connect(url) as client,
+        ):
+            next(it for it in client.watch(120) if it.kind == "steady" and it.remote.indexed > 150)
+            yield folder, url
+
+
+def test_the_prediction_is_within_three_points_of_the_truth(site):
+    with beamloop.connect(site[1]) as client:
+        answer = client.completeness(wait_s=200, space_group="P43212")
+        with pytest.raises(BeamloopError, match="no tag 'laser'"):
+            client.completeness(tag="laser")
+        with pytest.raises(BeamloopError, match="share"):
+            client.completeness(completeness=95)
+        assert "does not fit" in client.completeness(space_group="P63", wait_s=200).headline
+    predicted, bad = answer.predicted, Sensor(SCENARIO).geometry.bad_pixels()
+    sizes, complete, _ = np.array(
+        direct_count(true_crystals(SCENARIO, predicted.crystals), SCENARIO, predicted, bad)
+    ).T
+    assert predicted.overall.completeness == pytest.approx(np.average(complete, weights=sizes), abs=0.03)
+    assert predicted.crystals >= 150 and answer.beam_time_needed_s is not None
+
+
+def test_the_terminal_gives_each_tag(site):
+    folder, url = site
+    lines = run(folder, "enough", "--json", "--wait=200", f"--url={url}").splitlines()
+    crystals = {it["aim"]["tag"]: it["predicted"]["crystals"] for it in map(json.loads, lines)}
+    assert [*crystals] == ["", "off", "on"] and crystals["on"] < crystals["off"]
+    text = run(folder, "enough", "--tag=on", "--wait=200", f"--url={url}")
+    assert "tag on" in text and "Predicted completeness" in text and "Nothing is integrated" in text
+
+
+def test_the_page_predicts_for_a_tag_and_a_space_group(site, page):
+    page.goto(site[1])
+    page.locator("#enough").scroll_into_view_if_needed()
+    page.select_option("#enough-tag", "on")
+    page.fill("#enough-aim [name=space_group]", "P4")
+    page.click("#enough-aim button")
+    expect(page.locator("#enough-notes")).to_contain_text("indexed in 2 ways", timeout=200_000)
+    expect(page.locator("#enough-answer")).to_contain_text("Predicted")
+    expect(page.locator("#enough-shells tr")).to_have_count(12)
