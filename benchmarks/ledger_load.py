@@ -23,6 +23,7 @@ from ledger_rig import Truth, Watcher, cpu_s, helpers, make_cluster, memory_mb, 
 from live_logs import serve_live_logs
 from msgspec.structs import replace
 
+from beamloop.config.tags import TagsConfig
 from beamloop.control.agent.tenure import BEAT_S
 from beamloop.control.epoch_map import map_writes
 from beamloop.control.store import open_store
@@ -103,7 +104,7 @@ async def chart(store, options, began, epochs):
         ):
             epochs[-1:] = (
                 replace(last, end_frame=captured),
-                Epoch(len(epochs), "steady", 1, captured, None, {}),
+                Epoch(len(epochs), "steady", 1, captured, None, {}, tagging=last.tagging),
             )
         await store.commit({}, map_writes(epochs[-2:], Watermark(1, captured, captured, 0.0, beat)))
         await asyncio.sleep(BEAT_S)
@@ -131,7 +132,8 @@ async def wipe_both(supervisor, cluster, options, watcher):
 
 async def measure(folder, cluster, options, began, store_pid):
     truth, watcher, waits_s = Truth(options.seed, options.hits, options.rate), Watcher(), []
-    epochs, shown = [Epoch(0, "steady", 1, 0, None, {})], 0
+    tagging = TagsConfig(tuple(map(str, range(options.tags))), "frame" if options.tags else None).tagging
+    epochs, shown = [Epoch(0, "steady", 1, 0, None, {}, tagging=tagging)], 0
 
     def note(head):
         nonlocal shown
@@ -177,6 +179,7 @@ def main():
     parser.add_argument("--edges", type=int, default=64)
     parser.add_argument("--brokers", type=int, default=8)
     parser.add_argument("--hits", type=float, default=0.02)
+    parser.add_argument("--tags", type=int, default=0, help="which the frames take in turn")
     parser.add_argument("--seconds", type=int, default=20)
     parser.add_argument("--epoch-s", type=float, default=5)
     parser.add_argument(

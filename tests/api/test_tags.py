@@ -5,7 +5,8 @@ from msgspec.structs import replace
 from playwright.sync_api import expect
 from rich.console import Console
 
-from beamloop.cli._render import result_line, result_view
+from beamloop.cli._render import EpochTable, result_line, result_view
+from beamloop.cli._tags import narrowed_to
 from beamloop.errors import InputError
 from beamloop.model.results import Contrast, Interval, TagResult
 from tests.api.support import make_result, make_verdict
@@ -28,6 +29,8 @@ def test_the_terminal_shows_each_tag():
     assert "on - - 6.00% -" in words and "against off ? ? ▼ x0.20 ?" in words
     assert "off 50 of 50 frames, 15 hits" in words
     assert "tag off: hit rate 30.0%" in result_line(result).plain
+    console.print(EpochTable(narrowed_to("on", [make_result(), result])))
+    assert console.export_text().split()[-7:] == ["-", "6.00%", "-", "50", "▲", "Better", "open"]
 
 
 @pytest.mark.system
@@ -43,3 +46,5 @@ def test_the_client_waits_for_one_tags_verdict_and_the_page_shows_each_tag(beaml
     expect(rows.nth(0)).to_contain_text("6.00% 4.00% to 8.00%")
     expect(rows.nth(1)).to_contain_text("against epoch 0▲ better")
     expect(rows.nth(2)).to_contain_text("▼ worse \N{MULTIPLICATION SIGN}0.20 (0.15 to 0.25)")
+    page.select_option("#tags-epoch", "0")
+    expect(page.locator("#tags tbody")).to_have_count(0)

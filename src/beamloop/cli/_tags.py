@@ -1,7 +1,8 @@
 """A result's tags as they look in a terminal."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
+from msgspec.structs import replace
 from rich import box
 from rich.console import Group, RenderableType
 from rich.table import Column, Table
@@ -9,6 +10,7 @@ from rich.text import Text
 
 from beamloop.api.tag_wording import tag_counts_text, tag_metrics
 from beamloop.api.wording import METRIC_NAMES, SYMBOLS, Metric
+from beamloop.errors import InputError
 from beamloop.model.results import Result, TagResult
 
 
@@ -34,6 +36,25 @@ def tag_view(result: Result, colours: Mapping[str, str]) -> RenderableType:
     for tag in result.tags:
         counts.add_row(Text(f" {tag.name}"), tag_counts_text(tag))
     return Group("", table, "", counts) if table.rows else Group("", counts)
+
+
+def narrowed_to(name: str, results: Sequence[Result]) -> list[Result]:
+    """For a table of epochs: those that have this tag, with its frames, figures and verdict in place of their own."""
+    narrowed = []
+    for result in results:
+        for tag in (it for it in result.tags if it.name == name):
+            figures = {key: getattr(tag, key) for key in ("index_rate", "yield_", "resolution_a")}
+            coverage = replace(result.edge.coverage, included=tag.included)
+            edge = replace(result.edge, coverage=coverage, hit_rate=tag.hit_rate)
+            remote = replace(result.remote, **figures)
+            hutch = result.hutch and replace(result.hutch, **figures)
+            narrowed.append(
+                replace(result, edge=edge, remote=remote, hutch=hutch, verdict=tag.verdict, cause="")
+            )
+    if not narrowed:
+        names = ", ".join(dict.fromkeys(tag.name for it in results for tag in it.tags)) or "none"
+        raise InputError(f"No epoch has the tag {name!r}. They have: {names}.")
+    return narrowed
 
 
 def tag_line(tag: TagResult) -> str:

@@ -13,6 +13,9 @@ def epochs(
     as_json: Json = False,
     last: Annotated[int | None, typer.Option(min=1, help="Only the newest epochs.")] = None,
     every: Annotated[bool, typer.Option("--all", help="Also the short stays of trials, as in JSON.")] = False,
+    tag: Annotated[
+        str | None, typer.Option(help="Only this tag's frames. JSON always has every tag.")
+    ] = None,
 ) -> None:
     """List the epochs, with their settings, yields and verdicts."""
     from beamloop.api.client import connect
@@ -20,13 +23,15 @@ def epochs(
 
     with connect(url) as client:
         results = client.epochs(last=last)
-        own = [] if as_json else fetch(client)
+        own = [] if as_json or tag else fetch(client)
     if as_json:
         print_json(results)
     else:
         from beamloop.cli._render import EpochTable, show
+        from beamloop.cli._tags import narrowed_to
 
         passing = set() if every else passing_epochs({it.epoch: it.cause for it in results})
-        show(EpochTable([it for it in results if it.epoch not in passing], own))
+        listed = [it for it in results if it.epoch not in passing]
+        show(EpochTable(narrowed_to(tag, listed) if tag else listed, own))
         if passing:
             print(f"{len(passing)} epochs within trials are left out. Add --all to see them.")

@@ -5,7 +5,7 @@ import { INDEXED_AT, SYMBOLS, addOption, byId, clockTime, count, duration, eleme
 import { propose } from "./steering.js";
 import { userMetricCells, userMetricTitles } from "./user-metrics.js";
 
-const LISTS = ["compare-from", "compare-to", "detector-epoch"];
+const LISTS = ["compare-from", "compare-to", "detector-epoch", "tags-epoch"];
 const ROW_KEYS = { ArrowUp: -1, ArrowDown: 1, PageUp: -10, PageDown: 10, Home: -Infinity, End: Infinity };
 
 let tabStop = null;

@@ -32,7 +32,7 @@ function redraw() {
   showFreshness(held, held && now() - held.sentAt, connected, trouble);
   if (!held || held === drawn) return;
   showAnswer(held, cards.get(held.result.verdict.against)?.result, cards.get(held.result.epoch)?.news ?? []);
-  showTags(held.result);
+  showTags(held.result, cards);
   showUserMetrics(held.result);
   showSetting(held.result);
   showAdvice(held.result);

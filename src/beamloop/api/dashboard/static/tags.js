@@ -1,12 +1,14 @@
-// Each tag of the current epoch: its figures, what the move did to them, and how they stand to the first tag's.
+// Each tag of one epoch: its figures, what the move did to them, and how they stand to the first tag's.
 
 import { METRICS } from "./answer.js";
 import { SYMBOLS, byId, count, element, factorText } from "./page.js";
 
 const FIGURES = { yield: "yield", resolution: "resolution_a", hit_rate: "hit_rate", index_rate: "index_rate" };
 
-export function showTags({ tags, kind }) {
-  byId("tagged").hidden = !tags.length;
+export function showTags(current, cards) {
+  const chosen = byId("tags-epoch").value;
+  const { tags, kind } = (chosen !== "" && cards.get(+chosen)?.result) || current;
+  byId("tagged").hidden &&= !current.tags.length && ![...cards.values()].some(({ result }) => result.tags.length);
   const titles = ["Tag", "", ...METRICS.map(({ name }) => name), "Frames", "Hits", "Indexed"];
   const head = element("tr", {}, ...titles.map((title) => element("th", {}, title)));
   byId("tags").replaceChildren(element("thead", {}, head), ...tags.map((tag) => element("tbody", {}, ...rows(tag, kind === "steady"))));
