@@ -15,6 +15,7 @@ from benchmarks.verdicts.cases import (
     OPEN,
     REAL_SPEED,
     REAL_TRUST,
+    SIZES,
     SPEED,
     TRUST,
     WITHOUT_CENTRE_SPEED,
@@ -28,6 +29,7 @@ SUITES = {
     "real-speed": REAL_SPEED,
     "real-trust": REAL_TRUST,
     "speed": SPEED,
+    "sizes": SIZES,
     "trust": TRUST,
     "open": OPEN,
     "link-speed": WITHOUT_CENTRE_SPEED,
@@ -46,7 +48,7 @@ def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
             cells.append(f"{metric.rstrip('_')} {median:.2f} / {p95:.2f} / {p99:.2f} s")
             if never := sum(map(math.isinf, times_s)):
                 cells[-1] += f" ({never} never)"
-            met &= math.isfinite(judged if case.start.longest_s else p99)
+            met &= case in SIZES or math.isfinite(judged if case.start.longest_s else p99)
             if case.targets_s and metric != "index_rate":
                 met &= judged <= case.targets_s[metric == "yield_"]
     wrong = np.mean([bool(change.wrong) for change in changes])
@@ -115,7 +117,8 @@ def main() -> int:
             jobs.append((suite, case, [pool.submit(play, case, run, *how) for run in runs]))
         for suite, case, runs in jobs:
             changes = [change for run in runs for change in run.result()]
-            row, met = (speed_row if suite.endswith("speed") else trust_row)(case, changes)
+            is_timed = any(change.due("yield_") for change in changes)
+            row, met = (speed_row if is_timed else trust_row)(case, changes)
             all_met &= met or suite == "open"
             print(f"{'ok  ' if met else 'MISS'} {case.name:34} {row}", flush=True)
     return 0 if all_met else 1

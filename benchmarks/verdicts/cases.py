@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -17,9 +18,12 @@ def no_effect(setting: Setting, _: np.random.Generator) -> Setting:
     return setting
 
 
-def twofold_hits(setting: Setting, random: np.random.Generator) -> Setting:
-    choices = [prob for prob in (setting.hit_prob / 2, setting.hit_prob * 2) if 0.0199 < prob < 0.6001]
+def scale_hits(factor: float, setting: Setting, random: np.random.Generator) -> Setting:
+    choices = [it for it in (setting.hit_prob / factor, setting.hit_prob * factor) if 0.0199 < it < 0.6001]
     return replace(setting, hit_prob=float(random.choice(choices)))
+
+
+twofold_hits = partial(scale_hits, 2)
 
 
 def twofold_indexing(setting: Setting, _: np.random.Generator) -> Setting:
@@ -177,6 +181,19 @@ SPEED = [
     Case("overload of three times", _jet(shed_share=2 / 3), twofold_hits),
     Case("edge crash", replace(_USUAL, late_share=0.4), twofold_hits, targets_s=(2.5, 3)),
     Case("ledger failover, expensive", replace(_USUAL, failover=True), twofold_hits, EXPENSIVE),
+]
+
+# Changes of other sizes. A small one may never be called, so these have no target.
+SIZES = [
+    Case(f"{name}, {factor:g} times", jet, partial(scale_hits, factor), share=0.5)
+    for name, jet in {
+        "steady": _jet(sigma=0),
+        "10% over 0.5 s": _USUAL,
+        "10% over 3 s": _SLOW,
+        "16% over 29 s": _real(**_EUXFEL, longest_s=20),
+        "38% over 18 s": _real(**_LCLS, longest_s=20),
+    }.items()
+    for factor in (1.3, 1.5, 2, 3)
 ]
 
 TRUST = [

@@ -76,3 +76,11 @@ def test_a_new_setting_takes_no_more_comparisons_late_in_a_shift_than_early(kind
         history.best(range(history.add(kinds[name]) + 1))
         work.append(history.comparisons)
     assert work[399] - work[349] <= work[99] - work[49] <= 10 * 50
+
+
+def test_one_sharper_setting_is_the_best_of_many_that_are_retired():
+    review = Review(GRID)
+    for number in range(60):
+        finished(review, number, 0.2, resolution_a=1.5 if number == 17 else 2.0, seconds=2)
+        review.retire(number)
+    assert review.best(range(60)) == 17

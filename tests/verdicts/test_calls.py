@@ -14,6 +14,7 @@ from beamloop.refine import hash_order, sample
 from beamloop.refine import review as review_module
 from beamloop.refine.review import Review
 from beamloop.verdicts import estimate, outcomes, rates, steps, strata, wander
+from beamloop.verdicts.moves import MOVES, Memory
 from tests.refine.books import GRID, Hand, finished, flags
 
 
@@ -339,7 +340,7 @@ def test_a_first_swing_that_a_rough_jet_could_make_is_not_called():
 
 
 def test_a_shift_whose_jet_has_been_rough_and_slow_waits_longer():
-    def seconds_to_call(earlier_swing):
+    def wait_s(earlier_swing):
         review = Review(GRID)
         for number, swing in enumerate([earlier_swing] * 3 + [0.0] * 2):
             hand = Hand(review, number, number * 1_000_000)
@@ -347,19 +348,46 @@ def test_a_shift_whose_jet_has_been_rough_and_slow_waits_longer():
             hand.capture(flags(0.05 * np.exp(swing * walk).repeat(500), 20, number))
         hand = Hand(review, 5, 5_000_000)
         while hand.report().verdict.hit_rate != "better":
-            hand.capture(flags(0.1, 0.05, hand.book.captured))
+            hand.capture(flags(0.085, 0.05, hand.book.captured))
         return hand.book.captured / GRID.rate_hz
 
-    assert seconds_to_call(0.35) > 1.3 * seconds_to_call(0.0)
+    assert wait_s(0.35) > 1.3 * wait_s(0.0)
 
 
-@pytest.mark.parametrize(("factor", "seconds", "call"), [(2.0, 0.4, "better"), (1.45, 0.8, "undecided")])
-def test_a_twofold_change_is_called_at_once_and_what_a_slow_swing_could_make_must_wait(factor, seconds, call):
+def seconds_to_call(factor, slow_swing=0.0):
+    """The jet before the change wandered by `slow_swing` over 2.5 s, and ended at its mean."""
     review = Review(GRID)
     for number in range(3):
-        finished(review, number, 0.1, seconds=15)
+        walk = lfilter([1], [1, -0.98], 0.2 * np.random.default_rng(number).normal(size=300))
+        shares = 0.1 * np.exp(slow_swing * (walk - np.linspace(walk[0], walk[-1], len(walk)))).repeat(500)
+        Hand(review, number, number * 1_000_000).capture(flags(shares, 15, number))
     hand = Hand(review, 3, 3_000_000)
-    for tick in range(round(seconds / GRID.slice_s)):
+    for tick in range(200):
         hand.capture(flags(0.1 * factor, GRID.slice_s, tick + 10))
-        verdict = hand.report().verdict
-    assert verdict.hit_rate == call
+        if hand.report().verdict.hit_rate == "better":
+            return hand.book.captured / GRID.rate_hz
+    return np.inf
+
+
+@pytest.mark.parametrize(("factor", "least_s", "most_s"), [(3, 0, 0.4), (2, 0, 0.4), (1.45, 0.85, 1.6)])
+def test_a_twofold_change_is_called_at_once_and_a_smaller_one_soon_after(factor, least_s, most_s):
+    assert least_s <= seconds_to_call(factor) <= most_s
+
+
+def test_what_a_slow_jet_could_make_by_turning_rough_must_wait():
+    assert seconds_to_call(1.45, slow_swing=0.1) > 1.6
+
+
+@pytest.mark.parametrize("time_s", [0.06, 0.5, 4.0])
+def test_the_fear_of_a_rough_jet_never_grows_as_an_epoch_goes_on(time_s):
+    belief = wander.posterior(
+        wander.JET.first_belief, (wander.JET.size == 0.1) & (wander.JET.time_s == time_s)
+    )
+    fears = [
+        MOVES.beliefs(
+            Memory(belief), np.ones(len(belief)), 1_000 * seconds, 10_000 * seconds, seconds
+        ).feared.sum()
+        for seconds in np.geomspace(0.05, 60, 50)
+    ]
+    assert np.diff(fears).max() < 1e-4
+    assert fears[0] > fears[-1] >= 1

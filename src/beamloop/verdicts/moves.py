@@ -2,8 +2,8 @@
 
 The first swing of a jet that has turned rough looks like a change of its level, and only its later swings tell the two
 apart. So a call must hold even if the jet is now rough. A *fear* is the weight of such a jet, where one that stays as
-it was has 1. The fear is least at the deadline for a twofold change, where the smallest differences must be called.
-Before then a small difference can still wait, and afterwards nothing is in a hurry. An epoch's own intervals have no
+it was has 1. The fear starts high, so that only a large difference is called at once. It fades by the deadline for a
+twofold change, and never grows again, since smaller changes are called after that. An epoch's own intervals have no
 deadline, and always allow for a rough jet in full.
 
 The constants were chosen together, on all the jets of the benchmark: see journal/fear-and-the-deadline.md.
@@ -52,18 +52,20 @@ class Moves:
     """The fears of a move: that any jet turns rough at its own pace, and that a calm one turns rough and slow."""
 
     # At its own pace. The first holds for `first_s`, and then fades by the cube of the time to the second.
+    # A quiet jet has most to lose by turning rough, and starts from `most_fear`.
     first_fear: float = 0.15
     first_s: float = 0.3
     lasting_fear: float = 0.003
     wariness: float = 4.0  # Further fear, times `Memory.deceptive`.
     # Rough and slow. Each pair is for a jet that wandered fast, and for one that wandered slowly.
-    deadline_s: tuple[float, float] = (1.25, 1.65)
-    least_fear: tuple[float, float] = (0.012, 0.15)
-    # Before the deadline and after it, the fear grows by these powers of the time, up to these weights.
-    most_fear: tuple[float, float] = (0.7, 0.15)
-    haste: tuple[float, float] = (6.0, 11.0)
+    patience_s: tuple[float, float] = (1.57, 1.65)
+    least_fear: tuple[float, float] = (0.003, 0.3)  # Once patience has run out.
+    # Until then the fear is larger by this power of the time, up to this weight.
+    haste: float = 6.0
+    most_fear: float = 0.7
     # With this error at the deadline it is halved. With much more, a twofold change could not meet the deadline.
     quiet_error: float = 0.105
+    counted_s: float = 1.25  # The hits of this time set that error's share from counting.
 
     def __post_init__(self) -> None:
         # From each size and time (a row) to each (a column).
@@ -84,14 +86,15 @@ class Moves:
         self, memory: Memory, likelihood: Floats, hits: float, frames: float, seconds: float
     ) -> Beliefs:
         shown_s = max(min(seconds, hits / FULL_RATE_HZ), 0.01)
-        counting = max(1 - hits / frames, 0.0) / (hits / seconds * self.deadline_s[0] + 1)
+        counting = max(1 - hits / frames, 0.0) / (hits / seconds * self.counted_s + 1)
         quiet = 1 / (1 + ((memory.variance + counting) / self.quiet_error**2) ** 1.5)
         wary = self.wariness * memory.deceptive
         slow = (
-            quiet * (wary + self._fear_of_slow(shown_s, *each))
-            for each in zip(self.deadline_s, self.least_fear, strict=True)
+            quiet * (wary + min(least * max(patience_s / shown_s, 1) ** self.haste, self.most_fear))
+            for patience_s, least in zip(self.patience_s, self.least_fear, strict=True)
         )
-        fear = max(self.first_fear * min(self.first_s / shown_s, 1) ** 3, self.lasting_fear)
+        first_fear = max(self.first_fear, quiet * self.most_fear)
+        fear = max(first_fear * min(self.first_s / shown_s, 1) ** 3, self.lasting_fear)
         # A real change comes with a rough jet much less often than is feared.
         weights = [1, 1, 0, 0, 0], [1, self.lasting_fear, wary / 9, 0, 0], [1, fear, wary, *slow]
         beliefs = np.dot(weights, self._outlook(memory.belief.tobytes())) * likelihood
@@ -102,10 +105,6 @@ class Moves:
         """What the next epoch starts from."""
         news = float(belief.dot(_IS_SLOW & ~_IS_CALM)) - memory.deceptive
         return Memory(belief, memory.deceptive + NEWEST_WEIGHT * news)
-
-    def _fear_of_slow(self, shown_s: float, deadline_s: float, least: float) -> float:
-        is_late, factor = shown_s > deadline_s, max(shown_s / deadline_s, deadline_s / shown_s)
-        return float(min(least * factor ** self.haste[is_late], max(self.most_fear[is_late], least)))
 
     def _outlook_from(self, packed: bytes) -> Floats:
         """The jet unchanged; rough at its own pace; the same if it was calm; and rough and slow if it was calm and
