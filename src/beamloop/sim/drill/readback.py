@@ -93,7 +93,7 @@ def saved_table(holdings: Sequence[Holding]) -> Table:
         helds = list(threads.map(partial(_held, ranks), frames))
     saved = np.zeros(len(keys), SAVED)
     saved["run"], saved["frame"] = np.divmod(keys, 1 << _FRAME_BITS)
-    saved["hit"] = ranks >> np.uint64(32) == 0
+    saved["hit"] = ranks >> np.uint64(40) == 0  # Below that bit lie the checksum and the tag.
     saved["outcome"] = np.where(outcome_ranks == _NO_RANK, 0, outcome_ranks >> np.uint64(32))
     for holding, held in zip(holdings, helds, strict=True):
         saved["copies"] += held
