@@ -34,8 +34,9 @@ class AdviceShown:
         published = (NO_CELL_YET, *(old.advice.warnings if old and old.advice else ()))
         warnings = tuple(it for it in result.warnings if it not in published)
         is_open, basis = epoch.end_frame is None, basis_of(epoch)
-        candidates = [self._given.get(epoch.number), old.advice if old else None]
-        candidates += reversed(self._given.values()) if is_open else ()
+        shown = old.advice if old else None
+        own = [self._given.get(epoch.number), shown if shown and shown.epoch == epoch.number else None]
+        candidates = [*own, *(reversed(self._given.values()) if is_open else ()), shown]
         if (advice := next((it for it in candidates if it and it.basis == basis), None)) is None:
             few = result.remote.indexed < FEW_INDEXED * result.remote.hits_refined
             if self.is_expected and few and is_open and book.captured < AWAITED_S * book.grid.rate_hz:

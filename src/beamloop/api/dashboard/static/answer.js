@@ -46,7 +46,7 @@ export function showAnswer({ result, headline }, against, news) {
   setText("known", verdict.detail);
   setText("change", steady && against ? changeText(against, result) : whereText(result));
   const basis = [
-    steady && verdict.against !== null && verdict.frames > 0 && `Against epoch ${verdict.against}, from ${count(verdict.frames)} frames, at ${+(100 * verdict.confidence).toFixed(1)}% confidence, ${INDEXED_AT[verdict.indexer]}`,
+    steady && verdict.against !== null && verdict.frames > 0 && `Against epoch ${verdict.against}, from ${count(verdict.frames)} frames, at ${+(100 * verdict.confidence).toFixed(1)}% confidence, ${result.indexing.has_cell ? INDEXED_AT[verdict.indexer] : "by hit rate alone"}`,
     steady && verdict.indexing_versions.some(Boolean) && `Indexing version ${verdict.indexing_versions[0]} here, and ${verdict.indexing_versions[1]} there`,
     steady && result.indexer === "hutch" && result.hutch && `Figures from a sample of ${count(result.hutch.hits_sampled)} hits ${INDEXED_AT.hutch}`,
     cell && `Cell ${cell.lattice_type} ${cell.centering}, ${[cell.a, cell.b, cell.c].map(knobValue).join(" ")} Å, ${[cell.alpha, cell.beta, cell.gamma].map(knobValue).join(" ")}°`,
