@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 import zstandard
+from msgspec.structs import astuple
 
 from beamloop.model.entries import ENTRY, Mark
 from beamloop.model.epochs import Epoch
@@ -29,6 +30,7 @@ from beamloop.verdicts.tally import TALLY, count_slice, resolution_code
 # Beyond this many tickets, most of them answered, the front moves past the others. Those then count as inherited.
 MAX_SENT = 100_000
 SLICES_A_SEARCH = 1024
+TAG_CHUNK_ROWS = 400
 
 _INCLUDED, _HIT, _USABLE = Mark.INCLUDED.value, Mark.HIT.value, Mark.USABLE.value
 
@@ -37,6 +39,12 @@ Counts = npt.NDArray[np.int32]
 _NO_TICKETS = np.zeros(0, np.int64)
 # The highest key that was taken here or inherited, and the highest that was inherited.
 _REACH = np.dtype([("taken", "<i8"), ("inherited", "<i8")])
+
+
+class _Saved(msgspec.Struct, frozen=True, array_like=True):
+    size: int
+    tables: list[bytes]
+    tag_chunks: list[bytes] = []
 
 
 class Book(Protocol):
@@ -80,6 +88,7 @@ class Sample:
         self._tags = len(book.epoch.tagging.labels)
         # Tables with a row for each kept slice. The first holds the tallies, and the last ones those of each tag.
         self._by_row = [np.zeros(0, TALLY), *more_by_row, *(np.zeros(0, TALLY) for _ in range(self._tags))]
+        self._tag_chunks: dict[int, bytes] = {}  # Of those, compressed, while they have not changed.
         self._reach = np.zeros(0, _REACH)  # By row too, but of no use to another ledger.
         self._pending, self._waiting = np.zeros(0, np.int32), np.zeros(0, np.int32)
         self._first_waiting = 0  # No slice before it has a waiting hit.
@@ -102,7 +111,7 @@ class Sample:
 
     @property
     def tag_tallies(self) -> list[Table]:
-        return [table[: len(self.tallies)] for table in self._by_row[len(self._by_row) - self._tags :]]
+        return [table[: len(self.tallies)] for table in self._by_row[len(self._untagged_tables) :]]
 
     def tallies_of(self, first: int, end: int) -> Table:
         """Those that are kept of these slices."""
@@ -158,8 +167,9 @@ class Sample:
         return list(filter(self.is_pending, frames))
 
     def saved_tallies(self) -> bytes:
-        tables = [table[: len(self.tallies)].tobytes() for table in self._by_row]
-        return zstandard.compress(msgspec.msgpack.encode((self._size, tables)), -1)
+        tables = [table[: len(self.tallies)].tobytes() for table in self._untagged_tables]
+        chunks = [self._tag_chunk(n) for n in range(-(-len(self.tallies) // TAG_CHUNK_ROWS)) if self._tags]
+        return zstandard.compress(msgspec.msgpack.encode(_Saved(self._size, tables, chunks)), -1)
 
     def adopt(self, saved: bytes) -> None:
         """Start from a predecessor's work, so that slices that have not changed since need not be read."""
@@ -224,9 +234,25 @@ class Sample:
                 self._holes.remove(index)
         return frames
 
+    @property
+    def _untagged_tables(self) -> list[Table]:
+        return self._by_row[: len(self._by_row) - self._tags]
+
+    def _tag_chunk(self, number: int) -> bytes:
+        """Compressing every tag's tallies of a long epoch at each checkpoint would outlast the ledger's lease."""
+        if (chunk := self._tag_chunks.get(number)) is None:
+            rows = slice(number * TAG_CHUNK_ROWS, (number + 1) * TAG_CHUNK_ROWS)
+            parts = [table[rows].tobytes() for table in self.tag_tallies]
+            chunk = bytes(memoryview(zstandard.compress(msgspec.msgpack.encode(parts), -1)))
+            if rows.stop <= len(self.tallies):
+                self._tag_chunks[number] = chunk
+        return chunk
+
     def _restore(self, saved: bytes) -> None:
         if saved:
-            size, tables = msgspec.msgpack.decode(zstandard.decompress(saved), type=tuple[int, list[bytes]])
+            size, tables, chunks = astuple(msgspec.msgpack.decode(zstandard.decompress(saved), type=_Saved))
+            parts = [msgspec.msgpack.decode(zstandard.decompress(it), type=list[bytes]) for it in chunks]
+            tables += [b"".join(part[tag] for part in parts) for tag in range(self._tags)]
             self._grow(min(size, len(self.book.slices)))
             for table, data in zip(self._by_row, tables, strict=True):
                 known = np.frombuffer(data, table.dtype).reshape(-1, *table.shape[1:])[: len(self.tallies)]
@@ -252,6 +278,8 @@ class Sample:
 
     def _keep_rows(self, staying: npt.NDArray[np.bool_]) -> None:
         self._reach = self._reach[: len(staying)].compress(staying)
+        unmoved = int(np.append(staying, False).argmin()) // TAG_CHUNK_ROWS
+        self._tag_chunks = {number: it for number, it in self._tag_chunks.items() if number < unmoved}
         for table in self._by_row:
             rows = table[: len(staying)].compress(staying, axis=0)
             table[: len(rows)], table[len(rows) : len(staying)] = rows, 0
@@ -299,6 +327,7 @@ class Sample:
 
     def _tally(self, row: int, first_frame: int, entries: Table, sampled: npt.NDArray[np.bool_]) -> None:
         count_slice(self._tallies, row, first_frame, entries, sampled)
+        self._tag_chunks.pop(row // TAG_CHUNK_ROWS, None)
         for tag in range(self._tags):
             count_tag(self._by_row[tag - self._tags], row, first_frame, entries, sampled, tag, self._tallies)
 

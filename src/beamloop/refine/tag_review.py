@@ -26,6 +26,8 @@ from beamloop.verdicts.tag_tally import sent_with, with_own_loss
 # Until the verdict on all frames or a changed contrast shows that the move had an effect, a tag's verdict needs
 # this further factor on its odds.
 UNAIDED_ODDS = 20.0
+# The tags of an older open epoch are weighed again only once its frames or outcomes have grown by this share.
+YOUNG_S, WORTH_WEIGHING = 10.0, 0.03
 TAGS_A_LOOK = 2  # Of an open epoch, so that many tags do not hold up its result.
 
 
@@ -50,26 +52,32 @@ class TagReview:
         self._config = config
         self._weighed: dict[int, _Weighed | bytes] = {}
         self._outdated: dict[int, dict[int, None]] = {}  # By epoch, its tags in the order of their turns.
+        self._counts: dict[int, tuple[int, int]] = {}  # When they were last outdated.
         self._unpack = lru_cache(maxsize=8)(lambda packed: unpack(packed, _Weighed))
 
     def outdate(self, number: int) -> None:
         """Call it when the whole epoch has been weighed."""
-        if tags := len(self._samples[number].tag_tallies):
+        if not (tags := len((sample := self._samples[number]).tag_tallies)):
+            return
+        totals = sample.book.totals
+        counts, then = (totals["usable"], totals["usable_refined"]), self._counts.get(number, (0, 0))
+        grown = any(now > (1 + WORTH_WEIGHING) * before for now, before in zip(counts, then, strict=True))
+        if grown or sample.book.epoch.end_frame is not None or len(sample.tallies) * self._slice_s < YOUNG_S:
+            self._counts[number] = counts
             self._outdated[number] = self._outdated.get(number, {}) | dict.fromkeys(range(tags))
 
     def forget(self, number: int) -> None:
-        self._weighed.pop(number, None)
-        self._outdated.pop(number, None)
+        for known in self._weighed, self._outdated, self._counts:
+            known.pop(number, None)
 
     def retire(self, number: int) -> None:
         """Call it while the epoch still has its sample."""
-        if packed := self.checkpoint(number, whole=True):
-            self._weighed[number] = packed
-        self._outdated.pop(number, None)
+        self._weigh(number, whole=True)
+        packed = self.checkpoint(number)
+        self.forget(number)
+        self.restore(number, packed)
 
-    def checkpoint(self, number: int, *, whole: bool = False) -> bytes:
-        if whole:
-            self._weigh(number, whole=True)
+    def checkpoint(self, number: int) -> bytes:
         weighed = self._weighed.get(number, b"")
         return weighed if isinstance(weighed, bytes) else pack(weighed)
 

@@ -91,7 +91,7 @@ def _rate_ratio(
         log_value += sign * math.log(rate)
         counting += (1 - rate) / (rate * independent)
         scatter += sign * (weighted / weighted.sum() if weighted.any() else weights / weights.sum())
-    return _estimate(log_value, counting, float(scatter @ scatter), groups)
+    return _estimate(log_value, counting, scatter, groups)
 
 
 def _resolution_ratio(a: Floats, b: Floats) -> Estimate | None:
@@ -102,14 +102,15 @@ def _resolution_ratio(a: Floats, b: Floats) -> Estimate | None:
         return None
     weights = a[_MEASURED] * b[_MEASURED] / (a[_MEASURED] + b[_MEASURED])
     differences = a[_LOG_RESOLUTIONS] / a[_MEASURED] - b[_LOG_RESOLUTIONS] / b[_MEASURED]
-    mean = float(weights @ differences / weights.sum())
+    mean = float((weights * differences).sum() / weights.sum())
     scatter = weights * (differences - mean) / weights.sum()
-    return _estimate(mean, (USUAL_SPREAD / 2) ** 2 / weights.sum(), float(scatter @ scatter), groups)
+    return _estimate(mean, (USUAL_SPREAD / 2) ** 2 / weights.sum(), scatter, groups)
 
 
-def _estimate(log_value: float, counting: float, scatter: float, groups: int) -> Estimate:
+def _estimate(log_value: float, counting: float, scatter: Floats, groups: int) -> Estimate:
     """A scatter that is read from few groups may be too low, and is widened about as Student's tail would have it."""
-    side = Side(0.0, float(max(counting, scatter * groups / (groups - 6))), 0.0)
+    # Not by `@`, which wakes the threads of BLAS for a long epoch and then takes 10 ms.
+    side = Side(0.0, float(max(counting, np.square(scatter).sum() * groups / (groups - 6))), 0.0)
     return Estimate(log_value, side, side, Errors(_NO_WANDER, _NO_WANDER))
 
 
