@@ -31,6 +31,9 @@ def parse_options():
         "--weak", action="store_true", help="the threshold decides whether some frames are hits"
     )
     parser.add_argument("--strangers", action="store_true", help="another experiment shares the ports")
+    parser.add_argument("--changes", help="add and retire nodes: WAIT_S:VERB:NODE/...,...")
+    parser.add_argument("--apart", action="store_true", help="no node or lane sees another's folder")
+    parser.add_argument("--clocks", action="store_true", help="wall clocks are far apart, and jump")
     parser.add_argument("--edges", type=int, default=3)
     parser.add_argument("--racks", type=int, default=0, help="the edge nodes take them in turn")
     parser.add_argument("--scratch", type=Path, help="where the run's folder is made")
@@ -57,6 +60,8 @@ def run(options):
     patterns = Patterns(options.seed, options.poison, options.weak)
     if options.strangers:
         record["other"] = read_other_experiment(cluster, patterns)
+    retired = read_nodes(cluster, cluster.retired, patterns)
+    record["retired"] = {name: retired.get(name, {}).get("rows", []) for name in cluster.retired}
     records.save(folder, "record", record)
     records.save(folder, "disks-local", read_nodes(cluster, cluster.named("edge", "archive"), patterns))
     return folder

@@ -217,3 +217,62 @@ CASES |= {
         "seconds": 20,
     },
 }
+
+APART = {"apart": True, "seconds": 36}
+CENTRE = f"{ARCHIVES}+broker0+broker1+worker0+worker1"
+EVERYTHING = f"{EDGES}+{AGENTS}+{READERS}+{CENTRE}+store0"
+
+# Nodes are added and retired, epochs are indexed again, and clocks are wrong.
+CASES |= {
+    # Random faults, while a node of each tier is replaced.
+    "replacing": APART
+    | {"plan": None, "changes": "2:add:edge3/2:retire:edge0/3:back:edge0,4:add:archive3/2:retire:archive1"},
+    # Without the archive, a further edge disk goes the moment that `retire` has ended. Then the same in the archive.
+    "retire-and-lose": APART
+    | {
+        "plan": f"0:kill:{ARCHIVES}:20,5:pause:edge2:2,7:kill:{AGENTS}:1,9:kill:edge0:1",
+        "changes": "1:add:edge3/0:retire:edge0/0:wipe:edge1,25:retire:archive0/0:wipe:archive1",
+    },
+    # The same after `retire --dead`, while the store and the agents lose their disks. The dead return.
+    "dead-nodes": APART
+    | {
+        "plan": f"7:wipe:store0+{AGENTS}:0.1,10:pause:ledger0:4",
+        "changes": "1:try-dead:edge1/3:dead:edge0/0:wipe:edge1/4:try-retire:edge2/0:back:edge0,"
+        "8:dead:archive2/0:wipe:archive0/4:back:archive2",
+    },
+    # Retired nodes return with an old and an empty disk, and new lanes that know only the cluster file turn to them.
+    "returning": APART
+    | {
+        "plan": f"24:kill:{AGENTS}+{READERS}:1",
+        "changes": "1:add:edge3/0:retire:edge0/0:back-old:edge0/1:lanes:all/0:retire:edge1/0:back-empty:edge1/"
+        "1:lanes:all/3:add:edge0",
+    },
+    # Both ledgers and an agent are away while one of two edge nodes is replaced, and come back with empty disks.
+    "away-for-a-change": APART
+    | {
+        "plan": "2:wipe:ledger0+ledger1+agent1+api1:18,22:wipe:store0+agent0:0.1",
+        "changes": "3:add:edge2/1:retire:edge0/0:lanes:all",
+        "edges": 2,
+    },
+    # Random faults, while epochs are indexed again from edge nodes that have trimmed their pixels.
+    "reindexing": {"plan": None, "seconds": 40, "reindex": True, "edge_gib": 0.05, "expect": "new versions"},
+    # Corrections wait for the link, and outlast failovers, the end of every process, and lost or old disks.
+    "failing-corrections": {
+        "plan": f"4:pause:{CENTRE}:9,7:kill:ledger0:1,10:kill:agent0:1,12:kill:ledger1+agent1:1,"
+        f"19:kill:{EVERYTHING}:0.1,32:rollback:store0+{AGENTS}:0.1,38:wipe:ledger0+ledger1:0.1",
+        "seconds": 48,
+        "reindex": True,
+        "edge_gib": 0.1,
+        "expect": "new versions",
+    },
+    # Epochs are indexed again from peaks that are moving off a node, under wall clocks that disagree and jump.
+    "all-at-once": APART
+    | {
+        "plan": None,
+        "changes": "3:add:edge3/4:retire:edge1/3:back-empty:edge1,10:retire:archive0",
+        "reindex": True,
+        "clocks": True,
+    },
+    # Wrong wall clocks alone must not lengthen a transition.
+    "clocks": {"plan": "", "seconds": 30, "clocks": True},
+}

@@ -12,7 +12,9 @@ HALT_S = 1.0
 
 
 def _content(command):
-    return [command.get(name) or None for name in ("epoch", "set", "step", "stop", "confirm", "after")]
+    return [
+        command.get(name) or None for name in ("epoch", "set", "step", "stop", "confirm", "after", "reindex")
+    ]
 
 
 def retunes(command):
@@ -134,8 +136,8 @@ def moves_happen_once_and_in_order(record):
             yield f"the motors were told {told}, which is not an accepted command"
             continue
         command, order = accepted[told["id"]]["command"], accepted[told["id"]]["reply"]["order"]
-        if retunes(command):
-            yield f"the motors were told {told}, which is for the edge nodes"
+        if retunes(command) or "reindex" in command:
+            yield f"the motors were told {told}, which moves nothing"
             continue
         if order < last_order:
             yield f"the motors were told {told} out of order"
@@ -152,7 +154,11 @@ def moves_happen_once_and_in_order(record):
     for name, decision in accepted.items():
         if decision["state"] not in ("settled", "failed"):
             yield f"{name} is still {decision['state']}"
-        elif retunes(decision["command"]) or _is_for_a_person(decision["command"]):
+        elif (
+            retunes(decision["command"])
+            or _is_for_a_person(decision["command"])
+            or "reindex" in decision["command"]
+        ):
             continue
         elif decision["state"] == "settled" and not times_told[name] and not decision["command"].get("stop"):
             yield f"{name} is settled, but the motors were never told"

@@ -1,6 +1,7 @@
 """Promise 4: each hit gets the outcome that it deserves."""
 
 from audit.check_storage import frames_in, listed_frames
+from audit.check_versions import versions_of
 from audit.patterns import has_lattice, poison_of
 
 
@@ -25,13 +26,20 @@ def only_poison_fails_an_indexer(record):
 
 
 def outcomes_belong_to_their_hits(record):
-    """Random spots are never indexed, and nineteen crystals in twenty are."""
+    """Random spots are never indexed, and nineteen crystals in twenty are, given the right cell."""
     disks = record["disks"]
     hits = [key for key in disks["hits"] if not (record["poison"] and poison_of(key[1]))]
     for key in hits:
         if key in disks["indexed"] and not has_lattice(*key):
             yield f"hit {key} has no lattice, but is stored as indexed"
-    crystals = [key in disks["indexed"] for key in hits if has_lattice(*key)]
+    versions = versions_of(record)
+    hopeless = {
+        (result["run"], frame)
+        for result in record["final"]
+        if versions[result["epoch"]][-1]["cell"] == "wrong"
+        for frame in frames_in(result)
+    }
+    crystals = [key in disks["indexed"] for key in hits if has_lattice(*key) and key not in hopeless]
     if sum(crystals) < 0.95 * len(crystals):
         yield f"only {sum(crystals)} of {len(crystals)} crystals are indexed"
 

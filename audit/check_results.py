@@ -138,7 +138,7 @@ def _is_ratio(coverage):
 
 
 def what_is_settled_stays(record):
-    """A closed epoch never opens. Only a late frame shortens the missing list, or reopens a final epoch."""
+    """A closed epoch never opens. Late frames alone shorten the missing list. They or a new version undo `final`."""
     results = sorted(
         (view["result"] for view in _distinct(record)), key=lambda each: (each["epoch"], each["version"])
     )
@@ -150,7 +150,8 @@ def what_is_settled_stays(record):
                 "opened again": before["state"] != "open" and after["state"] == "open",
                 "misses fewer frames than arrived": was["missing"] - now["missing"] > arrived,
                 "is no longer final": before["state"] == "final" != after["state"]
-                and not (arrived or now["hits"] != was["hits"] or record["beyond"]),
+                and not (arrived or now["hits"] != was["hits"] or record["beyond"])
+                and before["indexing"] == after["indexing"],
             }
             for rule in filter(rules.get, rules):
                 yield f"epoch {after['epoch']} {rule}, from version {before['version']} to {after['version']}"
@@ -335,6 +336,9 @@ def the_plan_had_its_effect(record):
         "two geometries": len({name for each in record["geometries"].values() for name in each["lattices"]})
         > 1,
         "leaps": any(arming["gap_size"] for arming in record["armings"]),
+        "new versions": any(
+            result["indexing"]["version"] and result["remote"]["indexed"] for result in record["final"]
+        ),
         "blind stops": blind_stops(record),
         "repeated stops": any(repeated_stops(record)),
     }

@@ -5,8 +5,8 @@ from collections import defaultdict
 from audit.check_commands import accepted_commands
 from audit.check_epochs import reduced_within
 from audit.check_storage import frames_in
+from audit.check_versions import corrections, versions_of
 from audit.patterns import WEAK_SPOTS
-from audit.site import GEOMETRIES
 
 DEFAULT_MIN_PEAKS = 12
 
@@ -45,22 +45,25 @@ def _versions(disks):
 
 
 def epochs_keep_their_geometry(record):
-    """That of the last settled command before it: in its result, its exported file and every one of its lattices."""
+    """That of the last command or correction: in its result, its exported file and every one of its lattices."""
     changes = [
         each["command"]
         for each in accepted_commands(record)
         if each["state"] == "settled" and "geometry" in (each["command"].get("set") or {})
     ]
-    pairs = set()
+    pairs, versions = set(), versions_of(record)
     for result in _steady(record):
         earlier = [change["set"]["geometry"] for change in changes if change["epoch"] < result["epoch"]]
-        wanted = earlier[-1] if earlier else GEOMETRIES[0]
+        wanted = earlier[-1] if earlier else versions[result["epoch"]][-1]["geometry"]
         pairs.add((wanted, result["geometry"]))
         exported = record["geometries"].get(f"epoch_{result['epoch']:04}", {"file": wanted, "lattices": {}})
         if exported["file"] != wanted or exported["lattices"].keys() - {wanted}:
             yield f"epoch {result['epoch']} was taken with {wanted}, but its export fits {exported}"
         if not record["beyond"] and sum(exported["lattices"].values()) != result["remote"]["indexed"]:
             yield f"epoch {result['epoch']} has {result['remote']['indexed']} indexed, but its stream has {exported}"
+    # A correction may give the same panels another name.
+    if corrections(record):
+        pairs = {(wanted, min(it for name, it in pairs if name == wanted)) for wanted, _ in pairs}
     if not len(pairs) == len(dict(pairs)) == len({digest for _, digest in pairs}):
         yield f"geometries and their names in results are not one to one: {sorted(pairs)}"
 

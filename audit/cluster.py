@@ -3,8 +3,10 @@
 import contextlib
 import os
 import resource
+import shutil
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 from audit.site import BEAMLOOP, Site, write_site
@@ -29,18 +31,48 @@ class Cluster(Site):
         ]
         for place, node in enumerate(node for node in nodes if node["role"] == "edge" and options.racks):
             node["rack"] = f"rack{place % options.racks}"
+        for node in nodes if options.apart else []:
+            node["machine"] = node["name"]
         settings = {"credentials": "credentials", "data": "data", "store": {"kind": options.store}}
         subprocess.run([*BEAMLOOP, "init", str(folder)], check=True, capture_output=True)
         write_site(folder, settings | {"node": nodes}, f"127.0.0.1:{options.port}", options)
         (folder / "logs").mkdir()
         super().__init__(folder)
-        self.processes = {}
+        self.processes, self.retired, self._options = {}, set(), options
+
+    def enlist(self, name):
+        """Gives a node that is in no file an address. Returns the options that `cluster add` needs for it."""
+        role, address = name.rstrip("0123456789"), f"127.0.0.1:{self._options.port + 2 + 2 * len(self.nodes)}"
+        node = self.nodes.setdefault(name, {"name": name, "role": role, "address": address})
+        room = ["--disk-gib", str(self._options.edge_gib)] * (role == "edge")
+        return ["--role", role, "--address", node["address"], *room]
+
+    def data(self, name):
+        return self._machine_of(name) / "data" / name
+
+    def _machine_of(self, name):
+        """The folder that the node runs in. One of its own has the site's files, and no other node's data."""
+        folder = self.folder / "machines" / name if self._options.apart else self.folder
+        if not folder.exists():
+            folder.mkdir(parents=True)
+            for path in [self.folder / "credentials", *self.folder.glob("*.*")]:
+                (shutil.copytree if path.is_dir() else shutil.copy)(path, folder / path.name)
+        return folder
 
     def start(self, name, file=None):
+        role = self.nodes[name]["role"]
+        program = [sys.executable, "-m", "audit.wrong_clock"] if self._options.clocks else BEAMLOOP
         path = os.pathsep.join(filter(None, [str(CHECKOUT), os.environ.get("PYTHONPATH")]))
         with (self.folder / "logs" / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(
-                [*BEAMLOOP, "node", self.roles[name], str(file or self.file), "--name", name],
+                [
+                    *program,
+                    "node",
+                    role,
+                    str(file or self._machine_of(name) / self.file.name),
+                    "--name",
+                    name,
+                ],
                 stdout=log,
                 stderr=log,
                 start_new_session=True,

@@ -21,8 +21,9 @@ def read_node(folder, patterns):
     facts = defaultdict(set)
     for stored in read_folder(folder, [Kind.OUTCOMES]):
         for frame, status, reason in stored.records.rows[["frame", "status", "reason"]].tolist():
-            for fact in ("outcomes", "indexed" if status == 1 else REASONS.get(reason, "failed")):
-                facts[fact].add((stored.records.run, frame))
+            version, cause = divmod(reason, 8)
+            for fact in ("outcomes", "indexed" if status == 1 else REASONS.get(cause, "failed")):
+                facts[f"{fact} in {version}"].add((stored.records.run, frame))
     for stored in read_folder(folder, [Kind.FRAMES]):
         rows = stored.records.rows[["frame", "flags", "reduction", "pixel_bytes", "monitor"]].tolist()
         for place, (frame, flags, version, pixel_bytes, monitor) in enumerate(rows):

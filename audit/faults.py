@@ -1,6 +1,7 @@
 """Overlapping faults. At most one edge or archive disk is harmed between repairs, since no more is promised."""
 
 import asyncio
+import math
 import shutil
 import signal
 import threading
@@ -71,7 +72,9 @@ class OutsideFaults:
     async def repaired(self):
         """What the manual tells an operator to wait for before taking the next disk away."""
         nodes = [
-            node for node in await self._clients.get("/nodes", 3) or [] if node["role"] in ("edge", "archive")
+            node
+            for node in await self._clients.get("/nodes", 3) or []
+            if node["role"] in ("edge", "archive") and node["state"] != "retired"
         ]
         return bool(nodes) and all(node["gauges"].get("single_copy_batches") == 0 for node in nodes)
 
@@ -84,7 +87,7 @@ class Faults(OutsideFaults):
         self._repairing = False
 
     async def run(self, options):
-        self.calm = options.plan == ""
+        self.calm = options.plan == "" and not options.changes
         if not self.calm:
             await self.keep_copies()
         if options.plan is None:
@@ -92,11 +95,11 @@ class Faults(OutsideFaults):
         else:
             await self.as_planned(options.seconds, options.plan)
 
-    def _old(self, name):
+    def old(self, name):
         return self._cluster.folder / "old" / name
 
     def _keep_copy(self, name):
-        keep_copy(self._cluster.data(name), self._old(name))
+        keep_copy(self._cluster.data(name), self.old(name))
 
     async def keep_copies(self):
         """Takes the disk images that a rollback goes back to, each while its node stands still."""
@@ -110,7 +113,7 @@ class Faults(OutsideFaults):
         if kind == "kill":
             self._keep_copy(name)
         else:
-            harm_folder(kind, self._cluster.data(name), self._old(name), self._rng)
+            harm_folder(kind, self._cluster.data(name), self.old(name), self._rng)
 
     async def inflict(self, kind, names, seconds):
         cluster = self._cluster
@@ -163,6 +166,27 @@ class Faults(OutsideFaults):
         """Of a whole role, or of the one node of that name."""
         if names := self._claim(self._cluster.named(role) or [role]):
             await self.inflict(kind, names, seconds)
+
+    async def switch_off(self, name):
+        """For good, as far as the other faults and the checks of the disks are concerned."""
+        while not self._claim([name]):
+            await asyncio.sleep(0.05)
+        del self._cluster.roles[name]
+        self._cluster.retired.add(name)
+        await asyncio.to_thread(self._cluster.kill, name)
+        self.log.append({"kind": "off", "names": [name], "t": time.monotonic(), "until_t": math.inf})
+        self._busy.discard(name)
+
+    def switch_on(self, name, in_service):
+        cluster = self._cluster
+        for entry in self.log:
+            if entry["names"] == [name] and entry["kind"] == "off":
+                entry["until_t"] = min(entry["until_t"], time.monotonic())
+        if name not in cluster.processes:
+            cluster.start(name)
+        if in_service:
+            cluster.roles[name] = cluster.nodes[name]["role"]
+            cluster.retired.discard(name)
 
     async def _lose_disk(self, kind, names, seconds):
         await self.inflict(kind, names, seconds)

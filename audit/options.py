@@ -16,6 +16,10 @@ def add_load_options(parser):
     parser.add_argument(
         "--geometry", action="store_true", help="steer the geometry too, and edit it at the end"
     )
+    parser.add_argument(
+        "--reindex", action="store_true", help="have epochs indexed again, not with --geometry"
+    )
+    parser.set_defaults(changes="")
     parser.add_argument("--ring", action="store_true", help="overwrite and reuse each buffer in its callback")
     parser.add_argument("--raw-lane", action="store_true", help="the second lane leaves reducing to the edge")
     parser.add_argument("--astray", action="store_true", help="a further lane makes up run and frame numbers")
@@ -51,6 +55,7 @@ def add_load_options(parser):
             "repeated stops",
             "two geometries",
             "leaps",
+            "new versions",
         ],
         help="or the run is void",
     )

@@ -48,9 +48,15 @@ def geometry_text(name):
     return "\n".join(lines) + "\n"
 
 
-CELL = "lattice_type = orthorhombic\ncentering = P\nal = 90 deg\nbe = 90 deg\nga = 90 deg\n" + "".join(
-    f"{name} = {edge} A\n" for name, edge in zip("abc", EDGES_A, strict=True)
-)
+def _cell_text(edges_a):
+    lines = (f"{name} = {edge} A\n" for name, edge in zip("abc", edges_a, strict=True))
+    return "lattice_type = orthorhombic\ncentering = P\nal = 90 deg\nbe = 90 deg\nga = 90 deg\n" + "".join(
+        lines
+    )
+
+
+CELL = _cell_text(EDGES_A)
+CELLS = {"right": CELL, "wrong": _cell_text((22.0, 26.0, 29.0))}
 
 
 def _crystal_spots(rng):

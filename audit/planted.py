@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 from audit import (
+    check_changes,
     check_commands,
     check_epochs,
     check_indexing,
@@ -14,9 +15,11 @@ from audit import (
     check_storage,
     check_strangers,
     check_trials,
+    check_versions,
     formats,
     records,
 )
+from audit.patterns import CELLS
 from audit.report import CHECKS
 from audit.site import MANUAL, MASK
 
@@ -238,8 +241,29 @@ TRIAL_FLAWS = [
     {"how": "stop", "ending": "interrupted", "code": 1},
 ]
 MIXTURES = ["theirs here", "ours there", "acknowledged by ours", "their result", "no alarm"]
+
+
 # Checks with several rules get a breach for each.
+def _retire_in_vain(record, code):
+    block, tries = record["blocks"][-1], [{"code": code, "said": ""}]
+    record["changes"].append({"verb": "retire", "name": "edge9", "until_t": 0, "tries": tries})
+    record["retired"]["edge9"] = [[block["run"], block["frames"][0]]]
+
+
+def _correct_unheeded(record):
+    """A wrong cell for epoch 0, whose outcomes and verdict stay as they were."""
+    version, disks = len(check_versions.versions_of(record)[0]), record["disks"]
+    command = {"id": "planted", "epoch": 0, "reindex": {"cell": CELLS["wrong"], "epochs": [0]}}
+    reply = {"status": "accepted", "order": 10**6}
+    record["decisions"]["planted"] = {"command": command, "reply": reply, "reindexed": {"0": version}}
+    disks[f"outcomes in {version}"] = disks[f"indexed in {version}"] = disks["rows"]
+    first = next(view["result"] for view in record["views"] if view["result"]["epoch"] == 0)
+    first["verdict"] |= {"yield": "better", "against": 0, "indexing_versions": [0, version]}
+
+
 VARIANTS = {
+    check_changes.changes_of_nodes_finish: (_retire_in_vain, [[1]]),
+    check_changes.only_nodes_in_service_take_frames: (_retire_in_vain, [[0]]),
     check_setups.epochs_keep_their_geometry: (_spoil_the_export, [["file"], ["lattices"]]),
     check_strangers.experiments_never_mix: (_mix, [[how] for how in MIXTURES]),
     check_strangers.stray_frames_are_saved_and_reported: (
@@ -251,6 +275,12 @@ VARIANTS = {
 # Each just misses the one case in which a stop may be called again.
 NEAR_MISSES = [([], True), ([1], False), ([2.5], True), ([1], True, 3)]
 PLANTS = {
+    check_versions.corrections_reach_their_epochs: _correct_unheeded,
+    check_versions.outcomes_follow_their_version: _correct_unheeded,
+    check_versions.verdicts_compare_like_with_like: _correct_unheeded,
+    check_versions.results_rest_on_one_version: lambda record: _last_view(record)["remote"].update(
+        indexed=10**9
+    ),
     check_setups.weak_frames_follow_the_threshold: _ignore_the_threshold,
     check_setups.transitions_are_exported: _drop_a_transition,
     check_strangers.leaps_become_transitions: _leap_unnoticed,

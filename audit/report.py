@@ -3,6 +3,7 @@
 from collections import Counter
 
 from audit import (
+    check_changes,
     check_commands,
     check_epochs,
     check_indexing,
@@ -12,6 +13,7 @@ from audit import (
     check_storage,
     check_strangers,
     check_trials,
+    check_versions,
     formats,
 )
 from audit.gateway import TICK_S
@@ -28,6 +30,8 @@ CHECKS = [
         check_setups,
         check_strangers,
         check_trials,
+        check_changes,
+        check_versions,
         formats,
     )
     for check in module.CHECKS
@@ -75,6 +79,14 @@ def describe(record):
         lines.append(
             f"Blocks of the {sender} lane, by whether saved: {dict(Counter(each['saved'] for each in record[sender]))}"
         )
+    if record["changes"]:
+        steps = (
+            f"{each['verb']} {each['name']} {each['until_t'] - each['t']:.0f} s" for each in record["changes"]
+        )
+        lines.append(f"Changes of nodes: {', '.join(steps)}")
+    if corrections := check_versions.corrections(record):
+        waiting = sum(view["result"]["indexing"]["next_version"] is not None for view in record["views"])
+        lines.append(f"Corrections: {len(corrections)}. Results seen while a new version grew: {waiting}")
     if record["trials"]:
         endings = [(each["how"], each["trial"] and each["trial"]["ending"]) for each in record["trials"]]
         lines.append(f"Trials, with how they were interrupted and ended: {endings}")

@@ -7,8 +7,10 @@ import gc
 import random
 import time
 
+from audit.changes import Changes
 from audit.check_storage import frames_in
 from audit.clients import HEALTHY, Clients
+from audit.corrections import correct_often
 from audit.detector import LANE_SHARES, Detector
 from audit.exports import hits_in, read_geometries
 from audit.formats import store_formats
@@ -54,6 +56,7 @@ class Session:
         self.trials = Trials(rng("trials"), self)
         self.stray = WrongSender("stray", cluster.file, patterns)
         self.foreign = WrongSender("foreign", cluster.folder / OTHER_FILE, patterns)
+        self.changes, self.correcting_rng = Changes(rng("changes"), self), rng("corrections")
         self.harassing = True
 
     async def _restart_gateway(self):
@@ -76,14 +79,21 @@ class Session:
                 await asyncio.gather(*faults, self.gateway.reopen(0.01))
 
     async def connect(self, stack):
-        settings, detector = read_cluster(self.cluster.file), self.detector
+        self._stack, self._every_lane = stack, []
         await stack.enter_async_context(self.gateway)
+        await self.open_lanes()
+
+    async def open_lanes(self):
+        """They know only the cluster file, and take over from any earlier ones."""
+        settings, detector, lanes = read_cluster(self.cluster.file), self.detector, []
         for number in range(len(LANE_SHARES)):
             host, edges = host_in(settings, f"lane{number}"), settings.nodes("edge")
             callbacks = {"on_saved": detector.on_saved, "on_lost": detector.on_lost}
             threads = 0 if self.options.raw_lane and number == 1 else None
             lane = Lane(host, edges, number, WINDOW_S, threads=threads, **callbacks)
-            detector.lanes.append(await stack.enter_async_context(lane))
+            lanes.append(await self._stack.enter_async_context(lane))
+        detector.lanes = lanes
+        self._every_lane += lanes
 
     async def _all_ready(self):
         nodes = await self.clients.get("/nodes", 3)
@@ -185,6 +195,8 @@ class Session:
                 steering.append(group.create_task(clients.retune(self.retuning_rng, knobs)))
             for knob, values in self._knobs().items():
                 steering.append(group.create_task(clients.alternate(self.retuning_rng, knob, values)))
+            if options.reindex:
+                steering.append(group.create_task(correct_often(self.correcting_rng, clients)))
             if options.manual:
                 steering.append(group.create_task(clients.attend(self.person_rng)))
             mischief = [
@@ -195,7 +207,7 @@ class Session:
             steering.append(group.create_task(self.scenes.play()))
         with self.watcher:
             await asyncio.sleep(3)
-            await self.faults.run(options)
+            await asyncio.gather(self.faults.run(options), self.changes.play(options.changes))
             self.harassing = False
             if options.trials:
                 await trials
@@ -206,7 +218,7 @@ class Session:
         self.counter.end()
         await asyncio.gather(*steering)
         await _until(self._all_offered, SETTLE_S)
-        await asyncio.gather(*(lane.flush() for lane in self.detector.lanes))
+        await asyncio.gather(*(lane.flush() for lane in self._every_lane))
         await asyncio.sleep(2)
         settled = await _until(self._settled, SETTLE_S)
         for task in tasks:
@@ -289,6 +301,8 @@ class Session:
             and self.options.scenes is None
             and not (self.options.trials or self.options.leaps),
             "trials": self.trials.log,
+            "changes": self.changes.log,
+            "retired": {},
             "stray": self.stray.blocks,
             "foreign": self.foreign.blocks,
             "other": None,
@@ -299,7 +313,7 @@ class Session:
             "beyond": self.options.beyond,
             "expect": self.options.expect,
             "poison": self.cluster.poison,
-            "edges": self.cluster.named("edge"),
+            "edges": [name for name, node in self.cluster.nodes.items() if node["role"] == "edge"],
             "keepers": self.cluster.named("edge", "archive"),
             "watched": self.watcher.watched,
             "stalls": self.watcher.stalls,
