@@ -272,6 +272,7 @@ CASES |= {
         "changes": "3:add:edge3/4:retire:edge1/3:back-empty:edge1,10:retire:archive0",
         "reindex": True,
         "clocks": True,
+        "expect": "new versions",
     },
     # Wrong wall clocks alone must not lengthen a transition.
     "clocks": {"plan": "", "seconds": 30, "clocks": True},

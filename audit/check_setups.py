@@ -57,7 +57,9 @@ def epochs_keep_their_geometry(record):
         wanted = earlier[-1] if earlier else versions[result["epoch"]][-1]["geometry"]
         pairs.add((wanted, result["geometry"]))
         exported = record["geometries"].get(f"epoch_{result['epoch']:04}", {"file": wanted, "lattices": {}})
-        if exported["file"] != wanted or exported["lattices"].keys() - {wanted}:
+        # The few lattices that a wrong cell gives are found by chance, and fit no geometry.
+        fitting = {wanted, "none"} if versions[result["epoch"]][-1]["cell"] == "wrong" else {wanted}
+        if exported["file"] != wanted or exported["lattices"].keys() - fitting:
             yield f"epoch {result['epoch']} was taken with {wanted}, but its export fits {exported}"
         if not record["beyond"] and sum(exported["lattices"].values()) != result["remote"]["indexed"]:
             yield f"epoch {result['epoch']} has {result['remote']['indexed']} indexed, but its stream has {exported}"
