@@ -87,3 +87,14 @@ CPU time for 60,000 crystals on 64 panels, one run each, on an AMD Zen 5 core at
 | 900 Å cubic to 2 Å | 43 s | 0.5 GB |
 
 Nothing waits for it, so it was not tuned.
+
+The cost to the ledger was measured on real processes at 600 Hz and 30% hits, with up to 12,000 crystals. The whole cluster shared three cores, on
+that machine at a load of about 70. Periods of 15 s with and without a viewer asking took turns. Higher rates and a whole shift were not tried.
+
+| Three periods each | Asking | Not asking |
+|---|---|---|
+| The ledger's share of a core | 0.35, 0.46, 0.46 | 0.39, 0.48, 0.44 |
+| 99th percentile of the edge's age, in s | 0.22, 0.18, 0.25 | 0.20, 0.19, 0.24 |
+| The same of the centre's | 0.26, 0.23, 0.29 | 0.24, 0.22, 0.28 |
+
+The first answer took 6 s. With the cores that busy, later ones were up to 23 s old.

@@ -40,6 +40,8 @@ def add_completeness_routes(routes: Routes, services: Services) -> None:
         try:
             aim = msgspec.convert(msgspec.structs.asdict(given), Aim)
         except msgspec.ValidationError as error:
-            raise InputError(f"{error}. A completeness is a share, such as 0.95.") from None
+            raise InputError(
+                f"{error}. Give a resolution in angstrom, and a completeness as a share."
+            ) from None
         await known_epoch(services, n)
         return as_json(msgspec.Raw(await recent.get((n, aim), partial(encoded, n, aim))))

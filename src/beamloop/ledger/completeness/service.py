@@ -204,7 +204,7 @@ class CompletenessService:
                 return
             question.predicted, question.reason = answer, ""
             lately = sample.tag_share(books[-1].epoch.number)
-            question.frames_a_crystal = sample.indexed / total
+            question.frames_a_crystal = sample.indexed / max(total, 1)
             question.tag_share_ratio = sample.tag_share() / lately if lately else math.inf
         else:
             question.predicted, question.reason = None, ""
