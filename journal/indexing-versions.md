@@ -59,6 +59,25 @@ A detector that is moved by hand gets a geometry with another camera length, and
 alike if their panels lie alike, whatever the camera length and photon energy. A correction of the distance alone gets a name of its own.
 The default takes in all samples for a geometry, since the beam centre does not depend on the sample.
 
+## A corrected distance
+
+At first a corrected `clen` was an offset, which every other distance got too. An offset needs to know whether a file still has the error, and nothing says so.
+Correcting 100 mm to 102 and then loading that very file gave 104. Now a correction replaces one value by another, and claims nothing about other distances. `coffset`
+already is the field's way to give an offset. Loading the corrected file ends the correction, so that a later move to a true 100 mm is taken as it is.
+
+One case cannot be told from the files: a steered geometry with new panels and a new distance, which is then given to `reindex` too. Up to 5% it counts as a
+correction. Beyond that the command is rejected, since it would probably give an earlier epoch the distance of a later one.
+
+## Screening across a correction
+
+With half of the hits ice and the centre 5 pixels off, a correction alone took the hit rate from 0.30 to 0.16, and was called "worse".
+
+| Option | Judgement |
+|---|---|
+| Screen later epochs with the old geometry too | Hides ice for good, and the fault returns once the corrected file is steered |
+| Screen earlier epochs again | Gives the most. But a frame's marks would change under published counts of hits, which never fall, and the peaks of every frame would be read again. Not built |
+| Leave hit rate and indexing rate undecided across the correction | Chosen. Ice does not index, so yield and resolution are still judged |
+
 ## What went wrong
 
 The tests' indexers give a resolution that follows from the vectors, the cell and their own name, so any mixture shows. Runs with faults

@@ -17,7 +17,7 @@ from beamloop.model.records import MAX_VERSION
 from beamloop.model.setups import Setup, content_name
 from beamloop.science.geometry import parse_geometry, tiled_geometry
 from beamloop.sim.seeded.standins import CELL, GEOMETRY
-from beamloop.verdicts.likeness import Indexed
+from beamloop.verdicts.likeness import Indexed, Screened
 from tests.control.bench import Bench
 from tests.ledger.corrections import OTHER_CELL, shifted
 
@@ -63,10 +63,10 @@ def test_a_geometry_goes_to_every_epoch_with_the_same_fault_and_each_keeps_its_o
     assert shift.reindex(geometry=corrected) == [1, 2]
     shift.open()
     shift.open(GEOMETRY.supplied(200))
-    assert shift.places() == [(30, 100), (8, 152), (8, 102), (8, 102), (8, 202)]
+    assert shift.places() == [(30, 100), (8, 150), (8, 102), (8, 102), (8, 200)]
     assert (shift.differences(0, 1), shift.differences(1, 4)) == (["geometries"], [])
     with pytest.raises(InputError, match="would change nothing"):
-        shift.reindex(geometry=corrected.replace("0.102", "0.202"))
+        shift.reindex(geometry=corrected.replace("0.102", "0.2"))
     shift.open(parse_geometry(shifted(9)))
     assert shift.places()[-1] == (9, 100)
 
@@ -117,6 +117,83 @@ def test_a_sample_without_a_cell_takes_none_away_from_its_earlier_epochs():
     with pytest.raises(InputError, match="change nothing"):
         shift.reindex()
     assert shift.reindex(cell=OTHER_CELL) == [1]
+
+
+@pytest.mark.parametrize("pixels", [0, 8])
+@pytest.mark.parametrize("values", [(102, 9500), (100, 9520)])
+def test_loading_the_corrected_file_ends_the_correction_and_the_epochs_are_still_compared(pixels, values):
+    shift, refined = Shift(), parse_geometry(shifted(pixels, GEOMETRY.supplied(*values)))
+    shift.open()
+    shift.reindex(geometry=refined.text())
+    for geometry in GEOMETRY, refined, refined, refined.supplied(100, 9500):  # The last is a real move.
+        shift.open(geometry)
+    assert shift.places() == [(pixels, values[0])] * 4 + [(pixels, 100)]
+    energies = [shift.catalogue.geometry_of(it).photon_ev for it in shift.catalogue.epochs]
+    assert energies == [values[1]] * 4 + [9500]
+    assert [shift.differences(0, it) for it in range(5)] == [[]] * 5
+
+
+def test_a_corrected_distance_holds_again_when_the_detector_returns_to_it():
+    shift = Shift()
+    shift.open()
+    shift.reindex(geometry=GEOMETRY.supplied(102).text())
+    for distance_mm in 150, 100:
+        shift.open(GEOMETRY.supplied(distance_mm))
+    assert shift.places() == [(0, 102), (0, 150), (0, 102)]
+    shift.reindex(geometry=GEOMETRY.supplied(103).text())
+    assert shift.places() == [(0, 103), (0, 150), (0, 103)]
+    shift.reindex(geometry=GEOMETRY.text())
+    assert shift.places() == [(0, 100), (0, 150), (0, 100)]
+
+
+@pytest.mark.parametrize("pixels", [0, 8])
+@pytest.mark.parametrize("with_file", [False, True])
+@pytest.mark.parametrize("loaded", [False, True])
+def test_a_correction_tried_on_the_current_epoch_is_carried_on_with_its_distance(pixels, with_file, loaded):
+    shift, refined = Shift(), shifted(pixels, GEOMETRY.supplied(102))
+    for distance_mm in 100, 150, 100:
+        shift.open(GEOMETRY.supplied(distance_mm))
+    shift.reindex(geometry=refined, epochs=(2,))
+    if loaded:
+        shift.open(parse_geometry(refined))
+    assert shift.reindex(**{"geometry": refined} if with_file else {}) == [0, 1]
+    assert shift.places() == [(pixels, 102), (pixels, 150)] + [(pixels, 102)] * (1 + loaded)
+    assert shift.differences(0, 2) == []
+
+
+@pytest.mark.parametrize("epochs", [None, (0,), (0, 1)])
+def test_a_file_that_was_steered_first_still_corrects_the_distance(epochs):
+    shift, refined = Shift(), shifted(8, GEOMETRY.supplied(102))
+    shift.open()
+    shift.open(parse_geometry(refined))
+    assert shift.reindex(geometry=refined, epochs=epochs) == list(epochs or [0])
+    assert shift.places() == [(8, 102)] * 2
+
+
+def test_a_steered_file_that_also_moved_the_detector_is_not_taken_for_a_correction_of_the_distance():
+    shift, moved = Shift(), shifted(8, GEOMETRY.supplied(150))
+    shift.open()
+    shift.open(parse_geometry(moved))
+    with pytest.raises(InputError, match="If that was a move"):
+        shift.reindex(geometry=moved)
+    assert (shift.reindex(), shift.places()) == ([0], [(8, 100), (8, 150)])
+
+
+def test_hit_rates_are_compared_across_a_move_and_not_across_a_correction():
+    def differ(first, second):
+        return Screened.of(shift.catalogue.epochs[first]).differs_from(
+            Screened.of(shift.catalogue.epochs[second])
+        )
+
+    shift = Shift()
+    for geometry in GEOMETRY, GEOMETRY, GEOMETRY.supplied(102):
+        shift.open(geometry)
+    assert not differ(1, 2)
+    shift.reindex(geometry=GEOMETRY.supplied(102).text(), epochs=(1,))
+    assert (differ(0, 1), differ(1, 2)) == (False, True)
+    for distance_mm in 102, 150:
+        shift.open(parse_geometry(shifted(8, GEOMETRY.supplied(distance_mm))))
+    assert (differ(2, 3), differ(3, 4)) == (True, False)
 
 
 def test_a_cell_goes_only_to_the_same_sample():

@@ -14,6 +14,10 @@ from beamloop.model.indexing import Indexing
 from beamloop.model.setups import Setup, content_name
 from beamloop.science.geometry import Geometry, stored_geometry
 
+# For a camera length or photon energy that was wrong, by its name and its value: what it should have been.
+Replacements = dict[tuple[str, float | None], float | None]
+VALUES = "distance_mm", "photon_ev"
+
 
 class Catalogue:
     """Read from the map at the start of a tenure, and kept in step with all that is written during it."""
@@ -62,23 +66,49 @@ class Catalogue:
     def layout_of(self, epoch: Epoch) -> str:
         return epoch.indexing.layout or self._layout_named(geometry_name(epoch))
 
+    def former_values(self, epoch: Epoch) -> Replacements:
+        """From each value that the edge nodes loaded for it, or that it was ever indexed with, to the present one."""
+        names = [epoch.setup.geometry if epoch.setup else INHERITED]
+        names += [geometry_name(epoch.at_version(it)) for it in range(epoch.indexing.version + 1)]
+        return {
+            (name, old): new
+            for former in names
+            for name, old, new in zip(VALUES, self._values(former), self._values(names[-1]), strict=True)
+        }
+
+    def corrected_under(self, layout: str) -> Replacements:
+        """The values that were put right in the epochs with this layout."""
+        epochs = (it for it in self.epochs if it.indexing.geometry and it.indexing.layout == layout)
+        steps = (step for epoch in epochs for step in self.former_values(epoch).items())
+        return {(name, old): new for (name, old), new in steps if old != new}
+
     def indexing_under(self, setup: Setup | None) -> Indexing:
-        """For an epoch that opens, less its indexer. A correction lasts until the edge nodes load other panels."""
+        """For an epoch that opens, less its indexer.
+
+        A correction lasts until the edge nodes load the corrected geometry, or other panels. In the first case its
+        layout goes on, so that the epochs before and after are still compared.
+        """
         last, layout = (
             self.epochs[-1] if self.epochs else None,
             self._layout_named(setup.geometry if setup else ""),
         )
-        if not (setup and last and last.setup and last.indexing.geometry):
+        if not (setup and last and last.setup and last.indexing.layout):
             return Indexing(layout=layout)
-        corrected = replace(last.indexing, version=0)
+        carried, indexed_with = replace(last.indexing, version=0), geometry_name(last)
         if setup.geometry == last.setup.geometry:
-            return corrected
-        if layout != self._layout_named(last.setup.geometry):
+            return carried
+        same_panels = layout == self._layout_named(last.setup.geometry)
+        values = self._values(setup.geometry)
+        if layout == self._layout_named(indexed_with):
+            is_news = not same_panels or values != self._values(last.setup.geometry)
+            if not carried.geometry or (is_news and values == self._values(indexed_with)):
+                return Indexing(layout=carried.layout)
+        elif not same_panels:
             return Indexing(layout=layout)
-        names = corrected.geometry, last.setup.geometry, setup.geometry
-        text = moved_like(*(stored_geometry(self._geometries[name]) for name in names)).text()
+        panels, loaded = (stored_geometry(self._geometries[it]) for it in (indexed_with, setup.geometry))
+        text = with_values(panels, loaded, self.corrected_under(carried.layout)).text()
         self.keep(name := content_name(text.encode()), text)
-        return replace(corrected, geometry=name)
+        return replace(carried, geometry=name)
 
     def is_new_geometry(self, setup: Setup | None) -> bool:
         """Whether the last steady epoch had another."""
@@ -86,6 +116,9 @@ class Catalogue:
 
     def _layout_named(self, name: str) -> str:
         return _layout_in(self._geometries[name]) if name in self._geometries else ""
+
+    def _values(self, name: str) -> tuple[float | None, ...]:
+        return _values_in(self._geometries[name]) if name in self._geometries else (None, None)
 
 
 def layout_of(geometry: Geometry) -> str:
@@ -102,11 +135,12 @@ def _layout_in(text: str) -> str:
     return layout_of(stored_geometry(text))
 
 
-def moved_like(geometry: Geometry, before: Geometry, after: Geometry) -> Geometry:
-    """With its camera length and photon energy changed by as much as they differ between the other two."""
+@lru_cache(maxsize=256)
+def _values_in(text: str) -> tuple[float | None, ...]:
+    return tuple(getattr(stored_geometry(text), name) for name in VALUES)
 
-    def moved(name: str) -> float | None:
-        own, old, new = (getattr(it, name) for it in (geometry, before, after))
-        return new if own == old or None in (own, old, new) else round(own + new - old, 6)  # type: ignore[no-any-return]
 
-    return geometry.supplied(moved("distance_mm"), moved("photon_ev"))
+def with_values(panels: Geometry, own: Geometry, replacements: Replacements) -> Geometry:
+    """`panels`, with the camera length and photon energy of `own`, or what replaces them."""
+    steps = ((name, getattr(own, name)) for name in VALUES)
+    return panels.supplied(*(replacements.get(step, step[1]) for step in steps))

@@ -3,6 +3,7 @@
 A correction replaces one old value: that of the current epoch or, if that has been put right by other means, the one
 before it. It applies to all epochs with that geometry or indexer, and to those of the current sample with that cell.
 A command that names its epochs changes only those, and only by what it gives. Either way they get the indexer in force.
+A camera length or photon energy replaces one old value too, and epochs that had another keep theirs.
 """
 
 from collections import defaultdict
@@ -12,7 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
-from beamloop.control.agent.catalogue import Catalogue, layout_of, moved_like
+from beamloop.control.agent.catalogue import VALUES, Catalogue, Replacements, layout_of, with_values
 from beamloop.control.epoch_map import MAX_GEOMETRY_BYTES, basis_of, geometry_name, geometry_writes
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
@@ -24,6 +25,7 @@ from beamloop.science.geometry import Geometry, parse_geometry
 from beamloop.science.geometry.shifting import shifted
 
 MAX_GEOMETRIES = 48  # With the limit on their bytes, this keeps a correction within one commit.
+MOST_DOUBTFUL = 0.05  # A value in force that differs by more from that before it may well be a move.
 NOTHING_TO_DO = (
     "That would change nothing: the epochs have this indexer, geometry and cell already. To index some again all the "
     "same, name them. Where the distance is a knob or stands under [detector], correct it by `coffset`, not `clen`."
@@ -40,11 +42,11 @@ class Correction(NamedTuple):
 
 
 class _Target(NamedTuple):
-    """A geometry, and the one that it corrects."""
+    """A corrected geometry."""
 
     geometry: Geometry
-    old: Geometry
     layout: str
+    gives: tuple[str, ...] = ()  # Those of `VALUES` that it is meant to set.
 
 
 def plan(request: Reindex, cluster: Cluster, catalogue: Catalogue, cell_on_file: str) -> Correction:
@@ -65,7 +67,7 @@ def plan(request: Reindex, cluster: Cluster, catalogue: Catalogue, cell_on_file:
     if request.geometry is not None:
         target = _checked(request.geometry, (named or epochs)[-1], cluster, catalogue)
     elif in_force and (geometry := catalogue.geometry_of(current)):
-        target = _Target(geometry, geometry, catalogue.layout_of(current))
+        target = _Target(geometry, catalogue.layout_of(current))
 
     def cell_of(epoch: Epoch) -> Hashable:
         text = epoch.cell or cell_on_file
@@ -83,6 +85,7 @@ def plan(request: Reindex, cluster: Cluster, catalogue: Catalogue, cell_on_file:
         gives_cell = (in_force or request.cell is not None) and wanted != NO_CELL
         new_cell = _with_old(alike, cell_of, wanted) if gives_cell else []
         chosen = _with_old(epochs, indexer_of, current.indexing.indexer) * in_force + new_geometry + new_cell
+    values = _replacements(target, (named or epochs)[-1], new_geometry, catalogue) if target else {}
     with_geometry, with_cell = ({it.number for it in each} for each in (new_geometry, new_cell))
     groups, texts = defaultdict[tuple[Indexing, str], list[int]](list), dict[str, str]()
     for epoch in (epochs[number] for number in sorted({it.number for it in chosen})):
@@ -95,7 +98,7 @@ def plan(request: Reindex, cluster: Cluster, catalogue: Catalogue, cell_on_file:
         )
         if target and epoch.number in with_geometry:
             if (name := geometry_name(epoch)) not in texts:
-                texts[name] = _text_for(epoch, target, catalogue)
+                texts[name] = _text_for(epoch, target, values, catalogue)
             indexing = replace(indexing, geometry=content_name(texts[name].encode()), layout=target.layout)
         groups[indexing, cell if epoch.number in with_cell else epoch.cell].append(epoch.number)
     if not groups:
@@ -141,26 +144,55 @@ def _checked(text: str, newest: Epoch, cluster: Cluster, catalogue: Catalogue) -
         raise InputError(f"The geometry cannot be used: {error}") from None
     old = _stored(newest, catalogue)
     is_set = "distance_mm" in cluster.instrument.knobs or cluster.detector.distance_mm is not None
-    geometry = geometry.supplied(
-        old.distance_mm if is_set or geometry.distance_mm is None else None,
-        old.photon_ev if cluster.detector.photon_ev is not None or geometry.photon_ev is None else None,
+    set_elsewhere = is_set, cluster.detector.photon_ev is not None
+    gives = tuple(
+        name
+        for name, ignored in zip(VALUES, set_elsewhere, strict=True)
+        if not ignored and getattr(geometry, name) is not None
     )
+    geometry = geometry.supplied(*(None if name in gives else getattr(old, name) for name in VALUES))
     if (layout := layout_of(geometry)) != layout_of(old):
-        return _Target(geometry, old, layout)
+        return _Target(geometry, layout, gives)
     if (geometry.distance_mm, geometry.photon_ev) == (old.distance_mm, old.photon_ev):
-        return _Target(geometry, old, catalogue.layout_of(newest))
+        return _Target(geometry, catalogue.layout_of(newest), gives)
     # Here a new distance or energy is a correction and no move, so it gets a layout of its own.
-    return _Target(geometry, old, content_name(geometry.text().encode()))
+    return _Target(geometry, content_name(geometry.text().encode()), gives)
 
 
-def _text_for(epoch: Epoch, target: _Target, catalogue: Catalogue) -> str:
+def _replacements(
+    target: _Target, newest: Epoch, chosen: Sequence[Epoch], catalogue: Catalogue
+) -> Replacements:
+    """Those made under the target's layout so far, and its own values for all that `newest` has had.
+
+    If the edge nodes loaded the target for `newest`, it corrects the last of `chosen` that has another layout.
+    """
+    earlier = catalogue.corrected_under(target.layout)
+    was_loaded = catalogue.layout_of(newest) == target.layout and not (earlier or newest.indexing.geometry)
+    if unlike := [it for it in chosen if was_loaded and catalogue.layout_of(it) != target.layout]:
+        newest = unlike[-1]
+        for name in target.gives:
+            old, new = getattr(_stored(newest, catalogue), name), getattr(target.geometry, name)
+            if old and abs(new / old - 1) > MOST_DOUBTFUL:
+                raise InputError(
+                    f"Epoch {newest.number} has `{name}` = {old:g}, and this geometry {new:g}. If that was a move, "
+                    "leave out the file, and each epoch keeps its own. If it is a correction, name only the epochs "
+                    "that need it."
+                )
+    return earlier | {
+        (name, old): getattr(target.geometry, name)
+        for name, old in catalogue.former_values(newest)
+        if name in target.gives
+    }
+
+
+def _text_for(epoch: Epoch, target: _Target, values: Replacements, catalogue: Catalogue) -> str:
     own = _stored(epoch, catalogue)
     if own.shape != target.geometry.shape:
         raise InputError(
             f"The geometry describes frames of {target.geometry.shape[0]} x {target.geometry.shape[1]} pixels, and "
             f"those of epoch {epoch.number} have {own.shape[0]} x {own.shape[1]}."
         )
-    geometry = moved_like(target.geometry, target.old, own)
+    geometry = with_values(target.geometry, own, values)
     geometry.require_complete()
     return geometry.text()
 
