@@ -61,6 +61,7 @@ class Terms(NamedTuple):
     )
     backwards: bool = False  # The earlier epoch is judged against the later.
     is_open: bool = False  # The later epoch is still taking frames.
+    hits_differ: bool = False  # The two do not count the same frames as hits. Yield does not depend on that.
     strictness: float = (
         1.0  # A factor on the odds, for one test of several. Such a test takes no further risk.
     )
@@ -82,6 +83,8 @@ def judge(pair: Pair, moves: Sequence[Pair], terms: Terms, config: VerdictConfig
     limits: dict[str, Interval] = {}
     deadline_risk = _risk_at_deadline(pair) if terms.strictness == 1 else 0.0
     for metric, ratio in ratios.items():
+        if terms.hits_differ and metric in ("hit_rate", "index_rate"):
+            continue
         standard, risk = STANDARDS[metric], deadline_risk * (metric == "hit_rate")
         if metric == "yield" and {calls["hit_rate"], calls["index_rate"]} & {"better", "worse"}:
             standard, risk = YIELD_AFTER_A_FACTOR, deadline_risk * YIELD_RISK

@@ -16,7 +16,7 @@ from beamloop.model.results import Call, Verdict
 from beamloop.verdicts.best import Merit, Ranking, merit_of
 from beamloop.verdicts.comparison import MOST_JUMPS, Pair, Terms, judge
 from beamloop.verdicts.evidence import Evidence, Lessons, pack, unpack
-from beamloop.verdicts.likeness import Indexed, on_hit_rate_alone, without_a_cell
+from beamloop.verdicts.likeness import Indexed, as_far_as_alike
 from beamloop.verdicts.ratios import STANDARDS
 
 UNPACKED_EPOCHS = 96
@@ -159,16 +159,14 @@ class History:
             resolution_doubt=0.0 if same_error else first.resolution_doubt + second.resolution_doubt,
             backwards=number < against,
             is_open=second.is_open,
+            hits_differ=first.indexed.screened.differs_from(second.indexed.screened),
         )
         pair, moves = self._pair(earlier, later), () if part else self._moves(earlier, later)
         if part:
             pair = Pair(part.earlier, part.later, pair.gap_s)
             terms = terms._replace(strictness=part.strictness)
         verdict = self._judge(pair, moves if len(moves) > 1 else (), terms, self._config)
-        if NO_CELL in (first.indexed.cell, second.indexed.cell):
-            verdict = without_a_cell(verdict)
-        elif differences := self.differences(earlier, later):
-            verdict = on_hit_rate_alone(verdict, differences)
+        verdict = as_far_as_alike(verdict, first.indexed, second.indexed)
         if any(versions):
             verdict = replace(
                 verdict, indexing_versions=versions if number == later else (versions[1], versions[0])

@@ -14,6 +14,29 @@ from beamloop.verdicts.headline import TOO_EARLY
 
 NOT_COMPARABLE = "Not comparable"
 _BY_HIT_RATE = {"better": "More hits", "worse": "Fewer hits", "same": "Same hit rate", "undecided": TOO_EARLY}
+_SCREENED_UNLIKE = (
+    "The two were screened for ice and salt with different geometries, so hit rate and indexing rate are not "
+    "compared."
+)
+
+
+class Screened(msgspec.Struct, frozen=True):
+    """What told an epoch's hits from ice and salt: the geometry that it opened with, whatever it has got since."""
+
+    indexing: Indexing = Indexing()
+    loaded: str = ""  # The name of the geometry that the edge nodes had.
+    is_superseded: bool = False
+
+    @classmethod
+    def of(cls, epoch: Epoch) -> "Screened":
+        first, loaded = epoch.at_version(0).indexing, epoch.setup.geometry if epoch.setup else ""
+        return cls(first, loaded, (first.geometry or loaded) != (epoch.indexing.geometry or loaded))
+
+    def differs_from(self, other: "Screened") -> bool:
+        """A new camera length is a move, unless only one of the two has turned out to be wrong."""
+        names = {it.indexing.geometry or it.loaded for it in (self, other)}
+        one_was_wrong = len(names) > 1 and self.is_superseded != other.is_superseded
+        return one_was_wrong or _layouts_differ(self.indexing, other.indexing)
 
 
 class Indexed(msgspec.Struct, frozen=True):
@@ -22,10 +45,13 @@ class Indexed(msgspec.Struct, frozen=True):
     indexing: Indexing = Indexing()
     sample: str = ""
     cell: str = ""  # A digest, or `NO_CELL`.
+    screened: Screened = Screened()
 
     @classmethod
     def of(cls, epoch: Epoch) -> "Indexed":
-        return cls(epoch.indexing, str(epoch.setting.get("sample", "")), cell_name(epoch.cell))
+        return cls(
+            epoch.indexing, str(epoch.setting.get("sample", "")), cell_name(epoch.cell), Screened.of(epoch)
+        )
 
     def by_any_indexer(self) -> "Indexed":
         return replace(self, indexing=replace(self.indexing, indexer=Indexer()))
@@ -33,13 +59,17 @@ class Indexed(msgspec.Struct, frozen=True):
     def differences(self, other: "Indexed") -> list[str]:
         """Two samples may each have their own cell, since that is part of the move."""
         ours, theirs = self.indexing, other.indexing
-        layouts_known = (ours.layout and theirs.layout) or ours.geometry or theirs.geometry
         differs = {
             "indexers": ours.indexer.name and theirs.indexer.name and ours.indexer != theirs.indexer,
-            "geometries": layouts_known and ours.layout != theirs.layout,
+            "geometries": _layouts_differ(ours, theirs),
             "cells": self.sample == other.sample and self.cell != other.cell,
         }
         return [name for name, it in differs.items() if it]
+
+
+def _layouts_differ(ours: Indexing, theirs: Indexing) -> bool:
+    known = (ours.layout and theirs.layout) or ours.geometry or theirs.geometry
+    return bool(known) and ours.layout != theirs.layout
 
 
 @lru_cache(maxsize=64)
@@ -48,21 +78,33 @@ def cell_name(text: str) -> str:
     return text if text in ("", NO_CELL) else content_name(parse_cell(text).text().encode())
 
 
-def on_hit_rate_alone(verdict: Verdict, differences: list[str]) -> Verdict:
-    return Verdict(
-        verdict.against,
-        verdict.hit_rate,
-        headline=NOT_COMPARABLE,
-        change={metric: ratio for metric, ratio in verdict.change.items() if metric == "hit_rate"},
-        detail=f"The two epochs were indexed with different {' and '.join(differences)}, so only their hit rates are "
-        "compared. `beamloop reindex` indexes earlier epochs again, with what is in force now.",
-        frames=verdict.frames,
+def as_far_as_alike(verdict: Verdict, first: Indexed, second: Indexed) -> Verdict:
+    """Less what rests on outcomes if those are unlike, and with the reason for all that is left out."""
+    hits_differ = first.screened.differs_from(second.screened)
+    if NO_CELL in (first.cell, second.cell):
+        headline = (
+            f"{NOT_COMPARABLE if hits_differ else _BY_HIT_RATE[verdict.hit_rate]}; no yield without a cell"
+        )
+        detail = "Only hit rates are compared until both epochs have a cell. Ice and clumps raise the hit rate too."
+        verdict = _on_hit_rate_alone(verdict, headline, "" if hits_differ else detail)
+    elif differences := first.differences(second):
+        left = "yield and resolution are not compared" if hits_differ else "only their hit rates are compared"
+        detail = (
+            f"The two epochs were indexed with different {' and '.join(differences)}, so {left}. "
+            "`beamloop reindex` indexes earlier epochs again, with what is in force now."
+        )
+        verdict = _on_hit_rate_alone(verdict, NOT_COMPARABLE, detail)
+    return (
+        replace(verdict, detail=f"{verdict.detail} {_SCREENED_UNLIKE}".lstrip()) if hits_differ else verdict
     )
 
 
-def without_a_cell(verdict: Verdict) -> Verdict:
-    return replace(
-        on_hit_rate_alone(verdict, []),
-        headline=f"{_BY_HIT_RATE[verdict.hit_rate]}; no yield without a cell",
-        detail="Only hit rates are compared until both epochs have a cell. Ice and clumps raise the hit rate too.",
+def _on_hit_rate_alone(verdict: Verdict, headline: str, detail: str) -> Verdict:
+    return Verdict(
+        verdict.against,
+        verdict.hit_rate,
+        headline=headline,
+        change={metric: ratio for metric, ratio in verdict.change.items() if metric == "hit_rate"},
+        detail=detail,
+        frames=verdict.frames,
     )
