@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from beamloop.api.monitor import Monitor
 from beamloop.archive import node as archive
 from beamloop.config.cluster import Node
+from beamloop.config.members import Stage
 from beamloop.control import store_node
 from beamloop.control.agent.witness import Entry, Witness
 from beamloop.control.keeping import Keepers
@@ -291,3 +292,20 @@ def test_a_retired_node_does_not_send_back_pixels_that_the_others_have_trimmed()
             assert not next(it for it in await monitor.reports() if it.name == "edge0").alarms
 
     site.world.run(story())
+
+
+@pytest.mark.parametrize("name", ["edge0", "archive0"])
+def test_a_repeated_retire_still_names_the_earlier_experiments_on_that_disk(name):
+    site = ChangingSite(archives=3)
+
+    async def story():
+        await site.start()
+        site.world.hosts[name].membership.members.earlier_experiments = ("last-team",)
+        operator = site.world.host("operator")
+        assert (await begin(operator, site.cluster, RetireNode(name))).earlier_experiments
+        await asyncio.sleep(20)
+        site.world.kill(name)
+        return await begin(operator, site.cluster, RetireNode(name))
+
+    begun = site.world.run(story())
+    assert (begun.entry.stage, begun.earlier_experiments) == (Stage.RETIRED, ("last-team",))

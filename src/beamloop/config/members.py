@@ -34,11 +34,14 @@ class Member(msgspec.Struct, frozen=True):
     node: Node
     stage: Stage
     turn: int = 0  # Rises each time that the node is added, so one that has left can come back.
+    earlier_experiments: tuple[
+        str, ...
+    ] = ()  # Whose records lay on it too when it began to leave. They stay.
 
     @property
     def rank(self) -> tuple[int, int, bytes]:
         """Of two entries for one name, the greater counts."""
-        return self.turn, self.stage, msgspec.json.encode(self.node)
+        return self.turn, self.stage, msgspec.json.encode((self.node, self.earlier_experiments))
 
 
 class MemberList(msgspec.Struct, frozen=True):

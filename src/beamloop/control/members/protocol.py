@@ -23,7 +23,10 @@ class ChangeBegun(Message, frozen=True):
     """The change is in the control store, and goes on without the operator. It may have been made before."""
 
     entry: Member
-    earlier_experiments: tuple[str, ...] = ()  # Whose records lie on that node too, and are not moved.
+
+    @property
+    def earlier_experiments(self) -> tuple[str, ...]:
+        return self.entry.earlier_experiments
 
 
 class TellMembers(Message, frozen=True):

@@ -56,6 +56,8 @@ def retired(cluster: Cluster, known: MemberList, name: str, dead: bool, answers:
     if node.role not in ROLES:
         raise InputError(f"Only edge and archive nodes can be retired this way, and {name} is a {node.role}.")
     entry = known.entry(name) or Member(node, Stage.ACTIVE)
+    if name in answers and entry.stage <= Stage.ACTIVE:
+        entry = replace(entry, earlier_experiments=answers[name].earlier_experiments)
     if entry.stage == Stage.INVITED:
         return replace(entry, stage=Stage.RETIRED)
     if entry.stage > Stage.DRAINING or (entry.stage == Stage.DRAINING and not dead):

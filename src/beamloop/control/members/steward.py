@@ -82,7 +82,7 @@ class Steward:
     async def _retire(self, request: RetireNode, _: memoryview) -> ChangeBegun:
         name, answers = request.name, await self._tell_all()
         entry = await self._decide(lambda it: rules.retired(self._cluster, it, name, request.dead, answers))
-        return ChangeBegun(entry, answers[name].earlier_experiments if name in answers else ())
+        return ChangeBegun(entry)
 
     async def _decide(self, choose: Callable[[MemberList], Member]) -> Member:
         """Commit the entry that `choose` gives for the newest list. Nobody hears of it before that."""
