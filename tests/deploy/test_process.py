@@ -1,4 +1,4 @@
-"""What a node's process does with its folder before it starts."""
+"""What a node's process does with its folder before it starts, and which errors end it."""
 
 import ctypes
 import errno
@@ -27,3 +27,21 @@ def test_a_folder_that_cannot_be_synced_is_not_used(tmp_path, monkeypatch):
     (tmp_path / "restored").touch()
     with pytest.raises(InputError, match="Input/output error"):
         process._claim(tmp_path)
+
+
+CLOSED = "unable to perform operation on <TCPTransport closed=True reading=False 0x1>; the handler is closed"
+
+
+@pytest.mark.parametrize(
+    ("message", "error", "ends"),
+    [
+        ("Fatal error on SSL protocol", RuntimeError(CLOSED), False),
+        ("Fatal error on SSL protocol", RuntimeError("dictionary changed size during iteration"), True),
+        ("Task exception was never retrieved", RuntimeError(CLOSED), True),
+    ],
+)
+def test_a_tls_peer_that_leaves_is_no_bug(message, error, ends, monkeypatch):
+    exits = []
+    monkeypatch.setattr(process.os, "_exit", exits.append)
+    process._end_on_bug(None, {"message": message, "exception": error})
+    assert bool(exits) == ends

@@ -105,11 +105,18 @@ async def _until_signalled(program: Callable[[], Coroutine[Any, Any, T]]) -> T:
 
 def _end_on_bug(_: object, context: dict[str, Any]) -> None:
     error = context.get("exception")
-    if error is None or isinstance(error, OSError | asyncio.CancelledError):
+    if error is None or isinstance(error, OSError | asyncio.CancelledError) or _peer_has_left(context):
         log.warning("%s: %r", context["message"], error)
         return
     log.critical("%s", context["message"], exc_info=error)
     os._exit(os.EX_SOFTWARE)
+
+
+def _peer_has_left(context: dict[str, Any]) -> bool:
+    """uvloop's TLS may write to a socket that it has just closed. That raises no `OSError`, and ends only that link."""
+    error = context["exception"]
+    is_closed = isinstance(error, RuntimeError) and str(error).endswith("the handler is closed")
+    return is_closed and context["message"] == "Fatal error on SSL protocol"
 
 
 def _end_with_supervisor() -> None:
