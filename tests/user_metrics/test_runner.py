@@ -1,6 +1,7 @@
 """Functions that misbehave, in real child processes."""
 
 import asyncio
+import os
 import textwrap
 
 import numpy as np
@@ -46,7 +47,7 @@ def frame(number):
 
 def with_runner(folder, source, story, function="mine:metric", **settings):
     async def run():
-        runner = Runner(MetricConfig(function, **settings), folder)
+        runner = Runner(MetricConfig(function, **settings), folder, os.SCHED_BATCH)
         try:
             await runner.load()
             await story(runner)
@@ -109,6 +110,13 @@ def test_a_leak_is_stopped_at_the_limit(tmp_path):
 def test_a_function_that_cannot_be_loaded_says_why(tmp_path, function, source, words):
     with pytest.raises(InputError, match=f"{function} cannot be loaded.*{words}"):
         with_runner(tmp_path, source, None, function)
+
+
+def test_the_child_stays_in_the_session_in_which_its_niceness_counts(tmp_path):
+    async def story(runner):
+        assert await runner.call(frame(0), (2, 2)) == os.getsid(0)
+
+    with_runner(tmp_path, "import os\ndef metric(row, peaks): return os.getsid(0)", story)
 
 
 def test_an_entry_point_is_found(tmp_path):

@@ -117,9 +117,13 @@ def _interrupt_once(*_: object) -> None:
     raise SystemExit
 
 
-def serve(answer: Callable[[Iterator[Request], Callable[[bytes], None]], None]) -> None:
-    """The life of a child. `answer(requests, reply)` replies once to each request, and may raise to end the child."""
-    os.setsid()  # From here on, the process group is this child and whatever the plug-in starts.
+def serve(answer: Callable[[Iterator[Request], Callable[[bytes], None]], None], *, own_session: bool) -> None:
+    """The life of a child. `answer(requests, reply)` replies once to each request, and may raise to end the child.
+
+    Linux may share processor time equally among sessions, so niceness counts only without `own_session`.
+    """
+    # From here on, the process group is this child and whatever the plug-in starts.
+    (os.setsid if own_session else os.setpgrp)()
     # The plug-in may print or read as it likes, without reaching the parent's pipes.
     requests, replies = os.fdopen(os.dup(0), "rb"), os.fdopen(os.dup(1), "wb")
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)

@@ -74,4 +74,4 @@ def _answer(
 
 
 if __name__ == "__main__":
-    serve(partial(_answer, sys.argv[1], sys.argv[2:]))
+    serve(partial(_answer, sys.argv[1], sys.argv[2:]), own_session=True)

@@ -1,7 +1,8 @@
-"""The child process that hosts one function: `python -m beamloop.user_metrics.function NAME MEMORY_MIB`."""
+"""The child process that hosts one function: `python -m beamloop.user_metrics.function NAME MEMORY_MIB POLICY`."""
 
 import inspect
 import numbers
+import os
 import pkgutil
 import reprlib
 import resource
@@ -140,6 +141,7 @@ def _answer(requests: Iterator[Request], reply: Callable[[bytes], None]) -> None
         if kind == Ask.LOAD:
             function = _Function(sys.argv[1])
             _limit_memory(int(sys.argv[2]))
+            os.sched_setscheduler(0, int(sys.argv[3]), os.sched_param(0))
             reply(msgspec.msgpack.encode(function.loaded))
         elif kind == Ask.HASH:
             reply(function.hash().encode())
@@ -148,4 +150,4 @@ def _answer(requests: Iterator[Request], reply: Callable[[bytes], None]) -> None
 
 
 if __name__ == "__main__":
-    serve(_answer)
+    serve(_answer, own_session=False)

@@ -26,6 +26,7 @@ NICENESS = 15  # The functions inherit it.
 
 async def run(host: Host, cluster: Cluster, node: Node) -> None:
     os.nice(max(NICENESS - os.nice(0), 0))
+    os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))  # Its waking interrupts no other process.
     for threads in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "NUMBA_NUM_THREADS"):
         os.environ.setdefault(threads, "1")
     await serve(host, cluster, node, lambda config: Runner(config, cluster.path(".")))

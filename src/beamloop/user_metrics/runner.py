@@ -1,6 +1,7 @@
 """Calls one function in a child process. Whatever a frame does to the child, another is started."""
 
 import asyncio
+import os
 import signal
 from pathlib import Path
 
@@ -30,10 +31,10 @@ class _Child(Child):
 
 
 class Runner:
-    """One function, for one caller at a time."""
+    """One function, for one caller at a time. Once it is imported, it runs under the scheduling `policy`."""
 
-    def __init__(self, config: MetricConfig, folder: Path) -> None:
-        self._config, self._folder = config, folder
+    def __init__(self, config: MetricConfig, folder: Path, policy: int = os.SCHED_IDLE) -> None:
+        self._config, self._folder, self._policy = config, folder, policy
         self._child: _Child | None = None
         self._loaded = Loaded("", False)
 
@@ -45,7 +46,7 @@ class Runner:
                 if child and child.alive and (await child.ask(Ask.HASH, b"")).decode() == self._loaded.hash:
                     return self._loaded
                 await self.close()
-                arguments = self._config.function, str(self._config.memory_mib)
+                arguments = self._config.function, str(self._config.memory_mib), str(self._policy)
                 self._child = await _Child.start("beamloop.user_metrics.function", arguments, self._folder)
                 self._loaded = msgspec.msgpack.decode(await self._child.ask(Ask.LOAD, b""), type=Loaded)
         except (_Ended, OSError) as error:
@@ -66,7 +67,8 @@ class Runner:
             limit = f"It needs more than memory_mib = {self._config.memory_mib}, or it leaks."
             failure = Failure(value.cause, f"{limit} {value.message}")
         except TimeoutError:
-            failure = Failure("hung", f"It gave no answer within timeout_s = {self._config.timeout_s:g}.")
+            limit = f"It gave no answer within timeout_s = {self._config.timeout_s:g}"
+            failure = Failure("hung", f"{limit}. It hangs, or its machine has no idle core.")
         except _Ended as error:
             name = signal.strsignal(-child.status) if child.status and child.status < 0 else None
             failure = Failure("crashed", f"{error} {name}." if name else str(error))
