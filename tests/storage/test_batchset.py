@@ -47,3 +47,15 @@ def test_a_whole_shift_of_one_stream_takes_a_few_bytes():
 def test_malformed_ranges_are_not_decoded(bounds):
     with pytest.raises(msgspec.ValidationError):
         msgspec.json.decode(f'{{"bounds": {{"1": {bounds}}}}}', type=BatchSet)
+
+
+@given(ids, ids, ids)
+def test_sets_that_begin_alike_and_frozen_sets_behave_like_sets(common, left, right):
+    left, right = ({*common, *(BatchId(one[0], one[1] + 15) for one in own)} for own in (left, right))
+    for one, other in [
+        (BatchSet.of(left), BatchSet.of(right)),
+        (BatchSet.of(left).frozen(), BatchSet.of(right)),
+    ]:
+        assert one & other == other & one == BatchSet.of(left & right)
+        assert (one - other, other - one) == (BatchSet.of(left - right), BatchSet.of(right - left))
+        assert one | other == other | one == BatchSet.of(left | right)

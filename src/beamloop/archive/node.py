@@ -8,7 +8,7 @@ import asyncio
 import itertools
 from collections.abc import ValuesView
 from contextlib import ExitStack, closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import NoReturn
 
@@ -24,7 +24,7 @@ from beamloop.net.host import Host
 from beamloop.net.members import ByNode
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.drain import held_twice
+from beamloop.storage.census import Census
 from beamloop.storage.peers import poll_period_s
 from beamloop.storage.protocol import (
     AskHoldings,
@@ -54,6 +54,7 @@ class _Source:
     questions: Caller
     pixels: Caller
     holdings: Holdings | None = None  # None while it does not answer.
+    answered: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class Archive:
@@ -68,6 +69,7 @@ class Archive:
             lambda one: _Source(Caller(host, one.address), Caller(host, one.address, bulk=True)),
         )
         self._window = Window()
+        self._whole, self._elsewhere = Census(), Census()
         self._claimed = BatchSet()  # About to be fetched, crossing, or being saved.
         self._turn = asyncio.Lock()
         self._room = asyncio.Event()
@@ -92,7 +94,7 @@ class Archive:
         with closing(source.questions), closing(source.pixels):
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._poll(source))
-                tasks.create_task(keep_trying(partial(self._pull, source)))
+                tasks.create_task(keep_trying(partial(self._pull, source), pause_s=0))
 
     def health(self) -> Health:
         at_edge = BatchSet.union(source.holdings.whole for source in self._sources if source.holdings)
@@ -108,8 +110,10 @@ class Archive:
         return Health(not self.storage.trouble, gauges=self.storage.gauges() | gauges, alarms=tuple(alarms))
 
     def _held_twice(self) -> BatchSet:
-        own = [self.storage.log.whole] if self._members.known.stage(self._name).is_read else []
-        return held_twice([*own, *(one.whole for _, one in self.storage.peers.answering())])
+        holdings = {node.name: one.whole for node, one in self.storage.peers.answering()}
+        if self._members.known.stage(self._name).is_read:
+            holdings[self._name] = self.storage.log.whole.copy()
+        return self._whole.take(holdings).twice
 
     def _wanted_from(self, source: _Source) -> BatchSet:
         storage = self.storage
@@ -121,12 +125,13 @@ class Archive:
             or self._host.now() < self._pull_after
         ):
             return BatchSet()
-        missing = source.holdings.whole - storage.log.whole - elsewhere - self._claimed
-        return self._my_share(missing)
+        share = self._my_share(source.holdings.whole)
+        return share and share - self._elsewhere.take(elsewhere).once - storage.log.whole - self._claimed
 
     def _my_share(self, batches: BatchSet) -> BatchSet:
-        others = (node.name for node, one in self.storage.peers.answering() if one.accepting and one.pulling)
-        return share_of(self._name, sorted([self._name, *others]), batches)
+        name, peers = self._name, self.storage.peers
+        others = (node.name for node, one in peers.answering() if one.accepting and one.pulling)
+        return share_of(name, sorted([name, *peers.by_name]), sorted([name, *others]), batches)
 
     async def _restore(self) -> None:
         """When both edge copies of a batch are gone, give its rows and peaks back. Repair there makes the second."""
@@ -149,6 +154,7 @@ class Archive:
                 question = AskHoldings(archived=self._held_twice())
                 source.holdings = await source.questions.call(question, Holdings, timeout_s=ASK_TIMEOUT_S)
                 self._members.learn(source.holdings.members)
+                source.answered.set()
             except BeamloopError:
                 source.holdings = None
                 source.pixels.close()
@@ -159,6 +165,8 @@ class Archive:
             await asyncio.sleep(poll_period_s(len(self._sources)) * self._host.random.uniform(0.8, 1.2))
 
     async def _pull(self, source: _Source) -> None:
+        await source.answered.wait()
+        source.answered.clear()
         async with asyncio.TaskGroup() as fetches:
             while wanted := self._wanted_from(source):
                 answer = await source.questions.call(AskSizes(wanted), BatchSizes, timeout_s=ASK_TIMEOUT_S)
@@ -220,15 +228,15 @@ class Archive:
         """With no partner, one copy is kept so that the link is not wasted. Repair makes the second."""
         if not self.storage.writer.trouble:
             with suppress(BeamloopError):
-                await self.storage.writer.store(batches)
+                await self.storage.writer.store(batches, patient=True)
         await self.storage.log.append(batches)
 
     async def _probe_forever(self, tasks: asyncio.TaskGroup) -> None:
         probed_at = self._host.now()
         for turn in itertools.count():
             await asyncio.sleep(BUSY_PROBE_S)
-            sources = [source for source in self._sources if source.holdings]
-            if sources and (self._window.crossing_bytes or self._host.now() > probed_at + IDLE_PROBE_S):
+            due = self._window.crossing_bytes or self._host.now() > probed_at + IDLE_PROBE_S
+            if due and (sources := [source for source in self._sources if source.holdings]):
                 probed_at = self._host.now()
                 tasks.create_task(self._probe(sources[turn % len(sources)]))
 

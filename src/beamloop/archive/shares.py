@@ -14,9 +14,17 @@ WINDOWS_CLAIMED = (
 )
 
 
-def share_of(name: str, pullers: Sequence[str], batches: BatchSet) -> BatchSet:
-    """Whole streams, dealt out by their writers. Nodes that disagree on `pullers` only pull twice, or late."""
-    return of_streams(batches, lambda stream: pullers[writer_place(stream) % len(pullers)] == name)
+def share_of(name: str, nodes: Sequence[str], pullers: Sequence[str], batches: BatchSet) -> BatchSet:
+    """Whole streams, dealt out by their writers among `nodes`. Those of a node that does not pull are dealt again.
+
+    So no other stream moves when a node drops out. Nodes that disagree on `pullers` only pull twice, or late.
+    """
+
+    def puller(stream: int) -> str:
+        lap, seat = divmod(writer_place(stream), len(nodes))
+        return nodes[seat] if nodes[seat] in pullers else pullers[(lap + seat) % len(pullers)]
+
+    return of_streams(batches, lambda stream: puller(stream) == name)
 
 
 def fetches_for(

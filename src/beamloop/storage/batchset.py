@@ -5,9 +5,9 @@ few ranges for each stream. Following, repair, archive receipts and trimming are
 """
 
 import operator
-from bisect import bisect_right
-from collections.abc import Callable, Iterable, Iterator
-from itertools import pairwise
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable, Iterator
+from itertools import compress, count, pairwise
 from typing import cast
 
 import msgspec
@@ -24,7 +24,7 @@ class BatchSet(msgspec.Struct):
 
     def __post_init__(self) -> None:
         for bounds in self.bounds.values():
-            if not bounds or len(bounds) % 2 or any(low >= high for low, high in pairwise(bounds)):
+            if not bounds or len(bounds) % 2 or any(map(operator.ge, bounds, bounds[1:])):
                 raise ValueError("the ranges of a batch set must rise, and come in pairs")
 
     @classmethod
@@ -56,8 +56,12 @@ class BatchSet(msgspec.Struct):
         self._paint(batch[0], batch[1], batch[1] + 1, inside=False)
 
     def update(self, other: "BatchSet") -> None:
-        for stream, first, end in other.ranges():
-            self.add_range(stream, first, end)
+        for stream, theirs in other.bounds.items():
+            if stream not in self.bounds:
+                self.bounds[stream] = list(theirs)
+            elif theirs != self.bounds[stream]:
+                for first, end in zip(theirs[::2], theirs[1::2], strict=True):
+                    self._paint(stream, first, end, inside=True)
 
     def copy(self) -> "BatchSet":
         result = BatchSet()
@@ -116,10 +120,10 @@ class BatchSet(msgspec.Struct):
         return result
 
     def __and__(self, other: "BatchSet") -> "BatchSet":
-        return self._filter(other, operator.and_)
+        return self._filter(other, inside=True)
 
     def __sub__(self, other: "BatchSet") -> "BatchSet":
-        return self._filter(other, operator.gt)
+        return self._filter(other, inside=False)
 
     def __le__(self, other: "BatchSet") -> bool:
         return not self - other
@@ -134,19 +138,42 @@ class BatchSet(msgspec.Struct):
         if not bounds:
             del self.bounds[stream]
 
-    def _filter(self, other: "BatchSet", keep: Callable[[int, int], int]) -> "BatchSet":
+    def _filter(self, other: "BatchSet", *, inside: bool) -> "BatchSet":
         result = BatchSet()
         for stream, mine in self.bounds.items():
-            theirs = other.bounds.get(stream, [])
-            if mine == theirs or not theirs:
-                kept = list(mine) if keep(1, bool(theirs)) else []
+            theirs = other.bounds.get(stream)
+            if not theirs or mine == theirs:
+                kept = list(mine) if bool(theirs) == inside else []
             else:
-                kept = []
-                for bound in sorted(
-                    {*mine, *theirs[bisect_right(theirs, mine[0]) : bisect_right(theirs, mine[-1])]}
-                ):
-                    if keep(bisect_right(mine, bound) % 2, bisect_right(theirs, bound) % 2) != len(kept) % 2:
-                        kept.append(bound)
+                kept = _filtered(mine, theirs, inside)
             if kept:
                 result.bounds[stream] = kept
         return result
+
+
+def _filtered(mine: list[int], theirs: list[int], inside: bool) -> list[int]:
+    """The bounds of what lies in `mine`, and inside or outside of `theirs`.
+
+    It takes a step for each range of the shorter list. Ranges with which both begin take none, so it is cheap to
+    compare a set with an earlier state of itself.
+    """
+    kept: list[int] = []
+    if mine[0] == theirs[0] and len(mine) > 2 < len(theirs):
+        differing = compress(count(), map(operator.ne, mine, theirs))
+        same = next(differing, min(len(mine), len(theirs))) // 2 * 2
+        if inside:
+            kept += mine[:same]
+        mine, theirs = mine[same:], theirs[same:]
+    if not mine:
+        return kept
+    if not inside:
+        theirs = [min([mine[0], *theirs[:1]]) - 1, *theirs, max([mine[-1], *theirs[-1:]]) + 1]
+    few, many = (mine, theirs) if len(mine) < len(theirs) else (theirs, mine)
+    for first, end in zip(few[::2], few[1::2], strict=True):
+        low, high = bisect_right(many, first), bisect_left(many, end)
+        if low % 2:
+            kept.append(first)
+        kept += many[low:high]
+        if high % 2:
+            kept.append(end)
+    return kept

@@ -81,11 +81,11 @@ class Peers:
         while any(peer.reachable and peer.asked_at < began for peer in self.by_name.values()):
             await asyncio.sleep(POLL_S / 2)
 
-    def vouched_for(self, peers: Iterable[Peer]) -> BatchSet | None:
-        """All that these hold. None while one that has never answered may yet do so."""
+    def vouched_for(self, peers: Iterable[Peer]) -> dict[str, BatchSet] | None:
+        """What each of these holds. None while one that has never answered may yet do so."""
         recent = list(filter(self.is_believed, peers))
-        known = [peer.holdings.batches for peer in recent if peer.holdings]
-        return BatchSet.union(known) if len(known) == len(recent) else None
+        known = {peer.node.name: peer.holdings.batches for peer in recent if peer.holdings}
+        return known if len(known) == len(recent) else None
 
     def is_believed(self, peer: Peer) -> bool:
         return peer.reachable or self._host.now() < peer.asked_at + GRACE_S

@@ -15,6 +15,7 @@ from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller, Done, keep_trying
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.census import Census
 from beamloop.storage.log import Log
 from beamloop.storage.peers import SHUN_S, Peer, Peers
 from beamloop.storage.segment import ids_of
@@ -39,6 +40,7 @@ class Repair:
         self._host = log.host
         self.alone = BatchSet()  # Known to have no second copy.
         self.repaired_batches = 0
+        self._census = Census()
         self._under_way = BatchSet()
         self._copied = BatchSet()  # Since the comparison began, so the peers' answers may not show them yet.
         self._failed_at: dict[Peer, float] = {}
@@ -63,7 +65,7 @@ class Repair:
         await asyncio.sleep(SETTLE_S)
         await self._peers.asked_again()
         if (elsewhere := self._peers.vouched_for(self._peers.keepers())) is not None:
-            self.alone = (held - elsewhere - self._copied) & self._log.batches
+            self.alone = (held - self._census.take(elsewhere).once - self._copied) & self._log.batches
             if self.alone:
                 self._compared.set()
                 self._compared.clear()

@@ -71,8 +71,11 @@ class Writer:
             await self.store([Batch.of(name, pieces)])
         return name
 
-    async def store(self, batches: Sequence[Batch]) -> None:
-        """Raises a `BeamloopError` unless there are two synced copies."""
+    async def store(self, batches: Sequence[Batch], *, patient: bool = False) -> None:
+        """Raises a `BeamloopError` unless there are two synced copies.
+
+        With `patient`, a partner that is merely slow is not passed over. That is for batches that nobody waits for.
+        """
         parts = [part for batch in batches for part in batch.parts()]
         partners = self._peers.partners()[:MAX_PARTNERS_TRIED]
         if not partners:
@@ -94,7 +97,11 @@ class Writer:
             saturated = self._log.times.saturated_lately(self._log.host.now())
             least_s = SATURATED_PATIENCE_S if saturated else LEAST_PATIENCE_S
             patience_s = min(max(3 * self._copy_s, least_s), MOST_PATIENCE_S)
-            await self._wait_for(first_copy, self._peers.by_name[partners[0]], patience_s)
+            if patient:
+                patience_s = COPY_TIMEOUT_S
+                await asyncio.wait([first_copy])
+            else:
+                await self._wait_for(first_copy, self._peers.by_name[partners[0]], patience_s)
             if not first_copy.done() or first_copy.exception():
                 failure, at_once = "No node took a second copy", 1 if first_copy.done() else 2
                 await first_success(partners, next_partner, patience_s, failure, at_once=at_once)
