@@ -30,6 +30,7 @@ class Stay:
     """One epoch, as both the book and the sample that the review asks for."""
 
     sparse, is_current, sent, pending = False, True, np.zeros(0, SENT), np.zeros(0)
+    tag_tallies = ()
 
     def __init__(self, epoch: Epoch, frames: Frames, grid: Grid) -> None:
         self.epoch, self.kept, self._size, self._frames = (
