@@ -47,3 +47,9 @@ def test_twofold_changes_of_yield_are_called_in_time(name, deadline_s):
 )
 def test_changes_without_effect_get_no_verdict_and_intervals_hold_throughout(name):
     assert [(change.wrong, change.uncovered) for change in few_changes(name, run=2)] == [(set(), set())] * 3
+
+
+def test_the_sweep_also_runs_without_the_fold_and_the_scheduler():
+    for change in play(replace(SPEED[0], changes_a_run=3), run=3, seed=1, direct=True):
+        assert change.time_s("yield_") <= 2
+        assert not change.wrong
