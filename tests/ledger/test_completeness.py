@@ -1,20 +1,26 @@
 """Which crystals a prediction rests on, on a whole cluster in virtual time."""
 
 import asyncio
+import dataclasses
 from contextlib import closing
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 import pytest
 
 from beamloop.errors import BeamloopError
+from beamloop.ledger.best_setting import of_same_sample
 from beamloop.ledger.completeness import crystals
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
 from beamloop.ledger.queries import SummaryAnswer, SummaryQuery
 from beamloop.model.completeness import Aim
+from beamloop.model.epochs import Epoch
 from beamloop.net.background import Background
 from beamloop.net.calls import Caller
 from beamloop.refine.predicting import ORIENTED, Job
+from beamloop.sim.seeded.standins import CELL
+from beamloop.verdicts.likeness import Indexed
 from tests.ledger.corrections import Shift, shifted
 
 AIM = Aim(resolution_a=8.0, half_width=0.005, completeness=0.01, multiplicity=1e4)
@@ -100,3 +106,11 @@ def test_a_long_shift_is_sampled_only_when_asked_and_its_beam_time_is_the_summar
         assert answer.beam_time_needed_s.value > 0
 
     Shift(2, story).play()
+
+
+def test_naming_the_space_group_makes_no_new_sample():
+    cells = dataclasses.replace(CELL, space_group="").text(), CELL.text()
+    before, after = (Epoch(0, "steady", 0, 0, None, {}, cell=cell) for cell in cells)
+    assert before.cell != after.cell and not Indexed.of(before).differences(Indexed.of(after))
+    books = [SimpleNamespace(epoch=before), SimpleNamespace(epoch=after)]
+    assert of_same_sample(books, books[1]) == books

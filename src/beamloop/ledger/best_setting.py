@@ -7,6 +7,7 @@ from beamloop.ledger.tally import Tally
 from beamloop.model.trials import never_best
 from beamloop.refine.hutch_review import HutchReview
 from beamloop.refine.review import Review
+from beamloop.verdicts.likeness import cell_name
 
 
 def of_same_sample(books: Sequence[Book], book: Book) -> list[Book]:
@@ -21,7 +22,7 @@ def newest_steady_like(books: Sequence[Book], book: Book) -> int:
 
 
 def sample_of(book: Book) -> tuple[object, str]:
-    return book.epoch.setting.get("sample"), book.epoch.cell
+    return book.epoch.setting.get("sample"), cell_name(book.epoch.cell)
 
 
 class BestSetting:

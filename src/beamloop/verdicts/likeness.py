@@ -1,5 +1,6 @@
 """Whether two epochs were indexed alike. If not, what differs in their outcomes need not be the effect of a move."""
 
+import dataclasses
 from functools import lru_cache
 
 import msgspec
@@ -74,8 +75,10 @@ def _layouts_differ(ours: Indexing, theirs: Indexing) -> bool:
 
 @lru_cache(maxsize=64)
 def cell_name(text: str) -> str:
-    """The same for all ways of writing one cell."""
-    return text if text in ("", NO_CELL) else content_name(parse_cell(text).text().encode())
+    """The same for all ways of writing one cell, and for any space group, which indexing does not use."""
+    if text in ("", NO_CELL):
+        return text
+    return content_name(dataclasses.replace(parse_cell(text), space_group="").text().encode())
 
 
 def as_far_as_alike(verdict: Verdict, first: Indexed, second: Indexed) -> Verdict:

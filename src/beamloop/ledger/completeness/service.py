@@ -226,7 +226,12 @@ class CompletenessService:
         spotted = [each for stretch in sample.stretches.values() for each in stretch.spotted]
         some = spotted[:: max(1, len(spotted) // (2 * SPOTTED))]
         return predicting.Job(
-            question.aim, reader.cell_of(question.book.epoch), [*geometries], parts, some, total
+            question.aim,
+            reader.cell_of(self._steady_like(question.book)[-1].epoch),
+            [*geometries],
+            parts,
+            some,
+            total,
         )
 
     async def _at_the_centre(self, job: predicting.Job) -> Prediction | str | None:
