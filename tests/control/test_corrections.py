@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from beamloop.config.instrument import KnobConfig
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.corrections import plan
+from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.epoch_map import PREFIX, EpochMap, basis_of, map_writes, revision_writes
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
@@ -283,5 +284,33 @@ def test_the_command_applies_once_and_outlasts_the_store_and_the_agents():
         assert (
             versions == (await bench.decision(command.id)).reindexed == dict.fromkeys(range(after.number), 1)
         )
+
+    bench.run(story)
+
+
+def test_epochs_that_name_no_indexer_keep_the_first_that_an_agent_starts_with(monkeypatch):
+    bench = Bench()
+    monkeypatch.setattr(Sequencer, "on_indexer", lambda *_: None)  # As in 0.2.
+
+    async def restart(indexer, *wiped):
+        bench.cluster = replace(bench.cluster, indexing=replace(bench.cluster.indexing, indexer=indexer))
+        for name in "agent0", "agent1", *wiped:
+            bench.world.wipe(name)
+            bench.world.start(name)
+        await asyncio.sleep(5)
+
+    async def story():
+        old = (await bench.change(set={"jet_um": 5.0})).number
+        assert {it.indexing.indexer for it in bench.map.epochs} == {Indexer()}
+        monkeypatch.undo()
+        await restart("first")
+        await restart("second", "store0")
+        (rebuilt := EpochMap()).apply(await bench.store.scan(PREFIX), None)
+        assert rebuilt.epochs == bench.map.epochs
+        names = [it.indexing.indexer.name for it in rebuilt.epochs]
+        assert (set(names[: old + 1]), names[-1]) == ({"first"}, "second")
+        command = bench.command(reindex=Reindex())
+        await bench.steering.submit(command)
+        assert set((await bench.decision(command.id)).reindexed) >= set(range(old + 1))
 
     bench.run(story)

@@ -8,7 +8,7 @@ The map also holds the geometries that its epochs name, and where their masks an
 committed before the first epoch that names it, or with that epoch.
 
 A closed epoch is never written again. When it gets a new indexing version, that is a record of its own, which each
-follower applies to its copy.
+follower applies to its copy. So is the indexer of the epochs that name none.
 """
 
 import asyncio
@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from beamloop.control.store import Store, Writes
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch, Watermark
-from beamloop.model.indexing import Revision
+from beamloop.model.indexing import Indexer, Revision
 from beamloop.model.records import BatchId
 from beamloop.model.setups import content_name
 from beamloop.net.host import Host
@@ -32,6 +32,7 @@ PREFIX = "map/"
 WATERMARK_KEY = PREFIX + "watermark"
 _GEOMETRY_PREFIX = PREFIX + "geometry/"
 _FILE_PREFIX = PREFIX + "file/"
+_INDEXER_KEY = PREFIX + "indexer"  # Of the epochs that a release before 0.3 opened.
 _REVISION_PREFIX = PREFIX + "revision/"  # It sorts after the epochs.
 # In place of a name: the geometry of the epochs that have no setup, because a release before 0.3 opened them.
 INHERITED = "inherited"
@@ -66,6 +67,10 @@ def revision_writes(order: int, revisions: list[Revision]) -> dict[str, bytes]:
     return {f"{_REVISION_PREFIX}{order:09d}": msgspec.json.encode(revisions)}
 
 
+def inherited_indexer_writes(indexer: Indexer) -> dict[str, bytes]:
+    return {_INDEXER_KEY: msgspec.json.encode(indexer)}
+
+
 def geometry_writes(name: str, text: str) -> dict[str, bytes]:
     """Raises `InputError` if the store cannot take it."""
     if len(packed := zlib.compress(text.encode())) > MAX_GEOMETRY_BYTES:
@@ -88,6 +93,7 @@ class EpochMap:
         self.files: dict[str, list[BatchId]] = {}  # The batches of each stored file, by its name.
         # When the newest beat arrived, on this host's clock. None if it may have lain in the store for long.
         self.heard_at: float | None = None
+        self._inherited_indexer = Indexer()
         self.changed = asyncio.Event()  # Set at every update. Whoever waits on it clears it.
 
     @property
@@ -123,10 +129,16 @@ class EpochMap:
                 self.geometries[key.removeprefix(_GEOMETRY_PREFIX)] = zlib.decompress(value).decode()
             elif key.startswith(_FILE_PREFIX):
                 self.files[key.removeprefix(_FILE_PREFIX)] = msgspec.json.decode(value, type=list[BatchId])
+            elif key == _INDEXER_KEY:
+                self._inherited_indexer = msgspec.json.decode(value, type=Indexer)
+                for epoch in self.epochs:
+                    if (named := self._with_indexer(epoch)) is not epoch:
+                        self.epochs[epoch.number] = named
+                        changed.add(epoch.number)
             elif key.startswith(_REVISION_PREFIX):
                 for revision in msgspec.json.decode(value, type=list[Revision]):
                     changed.update(self._revise(revision))
-            elif (epoch := _EPOCH.decode(value)).number == len(self.epochs):
+            elif (epoch := self._with_indexer(_EPOCH.decode(value))).number == len(self.epochs):
                 self.epochs.append(epoch)
                 changed.add(epoch.number)
             elif self.epochs[epoch.number].end_frame is None and epoch != self.epochs[epoch.number]:
@@ -134,6 +146,11 @@ class EpochMap:
                 changed.add(epoch.number)
         self.changed.set()
         return [self.epochs[number] for number in sorted(changed)]
+
+    def _with_indexer(self, epoch: Epoch) -> Epoch:
+        if epoch.indexing.indexer.name or not self._inherited_indexer.name:
+            return epoch
+        return replace(epoch, indexing=replace(epoch.indexing, indexer=self._inherited_indexer))
 
     def _revise(self, revision: Revision) -> list[int]:
         """Returns the epochs to which it is news."""

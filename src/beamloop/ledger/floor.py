@@ -80,7 +80,8 @@ def _counts_above(new: Result, old: Result) -> Result:
     # A pledge that is gone is made again in a moment.
     done = old.state == "final" and edge.coverage == old.edge.coverage
     done &= edge.hits == refined or not new.indexing.has_cell
-    done &= new.indexing == old.indexing
+    # An epoch that a release before 0.3 opened gets an indexer's name without a new version.
+    done &= replace(new.indexing, indexer=old.indexing.indexer, options=old.indexing.options) == old.indexing
     state = "final" if done and edge.missing == old.edge.missing else new.state
     return replace(new, state=state, edge=edge, remote=remote, warnings=warnings)
 

@@ -10,7 +10,7 @@ NO_CELL = "none"  # In place of the text of a cell file: the cell is not known y
 
 
 class Indexer(msgspec.Struct, frozen=True, omit_defaults=True):
-    """As under `[indexing]`. No name: a release before 0.3 opened the epoch, and each worker uses its own."""
+    """As under `[indexing]`. No name: a release before 0.3 opened the epoch, and no later agent has run."""
 
     name: str = ""
     options: tuple[str, ...] = ()

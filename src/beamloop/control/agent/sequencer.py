@@ -31,7 +31,7 @@ from beamloop.control.agent.rules import Turn
 from beamloop.control.agent.settling import settle
 from beamloop.control.agent.state import HEAD_KEY, Change, Changes, Head, Order
 from beamloop.control.agent.timeline import Timeline
-from beamloop.control.epoch_map import map_writes, revision_writes
+from beamloop.control.epoch_map import inherited_indexer_writes, map_writes, revision_writes
 from beamloop.control.instrument import MAX_SERIES, KnobReading, Series, Setting
 from beamloop.control.reduction import StoredSetup
 from beamloop.model.commands import Command, Decision, Reply
@@ -253,14 +253,15 @@ class Sequencer:
             self._write(now)
 
     def on_indexer(self, indexer: Indexer, now: float) -> None:
-        """At the start of a tenure. Earlier epochs keep the one that they have."""
+        """At the start of a tenure. Earlier epochs keep the one that they have, and those with none get the first."""
         if indexer != (old := self.head.indexer):
             if old.name:
                 self.end_outdated_epoch(now)
             self.head.indexer = indexer
             if old.name and self.steady:
                 self._begin("steady", "hand", self.head.setting, EDITED_INDEXER)
-            self._write(now)
+            inherited = inherited_indexer_writes(indexer) if self.timeline.epoch and not old.name else {}
+            self._write(now, self.catalogue.with_geometries(inherited))
 
     def on_tagging(self, tagging: Tagging, now: float) -> None:
         """At the start of a tenure. Earlier epochs keep the one that they have."""
