@@ -223,7 +223,6 @@ def test_a_function_slower_than_a_second_a_frame_stays_near_the_present():
 
 @pytest.mark.parametrize("slow_s", [0.3, 2])
 def test_the_sample_favours_neither_slow_frames_nor_quick_ones(slow_s):
-    """Keeping the call that overruns gives 0.36 and 0.52 here, where 0.3 is right."""
     random, clock = Random(0), [0.0]
 
     async def call(index):
