@@ -7,8 +7,8 @@ import pytest
 from playwright.sync_api import expect
 
 import beamloop
+from beamloop.config.tags import TagsConfig
 from beamloop.errors import BeamloopError
-from beamloop.sim import demo
 from beamloop.sim.physics.sensor import Sensor
 from beamloop.sim.scenario import Detector, Nodes, Sample, Scenario
 from tests.api.beamlines import run, running_beamline
@@ -21,27 +21,16 @@ SCENARIO = Scenario(
     detector=Detector(shape=(512, 512), pixel_mm=0.2, rate_hz=100, resend_window_s=60),
     nodes=Nodes(edge=2, remote=1, archive=0),
     sample=Sample(hit_prob=0.3),
+    tags=TagsConfig(("off", "on"), "frame", ("off", "off", "on")),
 )
 
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
-    def with_tags(*arguments, write_site=demo.write_site):
-        file = write_site(*arguments)
-        file.write_text(
-            file.read_text()
-            + '\n[tags]\nnames = ["off", "on"]\nby = "frame"\npattern = ["off", "off", "on"]\n'
-        )
-        return file
-
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(demo, "write_site", with_tags)
-        with (
-            running_beamline(SCENARIO, folder := tmp_path_factory.mktemp("site")) as url,
-            beamloop.connect(url) as client,
-        ):
-            next(it for it in client.watch(120) if it.kind == "steady" and it.remote.indexed > 150)
-            yield folder, url
+    folder = tmp_path_factory.mktemp("site")
+    with running_beamline(SCENARIO, folder) as url, beamloop.connect(url) as client:
+        next(it for it in client.watch(120) if it.kind == "steady" and it.remote.indexed > 150)
+        yield folder, url
 
 
 def test_the_prediction_is_within_three_points_of_the_truth(site):
@@ -64,7 +53,9 @@ def test_the_terminal_gives_each_tag(site):
     folder, url = site
     lines = run(folder, "enough", "--json", "--wait=200", f"--url={url}").splitlines()
     crystals = {it["aim"]["tag"]: it["predicted"]["crystals"] for it in map(json.loads, lines)}
-    assert [*crystals] == ["", "off", "on"] and crystals["on"] < crystals["off"]
+    assert [*crystals] == ["", "off", "on"]
+    with beamloop.connect(url) as client:  # Asked last, since all of them grow meanwhile.
+        assert 0 < crystals["on"] < 0.45 * client.completeness(wait_s=200).predicted.crystals
     text = run(folder, "enough", "--tag=on", "--wait=200", f"--url={url}")
     assert "tag on" in text and "Predicted completeness" in text and "Nothing is integrated" in text
 
