@@ -1,4 +1,4 @@
-# The fear of a rough jet is least at the deadline
+# The fear of a rough jet fades by the deadline
 
 ## The problem
 
@@ -38,23 +38,35 @@ false verdicts as constraints. The constants are rounded from several such searc
 | The same, and a fear of a slow jet of at least 0.05 on every jet | 0.88 s | 1.2%; 3.3% | 3.8%; 7.1% |
 | The same, at least 0.4 | 1.13 s | 12%; 20% | 1.5%; 4.1% |
 | A floor under the limits, just low enough to meet the deadline | 0.48 s | 0.7%; 1.1% | 6.4%; 10.7% |
-| **A fear of a slow jet that is least at the deadline, and only on a quiet jet** | 0.43 s | 0.5%; 1.3% | 5.0%; 9.6% |
+| A fear of a slow jet that is least at the deadline, and only on a quiet jet | 0.43 s | 0.5%; 1.3% | 5.0%; 9.6% |
 
 No rule that we tried gets the last column under 5% and keeps the deadline. Saying `undecided` there would mean saying it to one twofold change in eight.
 
-After the deadline the fear grows again. How far is a trade against changes that are smaller than twofold (700, 500 and 140 changes):
+### Letting the fear grow again after the deadline
 
-| Most fear after the deadline | False: turns slow; slow | A change of 50%, median |
+We first let it grow back to 0.15. That bought fewer false verdicts on one row, which missed 5% all the same, and every change of less than
+twofold paid for it. The sweep had no such changes, so it now has the suite `sizes`. These cells share their random numbers (168 changes, and 400 moves):
+
+| Fear on a fast jet after the deadline | 1.5 times, on 10% over 0.5 s: median; p75 | The same on 16% over 29 s | 1.3 times, never called | False: turns slow |
+|---|---|---|---|---|
+| The old rule | 1.5; 2.8 s | 1.5; 1.8 s | 39% | 16% |
+| Grows to 0.15 | 5.8; 10.1 s | 2.3; 4.4 s | 55% | 11% |
+| Stays at 0.012 | 2.0; 3.9 s | 1.7; 2.3 s | 45% | 14% |
+| **Fades on to 0.003** | 1.7; 2.8 s | 1.6; 2.1 s | 42% | 17% |
+
+The old rule gave slow jets about 0.003 too. The growth also left 1.4% of twofold changes uncalled on a jet of 10% and 30% in turn, against 0.4% without it: once the jet
+has shown that it is rough, a fear far above the expected weight only raises the odds. The two aims conflict, since a fast calm jet and a slow rough one move about as much within a second.
+Changes of 30 to 50% are common and that first move is rare, so the fear now only fades.
+
+Without the growth, the first roughening had no slack under 5%. Two changes gave it some (700 to 900 moves, each by itself):
+
+| Change | False, before and after | Cost |
 |---|---|---|
-| 0.7 | 11.0%; 4.0% | 10.2 s |
-| **0.15** | 12.0%; 4.4% | 6.6 s |
-| 0.06 | 13.6%; 4.8% | 4.3 s |
-| No growth | 15.0%; 5.0% | 2.8 s |
-| The old rule | 18%; 5 to 7% | 1.6 s |
+| The first fear at the jet's own pace is 0.5, not 0.15 | Fast jet: 4.8%, 3.9% | Twofold changes take 0.05 s longer, and 0.15 s on the 38% jet. So it now rises only as far as the jet is quiet |
+| The least fear on a slow jet is 0.3, not 0.15 | Slow jet: 5.4%, 4.7% | There 1.5 times takes 3.3 s, not 2.6 s |
+| Not taken: the most fear is 2, not 0.7 | Slow jet: 4.7%, 3.9% | Twofold changes take 0.25 s longer |
 
-We took 0.15, which leaves the slow jet some slack under 5%. This is the cost of the change: a change of 50% now waits until the jet has shown that it is still calm.
-
-Two rules follow. A call that stands is tested without the fear, or the growing fear would withdraw true calls. So is the yield once one of its factors
+Two rules follow. A call that stands is tested without the fear, so that it does not flicker. So is the yield once one of its factors
 has been called, since the move then has an effect. That raised false calls on yield from 0.4% to 2.4% where twice the hits give the same yield on a jet of 30% over 3 s.
 
 ## The rows that missed
@@ -71,7 +83,7 @@ has been called, since the move then has an effect. That raised false calls on y
 Seed 20270107 gave 5.2% false verdicts on the jet of 30% over 0.5 s, and 5.7% on the first move to roughen a slow jet. So the deadline's risk went back from 1.1 to 1.5 s, the risk
 of a single look was made to need a more settled estimate, and the fear on slow jets grew. Seed 20270108 then gave 3.2% and 4.9%, but a p99 of 1.63 s on the jet of 16% and 10%.
 The least fear went from 0.022 to 0.012 on fast jets, and from 0.07 to 0.15 on slow ones. That gave 1.43 s and 4.8%, and cost the jet that turns slow: 12.2% against 11.4%.
-These last figures are from the seed that prompted the change, and both are near their limits. Most rows have not been run since.
+Those figures were from the seed that prompted the change. The constants were then changed as above, on seeds 1 to 4, and frozen before the whole sweep ran on seed 81723.
 
 ## The fixed delay
 
