@@ -32,6 +32,18 @@ that digest in the commit that applies it.
 **A wrong guess.** We thought that with no outcomes there could be no yield. But a slice without hits has a known yield of zero, so the first run on real processes published
 0% with an interval up to 98%. The figures are now withheld for such an epoch.
 
+## What it costs a verdict
+
+One drill at 3 kHz with three changes ran alternately with and without the advisor, three times each, on four Zen 5 cores of a machine with a load of 60 to 90.
+
+| | With | Without |
+|---|---|---|
+| Seconds to the yield's verdict on the two clear changes | 0.15 to 0.32 | 0.17 to 0.28 |
+| The same on clumps | 0.76 to 0.95 | 0.67 to 1.16 |
+| Capture to viewer, p99 in seconds | 0.21 to 0.24 | 0.20 to 0.29 |
+
+That shows no cost, but is too noisy to rule out a small one. The highest frame rate was not measured: nothing was added to the path of a frame.
+
 ## Trials on real data
 
 The 302 peak lists of the CPV stream were drawn as spots on frames of its 64-panel geometry, with each frame's own distance and energy in the file's header, and replayed.

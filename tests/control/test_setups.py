@@ -206,6 +206,18 @@ def test_a_sample_remembers_its_cell(tmp_path, how):
     hutch.run(story)
 
 
+def test_a_new_sample_may_have_no_cell_and_the_others_keep_theirs(tmp_path):
+    hutch = Hutch(tmp_path, more_knobs={"sample": KnobConfig()})
+
+    async def story():
+        await hutch.change(set={"sample": "thaumatin"}, cell=THAUMATIN)
+        assert not (await hutch.change(set={"sample": "new"}, cell="none")).has_cell
+        assert (await hutch.change(set={"sample": "thaumatin"})).cell == THAUMATIN
+        assert not (await hutch.change(set={"sample": "new"})).has_cell
+
+    hutch.run(story)
+
+
 def test_a_transition_has_a_geometry_only_if_the_detector_stood_still(tmp_path, monkeypatch):
     monkeypatch.setitem(bench.START, "distance_mm", 100.0)
     hutch = Hutch(tmp_path, more_knobs={"distance_mm": KnobConfig((50.0, 300.0))})
