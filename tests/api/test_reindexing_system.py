@@ -41,7 +41,8 @@ def test_indexing_again_gives_the_frames_that_the_true_geometry_gives(site):
         right = client.epoch(wrong.epoch)
         after = next(it for it in client.follow(timeout_s=120) if it.remote.hits_refined > 100)
     assert (right.indexing.version, after.geometry) == (1, right.geometry)
-    assert after.verdict.indexing_versions == (0, 1) and 0.6 < after.verdict.change["index_rate"].value < 1.6
+    assert after.verdict.indexing_versions == (0, 1) and "yield" in after.verdict.change
+    assert 0.6 < after.remote.index_rate.value / right.remote.index_rate.value < 1.6
     assert json.loads(run(folder, "audit", "cluster.toml", "--json"))["agrees"]
     run(folder, *export)
     stem = folder / f"out/epoch_{wrong.epoch:04d}"
