@@ -69,6 +69,30 @@ def test_a_block_that_crashes_nodes_is_given_up_after_three(monkeypatch, seed):
     assert len(site.lost) <= 8 and len(site.saved_at) + len(site.lost) == 400
 
 
+@pytest.mark.parametrize(("edges", "gap_s"), [(3, 0.3), (4, 0.15), (4, 0.3), (6, 0.05)])
+def test_nodes_that_go_down_one_after_another_cost_no_good_raw_frame(edges, gap_s):
+    for seed in 0, 1, 2, 3, 10:
+        site = Site(seed, edges=edges, threads=2)
+
+        async def story(site=site):
+            await site.start(window_s=5.0)
+            for node in site.edges:
+                site.world.disks[node.name].sync_s = 0.05
+            beam = asyncio.create_task(site.beam(2.5))
+            await asyncio.sleep(1)
+            for node in site.edges:
+                site.world.kill(node.name)
+                await asyncio.sleep(gap_s)
+            await asyncio.sleep(0.5)
+            for node in site.edges:
+                site.world.start(node.name)
+            await beam
+            await site.flush()
+
+        site.world.run(story())
+        assert not site.lost
+
+
 def test_a_lane_goes_on_reducing_after_all_its_threads_have_hung(tmp_path, monkeypatch):
     it = Detector(tmp_path, monkeypatch)
 

@@ -20,4 +20,6 @@ class Block:
     queued_at: float = 0.0  # Since when it could have been sent.
     rejections: int = 0
     deaths: int = 0  # How many nodes ended their connection just after it was sent to them raw.
+    last_death: tuple[int, float] = -1, 0.0  # The node's place, and the time.
+    on_last_try: bool = False  # It was held back after those deaths, and then let go.
     irreducible: bool = False  # The lane's reducer failed on it. A node tries too, and says what is wrong.

@@ -289,16 +289,19 @@ class Lane:
             connection = await self._host.connect(node.second_address, threaded=True)
         channel = Channel(place, same_machine=same_machine)
         self._outbox.channels.append(channel)
-        self._connections[channel] = connection
+        self._connections[channel], by_lane = connection, False
         try:
             with closing(connection):
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._send(channel, connection))
                     while True:
                         self._hear(channel, expect(await receive_within(connection, SILENCE_S), BlockAnswers))
+        except asyncio.CancelledError:
+            by_lane = True
+            raise
         finally:
             self._idle.pop(channel, None)
-            for block in self._outbox.closed(channel, self._host.now()):
+            for block in self._outbox.closed(channel, self._host.now(), by_lane=by_lane):
                 self._lose(block, _DEADLY)
             del self._connections[channel]
             if all(other.node != place for other in self._connections):

@@ -41,7 +41,10 @@ _BLOCK_BYTES = 1024  # What a reduced block takes besides its payload.
 USUAL_RATE_HZ = 1000.0  # Until a node has told the detector's.
 ANSWER_AWAITED_S = 2.0  # For a block that aged out while a node had it.
 MOST_DEATHS = 3
-SUSPECT_PAUSE_S = 0.25  # Before the last try, so that nodes that died together count as no more than two.
+# A block's last try waits for a calm, so that nodes that go down together or one after another count as no more than
+# two deaths. A calm lasts this many times the gap between the latest lost connections, within these bounds.
+GAPS_A_CALM, LEAST_CALM_S, MOST_CALM_S = 4, 0.25, 1.0
+SUSPECT_HELD_SHARE = 0.7  # Of the window. Then it is tried all the same.
 TRIES_BEFORE_REJECTION = 3  # A block that was cut short on its way looks like one of the wrong size.
 
 
@@ -93,11 +96,12 @@ class Outbox:
         self._latency_s = self._lateness_s = 0.0
         self._offers = Pace()
         self._record_bytes = 0.0  # For a frame, smoothed.
-        self._suspects: deque[tuple[float, int]] = deque()  # When each ticket may have its last try.
+        self._suspects: deque[int] = deque()  # The tickets that wait for their last try.
         self._away = AwayWindow()
         self._limits: defaultdict[int, InFlightLimit] = defaultdict(InFlightLimit)  # By node.
         # Too old to send again, but a node may yet save them. Each with the time at which it is given up.
         self._awaited: dict[int, tuple[Block, float]] = {}
+        self._lost_at = self._calm_at = -math.inf
         self._edge_full_until = self._sent_unreduced_at = self._short_of_cpu_at = -math.inf
 
     @property
@@ -257,26 +261,31 @@ class Outbox:
                 return self.remove(ticket)
         return None
 
-    def closed(self, channel: Channel, now: float) -> list[Block]:
+    def closed(self, channel: Channel, now: float, *, by_lane: bool) -> list[Block]:
         """Returns the blocks that are given up, because a raw block that crashes one node would crash them all."""
         self.channels.remove(channel)
+        if not by_lane:
+            gap_s, self._lost_at = now - self._lost_at, now
+            calm_s = min(GAPS_A_CALM * gap_s, MOST_CALM_S) if gap_s < MOST_CALM_S else 0.0
+            self._calm_at = max(self._calm_at, now + max(calm_s, LEAST_CALM_S))
         deadly = []
         for ticket in [*channel.unanswered, *channel.overdue]:
-            if ticket in channel.unanswered and (block := self._raw.get(ticket)):
-                block.deaths += 1
-                if block.deaths >= MOST_DEATHS:
+            if not by_lane and ticket in channel.unanswered and (block := self._raw.get(ticket)):
+                (node, died_at), block.last_death = block.last_death, (channel.node, now)
+                # A node has several connections, and its death closes one after the other.
+                block.deaths += node != channel.node or now > died_at + LEAST_CALM_S
+                if block.on_last_try:
                     deadly.append(block)
                     self.remove(ticket)
-                elif block.deaths == MOST_DEATHS - 1:
-                    self._suspects.append((now + SUSPECT_PAUSE_S, ticket))
-                    continue
+                elif block.deaths >= MOST_DEATHS - 1 and ticket not in self._suspects:
+                    self._suspects.append(ticket)
+                    self._again.pop(ticket, None)
             self._enqueue(ticket)
         return deadly
 
     def find_overdue(self, now: float) -> None:
         """A node that is still answering is only busy, and a second copy of its work would not help."""
-        if self._suspects and now >= self._suspects[0][0]:
-            self._enqueue(self._suspects.popleft()[1])  # One at a time, so that the others are cleared.
+        self._release_a_suspect(now)
         for channel in self.channels:
             silent = self._limits[channel.node].answered_at < now - self.patience_s
             deadline = now - (self.patience_s if silent else MOST_PATIENCE_S)
@@ -331,6 +340,16 @@ class Outbox:
             self._fresh.discard(ticket)
             self._again.pop(ticket, None)
         return block
+
+    def _release_a_suspect(self, now: float) -> None:
+        """One at a time, so that the others are cleared."""
+        while self._suspects and self._suspects[0] not in self.blocks:
+            self._suspects.popleft()
+        if self._suspects and self.healthy_nodes(now):
+            block = self.blocks[self._suspects[0]]
+            if now >= min(self._calm_at, block.offered_at + SUSPECT_HELD_SHARE * self._window_s):
+                block.on_last_try = True
+                self._enqueue(self._suspects.popleft())
 
     def _has_room(self, node: int, best: int, held: dict[int, Load], now: float) -> bool:
         """What the best node has no room for goes only to one that is much quicker. Any other shares its trouble."""
@@ -447,6 +466,6 @@ class Outbox:
         self._enqueue(ticket)
 
     def _enqueue(self, ticket: int) -> None:
-        if ticket in self.blocks and ticket not in self._again:
+        if ticket in self.blocks and ticket not in self._again and ticket not in self._suspects:
             self._again[ticket] = self.blocks[ticket]
             self.resent_blocks += 1
