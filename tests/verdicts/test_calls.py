@@ -1,9 +1,12 @@
 """Each kind of change gets its verdict, and nothing that is unknown is taken for known."""
 
+import gc
+import inspect
 from itertools import groupby
 
 import numpy as np
 import pytest
+from numba.core.dispatcher import Dispatcher
 from scipy.signal import lfilter
 
 from beamloop.config.verdicts import VerdictConfig
@@ -282,18 +285,27 @@ def test_a_blurred_setting_is_the_best_only_if_it_yields_more(sharp_share, best)
     assert review.best(range(2)) == best
 
 
+def kernel_signatures():
+    """Also of the dispatchers that numba makes for a kernel that another calls. No module names those."""
+    modules = estimate, hash_order, outcomes, rates, sample, steps, strata, wander
+    named = (it for module in modules for name, it in vars(module).items() if name != "resolution_code")
+    functions = {inspect.unwrap(it) for it in named if inspect.isfunction(it)}
+    dispatchers = (it for it in gc.get_objects() if issubclass(type(it), Dispatcher))
+    return {it: set(it.signatures) for it in dispatchers if it.py_func in functions and it.signatures}
+
+
 def test_no_kernel_is_compiled_after_the_warm_up():
     review_module.warm_up()
     review = Review(GRID)
+    warm = kernel_signatures()
     finished(review, 0, 0.05)
     hand = Hand(review, 1, 900_000)
     hand.capture(flags(0.2, 1))
     hand.answer(hand.sample.take(0, 60)[1:])
     assert hand.report().verdict.hit_rate == "better"
-    for module in (estimate, hash_order, outcomes, rates, sample, steps, strata, wander):
-        for name, kernel in vars(module).items():
-            if hasattr(kernel, "dispatcher") and name != "resolution_code":
-                assert len(kernel.dispatcher.signatures) <= 1, name
+    assert warm and kernel_signatures() == warm
+    for function in {it.py_func for it in warm}:
+        assert len({each for it in warm if it.py_func is function for each in warm[it]}) == 1, function
 
 
 def test_slow_lanes_that_lose_more_in_one_epoch_leave_a_twofold_change_visible():
