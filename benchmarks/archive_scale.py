@@ -50,7 +50,7 @@ class StandInEdge:
         match request:
             case protocol.AskHoldings():
                 self.archived = request.archived
-                return protocol.Holdings(self.held, self.held, self.archived, accepting=True)
+                return protocol.Holdings(self.held, self.held, BatchSet(), accepting=True)
             case protocol.AskSizes():
                 listed = zip(request.batches & self.held, range(MAX_LISTED_BATCHES), strict=False)
                 return protocol.BatchSizes([(batch, self.size_bytes) for batch, _ in listed])

@@ -1,3 +1,5 @@
+import gc
+
 import msgspec
 import numpy as np
 import pytest
@@ -59,3 +61,20 @@ def test_sets_that_begin_alike_and_frozen_sets_behave_like_sets(common, left, ri
         assert one & other == other & one == BatchSet.of(left & right)
         assert (one - other, other - one) == (BatchSet.of(left - right), BatchSet.of(right - left))
         assert one | other == other | one == BatchSet.of(left | right)
+
+
+@given(ids, ids, ids)
+def test_a_frozen_set_can_still_be_changed(first, added, removed):
+    batches = BatchSet.of(first).frozen()
+    for batch in added:
+        batches.add(batch)
+    for batch in removed:
+        batches.discard(batch)
+    assert set(batches) == {*first, *added} - {*removed}
+
+
+def test_the_garbage_collector_does_not_walk_a_frozen_set():
+    batches = BatchSet.of([BatchId(1, 2), BatchId(3, 4)]).frozen()
+    gc.collect()
+    gc.collect()  # A dictionary is let go only once its tuples have been.
+    assert not any(map(gc.is_tracked, [batches, batches.bounds, *batches.bounds.values()]))

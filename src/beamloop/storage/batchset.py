@@ -15,7 +15,7 @@ import msgspec
 from beamloop.model.records import BatchId
 
 
-class BatchSet(msgspec.Struct):
+class BatchSet(msgspec.Struct, gc=False):
     """A field of any message or stored struct. `|`, `&` and `-` return new sets; `add` and `discard` change it."""
 
     # For each stream, [first, end, first, end, ...]: strictly rising and never empty, so equal sets look
@@ -44,7 +44,7 @@ class BatchSet(msgspec.Struct):
     def add(self, batch: BatchId) -> None:
         stream, sequence = batch
         bounds = self.bounds.get(stream)
-        if bounds and bounds[-1] == sequence:
+        if type(bounds) is list and bounds[-1] == sequence:
             bounds[-1] += 1
         else:
             self.add_range(stream, sequence, sequence + 1)
@@ -69,9 +69,9 @@ class BatchSet(msgspec.Struct):
         return result
 
     def frozen(self) -> "BatchSet":
-        """A copy to keep for long. It cannot be changed in place, and `==` tells it from one that can.
+        """A copy to keep for long. `==` tells it from one that is not frozen.
 
-        Its bounds are tuples, which the garbage collector does not walk.
+        Its bounds are tuples, which the garbage collector does not walk. A stream that is changed gets a list again.
         """
         result = BatchSet()
         result.bounds = {stream: cast(list[int], tuple(bounds)) for stream, bounds in self.bounds.items()}
@@ -131,7 +131,8 @@ class BatchSet(msgspec.Struct):
     def _paint(self, stream: int, first: int, end: int, *, inside: bool) -> None:
         if first >= end:
             return
-        bounds = self.bounds.setdefault(stream, [])
+        if type(bounds := self.bounds.get(stream, ())) is not list:
+            bounds = self.bounds[stream] = list(bounds)
         # An odd place lies inside a range. A bound is needed only where the neighbour differs from the paint.
         low, high = bisect_right(bounds, first - 1), bisect_right(bounds, end)
         bounds[low:high] = [first] * (low % 2 != inside) + [end] * (high % 2 != inside)

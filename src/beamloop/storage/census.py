@@ -18,8 +18,8 @@ class Census:
         for name in self._counted.keys() - holdings.keys():
             self._recount(self._counted.pop(name))
         for name, held in holdings.items():
-            if (before := self._counted.get(name)) is not held:
-                self._counted[name] = held
+            before, self._counted[name] = self._counted.get(name), held
+            if before is not held and before != held:
                 self._add(held if before is None else held - before)
                 if before and (lost := before - held):
                     self._recount(lost)

@@ -115,7 +115,8 @@ class Holdings(Message, frozen=True):
 
     batches: BatchSet
     whole: BatchSet  # Those of `batches` that it holds with their pixels, or that have none.
-    archived: BatchSet  # Batches of any node that, as far as this one has heard, the archive holds twice.
+    # Batches of any node that, as far as this one has heard, the archive holds twice. Empty for the one who just said so.
+    archived: BatchSet
     accepting: bool  # Whether it can store more.
     pulling: bool = False  # It is an archive node that reaches the edge.
     busy: bool = False  # Fresh frames need its processor or its disk, so the archive should ask for little.

@@ -180,7 +180,7 @@ class Storage:
         return Holdings(
             self.log.batches,
             self.log.whole,
-            self._upkeep.archived,
+            self._upkeep.archived if request.archived is None else BatchSet(),
             not self.log.trouble,
             self.pulling,
             self.log.precedence.archive_should_wait,

@@ -46,7 +46,7 @@ class _Totals(msgspec.Struct, array_like=True):
     def group(self, first: int, children: list[Part] | Callable[[], list[Part]] | None) -> Group:
         batches, whole = self.sets()
         if children is not None:
-            batches, whole = batches.copy(), whole.copy()
+            batches, whole = batches.frozen(), whole.frozen()
         return Group(first, children, batches, whole, self.size_bytes, self.pixel_bytes, self.stored_bytes)
 
 
