@@ -120,5 +120,5 @@ with the first row and the single call, one run each, and to 50 s with the rest.
 ## Stalls in upkeep
 
 The archive's stalls of 22 to 36 ms were due to the busy machine: at a lower load they were 11 to 13 ms. Those of an edge node that trims at full speed are ours. The shorter turn at the GIL did not remove
-them: 13, 23 and 10 ms, against 11, 22 and 20. Timing the garbage collector then showed full collections of 11 to 35 ms, begun by the thread that rewrites. That remains. Higher thresholds would make them rarer
+them: 13, 23 and 10 ms, against 11, 22 and 20. Timing the garbage collector then showed full collections of 11 to 35 ms, begun by the thread that rewrites. [archive-at-scale.md](archive-at-scale.md#full-collections-on-an-edge-node-that-trims) has what shortened them. Higher thresholds would make them rarer
 and no shorter, and would let cycles hold on to pixels for longer.

@@ -115,7 +115,7 @@ class Holdings(Message, frozen=True):
 
     batches: BatchSet
     whole: BatchSet  # Those of `batches` that it holds with their pixels, or that have none.
-    # Batches of any node that, as far as this one has heard, the archive holds twice. Empty for the one who just said so.
+    # Batches of any node that, as far as this one has heard, the archive holds twice. Empty for one who just said so.
     archived: BatchSet
     accepting: bool  # Whether it can store more.
     pulling: bool = False  # It is an archive node that reaches the edge.
