@@ -65,17 +65,17 @@ def _call(difference: float, variance: float) -> Call:
 
 def _send_whole_hits():
     """Each hit takes as many bytes across the link as the compressed pixels of the latest hits did."""
-    take, pixel_bytes = tally.Tally.take, [0]
+    take, pixel_bytes = tally.Tally.take_lot, [0]
 
-    def note_size(source, batch, records):
-        if records.kind == Kind.FRAMES and (kept := records.rows["pixel_bytes"]).any():
+    def note_size(source, lot):
+        if lot.records.kind == Kind.FRAMES and (kept := lot.records.rows["pixel_bytes"]).any():
             pixel_bytes[0] = int(kept[kept > 0].mean())
-        take(source, batch, records)
+        take(source, lot)
 
     def pack_with_pixels(hits, priority):
         return *protocol.pack_hits(hits, priority), np.zeros(len(hits.frames) * pixel_bytes[0], np.uint8)
 
-    tally.Tally.take, dispatch.pack_hits = note_size, pack_with_pixels
+    tally.Tally.take_lot, dispatch.pack_hits = note_size, pack_with_pixels
 
 
 def _unpack_without_pixels(work, payload):

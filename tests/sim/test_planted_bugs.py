@@ -43,14 +43,14 @@ def one_copy(patch):
 
 
 def no_deduplication(patch):
-    take, result = Tally.take, Publisher._result
+    take, result = Tally.take_lot, Publisher._result
 
-    def counting_every_row(self, batch, records):
-        if records.kind == Kind.FRAMES:
+    def counting_every_row(self, lot):
+        if (records := lot.records).kind == Kind.FRAMES:
             vars(self).setdefault("rows", Counter()).update(
                 (records.run, n) for n in records.rows["frame"].tolist()
             )
-        take(self, batch, records)
+        take(self, lot)
 
     def with_repeats(self, *arguments):
         true = result(self, *arguments)
@@ -61,22 +61,22 @@ def no_deduplication(patch):
         coverage = msgspec.structs.replace(true.edge.coverage, included=true.edge.coverage.included + repeats)
         return msgspec.structs.replace(true, edge=msgspec.structs.replace(true.edge, coverage=coverage))
 
-    patch.setattr(Tally, "take", counting_every_row)
+    patch.setattr(Tally, "take_lot", counting_every_row)
     patch.setattr(Publisher, "_result", with_repeats)
 
 
 def epoch_by_arrival_time(patch):
-    take = Tally.take
+    take = Tally.take_lot
 
-    def numbered_as_they_come(self, batch, records):
-        if records.kind == Kind.FRAMES:
+    def numbered_as_they_come(self, lot):
+        if (records := lot.records).kind == Kind.FRAMES:
             arrived, rows = vars(self).setdefault("arrived", Counter()), records.rows.copy()
             rows["frame"] = arrived[records.run] + np.arange(len(rows))
             arrived[records.run] += len(rows)
-            records = dataclasses.replace(records, rows=rows)
-        take(self, batch, records)
+            lot = lot._replace(records=dataclasses.replace(records, rows=rows))
+        take(self, lot)
 
-    patch.setattr(Tally, "take", numbered_as_they_come)
+    patch.setattr(Tally, "take_lot", numbered_as_they_come)
 
 
 def publish_before_commit(patch):
