@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from beamloop.model.records import CRYSTAL, OUTCOME, BatchId, Kind, Records, Status
+from beamloop.model.records import CRYSTAL, NO_TAG, OUTCOME, BatchId, Kind, Records, Status, set_sent_tags
 from beamloop.sim.checks import Record
 from beamloop.sim.checks.saving import check_saving
 from beamloop.sim.drill.readback import Holding, keys_of, saved_table
@@ -64,3 +64,13 @@ def test_a_copy_counts_only_if_it_is_whole_and_of_the_record_that_wins():
         [3],
     ]
     assert not len(saved_table([]))
+
+
+@pytest.mark.parametrize("checksum", [0, 0xFFFFFFFF])
+@pytest.mark.parametrize("tag", [0, NO_TAG])
+def test_hits_are_told_from_blanks_whatever_their_checksum_and_tag(checksum, tag):
+    records = records_for(0, 4)
+    records.rows["checksum"] = checksum
+    set_sent_tags(records.rows, np.full(4, tag, np.uint8))
+    holding = Holding("edge0", False).read([Stored(BatchId(1, 0), records, True)], np.empty(0, np.int64))
+    assert saved_table([holding])["hit"].tolist() == [True, False, False, True]

@@ -24,7 +24,7 @@ SAMPLED_HITS = (8, 100)  # At least, and at most.
 
 _FRAME_BITS = 44
 _NO_RANK = np.iinfo(np.uint64).max
-# The high half of a rank is 1 for a blank, or an outcome's status. `whole` is false if pixels are missing.
+# `rank` is a `row_rank` or an `outcome_rank`. `whole` is false if pixels are missing.
 _FOUND = np.dtype([("key", "<i8"), ("rank", "<u8"), ("whole", "?")])
 
 
