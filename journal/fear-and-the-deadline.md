@@ -92,3 +92,17 @@ last frame. Partial slices count, so the slice length adds nothing. There is no 
 
 Calls can now rest on 0.1 s of frames, so hits that arrive later than blanks would matter more. Over 24 moves without effect on starved cores, with a fifth to a third of the frames still on their way, the early
 ratios were within 2% of 1 on average, and none was called.
+
+## Against the old rule
+
+The suite `sizes` on seed 81723, with 504 changes a cell: the median for yield and the share never called, old rule and then new.
+
+| Jet | 1.3 times | 1.5 times | 2 times | 3 times |
+|---|---|---|---|---|
+| Steady | 1.53, 2%; 1.48, 2% | 1.53; 1.48 | 0.78; 0.58 | 0.63; 0.38 |
+| 10% over 0.5 s | **8.8, 44%; 11.6, 46%** | **1.28, 7%; 1.63, 5%** | 0.78; 0.63 | 0.58; 0.38 |
+| 10% over 3 s | 95%; 88% | 3.13, 38%; 2.88, 24% | 0.98; 0.63 | 0.73; 0.38 |
+| 16% over 29 s | 53%; 55% | **1.48, 4%; 1.68, 4%** | 0.88; 0.63 | 0.68; 0.38 |
+| 38% over 18 s | 86%; 78% | Never, 51%; 1.33, 37% | 0.98, 4%; 0.43, 1% | 0.73; 0.38 |
+
+The three cells in bold are still slower than they were.
