@@ -3,6 +3,7 @@
 import bisect
 import itertools
 import math
+import re
 from collections import defaultdict
 
 import numpy as np
@@ -337,7 +338,7 @@ def the_plan_had_its_effect(record):
         > 1,
         "leaps": any(arming["gap_size"] for arming in record["armings"]),
         "new versions": any(
-            result["indexing"]["version"] and result["remote"]["indexed"] for result in record["final"]
+            keys for fact, keys in record["disks"].items() if re.fullmatch("indexed in [1-9].*", fact)
         ),
         "blind stops": blind_stops(record),
         "repeated stops": any(repeated_stops(record)),
