@@ -23,8 +23,8 @@ class FirstInFirstOut(Scheduler):
     def urgent_epochs(self):
         return []
 
-    def choose(self, credit, outstanding, stalled):
-        orders = self._backfill(credit - sum(outstanding.values()), Priority.BACKFILL, stalled)
+    def choose(self, credit, outstanding, stalled, most):
+        orders = self._backfill(min(credit - sum(outstanding.values()), most), Priority.BACKFILL, stalled)
         return [order for order in orders if order.frames]
 
 
