@@ -1,4 +1,5 @@
 import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -8,6 +9,9 @@ SHARED = Path(__file__).parents[2] / "shared"
 # Tests that run side by side each get ports of their own, and their demos cores of their own.
 WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 os.environ["BEAMLOOP_PORT_SHARE"] = f"{WORKER}/{os.environ.get('PYTEST_XDIST_WORKER_COUNT', 1)}"
+
+# A script's background job ignores SIGINT, and so would the commands that tests start in order to interrupt them.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session")
