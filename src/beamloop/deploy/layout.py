@@ -9,8 +9,10 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Node, Role
 
+READING_PORT_OFFSET = 1000  # From a node's own port to the one of `beamloop experiment serve`.
 # Below the usual ranges for outgoing connections, so that nothing takes the port of a node while it is down.
-_PORTS = range(9000, 16384, 2)
+# Every other thousand is left out, so that no node sits where another would be served.
+_PORTS = [port for port in range(9000, 16384, 2) if port // READING_PORT_OFFSET % 2]
 WORKERS_PER_BROKER = 128
 
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node, machine_of
 from beamloop.config.file import write_cluster
+from beamloop.deploy.layout import READING_PORT_OFFSET
 from beamloop.deploy.machine import is_here
 from beamloop.deploy.supervisor import Supervisor
 from beamloop.errors import BeamloopError, Unreachable
@@ -21,8 +22,6 @@ from beamloop.net.access import folder_of, host_in
 from beamloop.net.calls import Caller
 from beamloop.net.experiment import OtherExperiment
 from beamloop.net.health import Health, HealthRequest
-
-READING_PORT_OFFSET = 1000
 
 
 def keepers_of(cluster: Cluster) -> list[Node]:

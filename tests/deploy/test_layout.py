@@ -1,0 +1,15 @@
+"""The choice of ports for nodes on one machine."""
+
+from contextlib import nullcontext
+
+from beamloop.config.cluster import Node
+from beamloop.deploy.layout import free_addresses
+from beamloop.deploy.waking import reading_address
+
+
+def test_no_node_gets_the_port_at_which_another_is_served(monkeypatch):
+    monkeypatch.setenv("BEAMLOOP_PORT_SHARE", "0/1")
+    monkeypatch.setattr("socket.create_server", lambda _: nullcontext())
+    addresses = set(free_addresses())
+    assert len(addresses) > 1000
+    assert not addresses & {reading_address(Node("edge0", "edge", address)) for address in addresses}
