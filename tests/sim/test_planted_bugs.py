@@ -28,8 +28,9 @@ MAX_SEEDS = 25
 def acknowledge_before_sync(patch):
     store = Writer.store
 
-    async def without_waiting(self, batches):
-        asyncio.get_running_loop().call_later(10, abandon, asyncio.create_task(quietly(store(self, batches))))
+    async def without_waiting(self, batches, **how):
+        storing = asyncio.create_task(quietly(store(self, batches, **how)))
+        asyncio.get_running_loop().call_later(10, abandon, storing)
 
     patch.setattr(Writer, "store", without_waiting)
 
@@ -39,7 +40,7 @@ async def quietly(work):
 
 
 def one_copy(patch):
-    patch.setattr(Writer, "store", lambda self, batches: self._log.append(batches))
+    patch.setattr(Writer, "store", lambda self, batches, **_: self._log.append(batches))
 
 
 def no_deduplication(patch):
