@@ -109,3 +109,9 @@ In virtual time that turns a loss into none (`tests/edge/test_catching_up.py`). 
 
 In the last row the old records did wait, and the four cores were still too few: the lanes needed 2.4 to 2.7, and the other roles 1.8. Each node also takes 2 to 3 s of CPU to start, which no lane can put off.
 A repeat at 2,200 frames/s lost frames at the same pace before the outage as after it. The lanes alone then needed 3.2 cores, against 2.2 in the first run, and we do not know why.
+
+## The outage, on a quiet machine
+
+At 4,000 frames/s on Zen 3 with steal of at most one core, neither the old rule nor the new one lost a frame, in three alternating runs each. So the 1.4% that started this needed
+the 6.4 cores that the host had withheld in that run, and the gain of the new rule is shown only in virtual time. The new code's three runs failed two other checks, through a fault in the
+drill's own reading of hits, which has since been fixed.

@@ -61,3 +61,16 @@ viewer was 0.47 to 0.54 s at p99, against 0.10 s on sixteen machines.
 
 The first attempt never started. Its credentials had been made for other host names, and etcd only repeated that it could not reach its peers. A store
 node now checks that its certificate names its host.
+
+## The brief's centre, and the largest cluster
+
+The three failures passed at the first try on 16 edge and 400 worker machines, with a drifting jet. `scenarios/large-cluster.toml` ran three times:
+
+| Code and hosts | Lanes, cores a machine | Leading ledger | Archive node | Result |
+|---|---|---|---|---|
+| Before the work on the ledger's CPU; quiet hosts | 0.84 | 0.52 | 0.49 | Passed |
+| After it; hosts shared with 400 more of our machines | 1.2 | 0.70 | 0.9, and it stayed there | The archive never caught up, and the drill was ended before its checks |
+| With [the archive's census](archive-at-scale.md); hosts shared with 70 busy machines | 1.22 | 0.64 | 0.40 | Passed |
+
+The lanes do the same work each time, so they measure the hosts. Scaled by them, the ledger fell from 0.52 to about 0.44, where a benchmark with stand-ins had promised 0.35. That
+is an estimate, so the manual gives the 0.64. The slow hosts were luck: on quiet ones the archive had half a core to spare, and its fault would have stayed hidden.

@@ -50,3 +50,15 @@ After the agent's account of lags was rewritten, the drills ran alternately with
 time for yield in a run was 0.81 to 3.33 s before and 0.73 to 1.12 s after, over 135 changes each. With the expensive one it was 1.35 to 1.99 s and 1.45 to 2.14 s, over 45.
 The 3.33 s came with stale results. In that drill a viewer also held a result as fresh until it was 1.10 s old, where the check allows 1.1. A stall of the
 viewer's own process would explain it, but the record was not kept.
+
+## With the quicker early calls
+
+Both sets ran on machines of 8 Zen 5 cores, one for each drill. The constants changed between them, to undo a slowdown of smaller changes ([judging-the-move.md](judging-the-move.md)).
+
+| Constants | Drifting: called by 2 s | Link down: called by 1.5 s | Drifting drills that lost frames | Idle cores |
+|---|---|---|---|---|
+| Earlier | 245 of 252 | 196 of 196 | 4 of 18 | 2.2 |
+| Present | 162 of 168 | 124 of 126 | 9 of 12 | 1.7 |
+
+We had looked for a fixed delay to cut. There is little: settling takes 0.01 s and counting 0.04 to 0.09 s at the median. Most late verdicts had all their frames, and a jet that had
+happened to drift against the move, so that a doubling looked like 1.4 times. The second set's hosts were busier: another drill's lanes took 1.45 times their earlier CPU time there.
