@@ -55,5 +55,14 @@ The 302 peak lists of the CPV stream were drawn as spots on frames of its 64-pan
 | 15 pixels and 2 mm off | Given | 38 | 15.1 pixels and 1.80 mm; 190 of 200 would index |
 | 15 pixels and 2 mm off | None | 286 | Cubic I, 105.68 Å, with that correction |
 
-The two thaumatin hits give tetragonal P, 57.93 and 151.63 Å, with the detector 2.95 mm nearer than the header says. The reference is 57.8 and 150.0 Å, so c is 1.1% off.
-DIALS gives 58.5 and 152.4 Å at the header's distance. Two crystals are few for a distance, and we cannot check it.
+The two thaumatin hits give tetragonal P, 58.45 and 152.97 Å, at the header's distance. DIALS gives 58.5 and 152.4 Å there, and the reference is 57.8 and 150.0 Å.
+
+They were first offered a distance 2.95 ± 0.34 mm nearer, although by themselves they give 5.0 ± 0.4 and 2.6 ± 0.2 mm. In sets of two to six real crystals, the
+distance scatters 1.3 to 2.3 times as much as its standard error says. So unless more hits index at the new distance, two or three crystals now need
+22 standard errors and four need 10, where 7 sufficed. These are the offers of a distance from pairs of crystals:
+
+| Rule | Right distance: CPV (of 121); LD91 (of 140) | 3% off: the same |
+|---|---|---|
+| 7 standard errors | 0; 2 | 121; 139 |
+| **22** | 0; 0 | 114; 75 |
+| 318, which is Student's limit for a pair | 0; 0 | 2; 1 |

@@ -72,3 +72,17 @@ def test_the_centre_of_real_peaks_is_found_to_half_a_pixel(shared, name, pixels)
     assert found.correction_mm.any() == any(pixels)
     assert np.linalg.norm(found.correction_mm - error_mm) < 0.5 * PIXEL_MM
     assert found.indexed_after >= 0.98 * sum(bool(indexer.index(q)) for q in frames)
+
+
+def test_two_crystals_that_disagree_on_the_distance_and_index_anyway_do_not_correct_it(shared):
+    """By themselves they give -5.0 ± 0.4 and -2.6 ± 0.2 mm."""
+    indexer = Indexer(Cell(58.5, 58.5, 152.35), max_crystals=1)
+    found = estimate_geometry(patterns.thaumatin(shared / "data"), indexer, 0.172)
+    assert found.indexed_before == 2
+    assert not found.correction_mm[2]
+
+
+def test_two_crystals_that_index_only_at_another_distance_correct_it():
+    found = estimate(hits(3)[1:], (0, 0, -7))
+    assert (found.indexed_before, found.indexed_after) == (0, 2)
+    assert found.correction_mm[2] == pytest.approx(-7, abs=0.5)

@@ -65,6 +65,9 @@ def estimate_geometry(
         return None
     fit = fit_jointly(indexed, indexer.cell, shift_mm)
     margin_mm = student.isf(_FALSE_ALARM / 2, max(len(indexed) - 1, 4)) * fit.sigma_mm
+    if len(indexed) <= len(before):
+        # No more hits index at the new distance, and a few real crystals scatter about twice as much as their errors.
+        margin_mm[2] = student.isf(_FALSE_ALARM / 2, max(len(indexed) - 1, 2)) * fit.sigma_mm[2]
     sure = abs(fit.shift_mm) > margin_mm
     centre = sure[:2].any() and np.hypot(*fit.shift_mm[:2]) > _LEAST_CENTRE_PIXELS * pixel_mm
     distance = sure[2] and abs(fit.shift_mm[2]) > _LEAST_DISTANCE_SHARE * distance_mm
