@@ -64,7 +64,7 @@ class Telltale:
 class Shift(run._Run):
     """With `scripted`, there are two ledgers and only the story happens. Otherwise it runs amid a seed's faults."""
 
-    def __init__(self, seed, story, *, scripted=True, edge_gib=None):
+    def __init__(self, seed, story, *, scripted=True, edge_gib=None, has_cell=True):
         draw = run._draw_cluster
 
         def with_standbys(random):
@@ -73,7 +73,8 @@ class Shift(run._Run):
             ):
                 pass
             nodes = (replace(it, disk_gib=edge_gib) if it.role == "edge" else it for it in cluster.node)
-            return replace(cluster, node=tuple(nodes))
+            indexing = cluster.indexing if has_cell else replace(cluster.indexing, cell=None)
+            return replace(cluster, node=tuple(nodes), indexing=indexing)
 
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(run, "_draw_cluster", with_standbys if scripted else draw)

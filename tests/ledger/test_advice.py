@@ -10,6 +10,8 @@ from beamloop.advice.question import Answer
 from beamloop.advice.wording import NO_CELL_YET
 from beamloop.ledger import advisor, node
 from beamloop.model.indexing import Reindex
+from beamloop.model.records import Kind, RowFlag
+from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
 from tests.ledger.corrections import OTHER_CELL, Shift
 
 
@@ -65,8 +67,7 @@ def test_epochs_without_a_cell_end_show_no_yield_and_are_indexed_once_it_is_give
         await shift.until(lambda it: all(it[n].state == "final" for n in it if n < max(it)))
         assert await shift.reindex(cell=OTHER_CELL)
 
-    shift = Shift(3, story)
-    shift.cluster = replace(shift.cluster, indexing=replace(shift.cluster.indexing, cell=None))
+    shift = Shift(3, story, has_cell=False)
     without = [it for it in shift.play().seen if not it.indexing.has_cell]
     assert {
         (it.cell, it.remote.yield_, it.remote.hits_refined, it.hutch, it.best_epoch) for it in without
@@ -75,3 +76,33 @@ def test_epochs_without_a_cell_end_show_no_yield_and_are_indexed_once_it_is_give
     waiting = [it for it in without if it.kind == "steady" and it.indexing.next_version is None]
     assert {it.warnings.count(NO_CELL_YET) for it in waiting} == {1}
     assert all(it.cell and it.remote.hits_refined == it.edge.hits for it in shift.final.values())
+
+
+def hits_with_pixels(shift, holder, result):
+    """The frames of this result's hits that lie whole on the node's disk."""
+    files = shift.world.disks[holder.name].snapshot()
+    batches = (it for name in files if name.endswith(SEGMENT_SUFFIX) for _, it in intact_batches(files[name]))
+    return {
+        frame
+        for records in (batch.records() for batch in batches if batch.header.whole)
+        if (records.kind, records.run) == (Kind.FRAMES, result.run)
+        for frame, flags, pixel_bytes in records.rows[["frame", "flags", "pixel_bytes"]].tolist()
+        if flags & RowFlag.HIT.value and pixel_bytes and result.first_frame <= frame < result.end_frame
+    }
+
+
+def test_hits_without_a_cell_are_archived_twice_and_indexed_after_the_edge_has_trimmed_them(monkeypatch):
+    monkeypatch.setattr("beamloop.sim.seeded.standins._PIXEL_BYTES", 40_000)
+
+    async def story(shift):
+        await shift.moves(1, 5)
+        first = (await shift.until(lambda it: it[0].state == "final"))[0]
+        assert first.remote.hits_shed == first.edge.hits > 20
+        for archive in shift.cluster.nodes("archive"):
+            assert len(hits_with_pixels(shift, archive, first)) == first.edge.hits
+        at_edge = set().union(*(hits_with_pixels(shift, it, first) for it in shift.cluster.nodes("edge")))
+        assert len(at_edge) < first.edge.hits / 2
+        assert await shift.reindex(cell=OTHER_CELL)
+
+    first = Shift(5, story, edge_gib=0.02, has_cell=False).play().final[0]
+    assert first.remote.hits_refined == first.edge.hits and first.remote.indexed >= first.edge.hits // 3

@@ -91,3 +91,17 @@ def test_a_viewer_that_returns_to_an_earlier_epoch_has_stepped_backwards():
     for count, wrong in ((2, []), (3, ["Promise 3: no viewer steps backwards"])):
         record = Record(np.zeros(0, TRUTH), np.zeros(0, SAVED), lines[:count], [], [], [], [])
         assert failed(check_coverage(record)) == wrong
+
+
+@pytest.mark.parametrize(
+    ("cell_withheld", "counted_as", "passes"),
+    [(True, "shed", True), (True, "pending", False), (True, "refined", False), (False, "shed", False)],
+)
+def test_only_a_cluster_that_was_given_no_cell_may_end_with_shed_hits(cell_withheld, counted_as, passes):
+    tier = {"coverage": {"included": 0, "captured": 0, "fraction": 1.0}, "hits": 3, "yield": None}
+    tier |= dict.fromkeys(("hits_refined", "hits_pending", "hits_shed"), 0) | {f"hits_{counted_as}": 3}
+    lines = [held(1, 0, 5, state="final", edge=tier, remote=tier, indexing={"has_cell": False})]
+    record = Record(
+        np.zeros(0, TRUTH), np.zeros(0, SAVED), lines, [], [], [], [], cell_withheld=cell_withheld
+    )
+    assert (not failed(check_coverage(record))) == passes

@@ -21,7 +21,7 @@ def check_coverage(record: Record) -> Iterator[Check]:
         for last, after in pairwise(record.final)
         if last["kind"] == "transition" and last["run"] != after["run"] and not record.ends_seen
     }
-    wrong = (_inconsistency(result, result["epoch"] in open_ended) for result in every)
+    wrong = (_inconsistency(it, it["epoch"] in open_ended, record.cell_withheld) for it in every)
     yield breaches("Promise 3: every result's coverage adds up", filter(None, wrong), seen)
     yield breaches("Promise 3: coverage never decreases", _decreases(every), seen)
     yield breaches("Promise 3: no viewer steps backwards", _steps_back(record), seen)
@@ -35,7 +35,7 @@ def _counts(result: Json) -> dict[str, int]:
     }
 
 
-def _inconsistency(result: Json, open_ended: bool) -> str | None:
+def _inconsistency(result: Json, open_ended: bool, cell_withheld: bool) -> str | None:
     """`open_ended`: it is the last transition of a run whose end went unseen, so it may lack a fraction."""
     said, edge, remote = (
         f"epoch {result['epoch']}, version {result['version']}",
@@ -52,12 +52,11 @@ def _inconsistency(result: Json, open_ended: bool) -> str | None:
     if remote["hits_refined"] + remote["hits_pending"] + remote["hits_shed"] != edge["hits"]:
         return f"{said}: refined, pending and shed do not add up to {edge['hits']} hits"
     if not result.get("indexing", {}).get("has_cell", True):
-        return (
-            f"{said}: it has outcomes or a yield, but no cell"
-            if remote["hits_refined"] or remote["yield"]
-            else None
-        )
-    if result["state"] == "final" and remote["hits_refined"] != edge["hits"]:
+        if not cell_withheld:
+            return f"{said}: it has no cell, though the cluster was given one"
+        if remote["hits_shed"] != edge["hits"] or remote["yield"]:
+            return f"{said}: it has pending hits, outcomes or a yield, but no cell"
+    elif result["state"] == "final" and remote["hits_refined"] != edge["hits"]:
         return f"{said}: it is final with hits unrefined"
     return None
 

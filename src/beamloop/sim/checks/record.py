@@ -38,6 +38,7 @@ class Record:
     )  # Results of any epoch, beyond those that viewers followed.
     ends_seen: bool = False  # The counter said `ended` of every run before it listed the next.
     leaps: list[tuple[int, int, int]] = field(default_factory=list)  # Run, first and end of numbers left out.
+    cell_withheld: bool = False  # The cluster was started without a cell.
 
     def __post_init__(self) -> None:
         keys = identity(self.truth["run"], self.truth["frame"])

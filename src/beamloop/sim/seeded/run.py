@@ -139,6 +139,7 @@ class _Run:
             self._historian.lines,
             ends_seen=True,
             leaps=detector.leaps(),
+            cell_withheld=self._cluster.indexing.cell is None,
         )
         script = scenario.Scenario(
             duration_s=record.end_t or 1.0,
