@@ -21,7 +21,7 @@ from beamloop.net.calls import Caller
 from beamloop.refine.predicting import ORIENTED, Job
 from beamloop.sim.seeded.standins import CELL
 from beamloop.verdicts.likeness import Indexed
-from tests.ledger.corrections import Shift, shifted
+from tests.ledger.corrections import OTHER_CELL, Shift, shifted
 
 AIM = Aim(resolution_a=8.0, half_width=0.005, completeness=0.01, multiplicity=1e4)
 
@@ -114,3 +114,29 @@ def test_naming_the_space_group_makes_no_new_sample():
     assert before.cell != after.cell and not Indexed.of(before).differences(Indexed.of(after))
     books = [SimpleNamespace(epoch=before), SimpleNamespace(epoch=after)]
     assert of_same_sample(books, books[1]) == books
+
+
+def test_a_cell_that_is_corrected_while_crystals_are_read_neither_joins_them_nor_ends_the_ledger(
+    jobs, monkeypatch
+):
+    refresh, read, corrected = crystals.CrystalSample.refresh, asyncio.Event(), asyncio.Event()
+
+    async def slowly(*arguments):
+        await refresh(*arguments)
+        read.set()
+        await corrected.wait()
+
+    async def story(shift):
+        await shift.moves(1, 2)
+        kinds = {number: it.kind for number, it in (await shift.results()).items()}
+        assert kinds == {0: "steady", 1: "transition", 2: "steady"}
+        await ask(shift, CompletenessQuery(1, AIM), CompletenessAnswer)
+        await read.wait()
+        assert await shift.reindex(cell=OTHER_CELL, epochs=(0, 2))
+        await shift.until(lambda it: it[0].indexing.version and it[2].indexing.version)
+        corrected.set()
+        await asyncio.sleep(4)
+        assert [job.cell for job in jobs] == [CELL.text()]
+
+    monkeypatch.setattr(crystals.CrystalSample, "refresh", slowly)
+    Shift(1, story).play()

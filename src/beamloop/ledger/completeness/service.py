@@ -184,8 +184,9 @@ class CompletenessService:
         # While epochs are indexed again, the last figures stand, as those of a result do.
         if state in ("current", "no_crystals") or (state == "indexing_again" and question.predicted):
             return
-        if began > self._centre_heard_at + CENTRE_SILENT_AFTER_S:
+        if not books or began > self._centre_heard_at + CENTRE_SILENT_AFTER_S:
             return
+        cell = self._accounts.tally.reader.cell_of(books[-1].epoch)  # It may be corrected during the reading.
         key = *sample_of(question.book), question.aim.tag
         sample = self._samples.setdefault(key, CrystalSample(question.aim.tag))
         self._samples.move_to_end(key)
@@ -197,7 +198,9 @@ class CompletenessService:
         stretches = sample.stretches.values()
         if used := sum(len(it.crystals) for it in stretches):
             total = round(sample.indexed * sample.tag_share() * used / sum(it.frames for it in stretches))
-            if (answer := await self._at_the_centre(self._job_for(question, sample, total))) is None:
+            if (
+                answer := await self._at_the_centre(self._job_for(question.aim, cell, sample, total))
+            ) is None:
                 return
             if isinstance(answer, str):
                 question.reason = answer
@@ -210,7 +213,7 @@ class CompletenessService:
             question.predicted, question.reason = None, ""
         question.progress, question.as_of = reached, began
 
-    def _job_for(self, question: _Question, sample: CrystalSample, total: int) -> predicting.Job:
+    def _job_for(self, aim: Aim, cell: str, sample: CrystalSample, total: int) -> predicting.Job:
         reader, books = self._accounts.tally.reader, self._accounts.tally.books
         geometries: dict[str, int] = {}
         crystals: dict[int, list[bytes]] = {}
@@ -225,14 +228,7 @@ class CompletenessService:
             parts.append(predicting.Part(place, distance_of(epoch), b"".join(pieces)))
         spotted = [each for stretch in sample.stretches.values() for each in stretch.spotted]
         some = spotted[:: max(1, len(spotted) // (2 * SPOTTED))]
-        return predicting.Job(
-            question.aim,
-            reader.cell_of(self._steady_like(question.book)[-1].epoch),
-            [*geometries],
-            parts,
-            some,
-            total,
-        )
+        return predicting.Job(aim, cell, [*geometries], parts, some, total)
 
     async def _at_the_centre(self, job: predicting.Job) -> Prediction | str | None:
         """None if the centre has fallen silent."""
