@@ -11,7 +11,7 @@ from beamloop.config.tags import TagsConfig
 from beamloop.model.records import NO_TAG, set_sent_tags
 from beamloop.model.tags import Tagging
 from tests.ledger import hutch as hutch_module
-from tests.ledger.corrections import Shift, shifted
+from tests.ledger.corrections import OTHER_CELL, Shift, shifted
 from tests.ledger.hutch import RATE_HZ, Hutch, is_indexable
 from tests.ledger.test_audit import audit
 
@@ -189,3 +189,15 @@ def test_tags_come_with_a_restarted_agent_and_their_counts_follow_a_new_indexing
     for number in tagged:
         seen = sorted((it for it in shift.seen if it.epoch == number), key=lambda it: it.version)
         check_every_result([*seen, shift.final[number]])
+
+
+def test_no_tag_counts_its_hits_as_refined_while_there_is_no_cell():
+    async def story(shift):
+        await shift.moves(1, 2)
+        first = (await shift.until(lambda it: it[0].state == "final"))[0]
+        assert [(tag.hits > 0, tag.hits_refined) for tag in first.tags] == [(True, 0)] * 2
+        assert await shift.reindex(cell=OTHER_CELL)
+
+    shift = Shift(4, story, has_cell=False)
+    shift.cluster = replace(shift.cluster, tags=TagsConfig(("off", "on"), "frame"))
+    check_every_result([it for it in shift.play().seen if it.epoch == 0])

@@ -75,7 +75,7 @@ def tags_above(result: Result, old: Result | None) -> Result:
         name: _shares([tag[name] for tag in tags], [tag[name] for tag in before], whole, final=final)
         for name, whole in wholes.items()
     }
-    if final:
+    if final and result.indexing.has_cell:
         counts["hits_refined"] = counts["hits"]
     absent, raised = edge.coverage.captured - sum(counts["included"]), []
     for place, tag in enumerate(tags):
