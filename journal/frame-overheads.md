@@ -60,3 +60,11 @@ Eight lanes were not run beside them, and storage had become cheaper too, so the
 The waits are worked out from the periods, and the rest is estimated. They add up to 51 ms on Zen 5 and 72 on Zen 3. On four Zen 5 cores with blocks of 4, the measured median was 30 ms to the
 acknowledgement and 50 ms to the viewer. Each remedy takes cores that the rate needs, so none was applied. In the first two seconds of a drill the delay was up to 400 ms there,
 while memory was first touched and the ledgers' indexers started. That sets the p99 of a short drill.
+
+## After tags, advice and the archive's census
+
+Three alternating runs on Zen 3, before and after those features, with 2048 x 2048 offered at 9,000 frames/s: 7,946, 7,877 and 7,214 were saved a second before, and 7,971, 7,675 and 7,668 after.
+Only about one core was idle, so with sixteen lanes the limit is the processors and no longer a lane's Python. At 256 x 256 and 60% hits the drill took 136, 132 and 141 processor seconds before,
+and 144, 142 and 145 after. Which role grew was not recorded.
+
+Zen 5 with sixteen lanes saved 99.0% of 70% of the reducer's rate, with 0.9 cores idle. The reducer alone did only 20,778 frames/s in that hour, against 31,197 earlier on the same machine.
