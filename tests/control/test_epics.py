@@ -131,16 +131,19 @@ def test_a_motor_record_is_moved_stopped_limited_and_seen_to_move_by_hand(beamli
         assert [epoch.setting["distance_mm"]] == await other.read("test:plain.RBV")
 
         await other.write("test:plain.VAL", 2.0)
+        # The example motor adds up its steps, so from where it was stopped it may miss 2 in the last bit.
         epoch = await beamline.until(
-            lambda epoch: epoch.kind == "steady" and epoch.setting["distance_mm"] == 2
+            lambda epoch: epoch.kind == "steady" and abs(epoch.setting["distance_mm"] - 2) < 1e-12
         )
+        [by_hand] = await other.read("test:plain.RBV")
+        assert epoch.setting["distance_mm"] == by_hand
         assert epoch.warnings == ("readback: distance_mm was changed to 2 by hand.",)
 
         await other.write("test:plain.SET", 1)
         while await other.read("test:plain.SET") != [1]:
             await asyncio.sleep(0.05)
         epoch = await beamline.steady_after(await beamline.send(set={"distance_mm": 3.0}))
-        assert epoch.setting["distance_mm"] == 2 and "SET is on" in epoch.warnings[0]
+        assert epoch.setting["distance_mm"] == by_hand and "SET is on" in epoch.warnings[0]
         await other.close()
 
     beamline.run(story)
