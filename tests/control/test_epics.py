@@ -131,12 +131,12 @@ def test_a_motor_record_is_moved_stopped_limited_and_seen_to_move_by_hand(beamli
         assert [epoch.setting["distance_mm"]] == await other.read("test:plain.RBV")
 
         await other.write("test:plain.VAL", 2.0)
-        # The example motor adds up its steps, so from where it was stopped it may miss 2 in the last bit.
+        # The example motor's last step may miss 2 in the last bit, and the agent may read that position.
         epoch = await beamline.until(
             lambda epoch: epoch.kind == "steady" and abs(epoch.setting["distance_mm"] - 2) < 1e-12
         )
-        [by_hand] = await other.read("test:plain.RBV")
-        assert epoch.setting["distance_mm"] == by_hand
+        by_hand = epoch.setting["distance_mm"]
+        assert await other.read("test:plain.RBV") == [2]
         assert epoch.warnings == ("readback: distance_mm was changed to 2 by hand.",)
 
         await other.write("test:plain.SET", 1)
