@@ -228,7 +228,10 @@ class Faults(OutsideFaults):
         async def step(text):
             at_s, kind, names, lasting_s = text.split(":")
             await asyncio.sleep(float(at_s))
-            await self.inflict(kind, names.split("+"), float(lasting_s))
+            # A retirement may have ended sooner than the plan expected, and its node is then off already.
+            off = self._cluster.retired - self._cluster.processes.keys()
+            if running := [name for name in names.split("+") if name not in off]:
+                await self.inflict(kind, running, float(lasting_s))
 
         await asyncio.gather(asyncio.sleep(seconds), *map(step, filter(None, plan.split(","))))
 
