@@ -101,3 +101,22 @@ starving the event loop that saves. So we tried holding them back, in a 28 s dri
 
 The guess was wrong, or at least the cure was: the queue only moved into the lanes, and under 1% of the frames were saved twice in any variant. The nodes were simply short of CPU.
 Nothing was changed. Four edge processes have room for the loss of one at 10 kHz and 60% hits only on cores of full speed.
+
+## Short of processor time, with release 0.2.2 and now
+
+This is how 0.2.2 did.
+
+**This load needs cores of full speed**, about 17 of them. The edge column held once more on 32 cores, with no result older than 0.34 s, and the store column
+on 30, stale for 0.11 s at most. The matrix failed in three
+runs with less CPU to spare:
+
+| Machine | Edge faults | Other roles |
+|---|---|---|
+| 22 cores | Two rows stale for 0.02 s or less; no frame missing | Not run |
+| 32 cores that a busy host had slowed to half speed | Never stale after `kill`, `restart`, `pause`, `power_loss` or `wipe`. Three rows stale for under 0.7 s. `disk_error` stale for 5.4 s, and 5,426 frames aged out unacknowledged | Fresh again within 1.33 s of each ledger fault, and 0.84 s of each store fault; no frame missing |
+| 16 cores, with the other 16 busy | Stale for up to 7 s; 38,000 frames aged out unacknowledged | Not run |
+
+In the first two, no acknowledged frame was lost or miscounted, but backfill had not ended a minute after the last frame. The third's checks were not kept.
+
+With lanes that reduce their own frames, all nine columns ran on 16 Zen 5 cores and lost no frame. Half the rate on 8 cores should have been the same load, and was not:
+six columns failed. The hosts were busy, and the thirty or so processes have costs that do not fall with the rate. We did not measure which mattered more.
