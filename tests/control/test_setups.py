@@ -244,7 +244,7 @@ def test_a_transition_has_a_geometry_only_if_the_detector_stood_still(tmp_path, 
     hutch.run(story)
 
 
-def test_a_run_that_begins_while_the_cluster_starts_has_the_edited_geometry_throughout(tmp_path, monkeypatch):
+def test_a_run_that_begins_during_start_up_has_the_edited_geometry_throughout(tmp_path, monkeypatch):
     hutch = Hutch(tmp_path)
 
     stored = LiveReducer._stored
