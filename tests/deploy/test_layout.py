@@ -13,3 +13,10 @@ def test_no_node_gets_the_port_at_which_another_is_served(monkeypatch):
     addresses = set(free_addresses())
     assert len(addresses) > 1000
     assert not addresses & {reading_address(Node("edge0", "edge", address)) for address in addresses}
+
+
+def test_callers_that_do_not_know_of_each_other_get_different_ports(monkeypatch):
+    monkeypatch.setenv("BEAMLOOP_PORT_SHARE", "0/8")
+    monkeypatch.setattr("socket.create_server", lambda _: nullcontext())
+    addresses = [next(free_addresses()) for _ in range(200)]
+    assert len(set(addresses)) == len(addresses)

@@ -3,7 +3,9 @@
 import os
 import random
 import socket
+from collections import deque
 from collections.abc import Iterator, Mapping
+from functools import cache
 
 from msgspec.structs import replace
 
@@ -19,17 +21,26 @@ WORKERS_PER_BROKER = 128
 def free_addresses() -> Iterator[str]:
     """Loopback addresses whose port, and the next one, are free now.
 
-    Two clusters that start together could choose the same one. `BEAMLOOP_PORT_SHARE=I/N` keeps to share I of N.
+    A port looks free until its node has started, so all calls in one process take turns from one ring of ports. Two
+    processes that start together could choose the same one. `BEAMLOOP_PORT_SHARE=I/N` keeps to share I of N.
     """
-    share, shares = map(int, os.environ.get("BEAMLOOP_PORT_SHARE", "0/1").split("/"))
-    ports = _PORTS[share::shares]
-    for port in random.sample(ports, len(ports)):
+    ring = _ring(os.environ.get("BEAMLOOP_PORT_SHARE", "0/1"))
+    for _ in range(len(ring)):
+        ring.rotate()
+        port = ring[0]
         try:
             with socket.create_server(("127.0.0.1", port)), socket.create_server(("127.0.0.1", port + 1)):
                 pass
         except OSError:
             continue
         yield f"127.0.0.1:{port}"
+
+
+@cache
+def _ring(share_of: str) -> deque[int]:
+    share, shares = map(int, share_of.split("/"))
+    ports = _PORTS[share::shares]
+    return deque(random.sample(ports, len(ports)))
 
 
 def local_nodes(
