@@ -40,7 +40,7 @@ class StandInEdge:
         self.size_bytes = Batch.of(BatchId(0, 0), [records]).header.size_bytes
 
     async def run(self, host, address):
-        router = Router()
+        self.name, router = host.name, Router()
         for kind in (protocol.AskHoldings, protocol.AskSizes, protocol.PullBatches, protocol.Probe):
             router.call(kind, self.answer)
         async with host.listen(address, router):
@@ -50,7 +50,7 @@ class StandInEdge:
         match request:
             case protocol.AskHoldings():
                 self.archived = request.archived
-                return protocol.Holdings(self.held, self.held, BatchSet(), accepting=True)
+                return protocol.Holdings(self.name, self.held, self.held, BatchSet(), accepting=True)
             case protocol.AskSizes():
                 listed = zip(request.batches & self.held, range(MAX_LISTED_BATCHES), strict=False)
                 return protocol.BatchSizes([(batch, self.size_bytes) for batch, _ in listed])

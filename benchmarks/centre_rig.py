@@ -64,14 +64,14 @@ class EdgeLogs:
             return tables.pack_tables([Batch.parse(self._stored[name]) for name in found])
 
         async def holdings(*_):
-            return protocol.Holdings(held, held, BatchSet(), True)
+            return protocol.Holdings(self._nodes[place].name, held, held, BatchSet(), True)
 
         async def follow(request, connection):
             sent = 0
             while True:
                 names, sent = order[sent:], len(order)
                 new = [self._stored[name] for name in names if name not in request.have]
-                connection.send(protocol.Followed(True), *new)
+                connection.send(protocol.Followed(self._nodes[place].name, True), *new)
                 await connection.drain()
                 await asyncio.sleep(
                     until_next_delivery_s(host.unix_time(), max(request.pause_s, DELIVER_EVERY_S))

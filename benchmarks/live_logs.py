@@ -48,14 +48,14 @@ def serve_live_logs(cluster, options, lane_of, block_frames, began):
         followers[place] = connection
         while followers[place] is connection:
             batches, unsent[place] = unsent[place], []
-            connection.send(Followed(True), b"".join(batches))
+            connection.send(Followed(nodes[place].name, True), b"".join(batches))
             await asyncio.sleep(until_next_delivery_s(time.time(), max(request.pause_s, 0.005)))
 
     async def save(place, _, payload):
         return BatchSaved(store(place, Batch.parse(payload).records()))
 
-    async def holdings(*_):
-        return Holdings(held, held, BatchSet(), accepting=True)
+    async def holdings(place, *_):
+        return Holdings(nodes[place].name, held, held, BatchSet(), accepting=True)
 
     async def capture():
         truth = Truth(options.seed, options.hits, options.rate)
@@ -81,7 +81,7 @@ def serve_live_logs(cluster, options, lane_of, block_frames, began):
                 router.session(FollowLog, partial(feed, place))
                 router.call(SaveBatch, partial(save, place))
                 answer_fetches(router, kept.get)
-                router.call(AskHoldings, holdings)
+                router.call(AskHoldings, partial(holdings, place))
                 await stack.enter_async_context(host_in(cluster, node.name).listen(node.address, router))
             await capture()
             await asyncio.Future()

@@ -121,14 +121,14 @@ def serve_log(cluster, node, options, saved):
         while True:
             backlog = shift.held(saved.value) - request.have
             due = shift.oldest(backlog)
-            connection.send(Followed(len(due) == len(backlog)), b"".join(map(shift.stored, due)))
+            connection.send(Followed(node.name, len(due) == len(backlog)), b"".join(map(shift.stored, due)))
             request.have.update(BatchSet.of(due))
             await connection.drain()
             await asyncio.sleep(0.01 * (len(due) == len(backlog)))
 
     async def holdings(*_):
         batches = shift.held(saved.value)
-        return Holdings(batches, batches, BatchSet(), accepting=True)
+        return Holdings(node.name, batches, batches, BatchSet(), accepting=True)
 
     async def serve():
         router = Router()

@@ -179,7 +179,7 @@ async def measure(options, n_batches):
     caller, fetches_s = Caller(host, nodes[0].address), []
 
     async def holdings(*_):
-        return Holdings(held, held, BatchSet(), accepting=True)
+        return Holdings(nodes[1].name, held, held, BatchSet(), accepting=True)
 
     async def copy(*_):
         return Done()

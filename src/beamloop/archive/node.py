@@ -25,6 +25,7 @@ from beamloop.net.members import ByNode
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.census import Census
+from beamloop.storage.copies import ask_holdings
 from beamloop.storage.peers import poll_period_s
 from beamloop.storage.protocol import (
     AskHoldings,
@@ -51,6 +52,7 @@ MAX_UNSAVED_BYTES = 256 << 20  # Pulled and not yet synced twice. Beyond it, not
 class _Source:
     """An edge node. Pixels have a connection of their own."""
 
+    node: Node
     questions: Caller
     pixels: Caller
     holdings: Holdings | None = None  # None while it does not answer.
@@ -66,7 +68,7 @@ class Archive:
         self._edges = ByNode(
             self._members,
             cluster.nodes("edge"),
-            lambda one: _Source(Caller(host, one.address), Caller(host, one.address, bulk=True)),
+            lambda one: _Source(one, Caller(host, one.address), Caller(host, one.address, bulk=True)),
         )
         self._window = Window()
         self._whole, self._elsewhere = Census(), Census()
@@ -152,7 +154,7 @@ class Archive:
         while True:
             try:
                 question = AskHoldings(archived=self._held_twice())
-                source.holdings = await source.questions.call(question, Holdings, timeout_s=ASK_TIMEOUT_S)
+                source.holdings = await ask_holdings(source.questions, source.node, ASK_TIMEOUT_S, question)
                 self._members.learn(source.holdings.members)
                 source.answered.set()
             except BeamloopError:

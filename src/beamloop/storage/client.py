@@ -15,9 +15,9 @@ from beamloop.net.members import ByNode
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.bulk_fetch import CALL_TIMEOUT_S, BulkFetcher
+from beamloop.storage.copies import ask_holdings, require_name
 from beamloop.storage.hedge import first_success
 from beamloop.storage.protocol import (
-    AskHoldings,
     BatchSaved,
     FetchBatches,
     Fetched,
@@ -65,6 +65,7 @@ async def follow_unparsed(
         while True:
             packet = await receive_within(connection, SILENCE_S)
             followed = expect(packet, Followed)
+            require_name(node, followed.name)
             if node.role == "edge":
                 host.membership.members.learn(followed.members)
             yield packet.payload, followed.caught_up
@@ -129,16 +130,14 @@ class LogClient:
         return (await first_success(names, fetch_from, HEDGE_AFTER_S, f"No node gave batch {batch}"))[1]
 
     async def holdings(self, timeout_s: float = 1.0) -> dict[str, Holdings | None]:
-        """What each node holds now, by name. None means unknown."""
+        """What each node holds now, by name. None means unknown, as when another node answers at its address."""
 
         answers: dict[str, Holdings | None] = {}
 
         async def ask(name: str) -> None:
             answers[name] = None
             with suppress(BeamloopError):
-                answers[name] = held = await self._callers[name].call(
-                    AskHoldings(), Holdings, timeout_s=timeout_s
-                )
+                answers[name] = held = await ask_holdings(self._callers[name], self._nodes[name], timeout_s)
                 if self._nodes[name].role == "edge":
                     self._members.learn(held.members)
 

@@ -78,7 +78,7 @@ class Drain:
                 batches := await self._log.read(wanted, pixels=pixels, max_bytes=CHUNK_BYTES)
             ):
                 parts = [part for it in batches for part in (it if pixels else it.trimmed()).parts()]
-                await caller.call(self._peers.copy_request, Done, *parts, timeout_s=COPY_TIMEOUT_S)
+                await caller.call(taker.copy_request, Done, *parts, timeout_s=COPY_TIMEOUT_S)
                 wanted -= BatchSet.of(batch.header.id for batch in batches)
                 if taker.holdings and taker.holdings.busy:
                     await asyncio.sleep(BUSY_REST_S)

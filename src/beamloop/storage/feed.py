@@ -24,8 +24,8 @@ def until_next_delivery_s(unix_s: float, pause_s: float) -> float:
 
 
 class Feed:
-    def __init__(self, log: Log, request: FollowLog) -> None:
-        self._log = log
+    def __init__(self, name: str, log: Log, request: FollowLog) -> None:
+        self._name, self._log = name, log
         self._kinds, self._pause_s = request.kinds, request.pause_s
         self._done = request.have
         self._told = MemberList()
@@ -44,7 +44,7 @@ class Feed:
                 known = self._log.host.membership.members.known
                 news, self._told = (None if known == self._told else known), known
                 connection.send(
-                    Followed(caught_up=not backlog, members=news),
+                    Followed(self._name, caught_up=not backlog, members=news),
                     *(part for batch in batches for part in batch.stored),
                 )
                 if not backlog:

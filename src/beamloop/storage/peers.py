@@ -13,8 +13,9 @@ from beamloop.net.calls import Caller
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode, Members
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.copies import OtherNode, ask_holdings
 from beamloop.storage.placement import in_order_of_preference, separation
-from beamloop.storage.protocol import AskHoldings, CopyBatches, CopyFromArchive, Holdings
+from beamloop.storage.protocol import CopyBatches, CopyFromArchive, Holdings
 
 POLL_S = 0.25
 POLLS_PER_S = 50  # Over all peers, so that large clusters ask less often.
@@ -37,6 +38,11 @@ class Peer:
     reachable: bool = False
     shunned_until: float = 0.0
     copied_at: float = 0.0  # When it last confirmed a second copy.
+    wrong_address: str = ""  # Set while another node answers there.
+
+    @property
+    def copy_request(self) -> CopyBatches | CopyFromArchive:
+        return (CopyFromArchive if self.node.role == "archive" else CopyBatches)(to=self.node.name)
 
     @property
     def accepting(self) -> bool:
@@ -47,7 +53,6 @@ class Peer:
 class Peers:
     def __init__(self, host: Host, node: Node, nodes: Sequence[Node]) -> None:
         self._host, self._node = host, node
-        self.copy_request = CopyFromArchive() if node.role == "archive" else CopyBatches()
         members = host.membership.members
         self.by_name = ByNode(
             members,
@@ -55,6 +60,9 @@ class Peers:
             lambda other: Peer(other, Caller(host, other.address), members, asked_at=host.now()),
             self._in_order,
         )
+
+    def alarms(self) -> list[str]:
+        return [f"address: {peer.wrong_address}" for peer in self.by_name.values() if peer.wrong_address]
 
     def partners(self) -> list[str]:
         """Best first. The order changes only when a peer fails, which keeps what each holds in few ranges."""
@@ -97,13 +105,11 @@ class Peers:
         await self.by_name.run_each(self._poll)
 
     def _in_order(self, known: MemberList, nodes: Sequence[Node]) -> list[Node]:
+        """This node is known by its name. Its entry changes if it is added again with other options."""
+        self._node = own = next((it for it in known.ever(nodes) if it.name == self._node.name), self._node)
         active = known.active(nodes)
-        preferred = in_order_of_preference(
-            self._node, active if self._node in active else [*active, self._node]
-        )
-        return preferred + [
-            other for other in known.read(nodes) if other not in active and other != self._node
-        ]
+        preferred = in_order_of_preference(own, active if own in active else [*active, own])
+        return preferred + [other for other in known.read(nodes) if other not in active and other != own]
 
     async def _poll(self, peer: Peer) -> NoReturn:
         peer.holdings, peer.reachable, peer.asked_at = (
@@ -115,13 +121,15 @@ class Peers:
             while True:
                 asked_at = self._host.now()
                 try:
-                    holdings = await caller.call(AskHoldings(), Holdings, timeout_s=POLL_TIMEOUT_S)
+                    holdings = await ask_holdings(caller, peer.node, POLL_TIMEOUT_S)
                     if peer.node.role == "edge":
                         peer.members.learn(holdings.members)
                     if peer.holdings and not peer.reachable:
                         self.shun(peer.node.name)  # It is busy starting, or with what piled up meanwhile.
                     peer.holdings, peer.asked_at, peer.reachable = holdings, asked_at, True
-                except BeamloopError:
+                    peer.wrong_address = ""
+                except BeamloopError as error:
+                    peer.wrong_address = str(error) if isinstance(error, OtherNode) else ""
                     if peer.reachable:
                         peer.copies.close()
                     peer.reachable = False

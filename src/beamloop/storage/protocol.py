@@ -37,9 +37,15 @@ class BatchSaved(Message, frozen=True):
 class CopyBatches(_WithBatches, frozen=True):
     """Sync these batches under the ids that they have. The answer is `Done`."""
 
+    to: str | None = (
+        None  # Any node of another name refuses them. A copy that is to count as a second one has it.
+    )
+
 
 class CopyFromArchive(_WithBatches, frozen=True):
     """`CopyBatches` as an archive node may send it. An edge node leaves out witness batches that are not signed."""
+
+    to: str | None = None
 
 
 class FetchBatches(Message, frozen=True):
@@ -73,6 +79,7 @@ class FollowLog(Message, frozen=True):
 
 
 class Followed(Message, frozen=True):
+    name: str  # Of the node that answers.
     caught_up: bool
     members: MemberList | None = None  # Whenever it differs from what this session was last told.
 
@@ -113,6 +120,7 @@ class AskHoldings(Message, frozen=True):
 class Holdings(Message, frozen=True):
     """All that the node has synced and has not since found damaged."""
 
+    name: str  # Of the node that answers.
     batches: BatchSet
     whole: BatchSet  # Those of `batches` that it holds with their pixels, or that have none.
     # Batches of any node that, as far as this one has heard, the archive holds twice. Empty for one who just said so.

@@ -119,7 +119,7 @@ class Repair:
     async def _send(self, batches: list[Batch], peer: Peer, caller: Caller) -> None:
         payload = [piece for batch in batches for piece in batch.parts()]
         try:
-            await caller.call(self._peers.copy_request, Done, *payload, timeout_s=COPY_TIMEOUT_S)
+            await caller.call(peer.copy_request, Done, *payload, timeout_s=COPY_TIMEOUT_S)
         except BeamloopError:
             self._failed_at[peer] = self._host.now()
             raise

@@ -56,7 +56,8 @@ class Storage:
         self._node = node
         self.log = Log(host, None if node.disk_gib is None else int(node.disk_gib * 2**30))
         self.peers = Peers(host, node, nodes)
-        self.writer = Writer(self.log, self.peers, self._members.known.ever(nodes).index(node))
+        place = [it.name for it in self._members.known.ever(nodes)].index(node.name)
+        self.writer = Writer(self.log, self.peers, place)
         self._upkeep = Upkeep(self.log)
         self.repair = Repair(self.log, self.peers, self._upkeep, self.writer)
         self._drain = Drain(self.log, self.peers)
@@ -117,7 +118,7 @@ class Storage:
 
     def alarms(self) -> list[str]:
         alarms = [f"disk: {self.trouble}"] if self.trouble else []
-        alarms += self._upkeep.alarms() + self._drain.alarms()
+        alarms += self.peers.alarms() + self._upkeep.alarms() + self._drain.alarms()
         if self.log.volumes.unreadable:
             alarms.append(
                 f"disk: {len(self.log.volumes.unreadable)} files cannot be read. Check or replace the disk."
@@ -141,14 +142,20 @@ class Storage:
             raise Refused(f"A batch may hold {MAX_BATCH_BYTES >> 20} MiB. Save fewer records at a time.")
         return BatchSaved(await self.writer.save([batch.records()]))
 
-    async def _copy(self, _: CopyBatches, payload: memoryview) -> Answer:
+    async def _copy(self, request: CopyBatches, payload: memoryview) -> Answer:
+        self._require_own_name(request.to)
         await self.log.append(list(parse_all(payload)))
         return Done()
 
-    async def _copy_from_archive(self, _: CopyFromArchive, payload: memoryview) -> Answer:
+    async def _copy_from_archive(self, request: CopyFromArchive, payload: memoryview) -> Answer:
+        self._require_own_name(request.to)
         batches = list(parse_all(payload))
         await self.log.append(await self._endorser.admitted(batches) if self._endorser else batches)
         return Done()
+
+    def _require_own_name(self, addressee: str | None) -> None:
+        if addressee not in (None, self._node.name):
+            raise Refused(f"The address of {addressee} leads to {self._node.name}.")
 
     async def _read(self, batches: list[BatchId], *, pixels: bool) -> list[Batch]:
         if self.log.precedence.short and any(stream_kind(one.stream) != Kind.WITNESS for one in batches):
@@ -178,6 +185,7 @@ class Storage:
         if request.archived is not None:
             self._upkeep.archived = request.archived
         return Holdings(
+            self._node.name,
             self.log.batches,
             self.log.whole,
             self._upkeep.archived if request.archived is None else BatchSet(),
@@ -189,4 +197,4 @@ class Storage:
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:
-        await Feed(self.log, request).serve(connection)
+        await Feed(self._node.name, self.log, request).serve(connection)

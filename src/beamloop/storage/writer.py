@@ -122,7 +122,7 @@ class Writer:
     async def _copy_to(self, name: str, parts: Sequence[Buffer]) -> None:
         partner, began = self._peers.by_name[name], self._log.host.now()
         try:
-            await partner.copies.call(self._peers.copy_request, Done, *parts, timeout_s=COPY_TIMEOUT_S)
+            await partner.copies.call(partner.copy_request, Done, *parts, timeout_s=COPY_TIMEOUT_S)
         except BeamloopError:
             self._peers.shun(name)
             raise

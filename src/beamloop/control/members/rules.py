@@ -46,6 +46,13 @@ def added(cluster: Cluster, known: MemberList, node: Node) -> Member:
     turn = entry.turn + 1 if entry else 1
     if namesake and stage.is_leaving:
         return Member(namesake, Stage.JOINING, turn)
+    if namesake and namesake.address == node.address:  # It stands where it stood, unless it is said not to.
+        node = replace(
+            node,
+            machine=node.machine or namesake.machine,
+            rack=node.rack or namesake.rack,
+            disk_gib=node.disk_gib or namesake.disk_gib,
+        )
     return Member(node if may_move or namesake is None else namesake, Stage.INVITED, turn)
 
 

@@ -32,7 +32,8 @@ from beamloop.net.calls import Caller, Router
 from beamloop.net.health import Progress
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.protocol import AskHoldings, Holdings
+from beamloop.storage.copies import ask_holdings
+from beamloop.storage.protocol import Holdings
 
 log = logging.getLogger(__name__)
 
@@ -200,7 +201,7 @@ class Steward:
     async def _holdings(self, nodes: Sequence[Node]) -> dict[str, Holdings]:
         async def ask(node: Node) -> Holdings | None:
             with suppress(BeamloopError):
-                return await self._caller(node).call(AskHoldings(), Holdings, timeout_s=ANSWER_WITHIN_S)
+                return await ask_holdings(self._caller(node), node, ANSWER_WITHIN_S)
             return None
 
         answers = await asyncio.gather(*map(ask, nodes))
