@@ -99,9 +99,8 @@ class FrameIndex:
         # All of one instant. Whatever is committed after it is left out.
         held, unknown = self._log.batches.copy(), self._unknown()
         found = _blocks(np.frombuffer(self._last.spans + self._new_spans(), SPAN), request)
-        first, end = (request.run, request.first_frame), (request.run, request.end_frame)
         for number, page in list(self._pages.items()):
-            if page.low < end and first <= page.high:
+            if page.low < request.end and request.first <= page.high:
                 try:
                     found.update(await self._host.offload(_search, self._host.disk, number, request))
                 except (OSError, Corrupt) as error:
@@ -187,9 +186,11 @@ def _spans(buckets: list[int]) -> Iterator[tuple[int, int]]:
 
 
 def _blocks(spans: Table, request: AskRange) -> BatchSet:
-    within = (spans["low"] < request.end_frame) & (spans["high"] >= request.first_frame)
+    runs, (end_run, end_frame) = spans["run"], request.end
+    within = (runs > request.run) | ((runs == request.run) & (spans["high"] >= request.first_frame))
+    within &= (runs < end_run) | ((runs == end_run) & (spans["low"] < end_frame))
     found = BatchSet()
-    for stream, block, *_ in spans[within & (spans["run"] == request.run)].tolist():
+    for stream, block, *_ in spans[within].tolist():
         found.add_range(stream, block * BLOCK_BATCHES, (block + 1) * BLOCK_BATCHES)
     return found
 

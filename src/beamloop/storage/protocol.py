@@ -90,6 +90,15 @@ class AskRange(Message, frozen=True):
     run: int
     first_frame: int
     end_frame: int
+    end_run: int | None = None  # The run of `end_frame`, if the range goes on through later runs.
+
+    @property
+    def first(self) -> tuple[int, int]:
+        return self.run, self.first_frame
+
+    @property
+    def end(self) -> tuple[int, int]:
+        return self.run if self.end_run is None else self.end_run, self.end_frame
 
 
 class InRange(Message, frozen=True):
