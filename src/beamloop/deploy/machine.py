@@ -4,6 +4,7 @@ import socket
 
 from beamloop.config.cluster import Cluster, Node, machine_of
 from beamloop.errors import InputError
+from beamloop.model.addresses import is_host
 
 
 def nodes_on(cluster: Cluster, machine: str | None) -> list[Node]:
@@ -19,6 +20,8 @@ def nodes_on(cluster: Cluster, machine: str | None) -> list[Node]:
 
 
 def is_here(machine: str) -> bool:
+    if not is_host(machine):
+        return False
     try:
         with socket.socket() as sock:
             sock.bind((machine, 0))

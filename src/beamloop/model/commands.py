@@ -8,7 +8,7 @@ from beamloop.model.indexing import Reindex
 
 
 class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """Exactly one of `set`, `step`, `stop`, `confirm` and `reindex` is given."""
+    """Exactly one of `set`, `step`, `stop`, `confirm`, `reindex` and `withdraw` is given."""
 
     id: str
     epoch: Annotated[int, msgspec.Meta(ge=-(2**62), le=2**62)]  # The one that the sender believes is current.
@@ -21,6 +21,8 @@ class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     confirm: bool = False  # A person has done what the current epoch waits for.
     experiment: str = ""  # That of the result which showed `epoch`. In any other, only a stop is carried out.
     reindex: Reindex | None = None
+    # Takes back the command with this id. The reply is that command's: a rejection, unless it was accepted before.
+    withdraw: bool = False
 
 
 class Reply(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -14,6 +14,8 @@ from beamloop.model.indexing import NO_CELL, Indexing
 from beamloop.model.setups import Setup
 from beamloop.model.tags import Tagging
 
+WITHOUT_A_MOVE = ("restart", "late", "leap")  # These causes of an epoch are the detector's, and move no knob.
+
 
 class Epoch(msgspec.Struct, frozen=True):
     number: int
@@ -66,3 +68,8 @@ class Watermark(msgspec.Struct, frozen=True):
     lag_s: float  # Upper bound on the age of that reading when it was sent to the store.
     beat: int  # Rises with every commit, also while the detector is idle.
     readback: dict[str, float | str] = {}  # During a transition: where the knobs are, if they answer.
+    # The counter's latest late frames lie below this one. They may be `late_s` older than `lag_s` says.
+    late_below: int = 0
+    late_s: float = 0.0
+    # The run and number of the oldest frame that a gateway may yet save, however old it is.
+    unsaved_from: tuple[int, int] | None = None

@@ -1,5 +1,6 @@
 """A trial: an old and a new setting take turns in a random order, until it is sure which is better."""
 
+import re
 from collections.abc import Mapping, Sequence
 from typing import Annotated, Literal
 
@@ -10,8 +11,11 @@ from beamloop.model.results import Snapshot, Verdict
 
 DEFAULT_SECONDS, DEFAULT_MOVES = 120.0, 60
 COMMAND_PREFIX = "try-"
-# The id of a trial's command ends in the number of its move. The last ends in one of these, so it is made only once.
+# The id of a trial's command ends in the number of its move. The last ends in one of these, and then in the number of
+# the attempt if it had to be sent again.
 TO_THE_WINNER, BACK = "won", "back"
+BEGIN, END = "begin", "end"  # These two move nothing. The agent accepts a trial's moves only between them.
+_COMMAND_ID = re.compile(rf"{COMMAND_PREFIX}(.+)-([0-9]+|{BEGIN}|{END}|(?:{TO_THE_WINNER}|{BACK})[0-9]*)")
 ID_PATTERN = "^[A-Za-z0-9_-]{1,64}$"
 
 Kept = Literal["old", "new", "other", "unknown"]
@@ -50,6 +54,7 @@ class Trial(Snapshot, frozen=True):
     setting: dict[str, float | str] = {}
     epoch: int | None = None
     report: tuple[str, ...] = ()  # All of the above in words, the headline first.
+    busy_unix_s: float = 0.0  # The clock time at which it last took a turn, or had a move under way.
 
 
 class Stay(Snapshot, frozen=True):
@@ -72,13 +77,11 @@ def command_id(trial_id: str, move: int | str) -> str:
 
 def trial_behind(cause: str) -> str | None:
     """The id of the trial whose command opened an epoch."""
-    trial_id, _, move = cause.removeprefix(COMMAND_PREFIX).rpartition("-")
-    is_trial = cause.startswith(COMMAND_PREFIX) and (move.isdecimal() or move in (TO_THE_WINNER, BACK))
-    return trial_id if is_trial and trial_id else None
+    return match[1] if (match := _COMMAND_ID.fullmatch(cause)) else None
 
 
 def has_won(cause: str) -> bool:
-    return trial_behind(cause) is not None and cause.endswith(f"-{TO_THE_WINNER}")
+    return (match := _COMMAND_ID.fullmatch(cause)) is not None and match[2].startswith(TO_THE_WINNER)
 
 
 def passing_epochs(causes: Mapping[int, str]) -> set[int]:
