@@ -271,6 +271,7 @@ class ChunkFormat:
                 f"centering = {cell.centering}",
                 f"unique_axis = {cell.unique_axis}",
                 "profile_radius = 0.00200 nm^-1",
+                "predict_refine/det_shift x = 0.000 y = 0.000 mm",
                 f"diffraction_resolution_limit = {10 / crystal.resolution_a:.2f} nm^-1 or {crystal.resolution_a:.2f} A",
                 "num_reflections = 0",
                 "Reflections measured after indexing",

@@ -53,6 +53,7 @@ class Geometry:
     distance_header: HeaderValue | None = None
     photon_header: HeaderValue | None = None
     bandwidth: float | None = None  # Only passed on, to the programs that integrate.
+    groups: tuple[str, ...] = ()  # Likewise: the lines by which CrystFEL refines panels together.
     dataset: str | None = None  # Where a data file keeps its frames.
     # Data files may hold a frame as (modules, rows, columns). These modules are stacked, in order, along the rows.
     n_slabs: int = 1
@@ -137,10 +138,17 @@ class Geometry:
         return replace(self, panels=tuple(panels))
 
     def panel_of(self, fs: npt.ArrayLike, ss: npt.ArrayLike) -> npt.NDArray[np.int16]:
-        """Panel numbers; -1 where there is no panel. A position just outside the frame counts as on its edge."""
+        """Panel numbers. The centre of a spot may fall between two panels, and then belongs to the nearer."""
         row = np.clip(np.floor(np.asarray(ss) + 0.5), 0, self.shape[0] - 1).astype(np.intp)
         column = np.clip(np.floor(np.asarray(fs) + 0.5), 0, self.shape[1] - 1).astype(np.intp)
-        return np.asarray(self.panel_map[row, column])
+        numbers = np.array(self.panel_map[row, column])
+        if (between := numbers < 0).any():
+            places = np.stack([np.broadcast_to(it, numbers.shape)[between] for it in (ss, fs)], -1)[:, None]
+            firsts, lasts = (
+                np.array([(panel.rows[end], panel.columns[end]) for panel in self.panels]) for end in (0, -1)
+            )
+            numbers[between] = np.square(places - np.clip(places, firsts, lasts)).sum(-1).argmin(1)
+        return numbers
 
     def xy_mm(self, fs: npt.ArrayLike, ss: npt.ArrayLike, panel: npt.ArrayLike | None = None) -> Floats:
         """(n, 2) positions across the beam. They do not depend on the distance."""
@@ -243,6 +251,7 @@ class Geometry:
         blocks = [[f"{key} = {value}" for key, value in (keys | file_wide).items() if value is not None]]
         blocks += [list(panel.lines()) for panel in self.panels]
         blocks += [list(region.lines()) for region in self.bad_regions]
+        blocks += [list(self.groups)] if self.groups else []
         return "\n\n".join(map("\n".join, blocks)) + "\n"
 
     @cached_property

@@ -115,12 +115,24 @@ def parse_geometry(text: str) -> Geometry:
         distance_header=distance if isinstance(distance, HeaderValue) else None,
         photon_header=photon if isinstance(photon, HeaderValue) else None,
         bandwidth=bandwidth[-1].number() if bandwidth else None,
+        groups=_groups(sections),
         dataset=datasets[0].value if datasets else None,
         n_slabs=n_slabs,
         unusual_axis=next(filter(None, (_unusual_axis(k, n_slabs) for k in sections.panels.values())), None),
     )
     _check_layout(geometry)
     return geometry
+
+
+def _groups(sections: Sections) -> tuple[str, ...]:
+    entries = {
+        entry
+        for keys in (*sections.panels.values(), sections.late_defaults)
+        for key, its in keys.items()
+        if key.startswith(("group_", "rigid_group_"))
+        for entry in its
+    }
+    return tuple(f"{entry.key} = {entry.value}" for entry in sorted(entries))
 
 
 def _check_keys(sections: Sections) -> None:
