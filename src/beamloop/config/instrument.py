@@ -1,5 +1,6 @@
 """`[instrument]`: the frame counter and the knobs. `[store]`: where the control state lives."""
 
+import math
 import re
 from typing import Annotated, Literal
 from urllib.parse import urlsplit
@@ -33,6 +34,8 @@ class KnobConfig(Section, frozen=True):
             )
         if self.manual != (self.start is not None):
             raise ValueError("a `manual` knob needs `start`, its present value, and no other knob takes one")
+        if isinstance(self.start, float) and not math.isfinite(self.start):
+            raise ValueError("`start` must be a finite number")
         if self.manual and isinstance(self.start, str) != (self.limits is None):
             raise ValueError("`start` is a number for a knob with `limits`, and a name for one without")
 

@@ -9,12 +9,14 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.mover import Mover
+from beamloop.control.agent.readings import require_numeric_distance
 from beamloop.control.agent.restoring import restore
 from beamloop.control.agent.tenure import Tenure, resume
 from beamloop.control.agent.witness import Witness
 from beamloop.control.lease import Lease, lead
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.members.steward import Steward
+from beamloop.control.readable import storable_cell
 from beamloop.control.steering import CommandDecided, SubmitCommand
 from beamloop.control.store import open_store
 from beamloop.control.store.protocol import SEAL_KEY
@@ -39,6 +41,7 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
 
 class Agent:
     def __init__(self, host: Host, cluster: Cluster, stack: ExitStack) -> None:
+        require_numeric_distance(cluster.instrument)
         self._host = host
         self._cluster = cluster
         self._store = stack.enter_context(closing(open_store(host, cluster)))
@@ -50,7 +53,7 @@ class Agent:
         self._cell = NO_CELL
         if cluster.indexing.cell is not None:
             cell_file = cluster.path(cluster.indexing.cell)
-            self._cell = read_cell(cell_file).text() if cell_file.is_file() else ""
+            self._cell = storable_cell(read_cell(cell_file).text()) if cell_file.is_file() else ""
         self._tenure: Tenure | None = None
         self._seal_trouble: str | None = None
 

@@ -9,6 +9,8 @@ committed before the first epoch that names it, or with that epoch.
 
 A closed epoch is never written again. When it gets a new indexing version, that is a record of its own, which each
 follower applies to its copy. So is the indexer of the epochs that name none.
+
+The frame rate cuts frames into slices and gives them their durations, so it is stored with the first epoch, for good.
 """
 
 import asyncio
@@ -20,6 +22,7 @@ from contextlib import aclosing
 import msgspec
 from msgspec.structs import replace
 
+from beamloop.control.readable import RUN_LIMIT, readable_cell, readable_epoch
 from beamloop.control.store import Store, Writes
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch, Watermark
@@ -30,6 +33,8 @@ from beamloop.net.host import Host
 
 PREFIX = "map/"
 WATERMARK_KEY = PREFIX + "watermark"
+RATE_KEY = PREFIX + "rate"
+EPOCH_PREFIX = PREFIX + "epoch/"
 _GEOMETRY_PREFIX = PREFIX + "geometry/"
 _FILE_PREFIX = PREFIX + "file/"
 _INDEXER_KEY = PREFIX + "indexer"  # Of the epochs that a release before 0.3 opened.
@@ -43,7 +48,7 @@ _WATERMARK = msgspec.json.Decoder(Watermark)
 
 
 def epoch_key(number: int) -> str:
-    return f"{PREFIX}epoch/{number:09d}"
+    return f"{EPOCH_PREFIX}{number:09d}"
 
 
 def map_writes(epochs: list[Epoch], watermark: Watermark | None) -> dict[str, bytes]:
@@ -85,8 +90,20 @@ def file_writes(batches: dict[str, list[BatchId]]) -> dict[str, bytes]:
     return {_FILE_PREFIX + name: msgspec.json.encode(its) for name, its in batches.items()}
 
 
+def require_rate(stored: bytes, rate_hz: float) -> None:
+    if float(stored) != rate_hz:
+        raise InputError(
+            f"This experiment's frames were counted at rate_hz = {stored.decode()}, and the cluster file says "
+            f"{rate_hz}. Put that value back, or begin another experiment with `beamloop experiment new NAME`."
+        )
+
+
 class EpochMap:
-    def __init__(self) -> None:
+    def __init__(self, rate_hz: float | None = None) -> None:
+        """With `rate_hz`, it raises `InputError` before it takes in any epoch that was counted at another."""
+        self.rate_hz: float | None = None  # The stored one.
+        self._own_rate_hz = rate_hz
+        self._renumbered: dict[int, int] = {}
         self.epochs: list[Epoch] = []  # `epochs[n].number == n`.
         self.watermark: Watermark | None = None  # None until the detector has been armed.
         self.geometries: dict[str, str] = {}  # Their texts, by name.
@@ -116,11 +133,15 @@ class EpochMap:
     def apply(self, entries: Writes, now: float | None) -> list[Epoch]:
         """Take in one update of the store. Returns the epochs that are new or have changed, in order."""
         changed: set[int] = set()
+        if rate := entries.get(RATE_KEY):
+            require_rate(rate, self._own_rate_hz or float(rate))
+            self.rate_hz = float(rate)
         for key, value in sorted(entries.items()):
-            if value is None:
+            if value is None or key == RATE_KEY:
                 continue
             if key == WATERMARK_KEY:
                 mark, known = _WATERMARK.decode(value), self.watermark
+                mark = replace(mark, run=self.run_for(mark.run)) if self._renumbered else mark
                 if known is None or (
                     mark.beat > known.beat and (mark.run, mark.frame) >= (known.run, known.frame)
                 ):
@@ -138,7 +159,7 @@ class EpochMap:
             elif key.startswith(_REVISION_PREFIX):
                 for revision in msgspec.json.decode(value, type=list[Revision]):
                     changed.update(self._revise(revision))
-            elif (epoch := self._with_indexer(_EPOCH.decode(value))).number == len(self.epochs):
+            elif (epoch := self._decoded(value)).number == len(self.epochs):
                 self.epochs.append(epoch)
                 changed.add(epoch.number)
             elif self.epochs[epoch.number].end_frame is None and epoch != self.epochs[epoch.number]:
@@ -146,6 +167,22 @@ class EpochMap:
                 changed.add(epoch.number)
         self.changed.set()
         return [self.epochs[number] for number in sorted(changed)]
+
+    def rate_writes(self) -> dict[str, bytes]:
+        """What stores its own rate, if that is due."""
+        due = self.epochs and self._own_rate_hz and self.rate_hz is None
+        return {RATE_KEY: msgspec.json.encode(self._own_rate_hz)} if due else {}
+
+    def run_for(self, stored: int) -> int:
+        """A stored run that is out of range has no frames, and is known by the number after the run before it."""
+        return self._renumbered.get(stored, stored)
+
+    def _decoded(self, value: bytes) -> Epoch:
+        epoch = self._with_indexer(readable_epoch(_EPOCH.decode(value)))
+        if epoch.run >= RUN_LIMIT:
+            run = self._renumbered.setdefault(epoch.run, (self.current.run if self.current else 0) + 1)
+            return replace(epoch, run=run)
+        return epoch
 
     def _with_indexer(self, epoch: Epoch) -> Epoch:
         if epoch.indexing.indexer.name or not self._inherited_indexer.name:
@@ -161,7 +198,7 @@ class EpochMap:
         for epoch in (self.epochs[number] for number in numbers):
             superseded = *epoch.superseded, (epoch.indexing, epoch.cell)
             self.epochs[epoch.number] = replace(
-                epoch, indexing=revision.indexing, cell=revision.cell, superseded=superseded
+                epoch, indexing=revision.indexing, cell=readable_cell(revision.cell), superseded=superseded
             )
         return numbers
 

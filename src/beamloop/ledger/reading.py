@@ -11,6 +11,7 @@ import xxhash
 from beamloop.config.cluster import Cluster
 from beamloop.config.detector import DetectorConfig
 from beamloop.control.epoch_map import INHERITED, geometry_name
+from beamloop.control.readable import distance_in
 from beamloop.errors import Corrupt, InputError
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.epochs import Epoch
@@ -27,8 +28,7 @@ Floats = npt.NDArray[np.floating]
 
 
 def distance_of(epoch: Epoch) -> float | None:
-    distance_mm = epoch.setting.get("distance_mm")
-    return None if distance_mm is None else float(distance_mm)
+    return distance_in(epoch.setting["distance_mm"]) if "distance_mm" in epoch.setting else None
 
 
 class Reader:

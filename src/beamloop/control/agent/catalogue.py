@@ -44,8 +44,9 @@ class Catalogue:
     def with_geometries(self, writes: dict[str, bytes]) -> dict[str, bytes]:
         """Take in these writes to the map. Returns them, with the geometries that were kept since the last call."""
         self._map.apply(dict(writes), None)
+        self._map.apply(rate := self._map.rate_writes(), None)
         unwritten, self._unwritten = self._unwritten, {}
-        return unwritten | writes
+        return unwritten | rate | writes
 
     def keep(self, name: str, text: str) -> None:
         if name not in self._geometries:

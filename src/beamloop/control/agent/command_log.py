@@ -74,6 +74,7 @@ class CommandLog:
                     return earlier.reply
                 raise InputError(f"The id {command.id!r} was used for another command. Choose a new id.")
             targets = self._targets(command, rules.check_turn(command, turn))
+            cell = rules.cell_of(command, targets)
             reindexed = plan(command.reindex) if command.reindex else {}
         except InputError as error:
             current = turn.epoch.number if turn.epoch else None
@@ -82,7 +83,8 @@ class CommandLog:
                 self._log(stored, sender, reply, "rejected", {})
             return reply
         head, self._accepted_at = self._head, now
-        head.cell_asked = command.cell or (head.cell_asked if command.confirm and targets else None)
+        if cell or not (command.stop or command.confirm):  # A stop may come when the sample is in already.
+            head.cell_asked = cell
         if head.move:
             self.conclude(
                 "" if command.confirm else head.move.failure or f"It was stopped by {command.id!r}."

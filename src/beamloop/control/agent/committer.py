@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import NoReturn
 
@@ -12,12 +13,27 @@ from beamloop.control.agent.state import Change
 from beamloop.control.agent.witness import SEQUENCE_KEY, Entry, Witness
 from beamloop.control.epoch_map import map_writes
 from beamloop.control.lease import Lease
+from beamloop.control.store.protocol import fits_one_commit
 from beamloop.errors import Unreachable
 from beamloop.model.epochs import Watermark
 from beamloop.net.host import Host
 
 CHANGES_PER_COMMIT = 8
 RETRY_S = 0.03
+
+
+def _next_commit(waiting: Iterable[Change]) -> tuple[list[Change], dict[str, bytes]]:
+    """As many changes as the store takes at once. What it would not take must never reach the witness."""
+    taken: list[Change] = []
+    writes: dict[str, bytes] = {}
+    for change in itertools.islice(waiting, CHANGES_PER_COMMIT):
+        if not fits_one_commit(writes | change.writes):
+            if not taken:
+                raise Unreachable("A change to the epoch map is too large for the control store.")
+            break
+        taken.append(change)
+        writes |= change.writes
+    return taken, writes
 
 
 class Committer:
@@ -49,8 +65,7 @@ class Committer:
             if not changes.uncommitted:
                 await self._due.wait()
             self._due.clear()
-            taken = list(itertools.islice(changes.uncommitted, CHANGES_PER_COMMIT))
-            writes = {key: value for change in taken for key, value in change.writes.items()}
+            taken, writes = _next_commit(changes.uncommitted)
             if writes:
                 writes[SEQUENCE_KEY] = b"%d" % self._next
                 await self._witnessed(Entry(self._lease.term, self._first, self._next, writes))

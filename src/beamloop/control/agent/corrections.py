@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Cluster
 from beamloop.control.agent.catalogue import VALUES, Catalogue, Replacements, layout_of, with_values
 from beamloop.control.epoch_map import MAX_GEOMETRY_BYTES, basis_of, geometry_name, geometry_writes
+from beamloop.control.readable import storable_cell
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import NO_CELL, Indexing, Reindex, Revision
@@ -62,7 +63,7 @@ def plan(request: Reindex, cluster: Cluster, catalogue: Catalogue, cell_on_file:
                 "A shift moves the current geometry, so it goes with neither `geometry` nor `epochs`."
             )
         request = replace(request, geometry=shifted(_stored(current, catalogue), request.shift_mm).text())
-    cell = current.cell if request.cell is None else parse_cell(request.cell).text()
+    cell = current.cell if request.cell is None else storable_cell(request.cell)
     target = None
     if request.geometry is not None:
         target = _checked(request.geometry, (named or epochs)[-1], cluster, catalogue)

@@ -6,11 +6,10 @@ from collections import deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, closing
 
-from msgspec.structs import replace
-
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.lags import GatewayLags
+from beamloop.control.agent.readings import checked_reading, checked_series, checked_values
 from beamloop.control.agent.state import Order
 from beamloop.control.epics.channels import Channels
 from beamloop.control.epics.counter import ImageCount
@@ -25,7 +24,7 @@ from beamloop.control.instrument import (
     Series,
     Setting,
 )
-from beamloop.errors import BeamloopError, Refused
+from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller, Done
 from beamloop.net.host import Host
 
@@ -87,7 +86,7 @@ class Devices:
         if self._epics:
             epics = await self._epics.read()
         joined = KnobReading(
-            gateway.values | epics.values,
+            gateway.values | checked_values(self._config, epics.values, epics.values),
             gateway.moving or epics.moving,
             gateway.stamp + epics.stamp,
             cell=gateway.cell,
@@ -118,17 +117,14 @@ class Devices:
     async def _read_gateway(self, gateway: Caller, term: int) -> KnobReading:
         sent = self._host.now()
         reading = await gateway.call(ReadKnobs(term), KnobReading, timeout_s=TIMEOUT_S)
-        values = {name: reading.values.get(name, math.nan) for name in self._gateway_knobs}
-        for name, value in values.items():
-            if not isinstance(value, str) and not math.isfinite(value):
-                raise Refused(f"The instrument has no readback for {name}. Check [instrument.knobs].")
-        reading = replace(reading, values=values)
+        reading = checked_reading(self._config, reading, self._gateway_knobs)
         self._lags.see(reading, Span(sent, self._host.now()))
         return reading
 
     async def _list_series(self) -> tuple[Series, ...]:
         try:
-            return (await self._counters[0].call(ReadCounter(), CounterReading, timeout_s=TIMEOUT_S)).series
+            reading = await self._counters[0].call(ReadCounter(), CounterReading, timeout_s=TIMEOUT_S)
+            return tuple(map(checked_series, reading.series))
         except BeamloopError:
             self._counters.rotate(-1)
             raise

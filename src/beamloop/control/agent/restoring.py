@@ -13,13 +13,15 @@ import logging
 import msgspec
 
 from beamloop.control import lease
+from beamloop.control.agent.state import HEAD_KEY, Head
 from beamloop.control.agent.witness import SEQUENCE_KEY, Entry, Witness
-from beamloop.control.epoch_map import WATERMARK_KEY, map_writes
+from beamloop.control.epoch_map import EPOCH_PREFIX, WATERMARK_KEY, map_writes
 from beamloop.control.keeping import newest
-from beamloop.control.store import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Store
-from beamloop.control.store.protocol import RESULTS_HEAD_KEY, SEAL_KEY, size_bytes
+from beamloop.control.readable import readable_epoch, short_values
+from beamloop.control.store import Store
+from beamloop.control.store.protocol import RESULTS_HEAD_KEY, SEAL_KEY, fits_one_commit
 from beamloop.errors import Unreachable
-from beamloop.model.epochs import Watermark
+from beamloop.model.epochs import Epoch, Watermark
 
 log = logging.getLogger(__name__)
 
@@ -65,9 +67,24 @@ def _commits(entries: list[Entry]) -> list[dict[str, bytes]]:
     """Whole entries, joined as far as the store's limits allow."""
     commits: list[dict[str, bytes]] = []
     for entry in entries:
-        joined = commits[-1] | entry.writes if commits else None
-        if joined and len(joined) <= MAX_COMMIT_KEYS and size_bytes(joined) <= MAX_COMMIT_BYTES // 2:
-            commits[-1] = joined
+        writes = entry.writes
+        if not fits_one_commit(writes):
+            writes = {key: _shrunk(key, value) for key, value in writes.items()}
+        if commits and fits_one_commit(commits[-1] | writes):
+            commits[-1] |= writes
         else:
-            commits.append(entry.writes)
+            commits.append(dict(writes))
     return commits
+
+
+def _shrunk(key: str, value: bytes) -> bytes:
+    """As its readers see it. Release 0.3.0 witnessed changes that no store takes."""
+    if key == HEAD_KEY:
+        (head := msgspec.json.decode(value, type=Head)).make_readable()
+        return msgspec.json.encode(head)
+    if key.startswith(EPOCH_PREFIX):
+        return msgspec.json.encode(readable_epoch(msgspec.json.decode(value, type=Epoch)))
+    if key == WATERMARK_KEY:
+        mark = msgspec.json.decode(value, type=Watermark)
+        return msgspec.json.encode(msgspec.structs.replace(mark, readback=short_values(mark.readback)))
+    return value

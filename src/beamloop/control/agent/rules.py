@@ -10,15 +10,14 @@ from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig, KnobConfig
 from beamloop.control import reduction
 from beamloop.control.instrument import Setting
+from beamloop.control.readable import MAX_CELL_BYTES, distance_in, storable_cell
 from beamloop.errors import InputError
 from beamloop.model.commands import Command, Decision
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import NO_CELL, Reindex
 from beamloop.model.trials import trial_behind
-from beamloop.science.cell import parse_cell
 
 MAX_TEXT_CHARS = 200  # Ids, names of senders and knobs, and values.
-MAX_CELL_BYTES = 8192
 MAX_KNOBS = 32
 
 Kind = Literal["gateway", "record", "manual", "reduction"]
@@ -96,14 +95,18 @@ def kinds(config: InstrumentConfig, names: Iterable[str]) -> set[Kind]:
     return {kind(config.knobs.get(name)) for name in names}
 
 
+def cell_of(command: Command, targets: Setting) -> str | None:
+    """As the new sample's epochs will keep it. `targets` are those that the command sets or confirms."""
+    if command.cell is None:
+        return None
+    if "sample" not in targets:
+        raise InputError("A cell goes with a new sample. Set the knob `sample` in the same command.")
+    return NO_CELL if command.cell == NO_CELL else storable_cell(command.cell)
+
+
 def targets_of(command: Command, cluster: Cluster, setting: Setting) -> Setting:
     """Absolute, and within the limits."""
     knobs = cluster.instrument.knobs
-    if command.cell is not None:
-        if "sample" not in command.set:
-            raise InputError("A cell goes with a new sample. Set the knob `sample` in the same command.")
-        if command.cell != NO_CELL:
-            parse_cell(command.cell)
     targets: Setting = {}
     for name, value in {**command.set, **command.step}.items():
         if name not in knobs and name not in REDUCTION_KNOBS:
@@ -137,4 +140,6 @@ def _checked(name: str, knob: KnobConfig, value: float | str) -> float | str:
         raise InputError(
             f"{name} = {value:.10g} is past its limits. Choose a value from {low:g} to {high:g}."
         )
+    if name == "distance_mm" and distance_in(value) is None:
+        raise InputError(f"{value:g} is no distance in millimetres.")
     return float(value)

@@ -8,6 +8,9 @@ from beamloop.control.agent.evidence import differing
 from beamloop.control.agent.recent_changes import show
 from beamloop.control.agent.state import Head
 from beamloop.control.instrument import KnobReading, Setting
+from beamloop.control.readable import storable_cell
+from beamloop.errors import InputError
+from beamloop.model.indexing import NO_CELL
 
 
 class Settlement(NamedTuple):
@@ -24,7 +27,6 @@ def settle(
     """`cells` has the cell that each sample had when it was last in the beam."""
     move, values = head.move, reading.values
     targets = move.targets if move else {}
-    missed = differing(config, targets, values)
     notes = [move.failure] if move and move.failure else _misses(config, targets, values)
     failure = " ".join(notes)
     if not targets:
@@ -43,9 +45,15 @@ def settle(
     wanted = head.setting | targets
     moved = differing(config, wanted, values)
     setting = {name: value if name in moved else wanted.get(name, value) for name, value in values.items()}
-    cell = head.cell_asked if move and "sample" not in missed else None
+    arrived = "sample" in head.commanded and "sample" not in differing(config, head.commanded, values)
+    cell = head.cell_asked if arrived else None
     if cell is None and "sample" in values and head.readback.get("sample") != values["sample"]:
-        cell = reading.cell or cells.get(setting["sample"])
+        cell = cells.get(setting["sample"])
+        try:
+            cell = storable_cell(reading.cell) if reading.cell else cell
+        except InputError as error:
+            warnings.append(f"indexer: The cell that the instrument reports is not used. {str(error)[:300]}")
+            cell = cell or NO_CELL
     return Settlement(setting, head.cell if cell is None else cell, failure, warnings, by_hand)
 
 

@@ -4,14 +4,17 @@ The agent decides in memory and commits afterwards, in order. No client hears a 
 a command before it is committed.
 """
 
+import math
 from collections import deque
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
 
-from beamloop.config.instrument import REDUCTION_KNOBS
+from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig
 from beamloop.control.agent.recent_changes import RecentChange
 from beamloop.control.instrument import Setting
+from beamloop.control.readable import readable_cell, short_values, shortened
 from beamloop.control.reduction import Reduction
 from beamloop.errors import Unreachable
 from beamloop.model.commands import Decision
@@ -41,7 +44,7 @@ class Head(msgspec.Struct):
     cell_on_file: str = ""  # The cluster's own, as an agent last read it.
     indexer: Indexer = Indexer()  # The cluster's, likewise.
     tagging: Tagging = Tagging()  # The cluster's, likewise.
-    cell_asked: str | None = None  # With the new sample of the command under way.
+    cell_asked: str | None = None  # With the new sample among `commanded`.
     commanded: Setting = {}  # The targets of the commands since that epoch, stopped ones included.
     held: Setting = {}  # Knobs that a person has set and confirmed.
     reduction: Reduction = Reduction()
@@ -61,6 +64,23 @@ class Head(msgspec.Struct):
     @property
     def loading(self) -> bool:
         return self.retuning and self.reduction.order < self.order
+
+    def make_readable(self) -> None:
+        """For one that release 0.3.0 stored, which took any cell and texts of any length."""
+        self.cell, self.cell_on_file = readable_cell(self.cell), readable_cell(self.cell_on_file)
+        self.cell_asked = self.cell_asked and readable_cell(self.cell_asked)
+        self.stamp, self.move_stamp = shortened(self.stamp), shortened(self.move_stamp)
+        self.setting, self.readback = short_values(self.setting), short_values(self.readback)
+        self.runs = {shortened(series): run for series, run in self.runs.items()}
+
+    def fit_held(self, config: InstrumentConfig) -> None:
+        """A knob that took names may have been given `limits`. If it holds no number, it has its `start`."""
+        for name, value in list(self.held.items()):
+            if isinstance(value, str) and name in config.knobs and config.knobs[name].limits:
+                del self.held[name]
+                with suppress(ValueError):
+                    if math.isfinite(float(value)):
+                        self.held[name] = float(value)
 
 
 class Change(NamedTuple):

@@ -49,10 +49,12 @@ async def resume(host: Host, cluster: Cluster, store: Store, term: int) -> tuple
     entries = await store.read(keys=[HEAD_KEY, SEQUENCE_KEY], prefixes=[epoch_map.PREFIX])
     head = msgspec.json.decode(entries.pop(HEAD_KEY, b"{}"), type=Head)
     sequence = int(entries.pop(SEQUENCE_KEY, 0))
-    known = epoch_map.EpochMap()
+    known = epoch_map.EpochMap(cluster.detector.rate_hz)
     known.apply(entries, None)
-    if known.current is None:
-        head.runs = {}  # A run is minted only together with its first epoch.
+    head.make_readable()
+    head.fit_held(cluster.instrument)
+    # A run is minted only together with its first epoch.
+    head.runs = {series: known.run_for(run) for series, run in head.runs.items() if known.current}
     dating = Dating(host.unix_time, cluster.detector.rate_hz)
     catalogue = Catalogue(known)
     headers = HeaderCheck(catalogue.geometry_of, head.setting)

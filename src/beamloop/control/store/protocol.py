@@ -27,6 +27,11 @@ def size_bytes(writes: Writes) -> int:
     return sum(len(key) + len(value or b"") for key, value in writes.items())
 
 
+def fits_one_commit(writes: Writes) -> bool:
+    """With room for the lease, the watermark and the conditions that go with them."""
+    return len(writes) <= MAX_COMMIT_KEYS - 4 and size_bytes(writes) <= MAX_COMMIT_BYTES * 7 // 8
+
+
 class Update(NamedTuple):
     """One step of a watch. It holds whole commits, so the state after it is one that the store was in."""
 

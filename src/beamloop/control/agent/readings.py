@@ -1,0 +1,66 @@
+"""Checks on what the instrument says, before any of it can reach the epoch map. Pure."""
+
+import math
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.control.instrument import KnobReading, Series, Setting
+from beamloop.control.readable import MAX_NAME_CHARS, RUN_LIMIT, distance_in, shortened
+from beamloop.errors import InputError, Refused
+
+HIGHEST_OWN_RUN = RUN_LIMIT - (1 << 24)  # That a counter may list. Later runs need room above it.
+HIGHEST_FIRST_FRAME = 1 << 61
+MAX_LAG_S = 3600.0
+ODD_RUN = (
+    "detector: The counter lists this series under a run number that is out of range, so its frames are not "
+    "counted. It must list the run that the agent assigned."
+)
+
+
+def require_numeric_distance(config: InstrumentConfig) -> None:
+    if (knob := config.knobs.get("distance_mm")) and (
+        knob.limits is None or distance_in(knob.start or 0.0) is None
+    ):
+        raise InputError(
+            "The knob distance_mm takes a number of millimetres. Give it `limits` in the cluster file, as in "
+            "limits = [80, 300], and if it is manual write its present value as a number, as in start = 100."
+        )
+
+
+def checked_values(config: InstrumentConfig, values: Setting, knobs: Collection[str]) -> Setting:
+    """Those of these knobs. Raises `Refused` unless each is one that its knob can have."""
+    checked = {name: values.get(name, math.nan) for name in knobs}
+    for name, value in checked.items():
+        if not isinstance(value, str) and not math.isfinite(value):
+            raise Refused(f"The instrument has no readback for {name}. Check [instrument.knobs].")
+        if isinstance(value, str) and config.knobs[name].limits:
+            raise Refused(f"The readback of {name} is the text {value[:40]!r}, and it must be a number.")
+        if isinstance(value, str) and len(value) > MAX_NAME_CHARS:
+            raise Refused(f"The readback of {name} has more than {MAX_NAME_CHARS} characters.")
+        if name == "distance_mm" and distance_in(value) is None:
+            raise Refused(f"The readback of distance_mm is {value}, which is no distance in millimetres.")
+    return checked
+
+
+def checked_reading(config: InstrumentConfig, reading: KnobReading, knobs: Collection[str]) -> KnobReading:
+    """A gateway's. Its cell is checked when a sample takes it."""
+    if not reading.lag_s <= MAX_LAG_S:
+        raise Refused(f"The gateway announces a lag of {reading.lag_s:g} s, and the most is {MAX_LAG_S:g}.")
+    return replace(
+        reading, values=checked_values(config, reading.values, knobs), stamp=shortened(reading.stamp)
+    )
+
+
+def checked_series(series: Series) -> Series:
+    """Raises `Refused` for one that cannot be stored."""
+    if len(series.id) > MAX_NAME_CHARS:
+        raise Refused(f"The id of a series has more than {MAX_NAME_CHARS} characters.")
+    if not 0 <= series.first_frame <= HIGHEST_FIRST_FRAME:
+        raise Refused(f"A series begins at frame {series.first_frame}, which no frame can be.")
+    if not math.isfinite(series.late_s):
+        raise Refused("The `late_s` of a series is not a number.")
+    if series.run is not None and not 0 <= series.run <= HIGHEST_OWN_RUN:
+        return replace(series, run=None, warnings=(*series.warnings, ODD_RUN))
+    return series
