@@ -25,6 +25,10 @@ class Refused(BeamloopError):
     """A peer received the request and declined it."""
 
 
+class WrongRequest(Refused):
+    """The peer declined because the request is wrong, so that asking again will not help."""
+
+
 class Corrupt(BeamloopError):
     """Bytes from a disk or a peer break their format or fail their checksum."""
 

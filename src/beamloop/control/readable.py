@@ -33,12 +33,12 @@ def distance_in(value: float | str) -> float | None:
 
 @lru_cache(maxsize=64)
 def storable_cell(text: str) -> str:
-    """The text that an epoch keeps for this cell file. Raises `InputError` unless that very text can be read."""
+    """What an epoch keeps of this cell file: all, if it is short. Raises `InputError` if any reader would fail."""
     stored = parse_cell(text).text()
     if len(stored.encode(errors="replace")) > MAX_CELL_BYTES:
         raise InputError("The name of the cell's space group is too long.")
     parse_cell(stored, "the cell, rounded to eight digits as it would be stored")
-    return stored
+    return stored if len(text) > MAX_CELL_BYTES else text
 
 
 def readable_cell(text: str) -> str:
@@ -46,10 +46,9 @@ def readable_cell(text: str) -> str:
     if text in ("", NO_CELL):
         return text
     try:
-        stored = storable_cell(text)
+        return storable_cell(text)
     except InputError:
         return NO_CELL
-    return stored if len(text) > MAX_CELL_BYTES else text
 
 
 def shortened(text: str) -> str:

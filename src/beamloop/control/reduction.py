@@ -40,6 +40,10 @@ class Reduction(msgspec.Struct, frozen=True):
     digest: int = 0  # Of the reducer that results. 0: not known.
     versions: dict[int, int] = {}  # By digest, oldest first. No two are equal.
     setup: Setup | None = None  # What `digest` stands for. None until that has been stored.
+    since: tuple[int, int] = (
+        0,
+        0,
+    )  # The run and frame from which it applies. Earlier ones are reduced as before.
 
     def knowing(self, digests: Iterable[int]) -> "Reduction":
         """With a version for each of these, and for its own."""

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, closing, suppress
 from typing import Any, NoReturn, TypeVar
 
-from beamloop.errors import BeamloopError, Corrupt, Refused, Unreachable
+from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable, WrongRequest
 from beamloop.net.corruption import note_corruption
 from beamloop.net.host import Connection, Host
 from beamloop.net.wire import Buffer, Message, Packet
@@ -26,11 +26,12 @@ class Done(Message, frozen=True):
 
 class Refusal(Message, frozen=True):
     reason: str
+    is_wrong: bool = False  # The request itself is, and not the moment.
 
 
 def expect(packet: Packet, kind: type[M]) -> M:
     if isinstance(packet.message, Refusal):
-        raise Refused(packet.message.reason)
+        raise (WrongRequest if packet.message.is_wrong else Refused)(packet.message.reason)
     if not isinstance(packet.message, kind):
         raise Corrupt(f"Expected {kind.__name__}, but the peer sent {type(packet.message).__name__}.")
     return packet.message
@@ -86,7 +87,7 @@ class Router:
             reply = await answer(packet.message, packet.payload)
         except BeamloopError as error:
             note_corruption(error)
-            reply = Refusal(str(error))
+            reply = Refusal(str(error), isinstance(error, InputError))
         message, payload = reply if isinstance(reply, tuple) else (reply, [])
         connection.send(message, *payload, call=packet.call)
 

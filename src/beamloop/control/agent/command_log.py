@@ -15,6 +15,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.control.agent import rules
 from beamloop.control.agent.recent_changes import command_words, with_change
 from beamloop.control.agent.state import Head, Order
+from beamloop.control.agent.trial_permit import ENDS_A_TRIAL
 from beamloop.control.instrument import Setting
 from beamloop.control.steering import command_key
 from beamloop.errors import InputError
@@ -73,6 +74,8 @@ class CommandLog:
                 if rules.same_content(earlier.command, command):
                     return earlier.reply
                 raise InputError(f"The id {command.id!r} was used for another command. Choose a new id.")
+            if command.withdraw:
+                raise InputError("Its sender withdrew it before it was decided.")
             targets = self._targets(command, rules.check_turn(command, turn))
             cell = rules.cell_of(command, targets)
             reindexed = plan(command.reindex) if command.reindex else {}
@@ -80,6 +83,8 @@ class CommandLog:
             current = turn.epoch.number if turn.epoch else None
             reply = Reply("rejected", stored.id, reason=str(error), epoch=current)
             if earlier is None and stored.id == command.id:
+                if self._head.permit.is_interrupted_by(stored):
+                    reply = replace(reply, reason=f"{reply.reason} {ENDS_A_TRIAL}")
                 self._log(stored, sender, reply, "rejected", {})
             return reply
         head, self._accepted_at = self._head, now
@@ -162,6 +167,7 @@ class CommandLog:
         reindexed: dict[int, int] | None = None,
     ) -> Decision:
         self._head.decisions += 1
+        self._head.permit = self._head.permit.after(command)
         sender = sender[: rules.MAX_TEXT_CHARS]
         self._unwritten.append(
             Decision(self._head.decisions, command, sender, reply, state, targets, reindexed=reindexed or {})

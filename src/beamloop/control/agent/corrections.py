@@ -63,7 +63,7 @@ def plan(request: Reindex, cluster: Cluster, catalogue: Catalogue, cell_on_file:
                 "A shift moves the current geometry, so it goes with neither `geometry` nor `epochs`."
             )
         request = replace(request, geometry=shifted(_stored(current, catalogue), request.shift_mm).text())
-    cell = current.cell if request.cell is None else storable_cell(request.cell)
+    cell = current.cell if request.cell is None else storable_cell(parse_cell(request.cell).text())
     target = None
     if request.geometry is not None:
         target = _checked(request.geometry, (named or epochs)[-1], cluster, catalogue)

@@ -79,6 +79,7 @@ class Mover:
         with closing(reduction.Reducers(self._host, self._cluster.nodes("edge"))) as reducers:
             while True:
                 # A change under way is not told to any node before it is committed.
+                self._place_reduction()
                 known, retuning = head.reduction, head.retuning
                 in_use = await reducers.survey(reduction.NO_NEWS if retuning else known)
                 if in_use is not None and head.reduction is known:
@@ -142,10 +143,17 @@ class Mover:
             if self._sequencer.on_loaded(order, new, stored, self._host.now()):
                 await self._committer.flush()
                 await self._end_epoch(patient=True)
+                self._place_reduction()
                 # It is decided now. A node that cannot follow says so in its own alarms.
                 with suppress(Refused, TimeoutError):
                     async with asyncio.timeout(limit_s):
-                        await reducers.load(new, use=True)
+                        await reducers.load(replace(new, since=head.reduction.since), use=True)
+
+    def _place_reduction(self) -> None:
+        """A committed change applies from the transition that follows it."""
+        head, epoch = self._sequencer.head, self._sequencer.timeline.epoch
+        if head.reduction.order and head.reduction.since == (0, 0) and epoch and not self._sequencer.steady:
+            head.reduction = replace(head.reduction, since=(epoch.run, epoch.first_frame))
 
 
 async def _stands_by(agent: Caller) -> bool:

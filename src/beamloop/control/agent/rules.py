@@ -31,6 +31,7 @@ class Turn(NamedTuple):
     predecessor_decided: bool
     still: bool  # A readback has just shown that nothing moves.
     changes: str  # Who has moved what since the command's epoch.
+    halted: str = ""  # Why nothing may be moved, if so.
 
 
 def check_size(command: Command) -> None:
@@ -50,7 +51,9 @@ def check_size(command: Command) -> None:
 
 
 def same_content(first: Command, second: Command) -> bool:
-    return msgspec.structs.replace(first, by=second.by, after=second.after) == second
+    """A withdrawal stands for whatever has its id."""
+    same = msgspec.structs.replace(first, by=second.by, after=second.after) == second
+    return same or first.withdraw or second.withdraw
 
 
 def check_turn(command: Command, turn: Turn) -> Epoch:
@@ -75,6 +78,8 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
         raise InputError(
             f"Epoch {epoch.number} is a transition. Wait until the setting has settled, or stop it."
         )
+    if turn.halted and not (command.stop or command.confirm):
+        raise InputError(turn.halted)
     if epoch.kind == "steady" and turn.move:
         raise InputError(
             f"Epoch {epoch.number} is outdated: command {turn.move.command.id!r} has been accepted against it. "

@@ -13,6 +13,7 @@ import msgspec
 
 from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig
 from beamloop.control.agent.recent_changes import RecentChange
+from beamloop.control.agent.trial_permit import Permit
 from beamloop.control.instrument import Setting
 from beamloop.control.readable import readable_cell, short_values, shortened
 from beamloop.control.reduction import Reduction
@@ -55,6 +56,7 @@ class Head(msgspec.Struct):
     move: Decision | None = None  # The command under way.
     move_stamp: str = ""  # Of the knobs, when that was accepted.
     recent_changes: tuple[RecentChange, ...] = ()
+    permit: Permit = Permit()
 
     @property
     def retuning(self) -> bool:

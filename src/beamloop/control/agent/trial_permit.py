@@ -1,0 +1,47 @@
+"""Which trial may move the knobs. Pure.
+
+The permit changes in the same commit as each decision, and is witnessed with it. So no move of a trial is accepted
+after anybody else's command or after the trial's own end, however late it arrives and whatever the store forgets.
+"""
+
+import msgspec
+from msgspec.structs import replace
+
+from beamloop.errors import InputError
+from beamloop.model.commands import Command
+from beamloop.model.trials import BEGIN, END, command_id, trial_behind
+
+ENDS_A_TRIAL = "This has ended the trial that was running, which leaves the knobs where they are."
+
+
+class Permit(msgspec.Struct, frozen=True):
+    """That of the newest trial."""
+
+    trial_id: str = ""
+    valid: bool = False
+    interruption: str = ""  # Whose command has ended it, as a sentence. Empty if it has ended by itself.
+
+    def check(self, command: Command) -> None:
+        if (trial_id := trial_behind(command.id)) is None:
+            return
+        if command.id in (command_id(trial_id, BEGIN), command_id(trial_id, END)):
+            raise InputError("It only marks the beginning or the end of a trial.")
+        if not self.allows(trial_id):
+            raise InputError(f"The trial {trial_id!r} is not running, so it may move nothing.")
+
+    def allows(self, trial_id: str) -> bool:
+        return self.valid and self.trial_id == trial_id
+
+    def is_interrupted_by(self, command: Command) -> bool:
+        return self.valid and trial_behind(command.id) is None
+
+    def after(self, command: Command) -> "Permit":
+        """Once this command has been decided, either way."""
+        if self.is_interrupted_by(command):
+            words = f"{command.by or 'Somebody'} sent {'Stop' if command.stop else 'a command'}."
+            return replace(self, valid=False, interruption=words)
+        if (trial_id := trial_behind(command.id)) is None or command.withdraw:
+            return self
+        if command.id == command_id(trial_id, BEGIN):
+            return Permit(trial_id, valid=True)
+        return replace(self, valid=False) if command.id == command_id(self.trial_id, END) else self
