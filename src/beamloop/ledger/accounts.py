@@ -30,7 +30,7 @@ SAVING_SLACK_S = 1.0  # A frame resent at the last moment still has to be saved 
 
 class Accounts:
     def __init__(self, host: Host, cluster: Cluster, reader: Reader) -> None:
-        self.map = EpochMap()
+        self.map = EpochMap(cluster.detector.rate_hz)
         reader.geometries = self.map.geometries
         self.clock = CaptureClock()
         self.tally = tally = Tally(Grid.at(cluster.detector.rate_hz), reader)

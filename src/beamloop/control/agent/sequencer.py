@@ -98,7 +98,7 @@ class Sequencer:
         timeline = self.timeline
         still_listed = may_grow = False
         for series in listed:
-            run = self.head.runs.get(series.id) or series.run or timeline.run + 1
+            run = self.head.runs.get(series.id) or series.run or timeline.next_run
             if series.id not in self.head.runs and run > timeline.run:
                 if series.captured == series.first_frame and series is not listed[-1] and not series.may_grow:
                     continue
@@ -272,6 +272,10 @@ class Sequencer:
             if self.steady and self.timeline.open:
                 self._begin("steady", "hand", self.head.setting, EDITED_TAGS)
             self._write(now)
+
+    def on_head_changed(self, now: float, more: dict[str, bytes] | None = None) -> None:
+        """The mover has noted something there, which a successor must know."""
+        self._write(now, more)
 
     def on_unblocked(self, now: float) -> None:
         if self.head.blocked_by:
