@@ -3,6 +3,8 @@
 import fcntl
 import json
 import os
+import shlex
+import shutil
 
 import pytest
 
@@ -94,6 +96,31 @@ def test_only_an_earlier_experiment_that_nothing_uses_is_deleted(run, tmp_path):
     assert run("experiment", "delete", "default", "--yes")[0] == 0
     assert sorted(path.name for path in notes.parent.iterdir()) == ["experiments", "notes.txt"]
     assert [it["identity"] for it in json.loads(run("experiment", "list", "--json")[1])] == [second]
+
+
+def test_deleting_an_experiment_leaves_exports_backups_and_what_lies_behind_links(run, tmp_path):
+    first, data = collect(tmp_path), tmp_path / "data"
+    run("experiment", "new", "team-b")
+    for name, experiment in ("ours", first), ("theirs", collect(tmp_path)):
+        claim_folder(data / name, experiment)
+    shutil.copytree(data / "edge0", data / "edge0.bak")
+    (elsewhere := tmp_path / "big-disk").mkdir()
+    (elsewhere / "thesis.txt").touch()
+    shutil.rmtree(data / "edge1", ignore_errors=True)
+    (data / "edge1").symlink_to(elsewhere)
+    status, said = run("experiment", "delete", "default", "--yes")
+    assert status == 1 and "big-disk" in said
+    assert (elsewhere / "thesis.txt").exists() and not (data / "edge0").exists()
+    (elsewhere / "thesis.txt").unlink()
+    assert run("experiment", "delete", "default", "--yes")[0] == 0
+    assert sorted(path.name for path in data.iterdir()) == ["edge0.bak", "experiments", "ours", "theirs"]
+
+
+def test_the_lines_that_init_prints_can_be_pasted(run, tmp_path):
+    words = shlex.split(
+        run("init", "beam time", "--edge", "127.0.24.2", "--edge", "127.0.24.3")[1].partition("steer:")[2]
+    )
+    assert {"beam time/cluster.toml", f"{tmp_path}/beam time/", f"HUTCH:{tmp_path}/beam time"} <= set(words)
 
 
 def test_a_folder_keeps_its_experiment_when_it_is_renamed(run, tmp_path):

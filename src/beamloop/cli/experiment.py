@@ -1,5 +1,6 @@
 """`beamloop experiment`."""
 
+import shlex
 from pathlib import Path
 from typing import Annotated
 
@@ -30,9 +31,8 @@ def new(name: str, cluster_file: ClusterFile = _USUAL) -> None:
         )
     elif len(set(map(machine_of, cluster.node))) > 1:
         print("Run this command on every machine, or copy the file there.")
-    print(
-        f"Then run `beamloop up {cluster_file}`, and start any gateway, sender and worker of your own again."
-    )
+    up = f"beamloop up {shlex.quote(str(cluster_file))}"
+    print(f"Then run `{up}`, and start any gateway, sender and worker of your own again.")
 
 
 @experiment.command("list")
@@ -97,6 +97,7 @@ def delete(
     from beamloop.config.file import read_cluster
     from beamloop.control.store.etcd.node import prefix_of
     from beamloop.deploy import experiments
+    from beamloop.errors import InputError
 
     cluster = read_cluster(cluster_file)
     found = experiments.deletable(cluster, name)
@@ -104,7 +105,12 @@ def delete(
         typer.confirm(
             f"Delete {decimal(found.size_bytes)} of {name} in {found.folder}, for good?", abort=True
         )
-    experiments.delete(cluster, name)
+    if links := experiments.delete(cluster, name):
+        targets = ", ".join(f"{link} -> {link.resolve()}" for link in links)
+        raise InputError(
+            f"Deleted all of {name} but what lies behind links: {targets}. "
+            "Empty those folders yourself, and run this again."
+        )
     print(f"Deleted {name} from this machine.")
     if cluster.store.endpoints and found.identity:
         print(

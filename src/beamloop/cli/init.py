@@ -32,6 +32,7 @@ def init(
     ] = 7400,
 ) -> None:
     """Write a cluster file and its credentials. Without machine names, everything runs on loopback."""
+    import shlex
     import shutil
 
     from beamloop.config.cluster import machine_of
@@ -76,11 +77,12 @@ def init(
     for name in filter(None, names):
         if not (folder / name).exists():
             print(f"Still needed: {folder / name}")
+    up, whole = f"beamloop up {shlex.quote(str(cluster_file))}", shlex.quote(str(folder.resolve()))
     if not edge:
-        print(f"Read the file through, then run: beamloop up {cluster_file}")
+        print(f"Read the file through, then run: {up}")
         return
     print("Read the file through. Then copy the folder, so that only the hutch's machines can steer:")
     for who, left_out in _LEFT_OUT.items():
         excludes = "".join(f" --exclude 'credentials/{pattern}'" for pattern in left_out)
-        print(f"  rsync -a{excludes} {folder.resolve()}/ {who}:{folder.resolve()}")
-    print(f"On each machine, run: beamloop up {cluster_file}")
+        print(f"  rsync -as{excludes} {whole}/ {who}:{whole}")
+    print(f"On each machine, run: {up}")

@@ -24,11 +24,10 @@ def up(
     """Start this machine's nodes, and start again any that ends. Ctrl-C stops them all."""
     import asyncio
     import sys
-    from contextlib import suppress
 
     from beamloop.config.cluster import machine_of
     from beamloop.deploy.experiments import check_one_experiment, keep_cluster_file
-    from beamloop.deploy.machine import nodes_on
+    from beamloop.deploy.machine import is_here, nodes_on
     from beamloop.deploy.members import present_members, to_run
     from beamloop.deploy.process import run_process
     from beamloop.deploy.supervisor import GATEWAY, Supervisor
@@ -61,18 +60,20 @@ def up(
     async def keep_starting_added_nodes() -> None:
         """The nodes here keep the list up to date in their folders."""
         members.learn(await present_members(cluster))
-        seen, running = None, nodes
+        running, here = nodes, set(map(machine_of, nodes))
         while True:
-            if members.known is not seen:
-                seen, wanted = members.known, []
-                with suppress(InputError):
-                    wanted = await asyncio.to_thread(nodes_on, to_run(cluster, seen), machine)
-                for node in (node for node in running if node not in wanted):
-                    await supervisor.stop(node.name)
-                if new := [node for node in wanted if node not in running]:
-                    print(f"Starting {', '.join(node.name for node in new)}.", flush=True)
-                    supervisor.start_all(new)
-                running = wanted
+            listed, in_file = to_run(cluster, members.known).node, set(cluster.node)
+            # A name that once meant this machine still does when the name service is away.
+            for name in {machine_of(node) for node in listed if node not in in_file} - here:
+                if not machine and await asyncio.to_thread(is_here, name):
+                    here.add(name)
+            wanted = [node for node in listed if machine_of(node) in here]
+            for node in (node for node in running if node not in wanted):
+                await supervisor.stop(node.name)
+            if new := [node for node in wanted if node not in running]:
+                print(f"Starting {', '.join(node.name for node in new)}.", flush=True)
+                supervisor.start_all(new)
+            running = wanted
             await asyncio.sleep(MEMBERS_EVERY_S)
             members.learn(members_here(cluster))
 

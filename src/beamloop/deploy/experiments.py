@@ -19,7 +19,7 @@ from beamloop.config.file import read_cluster, write_cluster, write_nodes
 from beamloop.deploy.members import nodes_in_service
 from beamloop.errors import InputError
 from beamloop.net.access import experiments_here, members_here
-from beamloop.net.stamps import experiments_of, files_in, prevailing
+from beamloop.net.stamps import files_in, prevailing
 
 KEPT_FILE = ".cluster.toml"  # The cluster file that the experiment last ran with.
 _KEY = re.compile(r"""^[ \t]*(["']?)experiment\1[ \t]*=[ \t]*("[^"]*"|'[^']*')""", re.MULTILINE)
@@ -111,21 +111,28 @@ def deletable(current: Cluster, name: str) -> Experiment:
     return listed[name]
 
 
-def delete(current: Cluster, name: str) -> None:
+def delete(current: Cluster, name: str) -> list[Path]:
+    """Returns the parts that stay because they are links, behind which anything may lie."""
     deletable(current, name)
     cluster = _as_it_ran(current, name)
+    check_one_experiment(cluster)
+    links = [part for part in _parts(cluster) if part.is_symlink() and files_in(part)]
     with ExitStack() as locks:
         if not _lock_folders(cluster, locks):
             raise InputError(f"The experiment {name} is running here, or is being read. Stop that first.")
         try:
-            for part in _parts(cluster):
-                if part.is_dir():
-                    shutil.rmtree(part.resolve())
+            # The kept file goes last, since it says which folders are the nodes'.
+            for part in sorted(_parts(cluster), key=lambda part: part.name == KEPT_FILE):
+                if part in links or (links and part.name == KEPT_FILE):
+                    continue
+                if part.is_dir() and not part.is_symlink():
+                    shutil.rmtree(part)
                 part.unlink(missing_ok=True)
             with suppress(OSError):  # It stays if somebody keeps other files in it.
                 cluster.experiment_folder.rmdir()
         except OSError as error:
             raise InputError(f"Cannot delete {error.filename}: {error.strerror}.") from None
+    return links
 
 
 def _as_it_ran(current: Cluster, name: str) -> Cluster:
@@ -138,12 +145,11 @@ def _as_it_ran(current: Cluster, name: str) -> Cluster:
 
 
 def _parts(cluster: Cluster) -> list[Path]:
-    """What beamloop wrote for it. The default experiment shares its folder with the others, and with anything else."""
-    paths = [cluster.experiment_folder / name for name in sorted(files_in(cluster.experiment_folder))]
-    paths = [path for path in paths if path.name != EXPERIMENTS_FOLDER]
-    with_data, nodes = experiments_of(paths, "unstamped"), {node.name for node in cluster.node}
+    """What its nodes wrote. Its folder may also hold exports and backups, which bear its stamp too."""
+    nodes = {node.name for node in members_here(cluster).with_all(cluster).node} - {EXPERIMENTS_FOLDER}
     ours = re.compile(rf"\.logs|\.up-.*|gateway\d+|{re.escape(KEPT_FILE)}")
-    return [path for path in paths if path in with_data or path.name in nodes or ours.fullmatch(path.name)]
+    names = sorted(files_in(cluster.experiment_folder))
+    return [cluster.experiment_folder / name for name in names if name in nodes or ours.fullmatch(name)]
 
 
 def _lock_folders(cluster: Cluster, locks: ExitStack) -> bool:
