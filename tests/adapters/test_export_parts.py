@@ -111,9 +111,9 @@ def test_a_short_export_fails_and_is_completed_later_and_never_made_shorter(fold
     run(folder, "export")
     assert_each_hit_once(folder / "export", expected)
     without_records()
-    for path in folder.glob("export/.progress/0*.json"):  # As if more had been published since.
+    for path in folder.glob("export/.progress/0*.json"):  # As if the epochs had grown since.
         receipt = json.loads(path.read_text())
-        receipt["basis"]["reach"][-1] = -1
+        receipt["basis"]["end_frame"] = -1
         path.write_text(json.dumps(receipt))
     run(folder, "export")
     assert_each_hit_once(folder / "export", expected)

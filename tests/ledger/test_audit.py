@@ -1,8 +1,10 @@
 """The recount agrees with an honest ledger, and names each way in which a result can be wrong."""
 
 import asyncio
+import dataclasses
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from beamloop.adapters.audit import audit_records
@@ -10,11 +12,16 @@ from beamloop.control.epoch_map import PREFIX, EpochMap
 from tests.ledger.hutch import READER, Hutch, frame_records, is_hit
 
 
-async def audit(hutch, changed=None):
+async def map_of(hutch):
     epoch_map = EpochMap()
     epoch_map.apply(await hutch.store.scan(PREFIX), None)
+    return epoch_map
+
+
+async def audit(hutch, changed=None, **options):
+    epoch_map = await map_of(hutch)
     results = hutch.seen.results | (changed or {})
-    return await audit_records(hutch.host, hutch.cluster.nodes("edge"), READER, epoch_map, results)
+    return await audit_records(hutch.host, hutch.cluster.nodes("edge"), READER, epoch_map, results, **options)
 
 
 def test_the_recount_finds_every_kind_of_wrong_result():
@@ -53,7 +60,7 @@ def test_the_recount_finds_every_kind_of_wrong_result():
     hutch.run(story)
 
 
-def test_an_epoch_that_opened_after_the_ledgers_had_stopped_is_no_difference():
+def test_an_epoch_that_no_ledger_has_reached_is_named():
     hutch = Hutch(ledgers=1)
 
     async def story():
@@ -64,7 +71,36 @@ def test_an_epoch_that_opened_after_the_ledgers_had_stopped_is_no_difference():
         found = await audit(hutch)
         assert [each.state for each in found.epochs] == ["open", "unpublished"]
         assert found.epochs[1].recount["included"] > 0
-        assert found.agrees
+        assert (found.agrees, found.epochs[1].differences) == (False, ["it has no published result"])
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("stopped", [False, True])
+def test_frames_that_the_last_result_never_reached_are_named(stopped):
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await asyncio.sleep(1)
+        hutch.world.kill("ledger0")
+        await asyncio.sleep(1)
+        due = (await map_of(hutch)).watermark
+        found = await audit(hutch, stopped=stopped, due=None if stopped else due)
+        assert not found.agrees
+        assert "says nothing of frames" in found.epochs[0].differences[0]
+
+    hutch.run(story)
+
+
+def test_stored_frames_that_lie_in_no_epoch_are_named_once_the_cluster_has_stopped():
+    hutch = Hutch()
+
+    async def story():
+        await hutch.finish()
+        await hutch.log.save(dataclasses.replace(frame_records([7, 8, 9]), run=40))
+        assert (await audit(hutch, due=(await map_of(hutch)).watermark)).agrees
+        found = await audit(hutch, stopped=True)
+        assert (found.agrees, found.unplaced[-1]) == (False, "frames 7 to 9 of run 40")
 
     hutch.run(story)
 

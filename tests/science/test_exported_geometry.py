@@ -2,8 +2,12 @@
 
 import io
 
+import h5py
 import numpy as np
+import pytest
 
+from beamloop.adapters.export.cxi import CxiWriter
+from beamloop.model.epochs import Epoch
 from beamloop.model.records import PEAK
 from beamloop.science.cell import parse_cell
 from beamloop.science.geometry import parse_geometry
@@ -40,3 +44,10 @@ def test_each_crystal_of_a_stream_has_the_shift_that_crystfel_scripts_read():
     crystals, file = [StreamCrystal(np.diag([50.0, 60, 70]), 2.0)] * 2, io.StringIO()
     StreamWriter(file, TOP + PANELS, cell).write(Chunk("a.cxi", "//0", np.zeros(1, PEAK), {}, crystals))
     assert file.getvalue().count("predict_refine/det_shift x = 0.000 y = 0.000 mm") == 2
+
+
+def test_the_distance_in_a_cxi_file_includes_the_panels_offset(tmp_path):
+    geometry = parse_geometry(TOP.replace("clen = 0.1", "clen = -0.47\ncoffset = 0.57") + PANELS)
+    CxiWriter(tmp_path / "a.cxi", Epoch(0, "steady", 1, 0, 1, {}), geometry, 1).close()
+    with h5py.File(tmp_path / "a.cxi") as file:
+        assert file["entry_1/instrument_1/detector_1/distance"][()] == pytest.approx(0.1)

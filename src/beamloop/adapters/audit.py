@@ -16,11 +16,13 @@ from msgspec.structs import replace
 
 from beamloop.adapters.parts import Part, ended_epochs, parts_of
 from beamloop.adapters.processes import process_pool
-from beamloop.adapters.snapshot import Snapshot
+from beamloop.adapters.snapshot import Snapshot, unreached
+from beamloop.adapters.unplaced import find_unplaced
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.epoch_map import EpochMap, geometry_name
 from beamloop.ledger.reading import Reader, reader_for
 from beamloop.ledger.recount import Counts, Recount, differences, total
+from beamloop.model.epochs import Watermark
 from beamloop.model.records import BatchId
 from beamloop.model.results import Result
 from beamloop.net.access import host_in
@@ -31,6 +33,7 @@ from beamloop.storage.frame_range import RangeReader
 
 PART_FRAMES = 250_000
 MOST_PROCESSES = 64
+_STRETCH_FRAMES = 10**9  # Unplaced frames are named in as few stretches as will do.
 
 
 class EpochAudit(msgspec.Struct, frozen=True):
@@ -47,6 +50,7 @@ class Audit(msgspec.Struct, frozen=True):
     agrees: bool
     epochs: list[EpochAudit]
     unread_nodes: list[str]
+    unplaced: list[str] = []  # The stretches of stored frames that lie in no epoch, and so in no result.
 
 
 class Recounted(NamedTuple):
@@ -62,10 +66,13 @@ Recounter = Callable[[Part, frozenset[str]], Awaitable[Recounted]]  # It is told
 
 async def audit_cluster(snapshot: Snapshot, progress: Callable[[str], None]) -> Audit:
     """On all cores, unless there is too little to repay the start of their processes."""
-    host, cluster, epoch_map, results = snapshot
+    host, cluster, epoch_map, results, due = snapshot
     frames = sum(result.edge.coverage.included for result in results.values())
     count = min(len(os.sched_getaffinity(0)), frames // PART_FRAMES, MOST_PROCESSES)
-    audit = partial(audit_records, host, snapshot.holders, reader_for(cluster), epoch_map, results, progress)
+    holders, reader = snapshot.holders, reader_for(cluster)
+    audit = partial(
+        audit_records, host, holders, reader, epoch_map, results, progress, stopped=not due, due=due
+    )
     if count < 2:
         return await audit()
     with process_pool(count, __name__, "audit") as pool:
@@ -88,12 +95,24 @@ async def audit_records(
     progress: Callable[[str], None] = lambda _: None,
     recount: Recounter | None = None,
     at_once: int = 1,
+    *,
+    stopped: bool = False,
+    due: Watermark | None = None,
 ) -> Audit:
-    """The map and the results are of one instant, before any record is read, so the cluster may be running."""
+    """The map and the results are of one instant, before any record is read, so the cluster may be running.
+
+    Its results must then have reached `due`. If it has `stopped`, they must count every frame that is stored twice.
+    """
     reader.geometries, epochs = epoch_map.geometries, ended_epochs(epoch_map, results)
     recount = recount or partial(_recount, host, nodes, reader)
     with closing(RangeReader(host, nodes)) as ranges:
         await ranges.probe()
+        mark = due or epoch_map.watermark
+        unplaced = [
+            str(it)
+            for it in await find_unplaced(ranges, epochs, _STRETCH_FRAMES)
+            if stopped or (mark and (it.run, it.first_frame) < (mark.run, mark.frame))
+        ]
     parts = [part for epoch in epochs for part in parts_of(epoch, PART_FRAMES)]
     waiting, unread = enumerate(parts), frozenset(ranges.silent)
     recounts: list[list[Recounted]] = [[] for _ in epochs]
@@ -106,13 +125,24 @@ async def audit_records(
             unread |= its.silent
 
     await asyncio.gather(*(take_parts() for _ in range(at_once)))
-    found, newest_published = [], max(results, default=-1)
+    found = []
     for epoch, its in zip(epochs, recounts, strict=True):
         result = results.get(epoch.number)
-        # Results are published in order, so a ledger that stopped behind the map has said nothing wrong.
-        compared = epoch.number <= newest_published
         once, twice = _sum([it.once for it in its]), _sum([it.twice for it in its])
         stored, safe = total(once), total(twice)
+        late = unreached(epoch, epoch_map, result, due)
+        if not result and late is None:  # It opened after the audit began.
+            continue
+        wrong = list(differences(epoch, result, twice, once))
+        if result and late and (stopped or due):
+            wrong.append(f"its result says nothing of frames {late[0]:,} to {late[-1]:,}")
+        elif (
+            result
+            and stopped
+            and not wrong
+            and (uncounted := safe.included - result.edge.coverage.included) > 0
+        ):
+            wrong.append(f"its result lacks {uncounted:,} frames that are stored twice")
         found.append(
             EpochAudit(
                 epoch.number,
@@ -120,12 +150,12 @@ async def audit_records(
                 (epoch.end_frame or 0) - epoch.first_frame,
                 dict(zip(Counts._fields, stored, strict=True)),
                 stored.included - safe.included,
-                list(differences(epoch, result, twice, once)) if compared else [],
+                wrong,
                 {name: counts._asdict() for name, counts in zip(epoch.tagging.labels, once, strict=False)},
             )
         )
     names = [node.name for node in nodes if node.name in unread]
-    return Audit(not any(each.differences for each in found), found, names)
+    return Audit(not unplaced and not any(each.differences for each in found), found, names, unplaced)
 
 
 async def _recount(

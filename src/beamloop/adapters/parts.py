@@ -4,11 +4,14 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from beamloop.adapters.unplaced import Stretch
 from beamloop.control.epoch_map import EpochMap
 from beamloop.model.epochs import Epoch
+from beamloop.model.indexing import NO_CELL
 from beamloop.model.results import Result
 from beamloop.storage.protocol import AskRange
 
+NO_EPOCH = -1  # The number of the stand-in for an epoch, around frames that lie in none.
 _MOST_PARTS = 100_000  # An epoch with more spans a leap of the counter, and most of its frames never existed.
 
 
@@ -51,3 +54,10 @@ def parts_of(epoch: Epoch, part_frames: int) -> list[Part]:
         Part(epoch, number, True, first, min(first + part_frames, end_frame))
         for number, first in enumerate(firsts)
     ]
+
+
+def unplaced_part(stretch: Stretch) -> Part:
+    """Nothing is known of its setting."""
+    run, first, end, _ = stretch
+    epoch = Epoch(NO_EPOCH, "transition", run, first, end, {}, cell=NO_CELL, distance_unknown=True)
+    return Part(epoch, 0, False, first, end)

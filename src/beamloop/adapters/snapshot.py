@@ -1,28 +1,29 @@
 """What a cluster has published, for tools that go on to read its records. One that has stopped is woken for them."""
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, closing
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control import epoch_map
-from beamloop.control.agent.witness import SEQUENCE_KEY
+from beamloop.control.agent.witness import SEQUENCE_KEY, Witness
 from beamloop.control.store import Store, open_store
 from beamloop.deploy.experiments import check_one_experiment, chosen_cluster
 from beamloop.deploy.layout import free_addresses
 from beamloop.deploy.members import present_members
 from beamloop.deploy.waking import keepers_of, lies_here, moved, reading_address, survey, woken
-from beamloop.errors import InputError, Refused, Unreachable
+from beamloop.errors import Corrupt, InputError, Refused, Unreachable
 from beamloop.ledger.published import RESULTS_PREFIX, decode_result
+from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.results import Result
 from beamloop.net.access import host_in
 from beamloop.net.host import Host
 
 _STORE_PATIENCE_S = 30.0
 _STORED_PATIENCE_S = 10.0
-_LEDGER_PATIENCE_S = 5.0  # An epoch that has just opened gets its first result a moment later.
+_CATCH_UP_S = 5.0  # The watermark trails the frames, and the results trail the watermark.
 
 
 class Snapshot(NamedTuple):
@@ -32,6 +33,8 @@ class Snapshot(NamedTuple):
     cluster: Cluster
     map: epoch_map.EpochMap
     results: dict[int, Result]
+    # Of a running cluster: the watermark when the tool began, which the results have had time to reach.
+    due: Watermark | None = None
 
     @property
     def holders(self) -> list[Node]:
@@ -70,15 +73,39 @@ async def open_cluster(
     yield await _stored_snapshot(host_in(as_served, name), as_served)
 
 
-async def _snapshot(host: Host, cluster: Cluster) -> Snapshot:
-    began_s = host.now()
+async def caught_up(snapshot: Snapshot, met: Callable[[Snapshot], bool]) -> Snapshot:
+    """A later snapshot of a running cluster, once it has `met` a condition, or has had its time to."""
+    host, cluster, due = snapshot.host, snapshot.cluster, snapshot.due
+    deadline_s = host.now() + _CATCH_UP_S + cluster.instrument.readback_lag_s
     with closing(open_store(host, cluster)) as store:
-        while True:
-            snapshot = _decoded(host, cluster, await _scan(host, store))
-            published = all(epoch.number in snapshot.results for epoch in snapshot.map.epochs)
-            if published or host.now() > began_s + _LEDGER_PATIENCE_S:
-                return snapshot
+        while due and not met(snapshot) and host.now() < deadline_s:
             await asyncio.sleep(0.2)
+            snapshot = _decoded(host, cluster, await _scan(host, store))._replace(due=due)
+    return snapshot
+
+
+def unreached(
+    epoch: Epoch, known: epoch_map.EpochMap, result: Result | None, due: Watermark | None
+) -> range | None:
+    """The epoch's frames below `due` that its result says nothing of. None if it has all that is due, a result too."""
+    end_frame = known.final_end(epoch)
+    if due and epoch.run >= due.run:
+        if (epoch.run, epoch.first_frame) > (due.run, due.frame):
+            return None
+        end_frame = min(end_frame, due.frame)
+    frames = range(epoch.first_frame + (result.edge.coverage.captured if result else 0), end_frame)
+    return frames if frames or not result else None
+
+
+async def _snapshot(host: Host, cluster: Cluster) -> Snapshot:
+    def published(it: Snapshot) -> bool:
+        return all(
+            unreached(epoch, it.map, it.results.get(epoch.number), it.due) is None for epoch in it.map.epochs
+        )
+
+    with closing(open_store(host, cluster)) as store:
+        first = _decoded(host, cluster, await _scan(host, store))
+    return await caught_up(first._replace(due=first.map.watermark), published)
 
 
 async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
@@ -100,7 +127,15 @@ async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
     scans = [answer for answer in answers if isinstance(answer, dict)]
     if 2 * len(scans) <= len(answers):
         raise next(answer for answer in answers if isinstance(answer, Unreachable))
-    return _decoded(host, cluster, max(scans, key=progress))
+    entries = max(scans, key=progress)
+    snapshot = _decoded(host, cluster, entries)
+    # The store's disk may be an old one. Without the witness, frames beyond its watermark lie in no epoch.
+    with closing(Witness(host, cluster.nodes("edge"))) as witness, suppress(Unreachable, Corrupt):
+        testimony, _ = await witness.gather()
+        changes = [entry.writes for entry in testimony.after(int(entries.get(SEQUENCE_KEY, 0)))]
+        for writes in *changes, epoch_map.map_writes([], testimony.watermark):
+            snapshot.map.apply(_of_the_map(writes), None)
+    return snapshot
 
 
 async def _scan(host: Host, store: Store, patience_s: float = _STORE_PATIENCE_S) -> dict[str, bytes]:
@@ -114,8 +149,12 @@ async def _scan(host: Host, store: Store, patience_s: float = _STORE_PATIENCE_S)
         await asyncio.sleep(0.2)
 
 
+def _of_the_map(entries: dict[str, bytes]) -> dict[str, bytes]:
+    return {key: value for key, value in entries.items() if key.startswith(epoch_map.PREFIX)}
+
+
 def _decoded(host: Host, cluster: Cluster, entries: dict[str, bytes]) -> Snapshot:
     epochs = epoch_map.EpochMap()
-    epochs.apply({key: value for key, value in entries.items() if key.startswith(epoch_map.PREFIX)}, None)
+    epochs.apply(_of_the_map(entries), None)
     results = (decode_result(value) for key, value in entries.items() if key.startswith(RESULTS_PREFIX))
     return Snapshot(host, cluster, epochs, {result.epoch: result for result in results})

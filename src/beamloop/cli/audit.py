@@ -16,7 +16,10 @@ def audit(
     experiment: Experiment = None,
     as_json: Json = False,
 ) -> None:
-    """Recount every epoch from the stored records, and compare with what was published. Exits 1 if they differ."""
+    """Recount every epoch from the stored records, and compare with what was published.
+
+    Exits with 1 if they differ, or if an epoch or a stored frame has no result.
+    """
     from rich.console import Console
 
     from beamloop.adapters.audit import audit_cluster
@@ -46,7 +49,7 @@ def _print(found: "Audit") -> None:
     table = Table("Epoch", "State", *(Column(name, justify="right") for name in numbers), "Agrees", box=None)
     for each in found.epochs:
         counts = (f"{count:,}" for count in (each.captured, *each.recount.values(), each.single_copy_frames))
-        agrees = "NO" if each.differences else "-" if each.state == "unpublished" else "yes"
+        agrees = "NO" if each.differences else "yes"
         table.add_row(str(each.epoch), each.state, *counts, agrees)
         for name, recount in each.tags.items():
             if recount["included"]:
@@ -57,10 +60,7 @@ def _print(found: "Audit") -> None:
             print(f"Epoch {each.epoch}: {difference}.")
     if found.unread_nodes:
         print(f"These nodes did not answer, so their copies are left out: {', '.join(found.unread_nodes)}.")
-    if not found.agrees:
-        return
-    published = sum(each.state != "unpublished" for each in found.epochs)
-    if published < len(found.epochs):
-        print(f"There is no result yet from epoch {published} on. A running ledger will publish it.")
-    if published:
-        print(f"The results of all {published} published epochs agree with the stored records.")
+    for stretch in found.unplaced:
+        print(f"No epoch, and so no result, holds the stored {stretch}. `beamloop export` writes their hits.")
+    if found.agrees:
+        print(f"The results of all {len(found.epochs)} published epochs agree with the stored records.")

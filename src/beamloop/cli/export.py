@@ -25,13 +25,14 @@ def export(
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from rich.console import Console
 
-    from beamloop.adapters.export.render import TRANSITIONS
+    from beamloop.adapters.export.render import TRANSITIONS, UNPLACED
     from beamloop.adapters.export.run import export as export_all
+    from beamloop.adapters.parts import NO_EPOCH
     from beamloop.deploy.process import keep_freed_memory, run_to_end
 
     keep_freed_memory()
     with Console(stderr=True).status("") as status:
-        hits, transitions, left_out, by_others = run_to_end(
+        hits, transitions, unplaced, without_geometry, unpublished, by_others = run_to_end(
             "export",
             lambda: export_all(cluster_file, out, epoch or (), run, pixels, status.update, experiment),
         )
@@ -39,10 +40,24 @@ def export(
     print(f"Wrote {sum(hits.values()):,} hits of {epochs}, epochs.csv and report.html into {out}")
     if transitions:
         print(f"Wrote {sum(transitions.values()):,} hits from transitions into {out / TRANSITIONS}")
+    if unplaced:
+        print(
+            f"Wrote {unplaced:,} hits that lie in no epoch, so that their setting is unknown, into {out / UNPLACED}"
+        )
     if by_others:
         print(f"Of these, {by_others:,} were there already, or came from another export into this folder.")
-    if left_out:
+    if unpublished:
+        print(f"{len(unpublished)} epochs from epoch {unpublished[0]} on have no result, and so no figures.")
+    if pixels:
+        if steady := [str(number) for number in without_geometry if number in hits]:
+            print(
+                f"These epochs have no possible distance, and so no geometry or stream: {', '.join(steady)}."
+            )
+        return
+    if NO_EPOCH in without_geometry:
+        print("Left out the hits that lie in no epoch. Export with pixels to get them.")
+    if left_out := [number for number in without_geometry if number != NO_EPOCH]:
         print(
-            f"Left out {len(left_out)} transitions, such as epoch {left_out[0]}, in which the detector or its "
-            "geometry changed. Export with pixels to get their hits."
+            f"Left out {len(left_out)} epochs, such as epoch {left_out[0]}, that no one geometry fits. "
+            "Export with pixels to get their hits."
         )

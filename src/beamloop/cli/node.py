@@ -7,7 +7,9 @@ import typer
 
 
 def node(
-    role: Annotated[str, typer.Argument(help="edge, store, agent, ledger, api, broker, worker or archive.")],
+    role: Annotated[
+        str, typer.Argument(help="edge, store, agent, ledger, api, broker, worker, archive or metric.")
+    ],
     cluster_file: Annotated[Path, typer.Argument(metavar="CLUSTER.toml")] = Path("cluster.toml"),
     name: Annotated[
         str | None, typer.Option(help="Which node of the file. A worker need not be listed.")
@@ -21,6 +23,7 @@ def node(
     import asyncio
     import os
     import socket
+    from functools import partial
 
     from beamloop.config.cluster import REMOTE_ROLES, Node
     from beamloop.config.file import read_cluster
@@ -58,4 +61,6 @@ def node(
     starts = starts_of(cluster, chosen.name) if chosen in everyone.node else None
     folder = None if role == "worker" else host.folder
     tune_for(chosen.role)
-    run_process(chosen.name, lambda: as_member(run, host, cluster, chosen), folder, starts)
+    # A read-only folder cannot be stamped, and nothing can be mixed into it.
+    joined = run if log_only and not os.access(host.folder, os.W_OK) else partial(as_member, run)
+    run_process(chosen.name, lambda: joined(host, cluster, chosen), folder, starts)

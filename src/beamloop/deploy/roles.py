@@ -1,10 +1,15 @@
 """Which code each role runs. A process imports only its own."""
 
+import shutil
+import tempfile
 from collections.abc import Callable, Coroutine
+from contextlib import closing
 from importlib import import_module
+from pathlib import Path
 from typing import Any
 
 from beamloop.config.cluster import Cluster, Node, Role
+from beamloop.net.access import folder_of
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
 
@@ -26,18 +31,34 @@ _MODULE_OF: dict[Role, str] = {
 
 async def _serve_log(host: Host, cluster: Cluster, node: Node) -> None:
     """An edge or archive node that only answers for what it has stored, and so has no kernels to load or compile."""
+    from beamloop.control.keeping import Keeper
     from beamloop.storage.service import Storage
 
     storage = Storage(host, node, cluster.nodes(node.role))
+    if node.role == "edge":
+        Keeper(host, storage.router)
     answer_health(storage.router, lambda: Health(members=host.membership.members.known))
     await storage.run()
+
+
+async def _serve_sqlite(host: Host, cluster: Cluster, node: Node) -> None:
+    """From a copy, since SQLite writes beside a file that it opens."""
+    from beamloop.control.store.sqlite import SqliteFile
+
+    with tempfile.TemporaryDirectory(prefix="beamloop-") as copy:
+        for path in folder_of(cluster, node.name).glob("control.sqlite*"):
+            shutil.copyfile(path, Path(copy, path.name))
+        with closing(SqliteFile(Path(copy, "control.sqlite"))) as file:
+            await program_of("store")(host, cluster, node, file=file)
 
 
 def reader_of(cluster: Cluster, role: Role) -> Run:
     """What a store, edge or archive node of a stopped experiment runs while it is read."""
     if role != "store":
         return _serve_log
-    if cluster.store.kind == "etcd" and not cluster.store.endpoints:
+    if cluster.store.kind == "sqlite":
+        return _serve_sqlite
+    if not cluster.store.endpoints:
         from beamloop.control.store.etcd.stored import serve_stored
 
         return serve_stored

@@ -14,6 +14,7 @@ from typing import Self
 
 from beamloop.config.cluster import Node
 from beamloop.config.file import read_cluster
+from beamloop.deploy import finishing
 from beamloop.deploy.logs import last_words_in, logs_of, rotate
 from beamloop.deploy.process import SUPERVISOR_VARIABLE, postpone_forced_exit
 from beamloop.errors import BeamloopError
@@ -34,10 +35,10 @@ _ONE_THREAD = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
 
 
 class Supervisor:
-    def __init__(self, cluster_file: Path) -> None:
+    def __init__(self, cluster_file: Path, logs: Path | None = None) -> None:
         self.cluster_file = cluster_file.resolve()
         self.cluster = read_cluster(cluster_file)
-        self.logs = logs_of(self.cluster)
+        self.logs = logs or logs_of(self.cluster)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.crashes: list[
             tuple[str, str]
@@ -53,9 +54,14 @@ class Supervisor:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        postpone_forced_exit(STOP_PATIENCE_S + GATEWAY_PATIENCE_S * (GATEWAY in self.processes))
+        patience_s = 2 * (STOP_PATIENCE_S + finishing.PATIENCE_S)
+        postpone_forced_exit(patience_s + GATEWAY_PATIENCE_S * (GATEWAY in self.processes))
         try:
             await self.stop(GATEWAY)  # First, while the edge nodes can still save what it holds.
+            if agents := [node.name for node in self.cluster.nodes("agent") if node.name in self.processes]:
+                await finishing.let_agent_finish(self._host, self.cluster)
+                await asyncio.gather(*map(self.stop, agents))
+                await finishing.let_ledger_finish(self._host, self.cluster)
         finally:
             await asyncio.gather(*(self.stop(name) for name in list(self.processes)))
 

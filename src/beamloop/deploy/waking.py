@@ -29,7 +29,9 @@ def keepers_of(cluster: Cluster) -> list[Node]:
 
 
 def lies_here(cluster: Cluster, node: Node) -> bool:
-    return folder_of(cluster, node.name).is_dir() and is_here(machine_of(node))
+    """`machine` may be only a label for `up --machine`, but a node always runs where its address is."""
+    names = machine_of(node), split_address(node.address)[0]
+    return folder_of(cluster, node.name).is_dir() and any(map(is_here, names))
 
 
 def reading_address(node: Node) -> str:
@@ -68,10 +70,10 @@ async def survey(cluster: Cluster, nodes: Sequence[Node]) -> tuple[list[Node], l
 
 @asynccontextmanager
 async def woken(cluster: Cluster, names: Sequence[str]) -> AsyncIterator[None]:
-    """Runs these nodes, and is entered once all of them answer."""
+    """Runs these nodes, and is entered once all of them answer. Their data folder may be full or read-only."""
     with tempfile.TemporaryDirectory(prefix="beamloop-") as folder:
         write_cluster(cluster, cluster_file := Path(folder, "cluster.toml"))
-        async with Supervisor(cluster_file) as supervisor:
+        async with Supervisor(cluster_file, Path(folder)) as supervisor:
             nodes = [cluster.named(name) for name in names]
             for node in nodes:
                 supervisor.start(node.name, [*supervisor.command(node), "--log-only"])

@@ -100,6 +100,10 @@ def decompress(blob: bytes | memoryview, shape: tuple[int, int]) -> npt.NDArray[
     return counts.reshape(shape)
 
 
+def pixels_in(blob: bytes | memoryview) -> int:
+    return int(_HEADER.unpack_from(blob)[2])
+
+
 def unpack(blob: bytes | memoryview, shape: tuple[int, int]) -> Unpacked:
     try:
         version, depth, n_pixels, n_escapes = _HEADER.unpack_from(blob)

@@ -99,4 +99,7 @@ async def simulated_beamline(
     cluster_file = write_site(folder, Secrets(scenario, POOL_BYTES), nodes, next(addresses))
     async with staged(cluster_file, addresses, progress, respond) as stage:
         stage.instrument.begin()
-        yield f"http://{address}"
+        try:
+            yield f"http://{address}"
+        finally:
+            await stage.stop_lanes()

@@ -7,6 +7,8 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import NamedTuple
 
+from beamloop.deploy.process import postpone_forced_exit
+from beamloop.deploy.supervisor import STOP_PATIENCE_S
 from beamloop.errors import BeamloopError
 from beamloop.net.access import host_in
 from beamloop.sim.beamline.instrument import SimulatedInstrument
@@ -23,6 +25,12 @@ Progress = Callable[[str], None]
 class Stage(NamedTuple):
     rig: Rig
     instrument: SimulatedInstrument
+
+    async def stop_lanes(self) -> None:
+        """Before the cluster stops, as a person stops the detector first, so that every saved frame gets its epoch."""
+        postpone_forced_exit(STOP_PATIENCE_S)
+        lanes = [name for name in self.rig.processes if name.startswith("lane")]
+        await asyncio.gather(*map(self.rig.stop, lanes))
 
 
 def rig_for(cluster_file: Path, addresses: Iterator[str], emulate_link: bool) -> Rig:

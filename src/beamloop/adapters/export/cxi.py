@@ -4,6 +4,7 @@ Pixels are photon counts, with zero and a set mask where there is none. Peak pos
 only HDF5's own filters, so that no reader needs a plug-in.
 """
 
+import io
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -50,21 +51,51 @@ def frames_in(path: Path) -> Array:
         return np.asarray(file[f"{_OURS}/frame"])
 
 
+class _Sink(io.FileIO):
+    """HDF5 cannot close a file after a failed write, and may crash. So it is told of none, and its caller is."""
+
+    error: OSError | None = None
+
+    def write(self, content: Any) -> int:
+        rest = memoryview(content).cast("B")
+        size_bytes = len(rest)
+        try:
+            while rest and not self.error:
+                rest = rest[super().write(rest) :]
+        except OSError as error:
+            self.error = error
+        return size_bytes
+
+    def truncate(self, size: int | None = None) -> int:
+        try:
+            return super().truncate(size)
+        except OSError as error:
+            self.error = self.error or error
+        return 0
+
+    def check(self) -> None:
+        if self.error:
+            raise self.error
+
+
 class CxiWriter:
     def __init__(
         self, path: Path, epoch: Epoch, geometry: Geometry, most_peaks: int, *, geometry_known: bool = True
     ) -> None:
-        self._file = file = require("h5py", "files").File(path, "w")
+        self._sink = _Sink(path, "w+")
+        self._file = file = require("h5py", "files").File(self._sink, "w")
         self._epoch, self._most_peaks = epoch, most_peaks
         file["cxi_version"] = 160
         file[f"{_OURS}/epoch"], file[f"{_OURS}/run"] = epoch.number, epoch.run
-        file[_OURS].attrs.update(epoch.setting)
+        for knob, value in epoch.setting.items():  # HDF5 has no place for a NUL in a text.
+            file[_OURS].attrs[knob] = value.replace("\0", "\ufffd") if isinstance(value, str) else value
         file[f"{_OURS}/transition"], file[f"{_OURS}/geometry_known"] = (
             epoch.kind == "transition",
             geometry_known,
         )
         if geometry_known:
-            file["/entry_1/instrument_1/detector_1/distance"] = (geometry.distance_mm or 0) / 1000
+            offset_m = np.mean([panel.offset_m for panel in geometry.panels])
+            file["/entry_1/instrument_1/detector_1/distance"] = (geometry.distance_mm or 0) / 1000 + offset_m
         self._stacks = {}
         for name, dtype, shape, rows_a_chunk in (
             (DATA, "<i4", geometry.shape, 1),
@@ -103,6 +134,9 @@ class CxiWriter:
             f"{_OURS}/findings": events.findings,
         }.items():
             stacks[name][first:] = column
+        self._sink.check()
 
     def close(self) -> None:
-        self._file.close()
+        with self._sink:
+            self._file.close()
+        self._sink.check()

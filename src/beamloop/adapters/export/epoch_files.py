@@ -15,6 +15,7 @@ from beamloop.adapters.export.helpers import Team
 from beamloop.adapters.export.render import Rendered, Subject, render, renderer_of
 from beamloop.adapters.export.source import Hits
 from beamloop.errors import InputError
+from beamloop.science.photons import Array
 
 
 async def write_files(
@@ -23,21 +24,21 @@ async def write_files(
     folder: Path,
     team: Team,
     progress: Callable[[int], None],
-    before_naming: Callable[[int], None],
+    before_naming: Callable[[Array], None],
 ) -> int:
-    """Returns how many hits the files hold. `before_naming` is told that too, and may raise to drop them."""
+    """Returns how many hits the files hold. `before_naming` is given their frames, and may raise to drop them."""
     folder = folder / subject.subfolder
     encoded, count, known = msgspec.msgpack.encode(subject), 0, subject.geometry_known
     renderer, frames = renderer_of(encoded), [np.empty(0, np.int64)]
     cxi_path, stream_path = (folder / f"{subject.stem}.{ending}" for ending in ("cxi", "stream"))
-    with ExitStack() as stack:
+    with ExitStack() as stack, ExitStack() as writers:
         if known:
-            stream = stack.enter_context(stack.enter_context(whole_file(stream_path)).open("wb"))
+            stream = writers.enter_context(stack.enter_context(whole_file(stream_path)).open("wb"))
             stream.write(renderer.format.head.encode())
         if subject.pixels:
             path = stack.enter_context(whole_file(cxi_path))
             cxi = CxiWriter(path, subject.epoch, renderer.geometry, subject.most_peaks, geometry_known=known)
-            stack.enter_context(closing(cxi))
+            writers.enter_context(closing(cxi))
 
         def write(rendered: Rendered) -> None:
             if known:
@@ -58,13 +59,14 @@ async def write_files(
                     progress(count)
         while pending:
             await asyncio.to_thread(write, await pending.popleft())
+        writers.close()
         beside_older = not subject.pixels and cxi_path.exists()
         if beside_older and not np.array_equal(frames_in(cxi_path), np.concatenate(frames)):
             raise InputError(
                 f"{cxi_path} holds other hits than this export, so the stream would point at the wrong frames. "
                 "Export with pixels, or into another folder."
             )
-        before_naming(count)
+        before_naming(np.concatenate(frames))
         geometry_path = folder / f"{subject.epoch_stem}.geom"
         if known:
             put(geometry_path, renderer.geometry_text.encode())

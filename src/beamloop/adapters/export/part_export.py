@@ -1,5 +1,7 @@
 """Brings the files of one part of an epoch up to date, and does no work that an earlier export has done."""
 
+import math
+import re
 from collections.abc import Callable
 from importlib.metadata import version
 from pathlib import Path
@@ -12,24 +14,23 @@ from msgspec.structs import replace
 from beamloop.adapters.export.epoch_files import write_files
 from beamloop.adapters.export.folder import UNFINISHED
 from beamloop.adapters.export.helpers import Helpers
+from beamloop.adapters.export.holding import frames_held
 from beamloop.adapters.export.receipts import Basis, Receipt, Receipts
-from beamloop.adapters.export.render import Subject
+from beamloop.adapters.export.render import UNPLACED, Subject, is_complete
 from beamloop.adapters.export.setups import SetupWriter
 from beamloop.adapters.export.source import Found, Source, work_bytes
 from beamloop.adapters.export.transitions import geometry_known
-from beamloop.adapters.parts import Part
+from beamloop.adapters.parts import NO_EPOCH, Part
 from beamloop.control.epoch_map import geometry_name
-from beamloop.errors import InputError
+from beamloop.errors import BeamloopError, InputError
+from beamloop.science.photons import Array
+from beamloop.storage.batchset import BatchSet
 
 _RELEASE = version("beamloop")
 
 
-class _FewerHits(Exception):
-    """The files that are there already hold more."""
-
-
 class PartExporter:
-    """Files are never replaced by ones with fewer hits, as they would be while nodes are away."""
+    """A file is replaced only by one that holds all its hits, which cannot be had while their nodes are away."""
 
     def __init__(
         self, source: Source, folder: Path, pixels: bool, helpers: Helpers, progress: Callable[[str], None]
@@ -40,79 +41,136 @@ class PartExporter:
         self._helpers, self._progress = helpers, progress
         self._receipts = Receipts(folder)
 
-    async def export(self, part: Part, *, look_again: bool = False) -> Receipt | None:
+    async def export(self, part: Part) -> Receipt | None:
         """None if another process is at work on it."""
         subject = self.subject_of(part)
         with self._receipts.lock(part) as taken:
             if not taken:
                 return None
-            basis, older = self._basis(part, subject), self._receipts.of(part)
-            if older and part.number == 0 and not part.divided and older.basis.reach[0] > part.end_frame:
+            held = await self._source.locate(part)
+            basis = Basis(self._meaning(subject), self._pixels, part.end_frame, BatchSet.union(held.values()))
+            older = self._receipts.of(part)
+            if older and part.number == 0 and not part.divided and older.basis.end_frame > part.end_frame:
                 # The epoch has grown since this process read the map, and may have several parts by now.
                 basis = replace(basis, meaning=older.basis.meaning)
             if older and not older.basis.serves(basis):
                 older = None
-            if older and older.written == older.found and older.basis.is_as_new_as(basis) and not look_again:
+            if older and older.written == older.found and older.basis.is_as_new_as(basis):
                 return older
             self._progress(f"{subject.stem}: finding the hits")
-            found = await self._source.find(part)
-            basis = replace(self._basis(part, subject), silent=basis.silent | self._source.silent)
-            receipt = Receipt(basis, found.digest(), len(found.winners), 0, found.indexed, {})
-            if older and (receipt.found < older.written or receipt.indexed < older.indexed):
-                return older
+            found = await self._source.find(part, held)
+            basis = replace(basis, batches=found.batches)
+            receipt = Receipt(basis, found.digest(), found.n_frames, len(found.winners), 0, found.indexed, {})
             if older and (older.digest, older.written) == (receipt.digest, receipt.found):
-                receipt = replace(older, basis=replace(basis, pixels=older.basis.pixels))
+                basis = replace(
+                    basis, pixels=older.basis.pixels, end_frame=max(part.end_frame, older.basis.end_frame)
+                )
+                receipt = replace(older, basis=basis, frames=max(older.frames, receipt.frames))
+            elif older and self._has_more(older, found):
+                return older
             else:
-                try:
-                    receipt = await self._write(part, subject, found, receipt, older.written if older else 0)
-                except _FewerHits:
-                    return older
+                receipt = await self._write(part, subject, found, receipt)
             self._receipts.keep(part, receipt)
             return receipt
 
     def subject_of(self, part: Part) -> Subject:
         source, epoch = self._source, part.epoch
+        if epoch.number == NO_EPOCH:  # Any geometry will do, since frames of another size are written apart.
+            newest = source.map.geometries.get(geometry_name(source.map.current or epoch), "")
+            return Subject(source.cluster, epoch, None, newest, False, self._pixels)
         geometry = source.map.geometries.get(geometry_name(epoch), "")
-        known = geometry_known(epoch, source.map, source.cluster.instrument)
         number = part.number if part.divided else None
         opened = source.map.geometries.get(geometry_name(epoch.at_version(0)), "")
         screened = opened if opened != geometry else ""
+        known = geometry_known(epoch, source.map, source.cluster.instrument)
+        known = known and is_complete(source.reader.geometry_from(geometry), epoch)
         return Subject(source.cluster, epoch, number, geometry, known, self._pixels, screened_with=screened)
 
-    def _basis(self, part: Part, subject: Subject) -> Basis:
-        reader, result = self._source.reader, self._source.results.get(part.epoch.number)
-        geometry = subject.geometry or reader.geometry_from("").text()
-        facts = _RELEASE, subject.stem, subject.geometry_known, geometry, reader.cell_of(part.epoch)
-        counts, version = (0, 0, 0, 0), part.epoch.indexing.version
-        if result:
-            counts = (
-                result.edge.coverage.included,
-                result.edge.hits,
-                result.remote.hits_refined,
-                result.remote.indexed,
+    def drop_placed(self) -> None:
+        """Removes each file of unplaced hits once the map has placed them all, and their epochs' files hold them."""
+        known = self._source.map
+        for path in (self._folder / UNPLACED).glob("run_*.cxi") if self._pixels else ():
+            match, frames = re.fullmatch(r"run_(\d+)_from_\d+", path.stem), frames_held([path])
+            ends = (
+                [known.locate(int(match[1]), int(it)) for it in (*frames[:1], *frames[-1:])] if match else []
             )
-        meaning = xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode((*facts, version)))
-        return Basis(meaning, self._pixels, (part.end_frame, *counts), self._source.silent)
+            if ends and ends[0] and ends[1]:
+                subjects = (
+                    self.subject_of(Part(it, 0, False, 0, 0))
+                    for it in known.epochs[ends[0].number : ends[1].number + 1]
+                )
+                placed = (
+                    other
+                    for it in subjects
+                    for ending in (".cxi", "_[0-9]*.cxi")
+                    for other in (self._folder / it.subfolder).glob(it.epoch_stem + ending)
+                )
+                if np.isin(frames, frames_held(placed)).all():
+                    path.unlink(missing_ok=True)
 
-    async def _write(
-        self, part: Part, subject: Subject, found: Found, receipt: Receipt, least: int
-    ) -> Receipt:
+    def _meaning(self, subject: Subject) -> str:
+        reader, epoch = self._source.reader, subject.epoch
+        geometry = subject.geometry or reader.geometry_from("").text()
+        facts = _RELEASE, subject.stem, subject.geometry_known, geometry, reader.cell_of(epoch)
+        return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode((*facts, epoch.indexing.version)))
+
+    def _has_more(self, older: Receipt, found: Found) -> bool:
+        """Whether its files hold all these hits, and further hits or lattices."""
+        if len(found.winners) >= older.written and found.indexed >= older.indexed:
+            return False
+        paths = (self._folder / name for name in older.files if not name.endswith(".geom"))
+        return bool(np.isin(found.frames, frames_held(paths)).all())
+
+    async def _write(self, part: Part, subject: Subject, found: Found, receipt: Receipt) -> Receipt:
+        misfits: dict[int, list[int]] = {}
+        written, sizes = await self._write_files(part, subject, found, misfits)
+        for n_pixels, places in misfits.items():
+            apart = replace(
+                subject, geometry=self._geometry_of(n_pixels), geometry_known=False, misfit_pixels=n_pixels
+            )
+            its = found._replace(winners=found.winners[sorted(places)])
+            count, its_sizes = await self._write_files(part, apart, its, {})
+            written, sizes = written + count, sizes | its_sizes
+        return replace(receipt, written=written, files=sizes)
+
+    def _geometry_of(self, n_pixels: int) -> str:
+        """The stored pixels of a frame say only how many they are. The last resort is the cluster file's."""
+        for text in *self._source.map.geometries.values(), "":
+            if math.prod(self._source.reader.geometry_from(text).shape) == n_pixels:
+                return text
+        raise InputError(
+            f"Some of its frames have {n_pixels:,} pixels. Name their geometry in the cluster file."
+        )
+
+    async def _write_files(
+        self, part: Part, subject: Subject, found: Found, misfits: dict[int, list[int]]
+    ) -> tuple[int, dict[str, int]]:
+        """Returns how many hits they hold, and their sizes."""
         rows, folder = found.winners["row"], self._folder / subject.subfolder
-        undivided = [folder / f"{subject.epoch_stem}.{ending}" for ending in ("cxi", "stream")]
+        paths, undivided = (
+            [folder / f"{stem}.{end}" for end in ("cxi", "stream")]
+            for stem in (subject.stem, subject.epoch_stem)
+        )
         outgrown = [path for path in undivided if part.divided and part.number == 0 and path.exists()]
         if undivided[0] in outgrown and not self._pixels:
             raise InputError(
                 f"{undivided[0]} is of an epoch that is now written in several parts. "
                 "Export with pixels, or into another folder."
             )
+        before = np.union1d(frames_held(paths), (earlier := frames_held(outgrown))[earlier < part.end_frame])
+
+        def require_all(frames: Array) -> None:
+            if lacking := len(np.setdiff1d(before, frames)):
+                raise BeamloopError(
+                    f"{folder / subject.stem} holds other hits, {lacking:,} of which no node gives now, so it is kept."
+                )
+
+        require_all(found.frames)
         if not len(rows):
-            return receipt
+            return 0, {}
         folder.mkdir(exist_ok=True)
-        for ending in "cxi", "stream":
-            for path in folder.glob(
-                f"{subject.stem}.{ending}.*{UNFINISHED}"
-            ):  # Of an export that was killed.
-                path.unlink(missing_ok=True)
+        for killed in (it for path in paths for it in folder.glob(f"{path.name}.*{UNFINISHED}")):
+            killed.unlink(missing_ok=True)
         # The parts share one geometry file, and no part knows whether the energy varies in another.
         varies = part.divided or bool(np.isfinite(rows["photon_ev"]).any())
         subject = replace(subject, energy_varies=varies, most_peaks=int(rows["n_peaks"].max()))
@@ -120,19 +178,19 @@ class PartExporter:
         def say(count: int) -> None:
             self._progress(f"{subject.stem}: {count:,} of {len(rows):,} hits")
 
-        def before_naming(count: int) -> None:
-            if count < least:
-                raise _FewerHits
+        def before_naming(frames: Array) -> None:
+            require_all(
+                np.union1d(frames, found.frames[[it for places in misfits.values() for it in places]])
+            )
             self._receipts.withdraw(part)
             for path in outgrown:
                 path.unlink(missing_ok=True)
 
         team = self._helpers.team_for(int(work_bytes(rows, self._pixels).sum()), len(rows))
-        groups = self._source.hits(found, self._pixels)
+        n_pixels = math.prod(self._source.reader.geometry_from(subject.geometry).shape)
+        groups = self._source.hits(found, n_pixels if self._pixels else None, misfits)
         count = await write_files(subject, groups, self._folder, team, say, before_naming)
         self.written_here += count
-        await self.setups.write(subject)
         names = [f"{subject.stem}.cxi"] * self._pixels
         names += [f"{subject.stem}.stream", f"{subject.epoch_stem}.geom"] * subject.geometry_known
-        sizes = {str(Path(subject.subfolder, name)): (folder / name).stat().st_size for name in names}
-        return replace(receipt, written=count, files=sizes)
+        return count, {str(Path(subject.subfolder, name)): (folder / name).stat().st_size for name in names}

@@ -6,7 +6,8 @@ from pathlib import Path
 import msgspec
 
 from beamloop.adapters.export.folder import locked, put
-from beamloop.adapters.parts import Part
+from beamloop.adapters.parts import NO_EPOCH, Part
+from beamloop.storage.batchset import BatchSet
 
 FOLDER = ".progress"
 
@@ -16,16 +17,15 @@ class Basis(msgspec.Struct, frozen=True):
 
     meaning: str  # A digest of the geometry, the cell, the names of the files and the release.
     pixels: bool
-    reach: tuple[int, ...]  # The part's end, and the published counts of its epoch. None of them ever falls.
-    silent: frozenset[str]
+    end_frame: int
+    batches: BatchSet  # All that may have had rows of it. An id never names other content.
 
     def serves(self, other: "Basis") -> bool:
         """Whether the same hits would give the files that `other` asks for."""
         return self.meaning == other.meaning and self.pixels >= other.pixels
 
     def is_as_new_as(self, other: "Basis") -> bool:
-        further = all(ours >= theirs for ours, theirs in zip(self.reach, other.reach, strict=True))
-        return further and self.silent <= other.silent
+        return self.end_frame >= other.end_frame and other.batches <= self.batches
 
 
 class Receipt(msgspec.Struct, frozen=True):
@@ -33,6 +33,7 @@ class Receipt(msgspec.Struct, frozen=True):
 
     basis: Basis
     digest: str  # Of the hits and lattices that were found.
+    frames: int  # Blanks too.
     found: int
     written: int
     indexed: int
@@ -64,4 +65,7 @@ class Receipts:
         self._path(part, "json").unlink(missing_ok=True)
 
     def _path(self, part: Part, ending: str) -> Path:
-        return self._folder / FOLDER / f"{part.epoch.number:04d}_{part.number:03d}.{ending}"
+        stem = f"{part.epoch.number:04d}_{part.number:03d}"
+        if part.epoch.number == NO_EPOCH:
+            stem = f"run_{part.epoch.run}_{part.first_frame}"
+        return self._folder / FOLDER / f"{stem}.{ending}"

@@ -10,15 +10,19 @@ from beamloop.adapters.export.cxi import Events, geometry_text
 from beamloop.adapters.export.deflate import deflated_frames
 from beamloop.adapters.export.frame_fields import stream_headers
 from beamloop.adapters.export.source import Hits
+from beamloop.adapters.parts import NO_EPOCH
 from beamloop.config.cluster import Cluster
+from beamloop.errors import InputError
 from beamloop.ledger.reading import distance_of, reader_for
 from beamloop.model.epochs import Epoch
+from beamloop.model.records import Table
 from beamloop.science.cell import Cell, parse_cell
+from beamloop.science.geometry import Geometry
 from beamloop.science.photons import Array
 from beamloop.science.screening import Finding, Screener
 from beamloop.science.stream import Chunk, ChunkFormat, StreamCrystal
 
-TRANSITIONS = "transitions"
+TRANSITIONS, UNPLACED = "transitions", "unplaced"
 
 
 class Subject(msgspec.Struct, frozen=True):
@@ -26,7 +30,7 @@ class Subject(msgspec.Struct, frozen=True):
     epoch: Epoch
     part: int | None  # None if the epoch is not divided.
     geometry: str  # Its stored text. Empty if an earlier release opened the epoch, and none is stored yet.
-    geometry_known: bool  # False for a transition in which the detector or its geometry changed.
+    geometry_known: bool  # False if the detector or its geometry changed meanwhile, or stood where none can.
     pixels: bool
     energy_varies: bool = False
     most_peaks: int = 0
@@ -34,17 +38,24 @@ class Subject(msgspec.Struct, frozen=True):
         ""  # The geometry that the epoch opened with, if it has been indexed again with another.
     )
 
+    misfit_pixels: int = 0  # The size of its frames, if they are those of a part whose geometry has another.
+
     @property
     def epoch_stem(self) -> str:
+        if self.epoch.number == NO_EPOCH:
+            return f"run_{self.epoch.run:04d}_from_{self.epoch.first_frame}"
         return f"{'epoch' if self.epoch.kind == 'steady' else 'transition'}_{self.epoch.number:04d}"
 
     @property
     def stem(self) -> str:
-        return self.epoch_stem if self.part is None else f"{self.epoch_stem}_{self.part:03d}"
+        stem = self.epoch_stem if self.part is None else f"{self.epoch_stem}_{self.part:03d}"
+        return f"{stem}_of_{self.misfit_pixels}_pixels" if self.misfit_pixels else stem
 
     @property
     def subfolder(self) -> str:
         """Transitions lie apart, so that nobody merges them with steady epochs unawares."""
+        if self.epoch.number == NO_EPOCH or self.misfit_pixels:
+            return UNPLACED
         return "." if self.epoch.kind == "steady" else TRANSITIONS
 
     def cell(self) -> Cell | None:
@@ -56,31 +67,61 @@ class Rendered(NamedTuple):
     events: Events | None
 
 
+def is_complete(geometry: Geometry, epoch: Epoch) -> bool:
+    """Whether it gives the peaks of this epoch their scattering vectors."""
+    try:
+        geometry.supplied(distance_of(epoch)).require_complete()
+    except InputError:
+        return False
+    return True
+
+
 class Renderer:
+    """Frames whose peaks have no scattering vectors are not screened, and get no stream."""
+
     def __init__(self, subject: Subject) -> None:
         reader, epoch = reader_for(subject.cluster), subject.epoch
-        self.geometry = reader.geometry_from(subject.geometry).supplied(distance_of(epoch))
-        self.geometry.require_complete()
+        self._subject, self.geometry = subject, reader.geometry_from(subject.geometry)
+        self._complete = (
+            epoch.number != NO_EPOCH and not subject.misfit_pixels and is_complete(self.geometry, epoch)
+        )
+        if not self._complete:
+            return
+        self.geometry = self.geometry.supplied(distance_of(epoch))
         self.geometry_text = geometry_text(self.geometry, subject.energy_varies)
         self.format = ChunkFormat(self.geometry_text, subject.cell())
-        screened = reader.geometry_from(subject.screened_with or subject.geometry).supplied(
+        self._screened = reader.geometry_from(subject.screened_with or subject.geometry).supplied(
             distance_of(epoch)
         )
-        self._subject, self._screened, self._screener = subject, screened, Screener(screened)
-        self._min_peaks = reader.min_peaks_of(epoch)
+        self._screener, self._min_peaks = Screener(self._screened), reader.min_peaks_of(epoch)
 
     def render(self, hits: Hits, first_event: int) -> Rendered:
-        rows, peaks, epoch = hits.rows, hits.peaks, self._subject.epoch
+        rows, peaks = hits.rows, hits.peaks
         photon_ev = np.where(
-            np.isnan(rows["photon_ev"]), np.float64(self.geometry.photon_ev), rows["photon_ev"]
+            np.isnan(rows["photon_ev"]), np.float64(self.geometry.photon_ev or np.nan), rows["photon_ev"]
         )
-        q = self.geometry.q(peaks["fs"], peaks["ss"], None, np.repeat(photon_ev, rows["n_peaks"]))
-        screened = q
-        if self._subject.screened_with:
-            screened = self._screened.q(
-                peaks["fs"], peaks["ss"], None, np.repeat(rows["photon_ev"], rows["n_peaks"])
+        stream, findings = b"", np.zeros(len(rows), np.uint8)
+        if self._complete:
+            screened = q = self.geometry.q(
+                peaks["fs"], peaks["ss"], None, np.repeat(photon_ev, rows["n_peaks"])
             )
-        findings = self._screener.screen(rows, screened, None, self._min_peaks)
+            if self._subject.screened_with:
+                screened = self._screened.q(
+                    peaks["fs"], peaks["ss"], None, np.repeat(rows["photon_ev"], rows["n_peaks"])
+                )
+            findings = self._screener.screen(rows, screened, None, self._min_peaks)
+            if self._subject.geometry_known:
+                stream = self.format.text(
+                    self._chunks(hits, first_event, photon_ev, findings), first_event + 1, q
+                ).encode()
+        if not self._subject.pixels:
+            return Rendered(stream, None)
+        blobs = (hits.pixels.data[span] for span in _spans(rows["pixel_bytes"]))
+        frames = list(deflated_frames(blobs, self.geometry.shape))
+        return Rendered(stream, Events(rows, peaks, photon_ev, hits.n_crystals, findings, frames))
+
+    def _chunks(self, hits: Hits, first_event: int, photon_ev: Array, findings: Table) -> list[Chunk]:
+        rows, peaks, epoch = hits.rows, hits.peaks, self._subject.epoch
         crystals = [
             StreamCrystal(basis, limit_a)
             for basis, limit_a in zip(
@@ -101,14 +142,7 @@ class Renderer:
                 fields["header/int/transition"] = "1"
             name, event = f"{self._subject.stem}.cxi", f"//{first_event + place}"
             chunks.append(Chunk(name, event, peaks[own_peaks], fields, crystals[own_crystals]))
-        stream = (
-            self.format.text(chunks, first_event + 1, q).encode() if self._subject.geometry_known else b""
-        )
-        if not self._subject.pixels:
-            return Rendered(stream, None)
-        blobs = (hits.pixels.data[span] for span in _spans(rows["pixel_bytes"]))
-        frames = list(deflated_frames(blobs, self.geometry.shape))
-        return Rendered(stream, Events(rows, peaks, photon_ev, hits.n_crystals, findings, frames))
+        return chunks
 
 
 def render(subject: bytes, hits: Hits, first_event: int) -> Rendered:

@@ -1,10 +1,13 @@
-"""A whole export. It ends in an error unless the files hold every hit that the published results count.
+"""A whole export. It ends in an error unless the files hold every hit that was acknowledged before it began.
+
+That is judged by what the logs hold, and by whether enough of them answered. The published counts can only add doubt.
 
 Any number of exports may run into one folder. Each takes the next part that nobody has taken, and at the end waits for
 the parts of the others, or takes over those whose process has died.
 """
 
 import asyncio
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -20,8 +23,7 @@ from beamloop.adapters.export.part_export import PartExporter
 from beamloop.adapters.export.receipts import Receipt
 from beamloop.adapters.export.source import Source
 from beamloop.adapters.export.tables import write_csv, write_report, write_tags_csv
-from beamloop.adapters.export.transitions import geometry_known
-from beamloop.adapters.parts import Part, ended_epochs, parts_of
+from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs, parts_of, unplaced_part
 from beamloop.adapters.snapshot import open_cluster
 from beamloop.errors import BeamloopError, InputError, require
 from beamloop.model.epochs import Epoch
@@ -36,10 +38,11 @@ class Exported(NamedTuple):
 
     steady: dict[int, int]
     transitions: dict[int, int]  # Only those with hits.
-    left_out: list[
-        int
-    ]  # Transitions with hits but without one geometry, of which only pixels can be written.
-    by_others: int  # So many of them were written by an earlier export, or by one that ran beside this.
+    unplaced: int  # Those that lie in no epoch.
+    # Epochs with hits but without one geometry, of which only pixels can be written. `NO_EPOCH` may be among them.
+    without_geometry: list[int]
+    unpublished: list[int]  # Epochs without a result.
+    by_others: int  # So many hits were written by an earlier export, or by one that ran beside this.
 
 
 async def export(
@@ -59,72 +62,107 @@ async def export(
     async with open_cluster(cluster_file, "export", experiment) as snapshot:
         with ExitStack() as stack:
             source = stack.enter_context(closing(Source(snapshot)))
-            listed = _chosen(ended_epochs(source.map, source.results), numbers, run)
-            wanted = [
-                it for it in listed if pixels or geometry_known(it, source.map, source.cluster.instrument)
-            ]
+            stretches = await source.unplaced(PART_FRAMES)
+            epochs = ended_epochs(source.map, source.results)
+            unplaced = [unplaced_part(it) for it in stretches if not numbers and run in (None, it.run)]
+            listed = _chosen(epochs, numbers, run, bool(unplaced))
+            parts = [part for epoch in listed for part in parts_of(epoch, PART_FRAMES)] + unplaced
             try:
                 claim_folder(folder, snapshot.host.membership.experiment)
                 exporter = PartExporter(source, folder, pixels, stack.enter_context(open_helpers()), progress)
                 _write_tables(source, listed, folder)
-                done = await _export_epochs(source, exporter, wanted, progress)
+                done, failures = await _export_parts(exporter, parts, pixels, progress)
+                exporter.drop_placed()
             except OSError as error:
                 if isinstance(error, BeamloopError):
                     raise
                 raise InputError(
                     f"Cannot write into {folder}: {error.strerror or error}. Check the disk."
                 ) from None
-    short = [lack for number, its in done.items() for lack in _lacks(number, its, source.results.get(number))]
-    if short := short + exporter.setups.lacking:
-        raise BeamloopError(
-            f"The files in {folder} lack what no node could give: {'; '.join(short)}. "
-            "Bring back the edge and archive nodes that `beamloop status` calls silent, and export again. "
-            "If none is silent, they are lost: see the epoch's `lost` warning."
-        )
+    _require_whole(source, folder, done, failures, exporter.setups.lacking)
     written = {number: sum(receipt.written for receipt in its) for number, its in done.items()}
     with_hits = {result.epoch for result in source.results.values() if result.edge.hits}
+    unknown = {
+        it.epoch.number for it in parts if not it.number and not exporter.subject_of(it).geometry_known
+    }
     return Exported(
-        {it.number: written[it.number] for it in wanted if it.kind == "steady"},
-        {it.number: written[it.number] for it in wanted if it.kind == "transition" and written[it.number]},
-        [it.number for it in listed if it.number not in written and it.number in with_hits],
+        {it.number: written[it.number] for it in listed if it.kind == "steady" and it.number in written},
+        {
+            it.number: written[it.number]
+            for it in listed
+            if it.kind == "transition" and written.get(it.number)
+        },
+        written.get(NO_EPOCH, 0),
+        [it for it in sorted(unknown) if written.get(it, it in with_hits or it not in source.results)],
+        [it.number for it in listed if it.number not in source.results],
         max(sum(written.values()) - exporter.written_here, 0),
     )
 
 
-async def _export_epochs(
-    source: Source, exporter: PartExporter, epochs: list[Epoch], progress: Callable[[str], None]
-) -> dict[int, list[Receipt]]:
-    async def export_parts(parts: list[Part], *, look_again: bool = False) -> dict[int, list[Receipt]]:
-        done: dict[int, list[Receipt]] = {part.epoch.number: [] for part in parts}
-        await source.ask_all_nodes()
-        while parts:
-            taken = []
-            for part in parts:
-                if receipt := await exporter.export(part, look_again=look_again):
-                    done[part.epoch.number].append(receipt)
-                else:
-                    taken.append(part)
-            if parts := taken:
-                progress(f"Waiting for other exports, which are writing {len(parts)} parts")
-                await asyncio.sleep(_WAIT_S)
-        return done
+async def _export_parts(
+    exporter: PartExporter, parts: list[Part], pixels: bool, progress: Callable[[str], None]
+) -> tuple[dict[int, list[Receipt]], dict[int, str]]:
+    """By epoch: the receipts of its parts, and why one of them could not be written."""
+    done, failures, waiting = defaultdict[int, list[Receipt]](list), dict[int, str](), deque(parts)
+    taken = 0  # So many in a row were another export's.
+    while waiting:
+        number = (part := waiting.popleft()).epoch.number
+        try:
+            if not pixels and not exporter.subject_of(part).geometry_known:
+                continue
+            if receipt := await exporter.export(part):
+                done[number].append(receipt)
+                if receipt.found and number != NO_EPOCH:
+                    await exporter.setups.write(exporter.subject_of(part))
+            else:
+                waiting.append(part)
+            taken = 0 if receipt else taken + 1
+        except BeamloopError as error:
+            failures[number] = str(error)
+        if waiting and taken >= len(waiting):
+            progress(f"Waiting for other exports, which are writing {len(waiting)} parts")
+            await asyncio.sleep(_WAIT_S)
+            taken = 0
+    return dict(done), failures
 
-    parts = [part for epoch in epochs for part in parts_of(epoch, PART_FRAMES)]
-    done = await export_parts(parts)
-    # Only whole epochs have published counts, so any part of a short one may be at fault.
-    short = {number for number, its in done.items() if any(_lacks(number, its, source.results.get(number)))}
-    if short:
-        done |= await export_parts([part for part in parts if part.epoch.number in short], look_again=True)
-    for part in parts:
-        if part.number == 0 and any(receipt.found for receipt in done[part.epoch.number]):
-            await exporter.setups.write(exporter.subject_of(part))
-    return done
+
+def _require_whole(
+    source: Source, folder: Path, done: dict[int, list[Receipt]], failures: dict[int, str], files: list[str]
+) -> None:
+    short = [
+        lack
+        for number, its in done.items()
+        if number not in failures
+        for lack in _lacks(number, its, source.results.get(number))
+    ]
+    if source.unheard:
+        short.append(f"any hits that only {' and '.join(sorted(source.unheard))} hold, which did not answer")
+    if source.unread:
+        short.append(f"{len(source.unread):,} batches could not be read")
+    problems = [f"Nothing new was written of {_name(number)}: {why}" for number, why in failures.items()]
+    if short := short + files:
+        problems.append(f"The files in {folder} lack what no node could give: {'; '.join(short)}.")
+    if short or source.silent:
+        advice = (
+            " Bring back the edge and archive nodes that `beamloop status` calls silent, and export again. "
+            "If none is silent, they are lost: see the epoch's `lost` warning."
+        )
+        problems[-1:] = [problem + advice for problem in problems[-1:]]
+    if problems:
+        raise BeamloopError("\n".join(problems))
+
+
+def _name(number: int) -> str:
+    return "the unplaced part" if number == NO_EPOCH else f"epoch {number}"
 
 
 def _lacks(number: int, its: list[Receipt], result: Result | None) -> Iterator[str]:
     written, indexed = sum(it.written for it in its), sum(it.indexed for it in its)
     if written < (expected := max(sum(it.found for it in its), result.edge.hits if result else 0)):
-        yield f"epoch {number} has {written:,} of {expected:,}"
+        yield f"{_name(number)} has {written:,} of {expected:,}"
+    # Published hits leave out those that were screened, so they alone could not show every lack.
+    elif result and (frames := sum(it.frames for it in its)) < result.edge.coverage.included:
+        yield f"epoch {number} has the hits of {frames:,} of {result.edge.coverage.included:,} frames"
     if result and indexed < result.remote.indexed:
         yield f"epoch {number} has the lattices of {indexed:,} of {result.remote.indexed:,}"
 
@@ -140,22 +178,26 @@ def _write_tables(source: Source, epochs: list[Epoch], folder: Path) -> None:
             numbers |= source.results.keys()
         put(listing, msgspec.json.encode(sorted(numbers)))
         results = [source.results[number] for number in sorted(numbers & source.results.keys())]
+        unpublished = [
+            it for it in source.map.epochs if it.number in numbers and it.number not in source.results
+        ]
         for name, write in (("epochs.csv", write_csv), ("report.html", write_report)):
             with whole_file(folder / name) as path:
-                write(results, source.cluster.detector.rate_hz, path)
+                write(results, source.cluster.detector.rate_hz, path, unpublished)
         if any(result.tags for result in results):
             with whole_file(folder / "tags.csv") as path:
                 write_tags_csv(results, path)
 
 
-def _chosen(epochs: list[Epoch], numbers: Sequence[int], run: int | None) -> list[Epoch]:
-    if not epochs:
+def _chosen(epochs: list[Epoch], numbers: Sequence[int], run: int | None, others: bool) -> list[Epoch]:
+    """It may be none if there are `others` to export."""
+    if not epochs and not others:
         raise InputError("This cluster has taken no frames yet, so there is nothing to export.")
     for number in numbers:
         if not 0 <= number < len(epochs):
             raise InputError(f"There is no epoch {number}. The newest is {len(epochs) - 1}.")
     chosen = [e for e in epochs if (not numbers or e.number in numbers) and run in (None, e.run)]
-    if not chosen:
+    if not chosen and not others:
         raise InputError(
             f"Run {run} has no such epochs. The runs go from {epochs[0].run} to {epochs[-1].run}."
         )

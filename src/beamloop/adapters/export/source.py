@@ -1,6 +1,7 @@
 """Finds the hits of a part of an epoch on a cluster's nodes, and fetches them."""
 
 import asyncio
+import heapq
 import math
 import tempfile
 from collections import deque
@@ -12,8 +13,9 @@ from typing import NamedTuple
 import numpy as np
 import xxhash
 
-from beamloop.adapters.parts import Part
-from beamloop.adapters.snapshot import Snapshot
+from beamloop.adapters.parts import Part, ended_epochs
+from beamloop.adapters.snapshot import Snapshot, caught_up
+from beamloop.adapters.unplaced import Stretch, find_unplaced
 from beamloop.adapters.winners import Winners
 from beamloop.config.cluster import machine_of
 from beamloop.deploy.machine import is_here
@@ -21,6 +23,7 @@ from beamloop.errors import BeamloopError
 from beamloop.ledger.reading import reader_for
 from beamloop.model.records import PEAK, BatchId, Kind, RowFlag, Table, outcome_version
 from beamloop.science.photons import Array
+from beamloop.science.pixels import pixels_in
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
@@ -52,6 +55,12 @@ class Found(NamedTuple):
     winners: Table
     peaks: Table  # Mapped from a temporary file.
     crystals: Table
+    n_frames: int  # Blanks too.
+    batches: BatchSet  # Those that were read for it.
+
+    @property
+    def frames(self) -> Array:
+        return np.asarray(self.winners["row"]["frame"])
 
     @property
     def indexed(self) -> int:
@@ -79,7 +88,7 @@ class Source:
     """Pixels come from the archive if it has them, unless this is a machine of the edge."""
 
     def __init__(self, snapshot: Snapshot) -> None:
-        self._host, self.cluster, self.map, self.results = snapshot
+        self._host, self.cluster, self.map, self.results, _ = self._snapshot = snapshot
         self.reader = reader_for(self.cluster)
         edges, archives = (
             self._host.random.sample(nodes, len(nodes))
@@ -88,6 +97,10 @@ class Source:
         self._nodes = edges + archives if any(is_here(machine_of(it)) for it in edges) else archives + edges
         self._ranges = RangeReader(self._host, self._nodes)
         self._asked_all_at = -math.inf
+        self.unheard: set[str] = (
+            set()
+        )  # Edge nodes that were silent together, and so may hide both copies of a batch.
+        self.unread = BatchSet()  # Those that a node listed, and none gave.
 
     @property
     def silent(self) -> frozenset[str]:
@@ -97,9 +110,34 @@ class Source:
         await self._ranges.probe()
         self._asked_all_at = self._host.now()
 
-    async def find(self, part: Part) -> Found:
+    async def unplaced(self, most_frames: int) -> list[Stretch]:
+        """The hits that are stored by now and lie in no epoch. A running cluster first gets time to place them."""
+
+        async def look() -> list[Stretch]:
+            found = await find_unplaced(self._ranges, ended_epochs(self.map, self.results), most_frames)
+            self._note_silence()
+            return [it for it in found if it.with_hits]
+
+        def passed(snapshot: Snapshot) -> bool:
+            return bool((mark := snapshot.map.watermark) and (mark.run, mark.frame) >= newest)
+
+        await self.ask_all_nodes()
+        if not (stretches := await look()) or not self._snapshot.due:
+            return stretches
+        newest = stretches[-1].run, stretches[-1].end_frame
+        _, _, self.map, self.results, _ = self._snapshot = await caught_up(self._snapshot, passed)
+        return [it for it in await look() if (it.run, it.first_frame) < newest]
+
+    async def locate(self, part: Part) -> dict[str, BatchSet]:
         if self.silent and self._host.now() > self._asked_all_at + _ASK_SILENT_EVERY_S:
             await self.ask_all_nodes()
+        held = await self._ranges.locate(part.request)
+        self._note_silence()
+        return held
+
+    async def find(self, part: Part, held: dict[str, BatchSet]) -> Found:
+        """`held` is what `locate` gave."""
+        numbers = [np.empty(0, np.int64)]
         with tempfile.TemporaryFile() as peaks:
             winners = Winners(peaks)
 
@@ -108,31 +146,46 @@ class Source:
                     rows = lot.records.rows
                     chosen = (part.first_frame <= rows["frame"]) & (rows["frame"] < part.end_frame)
                     if lot.records.kind == Kind.FRAMES:
+                        numbers.append(rows["frame"][chosen])
                         chosen &= rows["flags"] & RowFlag.HIT.value != 0
                     elif lot.records.kind == Kind.OUTCOMES:
                         chosen &= outcome_version(rows) == part.epoch.indexing.version
                     winners.add_lot(lot, chosen)
 
-            await self._ranges.read(await self._ranges.locate(part.request), take)
+            listed = BatchSet.union(held.values())
+            came = await self._ranges.read(held, take)
+            if listed - came:  # A batch may have moved since it was listed.
+                again = {name: its - came for name, its in (await self.locate(part)).items()}
+                came.update(await self._ranges.read(again, take))
+                self.unread.update(listed - came)
             peaks.flush()
             mapped = np.asarray(np.memmap(peaks, PEAK, "r")) if peaks.tell() else np.empty(0, PEAK)
         frames, crystals = winners.tables()
-        return Found(_by_batch(frames), mapped, crystals)
+        return Found(_by_batch(frames), mapped, crystals, len(np.unique(np.concatenate(numbers))), came)
 
-    async def hits(self, found: Found, pixels: bool) -> AsyncGenerator[Hits, None]:
-        """In groups. Hits whose pixels no node gives are left out."""
-        sizes = work_bytes(found.winners["row"], pixels)
-        if not pixels:
+    async def hits(
+        self, found: Found, n_pixels: int | None, misfits: dict[int, list[int]]
+    ) -> AsyncGenerator[Hits, None]:
+        """In groups, in the order of their frames, and with their pixels unless `n_pixels` is None.
+
+        Hits whose pixels no node gives are left out. So are those with another number of pixels, whose places among
+        the winners are added to `misfits` under that number.
+        """
+        sizes = work_bytes(found.winners["row"], n_pixels is not None)
+        if n_pixels is None:
+            order = np.argsort(found.frames)
             for first, end in _stretches(np.diff(np.cumsum(sizes) // _BYTES_A_GROUP) != 0):
-                yield found.hits(found.winners[first:end], [])
+                yield found.hits(found.winners[order[first:end]], [])
             return
         places, blobs, size_bytes = list[int](), Blobs(), 0
-        async with aclosing(self._fetched(found.winners, sizes)) as fetched:
-            async for stretch, bulk in fetched:
-                if bulk is not None:
-                    places += stretch
-                    blobs.append(bulk)
-                    size_bytes += len(bulk) + _BYTES_A_HIT * len(stretch)
+        async with aclosing(self._in_order(found, sizes)) as fetched:
+            async for place, blob in fetched:
+                if (its_pixels := pixels_in(blob)) != n_pixels:
+                    misfits.setdefault(its_pixels, []).append(place)
+                    continue
+                places.append(place)
+                blobs.append(blob)
+                size_bytes += len(blob) + _BYTES_A_HIT
                 if size_bytes >= _BYTES_A_GROUP:
                     yield found.hits(found.winners[places], blobs)
                     places, blobs, size_bytes = [], [], 0
@@ -146,6 +199,24 @@ class Source:
 
     def close(self) -> None:
         self._ranges.close()
+
+    def _note_silence(self) -> None:
+        if len(edges := self.silent & {node.name for node in self.cluster.nodes("edge")}) > 1:
+            self.unheard |= edges
+
+    async def _in_order(self, found: Found, sizes: Array) -> AsyncGenerator[tuple[int, memoryview], None]:
+        """Each hit's place and pixels. Batches interleave, so a hit waits until no earlier one can follow."""
+        frames, lengths = found.frames.tolist(), found.winners["row"]["pixel_bytes"].tolist()
+        lowest_from = [*np.minimum.accumulate(found.frames[::-1])[::-1].tolist(), math.inf]
+        waiting: list[tuple[int, int, memoryview]] = []
+        async with aclosing(self._fetched(found.winners, sizes)) as fetched:
+            async for stretch, bulk in fetched:
+                rest = memoryview(bulk or b"")
+                for place in stretch if rest else ():
+                    heapq.heappush(waiting, (frames[place], place, rest[: lengths[place]]))
+                    rest = rest[lengths[place] :]
+                while waiting and waiting[0][0] < lowest_from[stretch.stop]:
+                    yield heapq.heappop(waiting)[1:]
 
     async def _fetched(
         self, winners: Table, sizes: Array

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from beamloop.api import wording
 from beamloop.api.tag_wording import tag_intervals
+from beamloop.model.epochs import Epoch
 from beamloop.model.results import Interval, Result, TagResult, Verdict
 from beamloop.model.trials import passing_epochs
 
@@ -23,9 +24,31 @@ svg { width: 11em; height: 1.2em } rect { fill: #9ec5ee } line { stroke: #0a3d75
 """
 
 
-def write_csv(results: Sequence[Result], rate_hz: float, path: Path) -> None:
-    knobs = list(dict.fromkeys(knob for result in results for knob in result.setting))
-    _write_rows([_cells(result, rate_hz, knobs) for result in results], path)
+def write_csv(
+    results: Sequence[Result], rate_hz: float, path: Path, unpublished: Sequence[Epoch] = ()
+) -> None:
+    settings = [*(it.setting for it in results), *(it.setting for it in unpublished)]
+    knobs = list(dict.fromkeys(knob for setting in settings for knob in setting))
+    rows = {result.epoch: _cells(result, rate_hz, knobs) for result in results}
+    rows |= {epoch.number: _unpublished_cells(epoch, knobs) for epoch in unpublished}
+    _write_rows([rows[number] for number in sorted(rows)], path)
+
+
+def _unpublished_cells(epoch: Epoch, knobs: list[str]) -> Cells:
+    """As many of the first columns as the epoch map alone can fill."""
+    cells: Cells = [
+        ("epoch", epoch.number),
+        ("run", epoch.run),
+        ("kind", epoch.kind),
+        ("state", "unpublished"),
+    ]
+    cells += [
+        ("first_frame", epoch.first_frame),
+        ("end_frame", epoch.end_frame),
+        ("began", None),
+        ("seconds", None),
+    ]
+    return cells + [(knob, epoch.setting.get(knob)) for knob in knobs]
 
 
 def _cells(result: Result, rate_hz: float, knobs: list[str]) -> Cells:
@@ -78,8 +101,11 @@ def _interval_cells(name: str, interval: Interval | None) -> Cells:
 def _write_rows(rows: Sequence[Cells], path: Path) -> None:
     with path.open("w", encoding="utf-8", newline="") as file:
         writer = csv.writer(file)
-        writer.writerows([_inert(name) for name, _ in cells] for cells in rows[:1])
-        writer.writerows([_inert(value) for _, value in cells] for cells in rows)
+        names = [_inert(name) for name, _ in max(rows, key=len, default=[])]
+        writer.writerows([names] * bool(names))
+        writer.writerows(
+            [_inert(value) for _, value in cells] + [None] * (len(names) - len(cells)) for cells in rows
+        )
 
 
 def _inert(value: object) -> object:
@@ -88,7 +114,9 @@ def _inert(value: object) -> object:
     return f"'{value}" if risky else value
 
 
-def write_report(results: Sequence[Result], rate_hz: float, path: Path) -> None:
+def write_report(
+    results: Sequence[Result], rate_hz: float, path: Path, unpublished: Sequence[Epoch] = ()
+) -> None:
     steady = [result for result in results if result.kind == "steady" and result.edge.coverage.captured]
     captured = sum(result.exposed_frames for result in results)
     moving = captured - sum(result.exposed_frames for result in steady)
@@ -105,7 +133,12 @@ def write_report(results: Sequence[Result], rate_hz: float, path: Path) -> None:
     if times := [result.began_unix_s for result in results if result.began_unix_s is not None]:
         first, last = (wording.clock_time(unix_s, "%Y-%m-%d %H:%M %Z") for unix_s in (times[0], times[-1]))
         facts.append(f"The first epoch began at {first}, and the last at {last}.")
-    facts += _best_settings(steady)
+    if unpublished:
+        numbers = ", ".join(str(epoch.number) for epoch in unpublished)
+        facts.append(
+            f"No ledger has published a result of these epochs, so this report leaves them out: {numbers}."
+        )
+    facts += _best_settings(results)
     top = max((result.figures.yield_.high for result in steady if result.figures.yield_), default=0) or 1
     titles = (
         "Epoch",
@@ -133,8 +166,9 @@ def write_report(results: Sequence[Result], rate_hz: float, path: Path) -> None:
     path.write_text("\n".join(page), encoding="utf-8")
 
 
-def _best_settings(steady: Sequence[Result]) -> Iterator[str]:
-    """One for each sample, as the ledger last named it."""
+def _best_settings(results: Sequence[Result]) -> Iterator[str]:
+    """One for each sample, as the ledger last named it. That may have been in an epoch without frames."""
+    steady = [result for result in results if result.kind == "steady"]
     by_number = {result.epoch: result for result in steady}
     named = {(r.setting.get("sample"), r.cell): r.best_epoch for r in steady if r.best_epoch is not None}
     for number in named.values():

@@ -1,0 +1,27 @@
+"""Which hits the files in an export's folder hold, going by the files themselves."""
+
+import re
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+
+from beamloop.adapters.export.cxi import frames_in
+from beamloop.science.photons import Array
+
+_FRAME_LINE = re.compile(rb"header/int/frame = (-?\d+)\n")
+
+
+def frames_held(paths: Iterable[Path]) -> Array:
+    """By any of these CXI files and streams. One that is absent or cannot be opened holds none."""
+    found = [np.empty(0, np.int64)]
+    for path in filter(Path.exists, paths):
+        with suppress(OSError, KeyError):
+            found.append(frames_in(path) if path.suffix == ".cxi" else _frames_in_stream(path))
+    return np.unique(np.concatenate(found))
+
+
+def _frames_in_stream(path: Path) -> Array:
+    with path.open("rb") as file:
+        return np.array([int(match[1]) for match in map(_FRAME_LINE.fullmatch, file) if match], np.int64)

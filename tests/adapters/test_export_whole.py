@@ -1,0 +1,170 @@
+"""An export that succeeds holds every stored hit, and none makes its folder poorer. On real processes."""
+
+import asyncio
+import csv
+import resource
+import shutil
+import subprocess
+import sys
+from contextlib import closing, contextmanager
+
+import h5py
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from beamloop.config.file import read_cluster, write_cluster
+from beamloop.control.epoch_map import INHERITED, epoch_key, geometry_writes, map_writes
+from beamloop.control.store.sqlite import SqliteFile
+from beamloop.deploy.waking import keepers_of, moved, reading_address
+from beamloop.model.epochs import Epoch
+from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
+from beamloop.net.access import host_in
+from beamloop.storage.client import LogClient
+from tests.adapters.test_deflate import blob_of
+from tests.releases.test_opening import RELEASES, expected, exported_hits, folder, run  # noqa: F401
+
+pytestmark = [
+    pytest.mark.system,
+    pytest.mark.parametrize("folder", [it for it in RELEASES if "0.2.2" in it.name], indirect=True),
+]
+# ruff: noqa: F811
+
+
+@contextmanager
+def served(folder):
+    serve = [sys.executable, "-m", "beamloop", "experiment", "serve", "default"]
+    with subprocess.Popen(serve, cwd=folder, stdout=subprocess.PIPE) as server:
+        try:
+            assert b"Serving" in server.stdout.readline()
+            yield
+        finally:
+            server.terminate()
+
+
+def save(folder, *batches):
+    async def save_all():
+        cluster = read_cluster(folder / "cluster.toml")
+        cluster = moved(cluster, {node.name: reading_address(node) for node in keepers_of(cluster)})
+        with closing(LogClient(host_in(cluster, "lane"), cluster.nodes("edge"))) as log:
+            for records in batches:
+                await log.save(records)
+
+    asyncio.run(save_all())
+
+
+def with_store(folder, writes):
+    with closing(SqliteFile(folder / "data/store0/control.sqlite")) as store:
+        store.load()
+        store.write(writes)
+
+
+def hits(run, frames, shape=(128, 128)):
+    """Each frame's pixels count its number, modulo 100."""
+    blobs = [blob_of(np.full(shape, frame % 100)) for frame in frames]
+    rows = np.zeros(len(frames), ROW)
+    rows["frame"], rows["flags"], rows["n_peaks"], rows["photon_ev"] = frames, RowFlag.HIT.value, 1, np.nan
+    rows["pixel_bytes"] = list(map(len, blobs))
+    return Records(Kind.FRAMES, run, rows, np.ones(len(frames), PEAK), b"".join(blobs))
+
+
+def unplaced_in(out):
+    found = {}
+    for path in out.glob("unplaced/*"):
+        with h5py.File(path) as file:
+            frames, images = file["entry_1/beamloop/frame"][:], file["entry_1/data_1/data"][:]
+            assert (images == frames[:, None, None] % 100).all()
+            found[path.stem] = frames.tolist()
+    return found
+
+
+def test_hits_beyond_the_watermark_and_of_an_unknown_run_are_written_apart_and_in_order(folder, expected):
+    with served(folder):
+        run(folder, "export")
+        save(folder, hits(1, [5000, 5002, 5004]), hits(1, [5001, 5003]), hits(9, [0, 1]))
+        assert "Wrote 7 hits that lie in no epoch" in run(folder, "export")
+        with pytest.raises(AssertionError, match="frames 5,000 to 5,004 of run 1"):
+            run(folder, "audit")
+    assert exported_hits(folder / "export") == expected["hits"]
+    assert unplaced_in(folder / "export") == {
+        "run_0001_from_5000": [5000, 5001, 5002, 5003, 5004],
+        "run_0009_from_0": [0, 1],
+    }
+
+
+def test_hits_of_another_size_than_their_epochs_are_written_apart(folder, expected):
+    with_store(folder, geometry_writes(INHERITED, (folder / "detector.geom").read_text()))
+    geometry = folder / "detector.geom"
+    geometry.write_text(geometry.read_text().replace("max_fs = 127", "max_fs = 159"))
+    blanks = [frame for frame in range(10) if str(frame) not in expected["hits"]][:2]
+    with served(folder):
+        save(folder, hits(1, blanks, (128, 160)))
+        run(folder, "export")
+    assert exported_hits(folder / "export") == expected["hits"]
+    assert unplaced_in(folder / "export") == {"epoch_0000_of_20480_pixels": blanks}
+
+
+def test_an_epoch_at_an_impossible_distance_or_with_a_nul_in_a_name_keeps_its_pixels(folder, expected):
+    with closing(SqliteFile(folder / "data/store0/control.sqlite")) as store:
+        first = msgspec.json.decode(store.load()[epoch_key(0)], type=Epoch)
+    setting = first.setting | {"distance_mm": 0.0, "sample": "thau\0"}
+    with_store(folder, map_writes([replace(first, setting=setting)], None))
+    assert "no geometry or stream: 0." in run(folder, "export")
+    assert exported_hits(folder / "export") == expected["hits"]
+    assert sorted(path.stem for path in folder.glob("export/*.stream")) == ["epoch_0002", "epoch_0004"]
+
+
+def test_an_emptied_store_is_not_believed_and_epochs_without_a_result_keep_their_rows(folder, expected):
+    for path in folder.glob("data/store0/control.sqlite*"):
+        path.unlink()
+    assert "have no result" in run(folder, "export")
+    assert exported_hits(folder / "export") == expected["hits"]
+    with (folder / "export/epochs.csv").open() as file:
+        rows = [(int(row["epoch"]), row["state"]) for row in csv.DictReader(file)]
+    assert rows[: len(expected["results"])] == [(it["epoch"], "unpublished") for it in expected["results"]]
+
+
+def test_it_fails_while_two_edge_nodes_may_hide_a_batch(folder, expected):
+    for name in "edge0", "edge1":
+        shutil.rmtree(folder / "data" / name)
+    with served(folder), pytest.raises(AssertionError, match="only edge0 and edge1 hold"):
+        run(folder, "export")
+    assert exported_hits(folder / "export") == expected["hits"]
+
+
+def test_a_file_is_kept_whatever_its_receipt_says_and_the_other_epochs_are_written(folder, expected):
+    run(folder, "export")
+    shutil.rmtree(folder / "export/.progress")
+    for path in (folder / "data").glob("*/*.segment"):
+        path.write_bytes(path.read_bytes()[: path.stat().st_size // 10])
+        path.with_suffix(".parity").unlink(missing_ok=True)
+    with pytest.raises(AssertionError, match=r"(?s)of epoch 0: .*so it is kept.*of epoch 2: "):
+        run(folder, "export")
+    assert exported_hits(folder / "export") == expected["hits"]
+
+
+def test_a_machine_with_a_label_is_exported_and_a_full_disk_is_named(folder, expected):
+    cluster = read_cluster(folder / "cluster.toml")
+    nodes = tuple(replace(node, machine="hutch.invalid") for node in cluster.node)
+    write_cluster(replace(cluster, node=nodes), folder / "cluster.toml")
+    with served(folder):
+        run(folder, "export", "--out", "whole")
+        assert exported_hits(folder / "whole") == expected["hits"]
+        most = (folder / "whole/epoch_0000.cxi").stat().st_size * 3 // 4
+        done = subprocess.run(
+            [sys.executable, "-m", "beamloop", "export"],
+            cwd=folder,
+            capture_output=True,
+            text=True,
+            preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (most, most)),
+        )
+    assert done.returncode == 1 and "Check the disk" in done.stderr and "Traceback" not in done.stderr
+    assert not list(folder.glob("export/*.unfinished"))
+
+
+def test_reading_a_stopped_cluster_writes_neither_logs_nor_the_store(folder):
+    before = {path: path.read_bytes() for path in folder.glob("data/store0/control.sqlite*")}
+    run(folder, "export", "--no-pixels")
+    assert {path: path.read_bytes() for path in folder.glob("data/store0/control.sqlite*")} == before
+    assert not list(folder.glob("data/.logs/*.log"))
