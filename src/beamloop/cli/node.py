@@ -62,5 +62,5 @@ def node(
     folder = None if role == "worker" else host.folder
     tune_for(chosen.role)
     # A read-only folder cannot be stamped, and nothing can be mixed into it.
-    joined = run if log_only and not os.access(host.folder, os.W_OK) else partial(as_member, run)
+    joined = run if log_only and folder and not os.access(folder, os.W_OK) else partial(as_member, run)
     run_process(chosen.name, lambda: joined(host, cluster, chosen), folder, starts)
