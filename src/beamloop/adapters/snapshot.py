@@ -6,6 +6,8 @@ from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control import epoch_map
 from beamloop.control.agent.witness import SEQUENCE_KEY, Witness
@@ -157,4 +159,6 @@ def _decoded(host: Host, cluster: Cluster, entries: dict[str, bytes]) -> Snapsho
     epochs = epoch_map.EpochMap()
     epochs.apply(_of_the_map(entries), None)
     results = (decode_result(value) for key, value in entries.items() if key.startswith(RESULTS_PREFIX))
+    if epochs.rate_hz:  # The file may have been edited since.
+        cluster = replace(cluster, detector=replace(cluster.detector, rate_hz=epochs.rate_hz))
     return Snapshot(host, cluster, epochs, {result.epoch: result for result in results})

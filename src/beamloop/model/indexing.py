@@ -4,6 +4,8 @@ An epoch opens under version 0, and each time that it is indexed again it gets t
 version that made it, and only the outcomes of one version are ever counted together.
 """
 
+from typing import Annotated
+
 import msgspec
 
 NO_CELL = "none"  # In place of the text of a cell file: the cell is not known yet.
@@ -34,7 +36,7 @@ class Reindex(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
 
     geometry: str | None = None  # The text of a geometry file.
     cell: str | None = None  # The text of a cell file.
-    epochs: tuple[int, ...] | None = None
+    epochs: tuple[Annotated[int, msgspec.Meta(ge=-(2**62), le=2**62)], ...] | None = None
     # In place of `geometry`: move every panel of the current epoch by this much along x, y and the beam.
     shift_mm: tuple[float, float, float] | None = None
     basis: str = (
