@@ -152,6 +152,13 @@ CASES |= {
         "raw_lane": True,
         "expect": "refusals",
     },
+    # The same with lanes that all reduce. They must keep their records until the disks have room.
+    "full-disks-outwaited": {
+        "plan": f"0:kill:{ARCHIVES}:22,16:kill:edge1:1",
+        "seconds": 35,
+        "edge_gib": 0.03,
+        "expect": "full disks",
+    },
     # One edge disk after another is lost, and repaired without the archive.
     "no-link": {"plan": f"0:kill:{ARCHIVES}:40,4:wipe:edge0:0.1,34:wipe:edge1:0.1", "seconds": 42},
     # A whole rack is lost, before the archive has its newest batches.

@@ -99,7 +99,9 @@ def loading_costs_no_frames(record):
     """Judged in scenes, however slow the load or the commit. Only a fault that strikes the switch may lengthen it."""
     for change in lone_retunings(record) if record["scenes"] else []:
         first_t = change["begin_t"] - TRANSITION_S
-        struck = any(first_t < fault["t"] < change["end_t"] for fault in record["faults"])
+        struck = any(
+            first_t < fault["t"] < change["end_t"] for fault in record["faults"] if fault["kind"] != "ended"
+        )
         if change["settled_s"] > TRANSITION_S and not struck:
             yield f"the transition after {change['command']} holds {change['settled_s']:.3f} s of settled frames"
 

@@ -9,6 +9,7 @@ from collections import defaultdict
 import numpy as np
 
 from audit.check_commands import accepted_changes, blind_stops, readable_at, repeated_stops
+from audit.check_storage import frames_in
 from audit.detector import hit_chance
 from audit.instrument import Arming, Move, positions
 
@@ -322,13 +323,31 @@ def service_returns(record):
             yield f"{error['path']} answered {error['status']} at t={error['t']:.2f}"
     for verb, (code, output) in record["commands"].items():
         # Both must say so when counted frames are gone.
-        if code != (record["beyond"] and any(lists["lost"] for lists in record["lists"])):
+        gone = record["beyond"] and any(lists["lost"] for lists in record["lists"])
+        if code != (gone or (verb == "audit" and _strays_were_passed(record))):
             yield f"beamloop {verb} exited with {code}: {output}"
+
+
+def _strays_were_passed(record):
+    """Whether a frame under a made-up number lies in no epoch, though the last epoch begins beyond it."""
+    final = record["final"]
+    return any(
+        (run, frame) < (final[-1]["run"], final[-1]["first_frame"])
+        and not any(result["run"] == run and frame in frames_in(result) for result in final)
+        for run, frame in record["disks"]["stray"]
+    )
+
+
+def no_node_ends_by_itself(record):
+    for fault in record["faults"]:
+        if fault["kind"] == "ended":
+            yield f"{fault['names'][0]} ended at t={fault['t']:.2f}, and no fault had ended it"
 
 
 def the_plan_had_its_effect(record):
     effects = {
         "refusals": any("lost" in block for block in record["blocks"]),
+        "full disks": any("The disk is full" in alarm for alarm in record["alarms"]),
         "failures": record["disks"]["hung"] and record["disks"]["crashed"],
         "staleness": any(each["result"]["edge"]["stale"] for each in record["watched"][:-1]),
         "slow loads": any(
@@ -345,9 +364,12 @@ def the_plan_had_its_effect(record):
     }
     if not effects.get(record.get("expect"), True):
         yield f"there were no {record['expect']}, so the run shows nothing"
+    for fault in record["skipped"]:
+        yield f"the {fault} found the node switched off, so the run shows less than its plan"
 
 
 CHECKS = [
+    no_node_ends_by_itself,
     never_backwards,
     history_is_fixed,
     lists_have_no_holes,

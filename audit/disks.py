@@ -11,13 +11,12 @@ from beamloop.storage.batch import select_rows
 from beamloop.storage.offline import read_folder
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
 
-SAMPLE_EVERY = 7
 REASONS = {2: "hung", 3: "crashed"}
 SENDERS = {monitor: sender for sender, monitor in MONITORS.items()}
 
 
 def read_node(folder, patterns):
-    """For each fact, the frames of which it is true here. Kept blanks and a sample of hits are compared."""
+    """For each fact, the frames of which it is true here. Kept blanks and hits are compared with what was sent."""
     facts = defaultdict(set)
     for stored in read_folder(folder, [Kind.OUTCOMES]):
         for frame, status, reason in stored.records.rows[["frame", "status", "reason"]].tolist():
@@ -40,7 +39,7 @@ def read_node(folder, patterns):
                 "kept blanks": not hit and pixel_bytes,
                 "blank pixels": not hit and pixel_bytes and stored.whole,
             }
-            if true["blank pixels"] or (true["pixels"] and frame % SAMPLE_EVERY == 0):
+            if true["blank pixels"] or true["pixels"]:
                 look = _compare(patterns, key, hit, select_rows(stored.records, [place]))
                 true["wrong" if look is None else f"{look} {version}"] = True
             for fact in filter(true.get, true):

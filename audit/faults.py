@@ -57,7 +57,7 @@ class OutsideFaults:
 
     def __init__(self, rng, cluster, clients):
         self._rng, self._cluster, self._clients = rng, cluster, clients
-        self.log = []
+        self.log, self.skipped = [], []
 
     async def run(self, options):
         print(f"Under load at {time.time():.1f}. Faults may come for {options.seconds:.0f} s.", flush=True)
@@ -230,6 +230,8 @@ class Faults(OutsideFaults):
             await asyncio.sleep(float(at_s))
             # A retirement may have ended sooner than the plan expected, and its node is then off already.
             off = self._cluster.retired - self._cluster.processes.keys()
+            if skipped := [name for name in names.split("+") if name in off]:
+                self.skipped.append(f"{kind} of {'+'.join(skipped)} at {at_s} s")
             if running := [name for name in names.split("+") if name not in off]:
                 await self.inflict(kind, running, float(lasting_s))
 

@@ -48,6 +48,7 @@ def add_load_options(parser):
         "--expect",
         choices=[
             "refusals",
+            "full disks",
             "failures",
             "staleness",
             "slow loads",

@@ -309,6 +309,9 @@ PLANTS = {
     check_loss.losses_are_listed: _hide_a_loss,
     check_results.the_python_client_turns_stale: _stop_the_timer,
     check_results.verdicts_point_the_right_way: _judge_a_transition,
+    check_results.no_node_ends_by_itself: lambda record: record["faults"].append(
+        {"kind": "ended", "names": ["ledger0"], "t": 0.0, "until_t": 0.0}
+    ),
     check_results.service_returns: lambda record: record.update(settled=False),
     check_results.the_plan_had_its_effect: lambda record: record.update(expect="refusals", blocks=[]),
     check_epochs.transitions_are_short: _linger,

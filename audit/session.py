@@ -296,6 +296,7 @@ class Session:
             "unreadable": self.scenes.unreadable,
             "blocks": self.detector.blocks,
             "faults": self.faults.log,
+            "skipped": self.faults.skipped,
             "calm": self.faults.calm
             and not (self.options.restart_gateway or self.options.strike)
             and self.options.scenes is None

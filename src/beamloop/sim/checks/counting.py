@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from beamloop.model.records import Status
+from beamloop.model.records import Status, Table
 from beamloop.sim.checks.check import Check, breaches
 from beamloop.sim.checks.record import Json, Record
 from beamloop.sim.scenario import KNOBS, Scenario
@@ -72,28 +72,32 @@ def _miscounts(scenario: Scenario, record: Record, result: Json) -> Iterator[str
     truth, stored = record.truth[span], record.stored[span]
     twice, once = stored[stored["copies"] >= 2], stored[stored["copies"] >= 1]
     beyond = any(fault.beyond_promise for fault in scenario.fault)
-    # Frames that only ice, salt, a streak or hot pixels lit up may be kept as hits. The count must be of crystals.
-    screened = len(truth) and any(
-        event.at_s <= truth["t"][-1] and truth["t"][0] < event.until_s
-        for event in scenario.events("ice", "salt", "streak", "hot_pixels")
-    )
 
     def between(column: str, value: int) -> tuple[float, float]:
         least, most = (int((rows[column] == value).sum()) for rows in (twice, once))
         return least, math.inf if beyond else most
 
-    crystals = int((truth["crystals"][stored["copies"] >= 1] > 0).sum())
-    margin = 2 + _CRYSTAL_MARGIN * crystals
+    def during(*kinds: str) -> Table:
+        spans = ((it.at_s <= truth["t"]) & (truth["t"] < it.until_s) for it in scenario.events(*kinds))
+        return np.asarray(sum(spans, np.zeros(len(truth))) > 0)
+
+    # Frames that only ice, salt, a streak or hot pixels lit up may be kept as hits. The count must be of crystals.
+    kept, lit = stored["hit"] == 1, during("ice", "salt", "streak", "hot_pixels")
+    counts = kept & ~(lit & (truth["crystals"] == 0))
+    least, most = (int((counts & (stored["copies"] >= copies)).sum()) for copies in (2, 1))
+    # Spots of ice and salt can lie where a crystal's might, so only those two are screened with a margin.
+    doubtful = during("ice", "salt")
+    margin = 2 + _CRYSTAL_MARGIN * int((counts & doubtful).sum()) if doubtful.any() else 0
     indexed = between("outcome", Status.INDEXED)
     numbers = len(truth) + record.skipped(result)
     wanted = {
         "captured": (edge["coverage"]["captured"], (numbers, numbers)),
         "included": (edge["coverage"]["included"], (len(twice), len(truth) if beyond else len(once))),
         "included + missing": (edge["coverage"]["included"] + edge["missing"], (numbers, numbers)),
-        "hits": (edge["hits"], (crystals - margin, crystals + margin) if screened else between("hit", 1)),
+        "hits": (edge["hits"], (least - margin, math.inf if beyond else most + margin)),
         "indexed": (
             remote["indexed"],
-            (0, indexed[1]) if screened or result["state"] != "final" else indexed,
+            (0, indexed[1]) if result["state"] != "final" else indexed,
         ),
     }
     for name, (said, (least, most)) in wanted.items():

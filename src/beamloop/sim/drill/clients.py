@@ -35,6 +35,9 @@ class Clients:
         self._cue, self._scenario, self._apis = cue, cue.scenario, list(apis)
         self._issued: defaultdict[int, asyncio.Future[Request]] = defaultdict(asyncio.Future)
         self._previous: dict[str, str] = {}
+        self._turns: defaultdict[str, asyncio.Lock] = defaultdict(
+            asyncio.Lock
+        )  # Each client keeps its own order.
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -52,6 +55,11 @@ class Clients:
                 value = float(value) + float(cue.instrument.motors.moves[-1].after[knob])
             cue.instrument.move_by_hand(setting.id, {knob: value})
             return
+        async with self._turns[setting.by]:
+            await self._command(place)
+
+    async def _command(self, place: int) -> None:
+        cue, setting = self._cue, self._scenario.setting[place]
         held_s = max(
             (c.delay_s for c in self._scenario.command if (c.kind, c.of) == ("reordered", setting.id)),
             default=0,

@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 from numpy.lib.recfunctions import structured_to_unstructured
 
-from beamloop.model.records import ROW_TYPE, Kind, Records, Table, outcome_rank, row_rank
+from beamloop.model.records import ROW_TYPE, Kind, Records, Table, outcome_rank, outcome_version, row_rank
 from beamloop.science.pixels import decompress
 from beamloop.sim.physics.camera import Camera
 from beamloop.sim.physics.sensor import Image
@@ -24,13 +24,20 @@ SAMPLED_HITS = (8, 100)  # At least, and at most.
 
 _FRAME_BITS = 44
 _NO_RANK = np.iinfo(np.uint64).max
-# `rank` is a `row_rank` or an `outcome_rank`. `whole` is false if pixels are missing.
+# `rank` is a `row_rank` or that of `_newest_first`. `whole` is false if pixels are missing.
 _FOUND = np.dtype([("key", "<i8"), ("rank", "<u8"), ("whole", "?")])
 
 
 def keys_of(runs: Image | int, frames: Image) -> Image:
     """One sortable number for each (run, frame)."""
     return np.asarray(np.asarray(runs, np.int64) << _FRAME_BITS | frames)
+
+
+def _newest_first(outcomes: Table) -> Table:
+    """An `outcome_rank` under which a later indexing version beats any earlier one."""
+    return np.asarray(
+        (255 - outcome_version(outcomes).astype(np.uint64)) << np.uint64(40) | outcome_rank(outcomes)
+    )
 
 
 @dataclass
@@ -56,7 +63,7 @@ class Holding:
             found, ends = np.zeros(len(rows), _FOUND), np.cumsum(sizes)
             found["key"] = keys_of(run, rows["frame"])
             if kind == Kind.OUTCOMES:
-                found["rank"] = outcome_rank(rows)
+                found["rank"] = _newest_first(rows)
                 self.outcomes.append(found)
             else:
                 found["rank"] = row_rank(rows)
@@ -94,7 +101,9 @@ def saved_table(holdings: Sequence[Holding]) -> Table:
     saved = np.zeros(len(keys), SAVED)
     saved["run"], saved["frame"] = np.divmod(keys, 1 << _FRAME_BITS)
     saved["hit"] = ranks >> np.uint64(40) == 0  # Below that bit lie the checksum and the tag.
-    saved["outcome"] = np.where(outcome_ranks == _NO_RANK, 0, outcome_ranks >> np.uint64(32))
+    saved["outcome"] = np.where(
+        outcome_ranks == _NO_RANK, 0, outcome_ranks >> np.uint64(32) & np.uint64(0xFF)
+    )
     for holding, held in zip(holdings, helds, strict=True):
         saved["copies"] += held
         saved["archive_copies"] += held & holding.is_archive
@@ -150,7 +159,7 @@ def sampled_hits(camera: Camera, frames: Table, runs: Image, holdings: Sequence[
             if (records := holding.sampled_frames.get(key)) and len(records.bulk)
         }
         outcomes = [records for holding in holdings for of, records in holding.sampled_outcomes if of == key]
-        winner = min(outcomes, key=lambda records: int(outcome_rank(records.rows)[0]), default=None)
+        winner = min(outcomes, key=lambda records: int(_newest_first(records.rows)[0]), default=None)
         bases = winner.details["basis"] if winner else np.empty((0, 3, 3))
         truth = Copy(photons, pattern.spots)
         run, frame = int(runs[place]), int(row["frame"][0])
