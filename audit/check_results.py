@@ -99,7 +99,8 @@ def history_is_fixed(record):
         for name, value in facts.items():
             if value is not None and shown.setdefault((epoch, name), value) != value:
                 yield f"epoch {epoch}: {name} was {shown[epoch, name]}, then {value} at t={view['got_t']:.2f}"
-        counts = (result["edge"]["coverage"], result["edge"]["hits"], result["remote"], result["state"])
+        remote = {name: it for name, it in result["remote"].items() if name not in ("age_s", "stale")}
+        counts = (result["edge"]["coverage"], result["edge"]["hits"], remote, result["state"])
         if content.setdefault((epoch, result["version"]), counts) != counts:
             yield f"epoch {epoch}: version {result['version']} had two contents"
 
@@ -252,6 +253,8 @@ def _understated_ages(record, views):
         where = f"epoch {result['epoch']} version {result['version']} at t={view['got_t']:.2f}"
         if edge["age_s"] > 1.001 and not edge["stale"]:
             yield f"{where} is {edge['age_s']} s old but not stale"
+        if (remote := result["remote"]).get("age_s", 0) > 5.001 and not remote["stale"]:
+            yield f"{where} has a yield that is {remote['age_s']} s old but not stale"
         place = bisect.bisect(sent_t, view["got_t"])
         if place and result["run"] in armings:
             least_s = view["asked_t"] - min(newest_t[place - 1], armings[result["run"]].time_of(_end(result)))
