@@ -31,6 +31,11 @@ _HOW_TO_SUPPLY = {
 }
 
 
+def possible_energies(photon_ev: npt.NDArray[Any]) -> npt.NDArray[Any]:
+    """With NaN, which stands for the geometry's, where a monitor that missed its shot gave 0 or infinity."""
+    return np.where((PHOTON_EV[0] <= photon_ev) & (photon_ev <= PHOTON_EV[1]), photon_ev, np.nan)
+
+
 @dataclass(frozen=True)
 class HeaderValue:
     """A number that the data file holds for each frame, and the factor that gives millimetres or eV."""
@@ -57,6 +62,7 @@ class Geometry:
     dataset: str | None = None  # Where a data file keeps its frames.
     # Data files may hold a frame as (modules, rows, columns). These modules are stacked, in order, along the rows.
     n_slabs: int = 1
+    names_layer: bool = False  # A `dim` line says which layer of a stored frame to read.
     unusual_axis: str | None = (
         None  # The line, if any, by which data files hold their frames in another order.
     )
