@@ -51,7 +51,7 @@ class Judge:
     def withhold(self) -> None:
         """Keep all epochs before those of the current verdict from the review. Call it before any `note`."""
         steady = [book.epoch.number for book in self._books if book.epoch.kind == "steady"]
-        self.first_recent = steady[-2] if len(steady) > 1 else 0
+        self.first_recent = next((n for n in steady[-2::-1] if _may_have_frames(self._books[n])), 0)
         self.withheld = set(range(self.first_recent))
 
     def admit(self, number: int) -> None:
@@ -140,8 +140,7 @@ class Judge:
             self._loading.discard(number)
 
     def _first_of_verdict(self) -> int:
-        current = self.review.steady_before(self.review.newest + 1)
-        return 0 if current is None else self.review.steady_before(current) or 0
+        return self.review.reference_of(self.review.current) or 0
 
     def has_weighed(self, book: Book) -> bool:
         """Whether its assessment takes in all that its book holds."""
@@ -165,6 +164,7 @@ class Judge:
         for number in self._unjudged.intersection(changes):
             self._unjudged.remove(number)
             changes[number] = affected[number] = list(range(self._books[number].slice_count))
+        updated = []
         for number, slices in changes.items():
             if self.review.is_superseded(self._books[number]):
                 self._supersede(self._books[number])
@@ -181,14 +181,13 @@ class Judge:
                 self._retire(book)
                 if book.epoch.kind == "steady":  # It may have changed which setting is the best.
                     affected.setdefault(newest_steady_like(self._books, book), [])
-            if book.epoch.kind == "steady" and (later := self._steady_after(number)) is not None:
-                affected.setdefault(later, [])
+            updated.append(number)
         if self.hutch:
             recent = ((self._books[n], slices) for n, slices in changes.items() if n >= self.first_recent)
-            for number in self.hutch.update(recent):
-                affected.setdefault(number, [])
-                if (later := self._steady_after(number)) is not None:
-                    affected.setdefault(later, [])
+            updated += self.hutch.update(recent)
+        for number in updated:
+            for each in number, *self.review.judged_against(number):
+                affected.setdefault(each, [])
         return affected
 
     def dispatched(self) -> Changes:
@@ -239,6 +238,7 @@ class Judge:
         remote = remote_result(book, report.pending, report.index_rate, report.yield_, report.resolution_a)
         return Assessment(report.hit_rate, remote, report.verdict, report.jet_steps)
 
-    def _steady_after(self, number: int) -> int | None:
-        later = range(number + 1, len(self._books))
-        return next((n for n in later if self._books[n].epoch.kind == "steady"), None)
+
+def _may_have_frames(book: Book) -> bool:
+    """With beam and jet. Of an epoch that has not been read yet, only the map tells."""
+    return bool(book.totals["usable"] or (book.captured and not book.included))

@@ -57,7 +57,7 @@ class _Checkpoint(msgspec.Struct, frozen=True):
 
 
 class HutchReview:
-    """Samples the newest steady epoch and the one before it. Older ones keep only their evidence."""
+    """Samples the newest steady epoch and its reference. Older ones keep only their evidence."""
 
     def __init__(self, centre: Review, config: VerdictConfig | None = None) -> None:
         self._centre = centre
@@ -232,9 +232,8 @@ class HutchReview:
 
     def _sampled_epochs(self) -> list[int]:
         """Newest first."""
-        current = self._centre.steady_before(self._centre.newest + 1)
-        before = None if current is None else self._centre.steady_before(current)
-        return [number for number in (current, before) if number is not None]
+        current = self._centre.current
+        return [number for number in (current, self._centre.reference_of(current)) if number is not None]
 
     def _retire(self, number: int) -> None:
         self._review.catch_up(number)

@@ -191,8 +191,16 @@ class Review:
     def is_steady(self, number: int) -> bool:
         return self._history.is_steady(number)
 
-    def steady_before(self, number: int) -> int | None:
-        return self._history.steady_before(number)
+    @property
+    def current(self) -> int | None:
+        """The newest steady epoch. During a transition that is the one before it."""
+        return self._history.steady_before(self.newest + 1)
+
+    def reference_of(self, number: int | None) -> int | None:
+        return None if number is None else self._history.reference_of(number)
+
+    def judged_against(self, number: int) -> list[int]:
+        return self._history.judged_against(number) if self.is_steady(number) else []
 
     def is_pending(self, number: int, frame: int) -> bool:
         return number in self.samples and self.samples[number].is_pending(frame)
@@ -281,6 +289,7 @@ class Review:
             epoch.resolution_doubt,
             epoch.header,
             Indexed.of(epoch).by_any_indexer() if self._own_indexer else Indexed.of(epoch),
+            bool(book.totals["usable"]),
         )
 
 

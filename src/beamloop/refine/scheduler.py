@@ -88,7 +88,7 @@ class Scheduler:
         settled = review.last_verdict(current).yield_ != "undecided" and not _is_thin(sample)
         if settled or (beam_s > URGENT_S and not _is_thin(sample)):
             return []
-        against = review.steady_before(current)
+        against = review.reference_of(current)
         if (
             self._can_index(against)
             and _is_thin(reference := review.samples[against])
@@ -99,7 +99,7 @@ class Scheduler:
 
     def _current(self) -> int | None:
         """During a transition this is still the steady epoch before it, which the next will be compared with."""
-        number = self._review.steady_before(self._review.newest + 1)
+        number = self._review.current
         return number if self._can_index(number) else None
 
     def _can_index(self, number: int | None) -> TypeGuard[int]:
@@ -110,7 +110,7 @@ class Scheduler:
         if (current := self._current()) is None:
             return []
         orders: list[Order] = []
-        for number in (current, self._review.steady_before(current)):
+        for number in (current, self._review.reference_of(current)):
             if self._can_index(number):
                 frames = self._review.samples[number].take_inherited(room - _size(orders))
                 orders.append(Order(number, frames, Priority.URGENT))

@@ -140,7 +140,7 @@ class TagReview:
         history, tagging, tallies = self._history, sample.book.epoch.tagging, sample.tag_tallies
         known = self._of(number) or _Weighed(tagging, [Evidence()] * len(tallies), [{}] * len(tallies))
         self._weighed[number] = weighed = _Weighed(tagging, list(known.evidence), list(known.ratios))
-        earlier, steady = self._of(history.steady_before(number)), history.is_steady(number)
+        earlier, steady = self._of(history.reference_of(number)), history.is_steady(number)
         shared_steps = history.evidence(number).steps
         is_open = sample.book.epoch.end_frame is None
         for tag in list(outdated)[: TAGS_A_LOOK if is_open and not whole else None]:

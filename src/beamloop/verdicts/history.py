@@ -1,6 +1,6 @@
 """The evidence of every epoch of a shift, and the verdicts between any two of them."""
 
-from bisect import bisect_left, insort
+from bisect import bisect_left, bisect_right, insort
 from collections.abc import Hashable, Iterable
 from functools import cache, lru_cache
 from itertools import islice, pairwise
@@ -36,6 +36,7 @@ class Span(msgspec.Struct, frozen=True):
     resolution_doubt: float
     header: DetectorHeader | None
     indexed: Indexed = Indexed()
+    has_frames: bool | None = None  # With beam and jet. Checkpoints of 0.3.0 leave that to the evidence.
 
 
 class Part(NamedTuple):
@@ -119,7 +120,7 @@ class History:
         return self._unpack(evidence) if isinstance(evidence, bytes) else evidence
 
     def lessons_before(self, number: int) -> Lessons:
-        return self.evidence(self.steady_before(number)).lessons
+        return self.evidence(self.reference_of(number)).lessons
 
     def is_steady(self, number: int) -> bool:
         return number in self.spans and self.spans[number].steady
@@ -131,9 +132,22 @@ class History:
     def reference_of(self, number: int) -> int | None:
         """The last steady epoch before it that had any beam and jet."""
         against = self.steady_before(number)
-        while against is not None and not self._holds(against).end:
+        while against is not None and not self._has_frames(against):
             against = self.steady_before(against)
         return against
+
+    def judged_against(self, number: int) -> list[int]:
+        """The inverse of `reference_of`: the steady epochs whose reference this is, or would be if it had frames."""
+        later: list[int] = []
+        for place in range(bisect_right(self._steady, number), len(self._steady)):
+            later.append(self._steady[place])
+            if self._has_frames(later[-1]):
+                break
+        return later
+
+    def _has_frames(self, number: int) -> bool:
+        known = self.spans[number].has_frames
+        return self._holds(number).end if known is None else known
 
     def _holds(self, number: int) -> _Holds:
         if number not in self._holdings:
@@ -192,7 +206,7 @@ class History:
         place, steady = bisect_left(self._steady, number), self._steady
         reached = [number]
         for places in range(place - 1, -1, -1), range(place + 1, len(steady)):
-            reached += islice((steady[it] for it in places if self._holds(steady[it]).end), MOST_JUMPS)
+            reached += islice((steady[it] for it in places if self._has_frames(steady[it])), MOST_JUMPS)
         return range(min(reached), max(reached) + 1)
 
     def seconds_between(self, earlier: int, later: int) -> float:

@@ -1,0 +1,56 @@
+"""A move between two series leaves a steady epoch without frames, and every verdict sees through it."""
+
+import numpy as np
+
+from beamloop.config.verdicts import VerdictConfig
+from beamloop.ledger.judging import Judge
+from beamloop.ledger.tally import Tally
+from beamloop.model.entries import Grid
+from beamloop.model.epochs import Epoch, Watermark
+from beamloop.model.records import BatchId
+from beamloop.refine.scheduler import Scheduler
+from tests.ledger.hutch import RATE_HZ, READER, frame_records, is_hit, outcome_records
+
+SIZE = 10 * RATE_HZ
+FRAMES = {0: np.arange(SIZE), 2: np.arange(SIZE, 2 * SIZE)}
+
+
+def judged():
+    """Two epochs whose hits are all shed, with an empty one between them."""
+    tally = Tally(Grid.at(RATE_HZ), READER)
+    bounds = (0, SIZE), (SIZE, SIZE), (SIZE, None)
+    tally.chart(
+        [Epoch(n, "steady", 1, *ends, {}) for n, ends in enumerate(bounds)],
+        Watermark(1, 2 * SIZE, 2 * SIZE, 0.0, 0),
+    )
+    return tally, Judge(tally, VerdictConfig(), at_hutch=True)
+
+
+def count(tally, judge):
+    for number, frames in FRAMES.items():
+        tally.take(BatchId(1, number), frame_records(frames))
+    judge.note(tally.fold())
+
+
+def test_new_outcomes_of_the_reference_have_the_verdict_worked_out_again():
+    tally, judge = judged()
+    count(tally, judge)
+    tally.take(BatchId(2, 0), outcome_records(FRAMES[0][is_hit(FRAMES[0])]))
+    assert judge.note(tally.fold()).keys() == {0, 1, 2}
+    assert judge.show(tally.books[2]).verdict.against == 0
+
+
+def test_the_reference_is_sampled_at_the_hutch_and_at_the_centre():
+    (tally, judge), sampled = judged(), set()
+    count(tally, judge)
+    assert Scheduler(judge.review).urgent_epochs() == [0, 2]
+    while chosen := judge.hutch.choose(100):
+        sampled.add(chosen[0])
+    assert sampled == {0, 2}
+
+
+def test_a_ledger_that_starts_reads_the_reference_with_the_current_epoch():
+    tally, judge = judged()
+    tally.fold()
+    judge.withhold()
+    assert (judge.first_recent, judge.withheld) == (0, set())
