@@ -250,18 +250,9 @@ def test_a_long_epoch_is_weighed_less_often_but_always_at_its_end(monkeypatch):
     assert review.evidence(0).interval("hit_rate").value == pytest.approx(hits / frames)
 
 
-@pytest.mark.parametrize(
-    "arrived",
-    [
-        flags(0.9, 4, 9).repeat(4),
-        flags(0.9, 8, 9).repeat(2),
-        flags(0.9, 16, 9),
-        ~np.isin(np.arange(160_000) % 16, [2, 7]),
-    ],
-    ids=["blocks of 4", "blocks of 2", "single frames at random", "two of sixteen lanes in turn"],
-)
 @pytest.mark.parametrize("dark_epoch", [0, 1])
-def test_lanes_that_go_dark_or_come_back_at_the_move_leave_a_twofold_change_visible(arrived, dark_epoch):
+def test_lanes_in_turn_that_go_dark_or_come_back_at_the_move_leave_a_twofold_change_visible(dark_epoch):
+    arrived = ~np.isin(np.arange(160_000) % 16, [2, 7])
     review = Review(GRID)
     for number, share in enumerate([0.02, 0.01] if dark_epoch else [0.01, 0.02]):
         hand = finished(review, number, share, seconds=16, arrived=arrived if number == dark_epoch else True)
@@ -287,6 +278,7 @@ def test_a_blurred_setting_is_the_best_only_if_it_yields_more(sharp_share, best)
 
 def kernel_signatures():
     """Also of the dispatchers that numba makes for a kernel that another calls. No module names those."""
+    gc.unfreeze()  # A node that ran in this process has frozen what it had, and `get_objects` would leave that out.
     modules = estimate, hash_order, outcomes, rates, sample, steps, strata, wander
     named = (it for module in modules for name, it in vars(module).items() if name != "resolution_code")
     functions = {inspect.unwrap(it) for it in named if inspect.isfunction(it)}
@@ -296,6 +288,7 @@ def kernel_signatures():
 
 def test_no_kernel_is_compiled_after_the_warm_up():
     review_module.warm_up()
+    gc.freeze()
     review = Review(GRID)
     warm = kernel_signatures()
     finished(review, 0, 0.05)
@@ -308,11 +301,17 @@ def test_no_kernel_is_compiled_after_the_warm_up():
         assert len({each for it in warm if it.py_func is function for each in warm[it]}) == 1, function
 
 
-def test_slow_lanes_that_lose_more_in_one_epoch_leave_a_twofold_change_visible():
+@pytest.mark.parametrize(("hit_share", "lost_hits"), [(0.01, 0.0), (0.02, 0.5)])
+def test_a_further_loss_that_could_be_the_missing_hits_is_named_as_the_cause(hit_share, lost_hits):
+    """Both leave 1% hits and 11% of the frames missing."""
     review = Review(GRID)
     finished(review, 0, 0.02, seconds=16, arrived=flags(0.91, 16, 8))
-    verdict = finished(review, 1, 0.01, seconds=3, arrived=flags(0.89, 3, 9)).report().verdict
-    assert verdict.hit_rate == verdict.yield_ == "worse"
+    arrived = flags(0.89 + hit_share * lost_hits, 16, 9) & ~(
+        flags(hit_share, 16, 1) & flags(lost_hits, 16, 7)
+    )
+    verdict = finished(review, 1, hit_share, seconds=16, arrived=arrived).report().verdict
+    assert verdict.hit_rate == verdict.yield_ == "undecided"
+    assert "frames went missing that could have been the hits" in verdict.detail
 
 
 def dealt(review, number, hit_share, seconds, dark_lanes=0, lost_hits=0.0):

@@ -152,11 +152,12 @@ class TagReview:
             own = (
                 it for it in known.evidence[tag].steps if (abs(places - it.place) * self._slice_s > 1).all()
             )
-            tables = sample.kept, with_own_loss(tallies[tag], sample.tallies), sent_with(sample.sent, tag)
+            lossy = with_own_loss(tallies[tag], sample.tallies)
+            tables = sample.kept, lossy, sent_with(sample.sent, tag)
             steps = sorted([*shared_steps, *own], key=lambda step: step.place)
             weighed.evidence[tag] = weigh_kept(*tables, lessons, steps, self._slice_s, steady=steady)
             if steady and 0 < tag < len(tagging.names):
-                weighed.ratios[tag] = tag_ratios(tallies[tag], tallies[0])
+                weighed.ratios[tag] = tag_ratios(lossy, with_own_loss(tallies[0], sample.tallies))
 
 
 def judged_tags(

@@ -16,6 +16,7 @@ from beamloop.model.results import Call, Contrast
 from beamloop.science.jit import kernel
 from beamloop.verdicts.estimate import Estimate, Side, Standard
 from beamloop.verdicts.outcomes import MIN_CRYSTALS
+from beamloop.verdicts.rates import hit_counts, hit_rate
 from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.study import USUAL_SPREAD
 from beamloop.verdicts.wander import Errors, Floats, mixture
@@ -39,6 +40,8 @@ def tag_ratios(own: Table, other: Table) -> dict[str, Estimate]:
         "resolution": _resolution_ratio(a, b),
     }
     ratios = {metric: ratio for metric, ratio in found.items() if ratio}
+    if "hit_rate" in ratios:
+        ratios["hit_rate"] = ratios["hit_rate"].reaching(_hidden(other), _hidden(own))
     if {"hit_rate", "index_rate"} <= ratios.keys():
         ratios["yield"] = ratios["hit_rate"].times(ratios["index_rate"])
     return ratios
@@ -68,6 +71,14 @@ def has_changed(earlier: Mapping[str, Estimate], later: Mapping[str, Estimate], 
         if standard.call(later[metric].times(earlier[metric].inverse()), 0.0, "undecided")[0] != "undecided":
             return True
     return False
+
+
+def _hidden(tallies: Table) -> float:
+    """How far the log of a tag's hit rate would rise, if all its scattered loss were hits."""
+    if not tallies["scattered"].any():
+        return 0.0
+    counts, _ = hit_counts(tallies, 0.0)
+    return hit_rate(tallies, counts, np.ones(len(tallies)), Errors(_NO_WANDER, _NO_WANDER))[0].above.scattered
 
 
 def _rate_ratio(

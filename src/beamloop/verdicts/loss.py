@@ -1,13 +1,11 @@
-"""How much of the frames that went missing one by one could fake a change, by having been picked for their content.
+"""How much of the frames that went missing could fake a change, by having been picked for their content.
 
-Three kinds of loss cannot:
+Of the loss that `tally` counts as scattered, two kinds cannot:
 
 - what both epochs suffer alike;
 - what a failing lane loses. Frames are dealt to lanes before anyone has seen them, so every lane carries the same hit
-  rate, and a lane that has lost far more than all its hits cannot hide more than its share of them;
-- beyond that, a loss far above all the hits that either epoch has, since that is mostly blanks.
-
-The last two count like a loss in blocks, which `strata` corrects for.
+  rate, and a lane that has lost far more than all its hits cannot hide more than its share of them. `strata` corrects
+  for that loss.
 """
 
 import math
@@ -18,7 +16,6 @@ import numpy as np
 from beamloop.verdicts.tally import LANES
 from beamloop.verdicts.wander import Floats
 
-BLIND_LOSS = 2.0  # Times the hit rate.
 # A lane is failing if it delivers less than this share of its blanks alone, and that by this many deviations.
 FAILING_SHARE, FAILING_DEVIATIONS = 0.75, 6.0
 UNSURE_DEVIATIONS = (
@@ -30,14 +27,14 @@ class Delivery(NamedTuple):
     """What arrived of one epoch."""
 
     hit_rate: float = 0.0
-    scattered: float = 0.0  # Share of frames that went missing one by one.
-    blocked: float = 0.0  # Share that went missing in blocks or in a pattern.
+    scattered: float = 0.0  # Share of frames that may have gone missing for being hits.
+    blocked: float = 0.0  # Share that went missing otherwise.
     frames: float = 0.0  # Captured, with beam and jet.
-    lanes: Floats = np.zeros(LANES)  # The share of those that each lane delivered one by one.
+    lanes: Floats = np.zeros(LANES)  # The share of those that each lane delivered, counted as `scattered` is.
 
     @property
     def hidden_hits(self) -> float:
-        """The share of all hits that the frames missing one by one could hide."""
+        """The share of all hits that the scattered loss could hide."""
         return self.scattered / (self.scattered + (1 - self.scattered) * self.hit_rate)
 
 
@@ -55,14 +52,12 @@ def suspect_share(own: Delivery, other: Delivery) -> float:
         FAILING_SHARE * blanks, blanks - FAILING_DEVIATIONS * np.sqrt(chance * other.lanes)
     )
     usual, left = float(other.lanes[failing].sum()), float(own.lanes[failing].sum())
-    lost = (
-        (usual - left - UNSURE_DEVIATIONS * math.sqrt(chance * usual))
-        * own.scattered
-        / (own.scattered + own.blocked)
+    # A lane that is dealt its frames in turn leaves a pattern, which is no part of the scattered loss.
+    in_no_pattern = own.scattered / max(
+        (own.scattered + own.blocked) * float(other.lanes.sum()), own.scattered
     )
+    lost = (usual - left - UNSURE_DEVIATIONS * math.sqrt(chance * usual)) * in_no_pattern
     blind = min(max(lost, 0), excess)
-    if own.scattered - blind > BLIND_LOSS * most_hits:
-        blind = excess
     # What a failing lane still delivers may be its blanks, which would lower the rate seen.
-    suspect = excess - blind + own.hit_rate * left / max(1 - usual, 1e-9)
+    suspect = excess - blind + own.hit_rate * left / max(float(other.lanes[~failing].sum()), 1e-9)
     return min(suspect, excess) / own.scattered

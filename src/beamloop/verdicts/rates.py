@@ -13,8 +13,10 @@ from beamloop.verdicts.steps import Counts
 from beamloop.verdicts.tally import LANES
 from beamloop.verdicts.wander import Errors, Floats
 
-# A slice with this much more scattered loss than is usual for its epoch is still arriving, and waits.
-UNUSUAL_SCATTER = 0.05
+# A slice is still arriving, and waits, if its scattered loss is over twice the usual one and this many frames more.
+UNUSUAL_FRAMES = 3.5
+# At a low frame rate, a loss that picks hits can empty whole slices. This many frames in a row are an outage.
+OUTAGE_FRAMES = 12
 EARLIER_HITS = 4  # What the epoch before says about repeated crystals counts as much as this many hits.
 
 _TAIL = float(ndtr(-TYPICAL_DEVIATIONS))
@@ -37,8 +39,9 @@ def variance_out_to(log_distance: float) -> float:
 def hit_counts(tallies: Table, earlier_repeat: float) -> tuple[Counts, float]:
     """Also the chance that a frame shows the same crystal, or the same gap, as the one before."""
     frames, hits = tallies["frames"].astype(np.float64), tallies["hits"].astype(np.float64)
-    if tallies["scattered"].max() > UNUSUAL_SCATTER:
-        arriving = tallies["scattered"] > np.median(tallies["scattered"][frames > 0]) + UNUSUAL_SCATTER
+    if tallies["scattered"].any():
+        suspects = tallies["scattered"] * _captured(tallies)
+        arriving = suspects > 2 * np.median(suspects[frames > 0]) + UNUSUAL_FRAMES
         frames[arriving] = hits[arriving] = 0
     repeat = _repeat_chance(tallies, float(hits.sum() / frames.sum()), earlier_repeat)
     return Counts(hits, frames, (1 + repeat) / (1 - repeat)), repeat
@@ -61,17 +64,37 @@ def _weighted(
     tallies: Table, hits: Floats, frames: Floats, factors: Floats
 ) -> tuple[float, float, float, float, Floats]:
     """The hit rate, the number of frames of equal weight, the two shares that are missing, and each lane's share."""
-    total = events = squares = blocked = scattered = 0.0
+    total = events = squares = blocked = 0.0
     lanes = np.zeros(LANES)
     for index in np.flatnonzero(frames):
         tally, factor = tallies[index], factors[index]
         weight = factor * frames[index]
         total, events, squares = total + weight, events + factor * hits[index], squares + factor * weight
-        blocked, scattered = blocked + weight * tally["blocked"], scattered + weight * tally["scattered"]
+        blocked += weight * tally["blocked"]
         for lane in range(LANES):
             lanes[lane] += factor * tally["lanes"][lane]
-    lanes *= (total - blocked - scattered) / total**2
-    return min(events / total, 1.0), total**2 / squares, blocked / total, scattered / total, lanes
+    # A slice that lost more has fewer frames left, so its loss counts by the frames that it should have had.
+    captured = _captured(tallies) * factors * ((frames > 0) | (tallies["frames"] == 0))
+    scattered = min((captured * tallies["scattered"]).sum() / captured.sum(), 0.999)
+    blocked = min(blocked / total, 0.9999 - scattered)
+    lanes *= (1 - blocked - scattered) / total
+    return min(events / total, 1.0), total**2 / squares, blocked, scattered, lanes
+
+
+@kernel(nogil=False)
+def _captured(tallies: Table) -> Floats:
+    """The frames with beam and jet that each slice would have without loss. None in an outage."""
+    captured, is_empty = np.zeros(len(tallies)), np.zeros(len(tallies) + 1, np.bool_)
+    for index in range(len(tallies)):
+        arrived = 1 - tallies[index]["blocked"] - tallies[index]["scattered"]
+        is_empty[index] = arrived < 1e-6
+        captured[index] = tallies[index]["frames"] / max(arrived, 1e-6)
+    size, run = captured.max(), 0
+    for index in range(len(is_empty)):
+        if not is_empty[index] and run * size < OUTAGE_FRAMES:
+            captured[index - run : index] = size
+        run = run + 1 if is_empty[index] else 0
+    return captured
 
 
 def _repeat_chance(tallies: Table, rate: float, earlier: float) -> float:

@@ -42,12 +42,13 @@ def count_tag(
 
 
 def with_own_loss(tallies: Table, wholes: Table) -> Table:
-    """A loss that picks hits takes more from a richer tag, though nobody knows the tags of the missing frames."""
+    """Nobody knows the tags of the missing frames, so all of the scattered loss may be this tag's hits."""
     if not wholes["scattered"].any():
         return tallies
-    own, whole = ((it["hits"].sum() + 1) / (it["frames"].sum() + 1) for it in (tallies, wholes))
+    share = (tallies["frames"].sum() + 1) / (wholes["frames"].sum() + 1)
     tallies = tallies.copy()
-    tallies["scattered"] = np.minimum(tallies["scattered"] * (own / whole), 0.99 * (1 - tallies["blocked"]))
+    lost, present = tallies["scattered"], 1 - tallies["blocked"]
+    tallies["scattered"] = present * lost / np.maximum(lost + share * (present - lost), 1e-9)
     return tallies
 
 

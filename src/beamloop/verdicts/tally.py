@@ -12,7 +12,9 @@ from beamloop.science.jit import kernel
 from beamloop.verdicts.strata import ANSWERED, FRAMES, HITS, INDEXED, STRATA, strata_of
 
 KEPT_RESOLUTIONS = 32
-SHORT_GAP_FRAMES = 3
+# Each frame of a short gap may have been lost for being a hit, and a longer gap for holding one. A gap that is longer
+# than a block is an outage.
+SHORT_GAP_FRAMES, LONGEST_BLOCK = 3, 64
 LANES = 32  # Lanes whose numbers differ by this are counted together.
 LONGEST_PERIOD = 128  # Of a pattern of loss, in frames. Dealing frames to lanes in turn gives one.
 
@@ -22,15 +24,15 @@ TALLY = np.dtype(
         ("hits", "<i4"),
         ("followed", "<i4"),  # Hits whose next frame is usable too.
         ("repeats", "<i4"),  # Hits whose next frame is a hit too.
-        ("blocked", "<f4"),  # Share of the slice that is missing in blocks or in a regular pattern.
-        ("scattered", "<f4"),  # Share that is missing in short, irregular gaps.
+        ("blocked", "<f4"),  # Share of the slice that is missing, whatever was in it.
+        ("scattered", "<f4"),  # Share that may be missing for being hits, by the irregular gaps that it left.
         ("unanswered", "<i4"),  # Of the hits in the sample.
         ("answered", "<i4"),
         ("indexed", "<i4"),
         ("measured", "<i4"),  # Indexed, with a resolution.
         ("log_resolution", "<f4"),  # Mean over those.
         ("resolutions", "<u2", (KEPT_RESOLUTIONS,)),  # Codes of an evenly spaced choice of those, then zeros.
-        # Frames by lane, of those dealt in runs short enough to go missing one by one.
+        # By lane: the frames that would count as scattered if all that it delivered had gone missing.
         ("lanes", "<u2", (LANES,)),
         ("strata", "<u2", (4, STRATA)),  # Frames, hits, answered hits and indexed ones, by stratum.
     ],
@@ -116,45 +118,57 @@ def _count_lanes(counts: npt.NDArray[np.uint16], entries: Table) -> None:
     for row in range(len(entries) + 1):
         usable = row < len(entries) and entries[row]["marks"] & _USABLE != 0
         if not usable or entries[row]["lane"] != lane:
-            if run <= SHORT_GAP_FRAMES:
-                counts[lane % LANES] += run
+            counts[lane % LANES] += _suspects(run)
             run = 0
         if usable:
             run, lane = run + 1, int(entries[row]["lane"])
 
 
 @kernel()
+def _suspects(gap: int) -> int:
+    """How many hits a gap of this many frames may hide, beyond its share."""
+    return gap if gap <= SHORT_GAP_FRAMES else int(gap <= LONGEST_BLOCK)
+
+
+@kernel()
 def missing_shares(entries: Table) -> tuple[float, float]:
-    """Crystals arrive at random, so loss that picks hits leaves single frames missing, in no pattern."""
-    absent = np.zeros(len(entries), np.bool_)
-    short = np.zeros(SHORT_GAP_FRAMES + 1, np.int64)  # Gaps, by their length.
-    missing = gap = 0
-    for row in range(len(entries)):
-        absent[row] = entries[row]["marks"] & _INCLUDED == 0
-        if absent[row]:
+    """The blocked and the scattered. Crystals arrive at random, so loss that picks hits leaves gaps in no pattern."""
+    size = len(entries)
+    absent = np.zeros(size, np.bool_)
+    short = np.zeros(SHORT_GAP_FRAMES + 1, np.int64)  # Gaps that lie within the slice, by their length.
+    missing = gaps = gap = blocks = cut = 0
+    for row in range(size + 1):
+        if row < size and entries[row]["marks"] & _INCLUDED == 0:
+            absent[row] = True
             missing += 1
             gap += 1
         elif gap:
-            if gap <= SHORT_GAP_FRAMES and gap < row:
+            gaps += 1
+            if gap > SHORT_GAP_FRAMES:
+                blocks += _suspects(gap)
+            elif gap < row < size:
                 short[gap] += 1
+            else:
+                cut += gap
             gap = 0
+    if not missing:
+        return 0.0, 0.0
     scattered = 0.0
-    if missing and (short.sum() < 6 or (short[1] and not _is_periodic(absent, missing))):
-        # Where many single frames go missing, some longer gaps are only several of them in a row.
+    if gaps < 3 or not _is_periodic(absent, min(missing // 4, (size - missing) // 4, gaps // 2)):
+        # Where many frames or blocks go missing, some gaps are several of them in a row.
         goes_on = min(short[2:].sum() / max(short[1:-1].sum(), 1) + 0.1, 0.8)
         frames = share = 0.0
         for length in range(1, len(short)):
             frames += length * short[length]
             share += length * goes_on ** (length - 1) * (1 - goes_on) ** 2
-        scattered = min(frames / share, missing)
-    size = max(len(entries), 1)
+        singles = frames / share if short[1] else frames
+        scattered = min(singles + cut + blocks * size / max(size - missing, 1), missing)
     return (missing - scattered) / size, scattered / size
 
 
 @kernel()
-def _is_periodic(absent: npt.NDArray[np.bool_], missing: int) -> bool:
-    """A few misfits are let pass, for lanes that stop or start within the slice."""
-    allowed = min(missing, len(absent) - missing) // 4
+def _is_periodic(absent: npt.NDArray[np.bool_], allowed: int) -> bool:
+    """So many misfits are let pass, for lanes that stop or start within the slice."""
     for period in range(2, min(LONGEST_PERIOD, len(absent) // 3) + 1):
         misfits, row = 0, period
         while row < len(absent) and misfits <= allowed:
