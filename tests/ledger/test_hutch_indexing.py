@@ -70,6 +70,28 @@ def test_the_hutch_gives_the_verdict_and_the_centre_refines_it():
     hutch.run(story)
 
 
+@pytest.mark.parametrize("error", [IndexerCrashed("It died."), TimeoutError()])
+def test_hits_on_which_the_indexer_gives_no_answer_are_not_taken_for_failures(error):
+    class Failing(Engine):
+        async def index(self, hit):
+            if hit.frame >= self.worse_from and hit.frame % 5:
+                raise error
+            return await super().index(hit)
+
+    hutch = without_centre(Failing())
+
+    async def story():
+        await asyncio.sleep(8)
+        hutch.change()
+        hutch.engine.worse_from = hutch.epochs[-1].first_frame
+        await asyncio.sleep(8)
+        assert "worse" not in {head.current.verdict.yield_ for _, head in hutch.commits}
+        index_rate = hutch.seen.current.hutch.index_rate
+        assert index_rate.low < 2 / 3 < index_rate.high
+
+    hutch.run(story)
+
+
 @pytest.mark.parametrize("ledgers", [1, 2])
 def test_the_verdict_outlasts_its_ledger(ledgers):
     hutch = without_centre(Engine(), ledgers=ledgers)

@@ -7,9 +7,10 @@ import pytest
 
 from beamloop.api.trial_wording import with_report
 from beamloop.config.verdicts import VerdictConfig
+from beamloop.ledger.best_setting import never_best
 from beamloop.model.epochs import Epoch
 from beamloop.model.results import Verdict
-from beamloop.model.trials import Stay, Trial, TrialRequest, never_best
+from beamloop.model.trials import Stay, Trial, TrialRequest
 from beamloop.verdicts.alternation import FEWEST_PAIRS, Alternation, is_ready, winner_of
 from beamloop.verdicts.randomisation import RatioTest, Reading
 from benchmarks.trials import rows, run_trial
@@ -118,4 +119,17 @@ def test_a_stay_is_read_once_its_hits_are_answered_or_it_is_too_late():
 def test_neither_a_short_stay_nor_a_beaten_setting_can_be_the_best(last, candidates):
     stays = [("start", 0), ("try-this", 5), ("c2", 0), ("try-a-1", 1), ("try-a-2", 0), (last, 1)]
     epochs = [Epoch(n, "steady", 1, 0, None, {"x": x}, cause=cause) for n, (cause, x) in enumerate(stays)]
-    assert sorted(set(range(6)) - never_best(epochs)) == candidates
+    assert sorted(set(range(6)) - never_best(epochs, {})) == candidates
+
+
+def test_a_beaten_setting_is_known_within_the_tolerance_of_its_knob():
+    stays = [
+        ("start", 0.3002),
+        ("c1", 0.302),
+        ("c2", 0.3),
+        ("try-a-1", 1),
+        ("try-a-2", 0.3),
+        ("try-a-won", 1),
+    ]
+    epochs = [Epoch(n, "steady", 1, 0, None, {"x": x}, cause=cause) for n, (cause, x) in enumerate(stays)]
+    assert sorted(set(range(6)) - never_best(epochs, {"x": 0.001})) == [1, 5]

@@ -1,6 +1,7 @@
 """The hutch's review beside the centre's, on books that are filled by hand."""
 
 import numpy as np
+import pytest
 
 from beamloop.model.results import Verdict
 from beamloop.refine.hutch_review import HutchReview
@@ -168,3 +169,24 @@ def test_the_indexer_may_work_without_a_pause_only_while_a_new_verdict_waits_for
         scene.run(share, seconds)
         awaited.append(scene.hutch.is_awaited(len(scene.hands) - 1))
     assert awaited == [True, False, False]
+
+
+def test_a_trial_can_read_the_sample_of_a_stay_that_the_centre_has_finished():
+    scene = Scene()
+    scene.run(0.2, seconds=1, at_centre=0.6)
+    sampled = scene.hutch.tallies(0, 4, 12).copy()
+    scene.review.retire(0)
+    for _ in range(3):
+        scene.run(0.2, seconds=1, at_centre=0.6)
+    assert sampled["answered"].sum() == 8 * FIRST_HITS
+    assert (scene.hutch.tallies(0, 4, 12) == sampled).all()
+
+
+@pytest.mark.parametrize(("hit_share", "best"), [(0.5, 2), (0.2, 0)])
+def test_a_setting_of_the_hutch_competes_with_those_that_only_the_centre_has_indexed(hit_share, best):
+    scene = Scene()
+    scene.run(0.3, at_hutch=0.3, at_centre=0.9)
+    scene.run(0.1, at_hutch=0.3, at_centre=0.9)
+    scene.run(hit_share, at_hutch=0.3)
+    scene.hutch.forget(0)
+    assert scene.hutch.best(range(3)) == best

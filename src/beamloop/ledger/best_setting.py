@@ -1,13 +1,16 @@
 """Which epochs compete for the best setting, and when that is worked out again. `verdicts.best` has the rule."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from beamloop.ledger.book import Book
 from beamloop.ledger.tally import Tally
-from beamloop.model.trials import never_best
+from beamloop.model.epochs import Epoch
+from beamloop.model.trials import has_won, passing_epochs, trial_behind
 from beamloop.refine.hutch_review import HutchReview
 from beamloop.refine.review import Review
 from beamloop.verdicts.likeness import cell_name
+
+Setting = Mapping[str, float | str]
 
 
 def of_same_sample(books: Sequence[Book], book: Book) -> list[Book]:
@@ -25,15 +28,44 @@ def sample_of(book: Book) -> tuple[object, str]:
     return book.epoch.setting.get("sample"), cell_name(book.epoch.cell)
 
 
+def never_best(epochs: Sequence[Epoch], tolerances: Mapping[str, float]) -> set[int]:
+    """The short stays of trials, and every epoch at a setting that has lost a later trial.
+
+    Two values of a knob are one position if they lie within its tolerance.
+    """
+
+    def is_alike(one: Setting, other: Setting) -> bool:
+        return one.keys() == other.keys() and all(
+            a == b if isinstance(a, str) or isinstance(b, str) else abs(a - b) <= tolerances.get(knob, 0.0)
+            for knob, a, b in ((knob, one[knob], other[knob]) for knob in one)
+        )
+
+    passed_over = passing_epochs({epoch.number: epoch.cause for epoch in epochs})
+    winners: dict[str | None, Setting] = {}
+    losers: list[Setting] = []
+    for epoch in reversed(epochs if passed_over else ()):
+        trial_id, setting = trial_behind(epoch.cause), epoch.setting
+        if has_won(epoch.cause):
+            winners.setdefault(trial_id, setting)
+        elif epoch.kind == "steady" and not is_alike(winners.get(trial_id, setting), setting):
+            losers += [setting] * (setting not in losers)
+        if epoch.number not in passed_over and any(is_alike(setting, loser) for loser in losers):
+            passed_over.add(epoch.number)
+    return passed_over
+
+
 class BestSetting:
     """The best epoch of a sample, by the figures of whichever indexer is shown."""
 
-    def __init__(self, tally: Tally, review: Review, hutch: HutchReview | None) -> None:
+    def __init__(
+        self, tally: Tally, review: Review, hutch: HutchReview | None, tolerances: Mapping[str, float]
+    ) -> None:
+        self._tolerances = tolerances
         self._tally, self._review, self._ranking = tally, review, hutch or review
         self._known: tuple[object, int | None] = None, None
 
     def among(self, numbers: Iterable[int]) -> int | None:
-        passed_over = never_best([book.epoch for book in self._tally.books])
+        passed_over = never_best([book.epoch for book in self._tally.books], self._tolerances)
         return self._ranking.best([n for n in numbers if n not in passed_over])
 
     def so_far(self, book: Book) -> int | None:

@@ -97,11 +97,11 @@ class HutchIndexing:
         return []
 
 
-async def _resolution_a(engine: Engine, hit: Hit) -> float:
-    """NaN if it was not indexed."""
+async def _resolution_a(engine: Engine, hit: Hit) -> float | None:
+    """NaN if it was not indexed, and None if the indexer gave no answer."""
     try:
         crystals = await engine.index(hit)
     except (IndexerCrashed, TimeoutError) as error:
         log.warning("run %d, frame %d: the hutch's indexer failed: %r", hit.run, hit.frame, error)
-        return math.nan
+        return None
     return float(crystals["resolution_a"][0]) if len(crystals) else math.nan

@@ -4,9 +4,12 @@ An epoch that can get no more work is retired from the review, and only its last
 brings it back. An epoch whose shed hits are not yet next in line *rests* in the same way, until backfill comes near.
 """
 
+from collections.abc import Mapping
+
 import msgspec
 import numpy as np
 
+from beamloop.config.instrument import KnobConfig
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.errors import Corrupt
 from beamloop.ledger.assessment import Assessment, Shown, remote_result
@@ -33,10 +36,18 @@ class _Saved(msgspec.Struct, frozen=True):
 class Judge:
     """The centre's review and the hutch's, and each epoch's state in them: withheld, awake, resting or retired."""
 
-    def __init__(self, tally: Tally, config: VerdictConfig, *, at_hutch: bool = False) -> None:
+    def __init__(
+        self,
+        tally: Tally,
+        config: VerdictConfig,
+        *,
+        at_hutch: bool = False,
+        knobs: Mapping[str, KnobConfig] | None = None,
+    ) -> None:
+        tolerances = {name: knob.tolerance for name, knob in (knobs or {}).items()}
         self.review = Review(tally.grid, config)
         self.hutch = HutchReview(self.review, config) if at_hutch else None
-        self.best = BestSetting(tally, self.review, self.hutch)
+        self.best = BestSetting(tally, self.review, self.hutch, tolerances)
         self.retired: dict[int, Assessment] = {}  # Also those that rest.
         self._active: set[int] = set()  # Epochs whose slices have changed since `rest_and_wake`.
         self.withheld: set[int] = set()  # Unread epochs before `first_recent`, until they are admitted.

@@ -40,8 +40,8 @@ def with_outcomes(stay: Stay, tallies: Table) -> Stay:
     resolution_a = (
         math.exp(np.average(tallies["log_resolution"], weights=measured)) if measured.any() else None
     )
-    indexed = int(tallies["indexed"].sum())
-    return replace(stay, sampled=answered, answered=answered, indexed=indexed, resolution_a=resolution_a)
+    indexed, sampled = int(tallies["indexed"].sum()), answered + int(tallies["unanswered"].sum())
+    return replace(stay, sampled=sampled, answered=answered, indexed=indexed, resolution_a=resolution_a)
 
 
 def _unanswered(run: int, first_frame: int, entries: Table, is_pending: Callable[[int], bool]) -> int:

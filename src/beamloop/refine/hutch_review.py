@@ -7,7 +7,7 @@ choice counts answers and never looks at what they say, so it does not pick the 
 The hutch's outcomes are not records: they count towards no coverage, and their hits are still sent to the centre.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.records import Table
-from beamloop.model.results import HutchResult, JetStep, Verdict
+from beamloop.model.results import HutchResult, Interval, JetStep, Verdict
 from beamloop.refine.hutch_sample import FIRST_S, NEAR_S, HutchSample
 from beamloop.refine.review import SHOWN_STEPS, Review
 from beamloop.refine.sample import Book
@@ -28,6 +28,8 @@ TAKES_OVER, STAYS = 0.9, 0.75
 ENOUGH_HITS = (
     100  # A smaller sample of the hutch's is not worth preferring to what the centre has, or soon will.
 )
+# A trial reads a stay up to 8 s after its end. So the newest retired epochs keep the tallies of their last slices.
+KEPT_TAILS, TAIL_SLICES = 32, 400
 
 
 class ExpiringBook(Book, Protocol):
@@ -66,6 +68,7 @@ class HutchReview:
         self._samples: dict[int, HutchSample] = {}
         self._books: dict[int, ExpiringBook] = {}
         self._retired: dict[int, tuple[_Ends, Findings]] = {}
+        self._tails: dict[int, tuple[int, Table]] = {}  # With the first slice of each.
         self._unsettled: set[int] = set()  # Epochs with outcomes or slices that are not tallied yet.
         self._findings: dict[int, tuple[int, Findings]] = {}  # With the window in which they were worked out.
         self._shown: dict[int, Verdict] = {}
@@ -101,7 +104,7 @@ class HutchReview:
     def forget(self, number: int) -> None:
         """The epoch has a new indexing version. It is sampled anew only if the current verdict needs it."""
         self._review.forget(number)
-        for known in self._books, self._samples, self._retired, self._findings:
+        for known in self._books, self._samples, self._retired, self._tails, self._findings:
             known.pop(number, None)
         self._restored.discard(number)
         self._unsettled.discard(number)
@@ -121,15 +124,20 @@ class HutchReview:
             return False
         return shown is not None and (shown.indexer, shown.yield_) == ("hutch", "undecided")
 
-    def note(self, number: int, frames: list[int], resolutions_a: list[float], version: int = 0) -> None:
-        """NaN stands for a hit that was not indexed. `version` is the indexing version that the hits came with."""
+    def note(
+        self, number: int, frames: list[int], resolutions_a: Sequence[float | None], version: int = 0
+    ) -> None:
+        """As `HutchSample.note`. `version` is the indexing version that the hits came with."""
         if frames and number in self._samples and version == self._review.version_of(number):
             self._samples[number].note(frames, resolutions_a)
             self._unsettled.add(number)
 
     def tallies(self, number: int, first: int, end: int) -> Table:
-        """Of these slices of an epoch, for as long as it is sampled."""
-        return self._samples[number].tallies_of(first, end) if number in self._samples else np.zeros(0, TALLY)
+        """Of these slices of an epoch that is being sampled, or was lately."""
+        if number in self._samples:
+            return self._samples[number].tallies_of(first, end)
+        start, tail = self._tails.get(number, (0, np.zeros(0, TALLY)))
+        return tail[max(first - start, 0) : max(end - start, 0)]
 
     def own_verdict(self, number: int, of_centre: Verdict) -> Verdict:
         """The verdict to publish for an epoch, given the centre's."""
@@ -161,15 +169,22 @@ class HutchReview:
         self._shown[number] = published
 
     def best(self, among: Iterable[int]) -> int | None:
-        """By the hutch's figures only while the centre has none for some setting, and the hutch has them for all."""
-        among, centre = list(among), self._centre
+        """The centre's choice, unless the hutch prefers a setting for which the centre has no figures."""
+        among, centre, own = list(among), self._centre, self._review
+        chosen = centre.best(among)
         at_hutch = [n for n in among if n in self._shown and self._shown[n].indexer == "hutch"]
-        unknown = (n for n in at_hutch if not centre.has_yield(n))
-        if any((it := self.findings(n)) and it.result.hits_sampled >= ENOUGH_HITS for n in unknown) and all(
-            self._review.has_yield(n) or not centre.has_yield(n) for n in among if centre.is_steady(n)
-        ):
-            return self._review.best(among)
-        return centre.best(among)
+        unknown = [n for n in at_hutch if not centre.has_yield(n)]
+        if not any((it := self.findings(n)) and it.result.hits_sampled >= ENOUGH_HITS for n in unknown):
+            return chosen
+        ours = own.best(among)
+        if ours is None or chosen is None or own.has_yield(chosen):
+            return chosen if ours is None else ours
+        if centre.has_yield(ours):
+            return chosen
+        # No one indexer has seen both. The newest setting that both have indexed says how the two differ.
+        shared = (n for n in sorted(among, reverse=True) if _has_indexed(own, n) and _has_indexed(centre, n))
+        factor = next((_yield(centre, n).value / _yield(own, n).value for n in shared), 1.0)
+        return ours if factor * _yield(own, ours).low > _yield(centre, chosen).low else chosen
 
     def findings(self, number: int) -> Findings | None:
         """While the centre's verdict on an open epoch is shown, these are worked out only once a window."""
@@ -239,6 +254,11 @@ class HutchReview:
         self._review.catch_up(number)
         if findings := self.findings(number):
             self._retired[number] = self._ends(number), findings
+        size = len(self._samples[number].waiting)
+        start = max(size - TAIL_SLICES, 0)
+        self._tails[number] = start, self._samples[number].tallies_of(start, size).copy()
+        if len(self._tails) > KEPT_TAILS:
+            del self._tails[min(self._tails)]
         self._review.retire(number)
         del self._books[number], self._samples[number], self._findings[number]
 
@@ -283,6 +303,10 @@ class HutchReview:
         return not any(_has_indexed(self._review, n) for n in numbers) and any(
             _has_indexed(self._centre, n) for n in numbers
         )
+
+
+def _yield(review: Review, number: int) -> Interval:
+    return review.evidence(number).interval("yield") or Interval(0.0, 0.0, 1.0)
 
 
 def _has_indexed(review: Review, number: int) -> bool:

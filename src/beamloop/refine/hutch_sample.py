@@ -4,7 +4,8 @@ A slice's sample is its first usable hits in hash order, so it is a function of 
 the same one. A late hit that sorts before them displaces the last. The centre's outcomes play no part.
 """
 
-from collections.abc import Iterable
+import math
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 import numpy.typing as npt
@@ -24,7 +25,8 @@ WAIT_SLICES = 2  # A slice that lacks frames is sampled once this many newer one
 
 _HIT, _USABLE = Mark.HIT.value, Mark.USABLE.value
 _INDEXED, _FAILED = Status.INDEXED.value, Status.FAILED.value
-_WANTED = 255  # In place of a `Status`.
+# In place of a `Status`. A hit on which the indexer hung or crashed may be indexable or not.
+_UNKNOWN, _WANTED = 254, 255
 _PICK = np.dtype([("row", "<i4"), ("status", "u1"), ("resolution_a", "<f4")])
 
 
@@ -100,12 +102,15 @@ class HutchSample(Sample):
                 self._due.remove(index)
         return frames
 
-    def note(self, frames: list[int], resolutions_a: list[float]) -> None:
-        """NaN stands for a hit that was not indexed. The tallies take these in at the next `refresh`."""
+    def note(self, frames: list[int], resolutions_a: Sequence[float | None]) -> None:
+        """NaN stands for a hit that was not indexed, and None for no answer. The next `refresh` tallies them."""
         for frame, resolution_a in zip(frames, resolutions_a, strict=True):
             index = self.book.slice_of(frame)
             if (row := self.kept.row_of(index)) >= 0:
-                _note(self._picks[row], frame - self.book.first_frame_of(index), resolution_a)
+                status = (
+                    _UNKNOWN if resolution_a is None else _FAILED if math.isnan(resolution_a) else _INDEXED
+                )
+                _note(self._picks[row], frame - self.book.first_frame_of(index), status, resolution_a or 0.0)
                 self._noted.add(index)
 
     def _keep_rows(self, staying: npt.NDArray[np.bool_]) -> None:
@@ -119,7 +124,7 @@ class HutchSample(Sample):
         size = FIRST_HITS if index * self._grid.slice_s < FIRST_S else LATER_HITS
         own, answered, picked = _pick(self._picks[row := self.kept.row_of(index)], entries, keys, size)
         self._tally(row, first_frame, own, answered)
-        if picked > self._tallies["answered"][row]:
+        if picked > answered.sum():
             self._due.add(index)
 
 
@@ -127,7 +132,7 @@ def compile_kernels() -> None:
     picks, entries, slices = np.zeros(FIRST_HITS, _PICK), np.zeros(1, ENTRY), np.zeros(1, SLICE)
     own, answered, _ = _pick(picks, entries, sample_keys(0, 0, 1), 1)
     count_slice(np.zeros(1, TALLY), 0, 0, own, answered)
-    _note(picks, 0, 1.0)
+    _note(picks, 0, _INDEXED, 1.0)
     _differing(slices, *np.zeros((3, 1), np.int64))
     _fingerprint(slices, 0)
 
@@ -172,13 +177,15 @@ def _pick(
         answered[row] = own[row]["status"] != 0
         pick["row"], pick["status"] = row, own[row]["status"] if answered[row] else _WANTED
         pick["resolution_a"] = own[row]["resolution_a"] if answered[row] else 0
+        if pick["status"] == _UNKNOWN:
+            own[row]["status"] = 0
     return own, answered, len(rows)
 
 
 @kernel(nogil=False)
-def _note(picks: Table, row: int, resolution_a: float) -> None:
+def _note(picks: Table, row: int, status: int, resolution_a: float) -> None:
     for pick in picks:
         if pick["row"] == row:
-            pick["status"] = _FAILED if np.isnan(resolution_a) else _INDEXED
+            pick["status"] = status
             pick["resolution_a"] = resolution_a
             return
