@@ -4,7 +4,7 @@ An epoch that can get no more work is retired from the review, and only its last
 brings it back. An epoch whose shed hits are not yet next in line *rests* in the same way, until backfill comes near.
 """
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 import msgspec
 import numpy as np
@@ -98,12 +98,15 @@ class Judge:
     def is_final(self, number: int) -> bool:
         return number in self.retired and number not in self.review.resting
 
-    def rest_and_wake(self) -> None:
-        """Keep samples only for the epochs of the current verdict, and for those that backfill takes next."""
+    def rest_and_wake(self, stuck: Container[int] = ()) -> None:
+        """Keep samples only for the epochs of the current verdict, and for those that backfill takes next.
+
+        The `stuck` ones have hits that cannot be indexed for now, and must not keep later epochs resting.
+        """
         review, hits, slices, woken = self.review, 0, 0, 0
         recent = self._first_of_verdict()
         older = sorted(n for n in (*review.samples, *review.resting) if n < recent and n not in self.withheld)
-        for place, number in enumerate(older):
+        for place, number in enumerate(n for n in older if n not in stuck):
             book = self._books[number]
             if place < LEAST_AWAKE or (hits < AWAKE_HITS and slices < MOST_AWAKE_SLICES):
                 totals = book.totals

@@ -63,20 +63,25 @@ class Scheduler:
         orders = self._inherited(room)
         for place, number in enumerate(focus):
             orders += self._sample(
-                number, (room - _size(orders)) // (len(focus) - place), Priority.URGENT, stalled
+                number, (room - size_of(orders)) // (len(focus) - place), Priority.URGENT, stalled
             )
-        urgent += _size(orders)
+        urgent += size_of(orders)
         if (current := self._current()) is not None and current not in focus:
             room = min(credit - urgent, max(round(STEADY_SHARE * credit), 1)) - sampled
-            room = min(room, math.ceil(STEADY_SHARE * (most - _size(orders))))
+            room = min(room, math.ceil(STEADY_SHARE * (most - size_of(orders))))
             steady = self._sample(current, room, Priority.SAMPLE, stalled)
-            orders, sampled = orders + steady, sampled + _size(steady)
-        room = min(credit - urgent - sampled - backfilled, most - _size(orders))
+            orders, sampled = orders + steady, sampled + size_of(steady)
+        room = min(credit - urgent - sampled - backfilled, most - size_of(orders))
         orders += self._backfill(room, Priority.BACKFILL, stalled)
         return [order for order in orders if order.frames]
 
-    def has_work(self) -> bool:
-        return any(it.has_waiting() and it.book.epoch.has_cell for it in self._review.samples.values())
+    def backfill(self, room: int) -> list[Order]:
+        """Of any epoch, for room that nothing else wants."""
+        return [order for order in self._backfill(room, Priority.BACKFILL, ()) if order.frames]
+
+    def has_work(self, besides: Container[int] = ()) -> bool:
+        samples = (it for number, it in self._review.samples.items() if number not in besides)
+        return any(it.has_waiting() and it.book.epoch.has_cell for it in samples)
 
     def urgent_epochs(self) -> list[int]:
         """The epochs that a verdict is waiting for."""
@@ -112,7 +117,7 @@ class Scheduler:
         orders: list[Order] = []
         for number in (current, self._review.reference_of(current)):
             if self._can_index(number):
-                frames = self._review.samples[number].take_inherited(room - _size(orders))
+                frames = self._review.samples[number].take_inherited(room - size_of(orders))
                 orders.append(Order(number, frames, Priority.URGENT))
         return orders
 
@@ -120,7 +125,7 @@ class Scheduler:
         """Hits of one epoch, and the backfill that the last ones have earned."""
         due = max(min(int(self._backfill_owed[priority]), room), 0)
         backfill = self._backfill(due, priority, stalled)
-        frames = _spread(self._review.samples[number], room - _size(backfill), HITS_A_SLICE[priority])
+        frames = _spread(self._review.samples[number], room - size_of(backfill), HITS_A_SLICE[priority])
         self._backfill_owed[priority] += len(frames) * BACKFILL_FOR_ONE_HIT[priority] - due
         return [Order(number, frames, priority), *backfill]
 
@@ -145,7 +150,7 @@ class Scheduler:
         return orders
 
 
-def _size(orders: list[Order]) -> int:
+def size_of(orders: list[Order]) -> int:
     return sum(len(order.frames) for order in orders)
 
 
