@@ -24,6 +24,7 @@ from beamloop.deploy.layout import free_addresses
 from beamloop.model.commands import Command
 from beamloop.net.calls import Router
 from tests.control.stores import RealStores, patiently
+from tests.control.test_motor_record import permitted
 
 pytestmark = pytest.mark.system
 
@@ -194,7 +195,7 @@ def test_the_motion_of_a_record_hides_no_nudge_of_a_gateways_knob(beamline):
         devices = Devices(host, config)
         async with host.listen(config.motors, router), devices.connected():
             before = (await patiently(lambda: devices.read_knobs(1)))[1]
-            await devices.move(1, Order(1, "far", {"distance_mm": 100.0}, ""), lambda: True)
+            await devices.move(1, Order(1, "far", {"distance_mm": 100.0}, ""), permitted)
             while not (read := await devices.read_knobs(1))[0].moving:
                 await asyncio.sleep(0.005)
             assert read[1] == before

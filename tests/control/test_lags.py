@@ -27,7 +27,7 @@ def lag_after(steps, readback_lag_s=0.0, every_s=0.01):
     for place, step in enumerate([shows(0), *steps]):
         now = place * every_s
         if step is ORDER:
-            lags.suspect(["jet_um"], now)
+            lags.order(["jet_um"], now)
         else:
             lags.see(step, Span(now, now))
     return max(lags.end - now, 0.0)
@@ -43,6 +43,11 @@ CASES = {
     "an order to stay": ([ORDER, shows(1)], 0.0),
     "a nudge after an order that moved nothing": ([ORDER, shows(0), shows(1)], 1.0),
     "a stall that goes on": ([ORDER, shows(1, 2.0), shows(2, 5.0)], 0.0),
+    "a nudge during a move": (
+        [ORDER, shows(1, 1.0, moving=True), shows(2, 2.0, moving=True), shows(2, 5.0)],
+        1.0,
+    ),
+    "a nudge just after a move": ([ORDER, shows(1, 1.0, moving=True), shows(2, 5.0)], 1.0),
     "a nudge during a stall": ([ORDER, shows(1, 2.0), shows(2, 2.0)], 1.0),
     "a retry that is announced": ([ORDER, shows(1, 5.0, tentative=True), shows(2, 5.0)], 0.0),
     "a nudge after the retries": ([shows(1, 5.0, tentative=True), shows(1, 5.0), shows(2, 5.0)], 1.0),

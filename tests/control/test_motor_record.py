@@ -6,6 +6,7 @@ journal/motor-record-faults.md, which caproto's imitation does not.
 
 import asyncio
 from collections import defaultdict
+from contextlib import suppress
 
 import pytest
 
@@ -29,6 +30,9 @@ class Ioc:
 
     def monitor(self, name, on_value, on_connection):
         self.monitors[name.partition(".")[2]] = on_value
+
+    def connected(self, name):
+        return True
 
     def writable(self, name):
         return True
@@ -83,9 +87,13 @@ def with_motor(story):
     world.run(begin())
 
 
+async def permitted():
+    pass
+
+
 async def move(motors, target):
     await motors.check({"z": target})
-    await motors.move({"z": target}, lambda: True)
+    await motors.move({"z": target}, permitted)
 
 
 @pytest.mark.parametrize("at_limit", [False, True])
@@ -111,7 +119,7 @@ def test_a_record_without_its_controller_is_neither_believed_nor_moved_until_it_
 def test_a_stop_that_clears_the_alarm_does_not_make_the_record_healthy(ours):
     async def story(ioc, motors):
         ioc.report(COMM_ERROR)
-        await (motors.stop() if ours else ioc.write("m.STOP", 1))
+        await (motors.stop(1, permitted) if ours else ioc.write("m.STOP", 1))
         assert ioc.fields["SEVR"] == 0
         with pytest.raises(Unreachable, match="communication error"):
             await motors.read()
@@ -148,11 +156,11 @@ def test_a_record_that_ignores_writes_refuses_a_move_and_admits_a_stop_that_fail
         ioc.fields["DISP"] = 1
         with pytest.raises(Refused, match="DISP"):
             await move(motors, 1.0)
-        await motors.stop()
+        await motors.stop(1, permitted)
         assert (await motors.read()).values == {"z": 0}
         ioc.fields["DMOV"] = 0
         with pytest.raises(Refused, match="ignored the stop"):
-            await motors.stop()
+            await motors.stop(2, permitted)
 
     with_motor(story)
 
@@ -164,11 +172,28 @@ def test_a_record_disabled_by_its_link_does_not_move_when_it_is_enabled_again(af
             ioc.disable_link = not after_the_check
             await motors.check({"z": 1.0})
             ioc.disable_link = 1
-            await motors.move({"z": 1.0}, lambda: True)
+            await motors.move({"z": 1.0}, permitted)
         assert (await motors.read()).values == {"z": 0}
         ioc.disable_link = 0
         ioc.report()
         assert (await motors.read()).values == {"z": 0}
+
+    with_motor(story)
+
+
+@pytest.mark.parametrize("after_a_fault", [False, True])
+def test_a_target_that_somebody_left_in_a_disabled_record_is_not_started(after_a_fault):
+    async def story(ioc, motors):
+        if after_a_fault:
+            ioc.report(COMM_ERROR)
+            ioc.faults = 0
+        ioc.disable_link = 1
+        await ioc.write("m.VAL", 7.0)
+        ioc.disable_link = 0
+        for attempt in motors.read(), motors.check({"z": 1.0}):
+            with suppress(Refused, Unreachable):
+                await attempt
+        assert ioc.fields["RBV"] == 0
 
     with_motor(story)
 

@@ -69,8 +69,9 @@ def test_a_lost_store_takes_only_entries_that_the_hutch_signed(signer, sent_as, 
     async def story():
         await asyncio.sleep(1)
         following = int(await bench.store.get("agent/sequence")) + 1
+        writes = {"added": b"1", "agent/sequence": b"%d" % following}
         records = as_records(
-            Entry(99, following, following, {"added": b"1", "agent/sequence": b"%d" % following})
+            Entry(99, following, following, writes, int(await bench.store.get("agent/opened")))
         )
         if signer:
             records = signed(signer, BatchId(Kind.WITNESS, 0), records)

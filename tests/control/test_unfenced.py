@@ -1,11 +1,14 @@
 """A motor record cannot turn away a deposed agent. Here it is a dictionary, under virtual time."""
 
 import asyncio
+from contextlib import aclosing
 
+import msgspec
 import pytest
 
 from beamloop.config.instrument import KnobConfig
 from beamloop.control.agent.evidence import Span
+from beamloop.control.agent.state import HEAD_KEY, Head
 from beamloop.control.epics.counter import ImageCount
 from beamloop.control.instrument import Series
 from tests.control.bench import Bench
@@ -16,9 +19,9 @@ def bench(monkeypatch):
     bench = Bench(more_knobs={"x_mm": KnobConfig((-9.0, 9.0), pv="m")}, readback_lag_s=0.001)
     fields = {"m.RBV": 0.0, "m.VAL": 0.0, "m.DMOV": 1.0, "m.SET": 0, "m.LLM": -5.0, "m.HLM": 5.0}
     fields |= {"m.SEVR": 0, "m.SPMG": 3, "m.DISV": 1}
-    fields |= {f"m.{name}": 0 for name in ("STAT", "MSTA", "DISP", "DISA", "STUP")}
+    fields |= {f"m.{name}": 0 for name in ("STAT", "MSTA", "DISP", "DISA", "STUP", "LVAL")}
     bench.fields = fields
-    bench.written, bench.checking = [], asyncio.Event()
+    bench.written, bench.checking, bench.away = [], asyncio.Event(), set()
 
     class Record:
         async def open(self, names): ...
@@ -26,6 +29,9 @@ def bench(monkeypatch):
         async def close(self): ...
 
         def monitor(self, *_): ...
+
+        def connected(self, name):
+            return name.partition(".")[0] not in bench.away
 
         def writable(self, _):
             return True
@@ -68,9 +74,13 @@ def test_a_paused_record_is_given_no_move_to_make_later(bench):
 
 
 async def lose_agent_just_before_the_write(bench, fault):
+    """It has committed that it is about to write."""
     first, before = await bench.active_agent(), bench.map.current.number
     sending = asyncio.create_task(bench.send(id="lost", set={"x_mm": 1.0}))
-    await bench.checking.wait()
+    async with aclosing(bench.store.watch(HEAD_KEY)) as updates:
+        async for update in updates:
+            if msgspec.json.decode(update.entries[HEAD_KEY], type=Head).told_records[0]:
+                break
     fault(first)
     assert (await sending).status == "accepted"
     epoch = await bench.settled(before)
@@ -98,6 +108,72 @@ def test_a_person_can_vouch_for_an_agent_that_is_gone(bench):
         await bench.change(confirm=True)
         await bench.change(set={"x_mm": 2.0})
         assert bench.written == [("m.VAL", 2.0)]
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("fault", ["pause", "power_loss"])
+def test_a_move_that_its_agent_has_not_begun_to_write_is_made_once_by_the_successor(bench, fault):
+    async def story():
+        first = await bench.active_agent()
+        sending = asyncio.create_task(bench.send(id="move", set={"x_mm": 1.0}))
+        await bench.checking.wait()
+        getattr(bench.world, fault)(first)
+        assert (await sending).status == "accepted"
+        assert (await bench.settled(0)).setting["x_mm"] == 1.0
+        await bench.change(set={"x_mm": 2.0})
+        if fault == "pause":
+            bench.world.resume(first)
+        await asyncio.sleep(2)
+        assert bench.written == [("m.VAL", 1.0), ("m.VAL", 2.0)]
+
+    bench.run(story)
+
+
+def test_a_deposed_agent_does_not_stop_a_motor_for_its_old_move(bench):
+    async def story():
+        first, bench.instrument.move_s = await bench.active_agent(), 2.0
+        await bench.send(set={"x_mm": 1.0, "jet_um": 5.0})
+        await asyncio.sleep(0.5)
+        bench.world.partition([first], ["store0"])
+        bench.world.pause(first)
+        await asyncio.sleep(bench.cluster.instrument.move_timeout_s + 1)
+        bench.world.resume(first)
+        await asyncio.sleep(5)
+        assert bench.written == [("m.VAL", 1.0)]
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("failover", [False, True])
+def test_one_stop_is_written_once_while_the_gateway_is_away(bench, failover):
+    async def story():
+        bench.world.kill("instrument")
+        await asyncio.sleep(0.5)
+        assert (await bench.send(stop=True)).status == "accepted"
+        await asyncio.sleep(1)
+        if failover:
+            bench.world.kill(await bench.active_agent())
+        await asyncio.sleep(3)
+        assert bench.written == [("m.STOP", 1)]
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("still_moving", [False, True])
+def test_a_stop_reaches_the_gateway_at_once_and_a_record_when_its_ioc_is_back(bench, still_moving):
+    async def story():
+        bench.instrument.move_s = 30.0
+        await bench.send(set={"jet_um": 5.0})
+        await asyncio.sleep(1)
+        bench.away.add("m")
+        await bench.send(id="stop", stop=True)
+        await asyncio.sleep(0.05)
+        assert (bench.instrument.actuations[-1], bench.written) == (("stop", {}), [])
+        bench.fields["m.DMOV"] = not still_moving
+        bench.away.clear()
+        await asyncio.sleep(1)
+        assert bench.written == [("m.STOP", 1)] * still_moving
 
     bench.run(story)
 

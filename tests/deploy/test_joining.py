@@ -11,7 +11,9 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.config.detector import DetectorConfig
 from beamloop.config.indexing import IndexingConfig
 from beamloop.config.instrument import InstrumentConfig
+from beamloop.deploy.joining import found_if_alone
 from beamloop.errors import InputError
+from beamloop.net.access import membership_of
 from beamloop.net.calls import Caller, Router
 from beamloop.net.experiment import Membership, OtherExperiment
 from beamloop.net.health import Health, HealthRequest, answer_health
@@ -147,6 +149,46 @@ def test_a_program_without_a_folder_stays_with_the_experiment_that_it_first_met(
             await lane.connect("edge1:1")
 
     told(story)
+
+
+def test_a_founder_that_is_wiped_before_another_edge_node_has_joined_leaves_one_identity():
+    async def story(site):
+        site.world.partition(["edge0"], ["store0"])
+        await site.start("edge0", "edge1", "edge2", "store1", "store0")
+        for name in "edge1", "edge2", "store1":
+            site.world.pause(name)
+        site.world.heal()
+        await asyncio.sleep(2)
+        assert site.stamps("edge0") != {""} == site.stamps("edge1", "edge2", "store1")
+        for name in HUTCH:
+            site.world.kill(name)
+        await site.start("edge0", wiped=True)
+        await site.start(*(name for name in HUTCH if name not in ("edge0", "store0")))
+        await site.start("store0")
+        assert len(site.stamps(*HUTCH)) == 1
+
+    told(story)
+
+
+def test_a_folder_that_is_emptied_while_its_node_runs_is_stamped_again():
+    async def story(site):
+        await site.start(*HUTCH)
+        site.world.disks["edge1"].files.clear()
+        await asyncio.sleep(0.5)
+        assert site.stamps("edge1") == site.stamps("edge0")
+
+    told(story)
+
+
+@pytest.mark.parametrize("name", ["edge0", "broker0", "gateway"])
+def test_an_emptied_hutch_takes_no_identity_from_the_centres_folders_on_its_machine(tmp_path, name):
+    nodes = [replace(it, machine="one") for it in (*NODES, Node("broker0", "broker", "broker0:1"))]
+    cluster = replace(CLUSTER, node=tuple(nodes), folder=str(tmp_path))
+    (tmp_path / "data/archive0").mkdir(parents=True)
+    (tmp_path / "data/archive0/old.experiment").touch()
+    found_if_alone(cluster, cluster.named("store0"))
+    assert membership_of(cluster, name).experiment.startswith("data-")
+    assert membership_of(cluster, "archive0").experiment == "old"
 
 
 def test_a_folder_that_was_copied_over_another_is_refused():

@@ -10,7 +10,7 @@ from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.readings import require_numeric_distance
-from beamloop.control.agent.restoring import restore
+from beamloop.control.agent.restoring import Restorer
 from beamloop.control.agent.tenure import Tenure, resume
 from beamloop.control.agent.witness import Witness
 from beamloop.control.lease import Lease, lead
@@ -31,7 +31,11 @@ log = logging.getLogger(__name__)
 
 LEASE = "agent"
 SEAL_POLL_S = 0.1
-READ_AHEAD_EVERY_S = 60.0
+READ_AHEAD_EVERY_S = 10.0
+OTHER_PAST = (
+    "witness: {} changes to the epoch map are of another past, as when the hutch was put back from a backup. They "
+    "and the frames of their runs are kept, but are in no result. See docs/experiments.md."
+)
 
 
 async def run(host: Host, cluster: Cluster, node: Node) -> None:
@@ -56,6 +60,7 @@ class Agent:
             self._cell = storable_cell(read_cell(cell_file).text()) if cell_file.is_file() else ""
         self._tenure: Tenure | None = None
         self._seal_trouble: str | None = None
+        self._set_apart = 0
 
     async def run(self, address: str) -> None:
         router = Router()
@@ -75,12 +80,12 @@ class Agent:
 
     async def _serve(self, lease: Lease) -> None:
         host, cluster = self._host, self._cluster
-        sequencer, sequence = await resume(host, cluster, self._store, lease.term)
+        sequencer, sequence, opened = await resume(host, cluster, self._store, lease.term)
         sequencer.on_indexer(Indexer(cluster.indexing.indexer, cluster.indexing.options), host.now())
         sequencer.on_tagging(cluster.tags.tagging, host.now())
         if self._cell:
             sequencer.on_cell_file(self._cell, host.now())
-        committer = Committer(host, lease, self._witness, sequencer, sequence)
+        committer = Committer(host, lease, self._witness, sequencer, sequence, opened)
         self._tenure = Tenure(host, self._store, lease.term, self._devices, sequencer, committer)
         try:
             await self._tenure.run(Mover(host, cluster, lease, self._devices, sequencer, committer))
@@ -88,15 +93,21 @@ class Agent:
             self._tenure = None
 
     async def _read_ahead(self) -> None:
-        """So that a restore has only the last minute of the witness left to read."""
-        await self._witness.gather()
+        """So that a restore has little of the witness left to read, and another past is noticed."""
+        testimony, _ = await self._witness.gather()
+        self._set_apart = testimony.set_apart
 
     async def _keep_restoring(self) -> NoReturn:
+        restorer = None
         while True:
             seal = trouble = None
             try:
                 if seal := await self._sealed_store.get(SEAL_KEY):
-                    await restore(self._sealed_store, self._witness, seal)
+                    if restorer is None or restorer.seal != seal:
+                        restorer = Restorer(
+                            self._host, self._cluster, self._sealed_store, self._witness, seal
+                        )
+                    await restorer.attempt()
             except BeamloopError as error:
                 trouble = (
                     f"The control store is closed until it is known to be current. {error}" if seal else None
@@ -113,7 +124,8 @@ class Agent:
 
     def _health(self) -> Health:
         tenure = self._tenure
-        alarms = tuple(filter(None, [self._seal_trouble, *(tenure.alarms() if tenure else ())]))
+        other_past = OTHER_PAST.format(self._set_apart) if self._set_apart else None
+        alarms = tuple(filter(None, [self._seal_trouble, other_past, *(tenure.alarms() if tenure else ())]))
         gauges = {"commands_total": float(tenure.sequencer.head.decisions)} if tenure else {}
         members, progress = self._host.membership.members.known, self._steward.progress
         return Health(

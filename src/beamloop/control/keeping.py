@@ -2,11 +2,15 @@
 
 A watermark comes forty times a second, and only the newest matters. So a keeper appends it to a small file of its own,
 and not to the log. That sync runs beside those of the frames below it, which results must wait for anyway.
+
+A keeper also remembers the highest term that it has heard of, and no agent of a lower one can commit. A lease could
+not ensure that: after a move to another machine there may be two stores, each with an agent that holds its lease.
 """
 
 import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
+from typing import TypeVar
 
 import msgspec
 import xxhash
@@ -19,23 +23,58 @@ from beamloop.net.calls import Caller, Router
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
 from beamloop.net.wire import Message
+from beamloop.storage.copies import require_name
 from beamloop.storage.placement import in_order_of_preference
 
 COPIES = 2
 ASKED_AT_ONCE = 3  # So that one slow or silent node costs no time.
 ASK_MORE_AFTER_S = 0.2
-TIMEOUT_S = 5.0
+TIMEOUT_S, ASK_TIMEOUT_S = 5.0, 2.0
 FILE = "watermark"
 FORMAT_VERSION = 1
+FENCE_FILE = "term"
 MAX_LINES = 4096  # Then the file is begun again.
+UNCOMMITTED_BEATS = 8  # For a line that does not say which beat was committed.
+
+T = TypeVar("T")
 
 
 class KeepWatermark(Message, frozen=True):
     watermark: Watermark | None  # None only asks.
+    term: int | None = None  # Of the agent that is about to commit.
+    committed_beat: int = 0  # Of the newest watermark that the store is known to hold.
 
 
-class WatermarkKept(Message, frozen=True):
+class FenceAgents(Message, frozen=True):
+    """A store with this seal is being opened, and its terms will lie above this one."""
+
+    term: int
+    seal: bytes
+
+
+class Kept(Message, frozen=True):
+    name: str
     watermark: Watermark | None
+    committed_beat: int
+    term: int
+    seal: bytes  # Of the store that has claimed `term`, until one of its agents is heard of.
+    served_an_agent: bool  # Since this process began. If so, its folder was not put back from a backup since.
+
+
+class Outranked(Unreachable):
+    """An edge node knows of a later term."""
+
+
+class _Fence(msgspec.Struct, frozen=True):
+    term: int = 0
+    seal: bytes = b""
+
+
+class _Line(msgspec.Struct, frozen=True):
+    """What a line of the file has besides its watermark."""
+
+    beat: int
+    committed_beat: int | None = None
 
 
 def newest(*marks: Watermark | None) -> Watermark | None:
@@ -48,47 +87,83 @@ class Keeper:
     def __init__(self, host: Host, router: Router) -> None:
         self._host = host
         self._kept: Watermark | None = None
-        self._loaded = False
+        self._committed_beat = 0
+        self._fence = _Fence()
+        self._loaded = self._served_an_agent = False
         self._lines = 0  # That this process has synced. 0: the file's end may be torn, so it is replaced.
         self._turn = asyncio.Lock()
-        router.call(KeepWatermark, self._keep)
+        router.call(KeepWatermark, self._answer)
+        router.call(FenceAgents, self._answer)
 
-    async def _keep(self, request: KeepWatermark, _: memoryview) -> WatermarkKept:
-        if request.watermark and (reason := self._host.membership.members.refusal(self._host.name)):
+    async def _answer(self, request: KeepWatermark | FenceAgents, _: memoryview) -> Kept:
+        keeps = isinstance(request, KeepWatermark) and (request.watermark or request.term is not None)
+        if keeps and (reason := self._host.membership.members.refusal(self._host.name)):
             raise Refused(reason)
         try:
             # A write goes on when its caller hangs up, and must keep its turn until it ends.
-            return WatermarkKept(await asyncio.shield(self._raise_to(request.watermark)))
+            return await asyncio.shield(self._take(request))
         except OSError as error:
             raise Refused(f"Its disk fails: {error}") from None
 
-    async def _raise_to(self, offered: Watermark | None) -> Watermark | None:
+    async def _take(self, request: KeepWatermark | FenceAgents) -> Kept:
         async with self._turn:
             if not self._loaded:
-                self._kept, self._loaded = await self._host.offload(self._read), True
-            kept, mark = self._kept, newest(self._kept, offered)
-            if offered and mark and not (self._lines and kept and _place(kept) == _place(mark)):
-                lines, self._lines = self._lines % MAX_LINES, 0
-                await self._host.offload(self._write, mark, lines == 0)
-                self._lines = lines + 1
-            self._kept = mark
-            return mark
+                await self._host.offload(self._load)
+            if isinstance(request, FenceAgents):
+                if request.term > self._fence.term or self._fence == _Fence():
+                    await self._raise_fence(_Fence(request.term, request.seal))
+            elif request.term is None:
+                await self._raise_to(request)
+            elif request.term >= self._fence.term:
+                await self._raise_fence(_Fence(request.term))
+                await self._raise_to(request)
+                self._served_an_agent = True
+            term, seal = self._fence.term, self._fence.seal
+            return Kept(self._host.name, self._kept, self._committed_beat, term, seal, self._served_an_agent)
 
-    def _read(self) -> Watermark | None:
+    async def _raise_fence(self, fence: _Fence) -> None:
+        if fence != self._fence:
+            await self._host.offload(self._host.disk.replace, FENCE_FILE, _line(fence))
+            self._fence = fence
+
+    async def _raise_to(self, offer: KeepWatermark) -> None:
+        kept, mark = self._kept, newest(self._kept, offer.watermark)
+        self._committed_beat = max(self._committed_beat, offer.committed_beat)
+        if offer.watermark and mark and not (self._lines and kept and _place(kept) == _place(mark)):
+            lines, self._lines = self._lines % MAX_LINES, 0
+            line = _line(msgspec.structs.asdict(mark) | {"committed_beat": self._committed_beat})
+            await self._host.offload(self._write, line, lines == 0)
+            self._lines = lines + 1
+        self._kept = mark
+
+    def _load(self) -> None:
+        self._kept = newest(*self._read(FILE, Watermark))
+        for line in self._read(FILE, _Line):
+            committed = line.beat - UNCOMMITTED_BEATS if line.committed_beat is None else line.committed_beat
+            self._committed_beat = max(self._committed_beat, committed)
+        self._fence = next(iter(self._read(FENCE_FILE, _Fence)), _Fence())
+        self._loaded = True
+
+    def _read(self, name: str, kind: type[T]) -> list[T]:
         with suppress(FileNotFoundError):
-            lines = (line.partition(b" ") for line in self._host.disk.read(FILE).split(b"\n"))
-            texts = [text for checksum, _, text in lines if checksum == _checksum(text)]
-            return newest(*(msgspec.json.decode(text, type=Watermark) for text in texts))
-        return None
+            lines = (line.partition(b" ") for line in self._host.disk.read(name).split(b"\n"))
+            return [
+                msgspec.json.decode(it, type=kind) for checksum, _, it in lines if checksum == _checksum(it)
+            ]
+        return []
 
-    def _write(self, mark: Watermark, afresh: bool) -> None:
-        text, disk = msgspec.json.encode(mark), self._host.disk
-        line = b"%s %s\n" % (_checksum(text), text)
+    def _write(self, line: bytes, afresh: bool) -> None:
+        disk = self._host.disk
         if afresh:
             disk.replace(FILE, line)
         else:
             disk.append(FILE, line)
             disk.sync(FILE)
+
+
+def _line(content: object) -> bytes:
+    text = msgspec.json.encode(content)
+    return b"%s %s\n" % (_checksum(text), text)
 
 
 def _place(mark: Watermark) -> tuple[int, int]:
@@ -110,16 +185,17 @@ class Keepers:
     def __init__(self, host: Host, edges: Sequence[Node]) -> None:
         members = host.membership.members
         self._callers = ByNode(members, edges, lambda node: Caller(host, node.address))
+        self._nodes = ByNode(members, edges, lambda node: node)
         self._line = ByNode(members, edges, lambda node: node, _in_line)
         self._failed: dict[str, None] = {}  # The latest comes last.
-        self._calls: dict[str, asyncio.Task[bool]] = {}
+        self._calls: dict[str, asyncio.Task[Kept | None]] = {}
 
-    async def keep(self, mark: Watermark) -> None:
-        """Raises `Unreachable` unless two nodes hold it."""
-        wanted = min(COPIES, len(self._callers))
+    async def keep(self, mark: Watermark | None, term: int | None = None, committed_beat: int = 0) -> None:
+        """Raises `Unreachable` unless two nodes hold it, and know of no later term than this."""
+        wanted, request = min(COPIES, len(self._callers)), KeepWatermark(mark, term, committed_beat)
         asked: set[str] = set()
-        waiting: set[asyncio.Task[bool]] = set()
-        answered: set[asyncio.Task[bool]] = set()
+        waiting: set[asyncio.Task[Kept | None]] = set()
+        answered: set[asyncio.Task[Kept | None]] = set()
         while wanted > 0:
             if not answered or not waiting:
                 line = [name for name in self._line if name not in self._failed]
@@ -127,7 +203,7 @@ class Keepers:
                 idle = [name for name in line if name not in self._calls and name not in asked]
                 for name in idle[:ASKED_AT_ONCE]:
                     asked.add(name)
-                    waiting.add(call := asyncio.create_task(self._tell(name, mark)))
+                    waiting.add(call := asyncio.create_task(self._tell(name, request)))
                     self._calls[name] = call
             if not waiting and not self._calls:
                 raise Unreachable("Fewer than two edge nodes can save it.")
@@ -137,15 +213,25 @@ class Keepers:
                 waiting | earlier, timeout=ASK_MORE_AFTER_S, return_when=asyncio.FIRST_COMPLETED
             )
             answered, waiting = done & waiting, waiting - done
-            wanted -= sum(call.result() for call in answered)
+            answers = [kept for call in answered if (kept := call.result())]
+            if term is not None and any(kept.term > term for kept in answers):
+                raise Outranked(
+                    "The edge nodes obey a later agent, so another control store may have been opened. Stop the one "
+                    "that is not wanted. If that is the other, then restart this one's store nodes."
+                )
+            wanted -= len(answers)
 
-    async def ask(self, name: str) -> Watermark | None:
-        return (await self._callers[name].call(KeepWatermark(None), WatermarkKept, timeout_s=1.0)).watermark
+    async def ask(self, name: str) -> Kept:
+        return await self._call(name, KeepWatermark(None))
+
+    async def fence(self, name: str, term: int, seal: bytes) -> Kept:
+        return await self._call(name, FenceAgents(term, seal))
 
     async def keep_again(self, holders: Sequence[str]) -> None:
         """Put the newest that any of these holds on two nodes that stay."""
-        if mark := newest(*[await self.ask(name) for name in holders if name in self._callers]):
-            await self.keep(mark)
+        answers = [await self.ask(name) for name in holders if name in self._callers]
+        if mark := newest(*(kept.watermark for kept in answers)):
+            await self.keep(mark, None, max(kept.committed_beat for kept in answers))
 
     def close(self) -> None:
         for call in self._calls.values():
@@ -153,13 +239,18 @@ class Keepers:
         for caller in self._callers.ever():
             caller.close()
 
-    async def _tell(self, name: str, mark: Watermark) -> bool:
+    async def _call(self, name: str, request: Message, timeout_s: float = ASK_TIMEOUT_S) -> Kept:
+        node = self._nodes[name]
+        kept = await self._callers[name].call(request, Kept, timeout_s=timeout_s)
+        require_name(node, kept.name)
+        return kept
+
+    async def _tell(self, name: str, request: KeepWatermark) -> Kept | None:
         try:
-            await self._callers[name].call(KeepWatermark(mark), WatermarkKept, timeout_s=TIMEOUT_S)
+            return await self._call(name, request, TIMEOUT_S)
         except BeamloopError:
             self._failed.pop(name, None)
             self._failed[name] = None
-            return False
+            return None
         finally:
             del self._calls[name]
-        return True

@@ -29,7 +29,7 @@ SUSPECT_S = 0.15  # After this much silence, a standby looks whether the holder 
 # A restored store may have forgotten terms, so it starts them again this far above the highest that is known.
 _TERMS_SKIPPED = 10_000
 _NOBODY = ""
-_FLOOR_KEY = PREFIX + "/floor"
+FLOOR_KEY = PREFIX + "/floor"
 
 
 class Deposed(BeamloopError):
@@ -50,17 +50,17 @@ def holder_in(entry: bytes) -> Holder:
 def next_floor(entries: Mapping[str, bytes], known_term: int) -> int:
     """A term above all earlier ones, from which a restored store counts on. 0 if there have been none."""
     terms = [holder_in(entries[key]).term for key in _leases_in(entries)]
-    highest = max(known_term, int(entries.get(_FLOOR_KEY, 0)), *terms)
+    highest = max(known_term, int(entries.get(FLOOR_KEY, 0)), *terms)
     return (highest // _TERMS_SKIPPED + 1) * _TERMS_SKIPPED if highest else 0
 
 
 def ending_all(entries: Mapping[str, bytes], floor: int) -> Writes:
     """The writes that end every lease among these entries, and keep all later terms above `floor`."""
-    return {**dict.fromkeys(_leases_in(entries)), _FLOOR_KEY: b"%d" % floor}
+    return {**dict.fromkeys(_leases_in(entries)), FLOOR_KEY: b"%d" % floor}
 
 
 def _leases_in(entries: Mapping[str, bytes]) -> list[str]:
-    return [key for key in entries if key.startswith(PREFIX) and key != _FLOOR_KEY]
+    return [key for key in entries if key.startswith(PREFIX) and key != FLOOR_KEY]
 
 
 def restored_between(earlier_term: int, term: int) -> bool:
@@ -127,8 +127,8 @@ async def acquire(host: Host, store: Store, name: str, rivals: Sequence[Node] = 
     silent_s, looked = 0.0, False
     while True:
         try:
-            entries = await store.read(keys=[key, _FLOOR_KEY])
-            entry, floor = entries.get(key), entries.get(_FLOOR_KEY)
+            entries = await store.read(keys=[key, FLOOR_KEY])
+            entry, floor = entries.get(key), entries.get(FLOOR_KEY)
             # Only time in which the store answered counts as silence: the holder could not renew otherwise.
             silent_s = silent_s + POLL_S if entry == seen else 0.0
             looked, seen = looked and entry == seen, entry
@@ -140,7 +140,7 @@ async def acquire(host: Host, store: Store, name: str, rivals: Sequence[Node] = 
                 free = rival is not None and await _has_ended(host, rival)
             if free:
                 mine = Holder(host.name, (holder.term if holder else int(floor or 0)) + 1, token, 0)
-                if await store.commit({key: entry, _FLOOR_KEY: floor}, {key: msgspec.json.encode(mine)}):
+                if await store.commit({key: entry, FLOOR_KEY: floor}, {key: msgspec.json.encode(mine)}):
                     return Lease(host, store, name, mine)
         except Unreachable:
             silent_s = min(silent_s, EXPIRY_S / 2)

@@ -1,8 +1,9 @@
 """A node learns its experiment, and stamps its folder, before it takes up its role.
 
 A node with an empty disk asks the others. The first edge node draws a new identity only once every edge node and most
-store nodes have said that they know none. A hutch node never asks the compute centre, so an archive that was left
-running cannot draw the next team into its experiment.
+store nodes have said that they know none. It may lose its disk at any moment and draw another, so no node but an edge
+node takes its word alone. Only an archive node asks the compute centre, so an archive that was left
+behind cannot draw the next team into its experiment.
 """
 
 import asyncio
@@ -16,7 +17,7 @@ from typing import NoReturn
 from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node, machine_of
 from beamloop.deploy.roles import Run
 from beamloop.errors import Unreachable
-from beamloop.net.access import experiments_here, folder_of
+from beamloop.net.access import folder_of, hutch_experiments_here
 from beamloop.net.disk import FolderDisk
 from beamloop.net.health import JOINING_GAUGE, Health, HealthRequest
 from beamloop.net.host import Connection, Host
@@ -27,6 +28,7 @@ log = logging.getLogger(__name__)
 
 ASK_EVERY_S = 0.1
 WAIT_FOR_ALL_S = 0.2
+STAMP_EVERY_S = 0.25
 _ROLES_WITH_DATA = ("edge", "archive", "store", "ledger")
 
 
@@ -36,10 +38,24 @@ async def as_member(role: Run, host: Host, cluster: Cluster, node: Node, **keywo
         return await role(host, cluster, node, **keywords)
     await _Joining(host, host.membership.members.known.applied_to(cluster), node).run()
     saving = asyncio.create_task(keep_members_saved(host))
+    stamping = asyncio.create_task(_keep_stamped(host))
     try:
         await role(host, cluster, node, **keywords)
     finally:
         saving.cancel()
+        stamping.cancel()
+
+
+async def _keep_stamped(host: Host) -> NoReturn:
+    """Somebody may empty the folder. With new data and no stamp, it would pass for one from before 0.3."""
+    stamp = host.membership.experiment + STAMP_SUFFIX
+    while True:
+        await asyncio.sleep(STAMP_EVERY_S)
+        with suppress(OSError):
+            try:
+                await host.offload(host.disk.read, stamp)
+            except FileNotFoundError:
+                await host.offload(host.disk.replace, stamp)
 
 
 def found_if_alone(cluster: Cluster, node: Node) -> None:
@@ -52,7 +68,7 @@ def found_if_alone(cluster: Cluster, node: Node) -> None:
         lock = os.open(cluster.experiment_folder, os.O_RDONLY)
         try:
             fcntl.flock(lock, fcntl.LOCK_EX)
-            if not experiments_here(cluster):
+            if not hutch_experiments_here(cluster):
                 disk.replace(new_identity(cluster.experiment_path, secrets.token_bytes(6)) + STAMP_SUFFIX)
         finally:
             os.close(lock)
@@ -66,7 +82,7 @@ class _Joining:
         self._peers = {
             peer.health_address: peer
             for peer in cluster.node
-            if peer.address and peer != node and (node.role in REMOTE_ROLES or peer.role not in REMOTE_ROLES)
+            if peer.address and peer != node and (node.role == "archive" or peer.role not in REMOTE_ROLES)
         }
         self._heard: dict[str, str] = {}  # The experiment of each peer that answers. Empty if it knows none.
         self._tried: set[str] = set()
@@ -91,11 +107,16 @@ class _Joining:
     async def _decide(self) -> str:
         while True:
             if len(self._tried) == len(self._peers) or self._host.now() > self._began + WAIT_FOR_ALL_S:
-                if experiment := prevailing(self._heard):
+                if (experiment := prevailing(self._heard)) and self._will_last(experiment):
                     return experiment
                 if self._may_found():
                     return new_identity(self._host.membership.badge.data, self._host.random.randbytes(6))
             await asyncio.sleep(ASK_EVERY_S / 10)
+
+    def _will_last(self, experiment: str) -> bool:
+        edges = self._cluster.nodes("edge")
+        knowing = [self._peers[address] for address, it in self._heard.items() if it == experiment]
+        return self._node.role == "edge" or len(edges) < 2 or knowing != edges[:1]
 
     def _may_found(self) -> bool:
         edges, stores = self._cluster.nodes("edge"), self._cluster.nodes("store")

@@ -18,7 +18,11 @@ class Pledge(msgspec.Struct, frozen=True, tag="pledge-1"):
 
     @classmethod
     def read(cls, records: Records) -> "Pledge":
-        return msgspec.msgpack.decode(records.rows.tobytes(), type=cls)
+        """One that cannot be read pledges nothing."""
+        try:
+            return msgspec.msgpack.decode(records.rows.tobytes(), type=cls)
+        except msgspec.DecodeError:
+            return cls(Place(0, 0), [])
 
     def records(self) -> Records:
         rows = np.frombuffer(msgspec.msgpack.encode(self), ROW_TYPE[Kind.WITNESS])

@@ -50,11 +50,18 @@ def experiments_here(cluster: Cluster) -> dict[Path, str]:
     return experiments_of(folders, upgraded_identity(cluster.experiment_path, digest))
 
 
+def hutch_experiments_here(cluster: Cluster) -> dict[Path, str]:
+    """The centre's folders are left out. They may have outlasted the hutch's, which then begins another experiment."""
+    nodes = members_here(cluster).with_all(cluster).node
+    remote = {folder_of(cluster, node.name) for node in nodes if node.role in REMOTE_ROLES}
+    return {folder: it for folder, it in experiments_here(cluster).items() if folder not in remote}
+
+
 def membership_of(cluster: Cluster, name: str) -> Membership:
-    """A node's own folder decides. Any other process goes by the folders on its machine, if there are any."""
+    """A node's own folder decides. Any other process goes by the hutch's folders on its machine, if there are any."""
     credentials, here = credentials_of(cluster), experiments_here(cluster)
     secret = credentials.secrets[credentials.rank] if credentials else b""
-    experiment = here.get(folder_of(cluster, name)) or prevailing(here)
+    experiment = here.get(folder_of(cluster, name)) or prevailing(hutch_experiments_here(cluster))
     membership = Membership(cluster.experiment_path, experiment, secret)
     membership.members.learn(members_here(cluster))
     return membership

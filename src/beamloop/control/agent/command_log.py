@@ -1,8 +1,8 @@
 """Decides commands, and follows the accepted one from `accepted` through `started` to `settled` or `failed`. Pure.
 
 At most one command is under way. A gateway ignores an order that it has seen, and refuses one from before it
-started, so a successor sends it again. A motor record cannot, so a successor never does, and moves no record until the
-agent that may still send it has stood down.
+started, so a successor sends it again. A motor record cannot, so an agent commits that it is about to write. Its
+successor then does not, and moves no record until that agent has stood down.
 """
 
 from collections.abc import Callable
@@ -31,14 +31,13 @@ class CommandLog:
         self._head = head
         self._unwritten: list[Decision] = []
         self._accepted_at = now
-        self._too_long = f"It took more than {self._config.move_timeout_s:g} s, and was stopped."
-        if (
-            (move := head.move)
-            and move.state == "accepted"
-            and "record" in rules.kinds(self._config, move.targets)
-        ):
-            head.blocked_by = head.agent
-            self._start("")
+        self._too_long = f"{rules.TOO_LONG}{self._config.move_timeout_s:g} s, and was stopped."
+        if (move := head.move) and move.state == "accepted":
+            may_be_written = bool(move.targets) and head.told_records[0] == move.reply.order
+            if may_be_written:
+                head.blocked_by = head.agent
+            if may_be_written or move.failure:
+                self._start(move.failure)
         head.agent = agent
         if head.blocked_by == agent:
             head.blocked_by = ""

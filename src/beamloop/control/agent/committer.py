@@ -10,7 +10,8 @@ from msgspec.structs import replace
 
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import Change
-from beamloop.control.agent.witness import SEQUENCE_KEY, Entry, Witness
+from beamloop.control.agent.testimony import SEQUENCE_KEY, Entry
+from beamloop.control.agent.witness import Witness
 from beamloop.control.epoch_map import map_writes
 from beamloop.control.lease import Lease
 from beamloop.control.store.protocol import fits_one_commit
@@ -20,6 +21,7 @@ from beamloop.net.host import Host
 
 CHANGES_PER_COMMIT = 8
 RETRY_S = 0.03
+NOTE_EVERY_S = 0.5
 
 
 def _next_commit(waiting: Iterable[Change]) -> tuple[list[Change], dict[str, bytes]]:
@@ -38,7 +40,7 @@ def _next_commit(waiting: Iterable[Change]) -> tuple[list[Change], dict[str, byt
 
 class Committer:
     def __init__(
-        self, host: Host, lease: Lease, witness: Witness, sequencer: Sequencer, sequence: int
+        self, host: Host, lease: Lease, witness: Witness, sequencer: Sequencer, sequence: int, opened: int
     ) -> None:
         self.trouble: str | None = None
         self._host = host
@@ -46,6 +48,9 @@ class Committer:
         self._witness = witness
         self._sequencer = sequencer
         self._first = self._next = sequence + 1
+        self._opened = opened
+        self._begun = self._done = 0  # Commits.
+        self._newest: tuple[int, Watermark] | None = None  # Committed, with the last entry before it.
         self._due = asyncio.Event()
         self._committed = asyncio.Event()
 
@@ -59,21 +64,54 @@ class Committer:
             self.beat()
             await self._committed.wait()
 
+    async def prove_office(self) -> None:
+        """Wait for a commit that begins after this call. Both the store and the edge nodes must allow it."""
+        wanted = self._begun + 1
+        while self._done < wanted:
+            self.beat()
+            await self._committed.wait()
+
+    async def keep_noting(self) -> NoReturn:
+        """The keepers' files are not archived, so the witness also gets the watermark now and then."""
+        noted = None
+        while True:
+            await asyncio.sleep(NOTE_EVERY_S)
+            if self._newest:
+                sequence, mark = self._newest
+                if (place := (mark.run, mark.frame, mark.captured)) != noted:
+                    with suppress(Unreachable):
+                        await self._witness.save(self._entry(sequence, 0, map_writes([], mark)))
+                        noted = place
+
     async def keep_committing(self) -> NoReturn:
         changes = self._sequencer.changes
+        await self._confirm_start()
         while True:
             if not changes.uncommitted:
                 await self._due.wait()
             self._due.clear()
+            self._begun += 1
             taken, writes = _next_commit(changes.uncommitted)
             if writes:
                 writes[SEQUENCE_KEY] = b"%d" % self._next
-                await self._witnessed(Entry(self._lease.term, self._first, self._next, writes))
+                await self._witnessed(self._entry(self._first, self._next, writes))
                 self._next += 1
             await self._commit(writes, taken)
             changes.mark_committed(len(taken))
+            self._done += 1
             self._committed.set()
             self._committed = asyncio.Event()
+
+    def _entry(self, first: int, sequence: int, writes: dict[str, bytes]) -> Entry:
+        return Entry(self._lease.term, first, sequence, writes, self._opened, self._host.unix_time())
+
+    async def _confirm_start(self) -> None:
+        """The tenure began by reading the store. If a successor had written by then, its first entry would mislead."""
+        while True:
+            with suppress(Unreachable):
+                await self._keep(None)
+                return await self._lease.commit({})
+            await asyncio.sleep(RETRY_S)
 
     async def _witnessed(self, entry: Entry) -> None:
         while True:
@@ -95,6 +133,7 @@ class Committer:
                 unsettled = True
                 mark = await self._watermark(taken)
                 await self._lease.commit(writes | map_writes([], mark))
+                self._newest = (self._next - 1, mark) if mark else self._newest
                 return
             await asyncio.sleep(RETRY_S)
 
@@ -102,11 +141,18 @@ class Committer:
         """The present one, unless it may lie beyond a boundary that is not part of this commit."""
         if len(taken) < len(self._sequencer.changes.uncommitted):
             mark, made_at = (taken[-1].watermark, taken[-1].made_at) if taken else (None, 0.0)
-        elif mark := self._sequencer.watermark(made_at := self._host.now()):
-            try:
-                await self._witness.keepers.keep(mark)
-            except Unreachable as error:
-                self.trouble = f"The watermark waits. {error}"
-                raise
-            self.trouble = None
+            await self._keep(None)
+        else:
+            await self._keep(mark := self._sequencer.watermark(made_at := self._host.now()))
         return mark and replace(mark, lag_s=mark.lag_s + self._host.now() - made_at)
+
+    async def _keep(self, mark: Watermark | None) -> None:
+        """It precedes every commit and follows its entry, so an agent that is fenced off has witnessed all it did."""
+        try:
+            await self._witness.keepers.keep(
+                mark, self._lease.term, self._newest[1].beat if self._newest else 0
+            )
+        except Unreachable as error:
+            self.trouble = f"The watermark waits. {error}"
+            raise
+        self.trouble = None

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import deque
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, closing
 
 from beamloop.config.instrument import InstrumentConfig
@@ -13,7 +13,7 @@ from beamloop.control.agent.readings import checked_reading, checked_series, che
 from beamloop.control.agent.state import Order
 from beamloop.control.epics.channels import Channels
 from beamloop.control.epics.counter import ImageCount
-from beamloop.control.epics.motors import EpicsMotors
+from beamloop.control.epics.motors import EpicsMotors, Permit
 from beamloop.control.instrument import (
     AssignRun,
     CounterReading,
@@ -24,7 +24,7 @@ from beamloop.control.instrument import (
     Series,
     Setting,
 )
-from beamloop.errors import BeamloopError
+from beamloop.errors import BeamloopError, Unreachable
 from beamloop.net.calls import Caller, Done
 from beamloop.net.host import Host
 
@@ -40,6 +40,7 @@ class Devices:
         self._gateway = Caller(host, config.motors) if config.motors else None
         self._gateway_knobs = [name for name, knob in config.knobs.items() if not knob.pv and not knob.manual]
         self._lags = GatewayLags(config, {}, "")
+        self._gateway_answers = False
         self._images = ImageCount(config.counter_lag_s)
         self._channels: Channels | None = None
         self._epics: EpicsMotors | None = None
@@ -94,7 +95,19 @@ class Devices:
         )
         return joined, max(self._lags.end, self._epics.lags_end if self._epics else -math.inf)
 
-    async def move(self, term: int, order: Order, in_office: Callable[[], bool]) -> None:
+    @property
+    def has_records(self) -> bool:
+        return self._epics is not None
+
+    def stamp_for(self, order: Order) -> str:
+        """For its first try, which waits until the gateway answers: any later one cannot tell if it was heard."""
+        if not order.targets.keys() & self._gateway_knobs:
+            return order.stamp
+        if not self._gateway_answers:
+            raise Unreachable("The gateway does not answer.")
+        return self._lags.stamp
+
+    async def move(self, term: int, order: Order, permit: Permit) -> None:
         """EPICS comes last, because only the gateway takes an order twice without moving twice."""
         by_gateway = {name: value for name, value in order.targets.items() if name in self._gateway_knobs}
         by_epics = {name: value for name, value in order.targets.items() if name not in by_gateway}
@@ -102,23 +115,28 @@ class Devices:
             await self._epics.check(by_epics)
         if by_gateway:
             if order.stamp.startswith(self._lags.stamp):  # Otherwise an earlier try may have made its motion.
-                self._lags.suspect(by_gateway, self._host.now())
+                self._lags.order(by_gateway, self._host.now())
             await self._tell_gateway(term, order._replace(targets=by_gateway))
         if self._epics:
-            await self._epics.move(by_epics, in_office)
+            await self._epics.move(by_epics, permit)
 
-    async def stop(self, term: int, order: Order) -> None:
-        try:
-            if self._epics:
-                await self._epics.stop()
-        finally:
-            await self._tell_gateway(term, order)
+    async def stop_records(self, order: Order, permit: Permit) -> None:
+        if self._epics:
+            await self._epics.stop(order.step, permit)
+
+    async def stop_gateway(self, term: int, order: Order) -> None:
+        await self._tell_gateway(term, order)
 
     async def _read_gateway(self, gateway: Caller, term: int) -> KnobReading:
         sent = self._host.now()
-        reading = await gateway.call(ReadKnobs(term), KnobReading, timeout_s=TIMEOUT_S)
+        try:
+            reading = await gateway.call(ReadKnobs(term), KnobReading, timeout_s=TIMEOUT_S)
+        except BeamloopError:
+            self._gateway_answers = False
+            raise
         reading = checked_reading(self._config, reading, self._gateway_knobs)
         self._lags.see(reading, Span(sent, self._host.now()))
+        self._gateway_answers = True
         return reading
 
     async def _list_series(self) -> tuple[Series, ...]:

@@ -1,11 +1,12 @@
 """Which of a gateway's knobs may have moved, and so when the beam has seen all of their motion. Pure.
 
 One stamp covers all the knobs, so a knob is suspect once its readback changes or it is ordered to move. The next rest
-starts the lag of every suspect and clears them. A new stamp without a suspect may be any knob's.
+starts the lag of every suspect and clears them. An order explains one new stamp, and so does each other knob that is
+seen to move. Any further stamp may be any knob's.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.agent.evidence import Span, differing
@@ -23,8 +24,14 @@ class GatewayLags:
         self._config = config
         self._rest = KnobReading(readback, moving=False, stamp=stamp)
         self._suspects: dict[str, float] = {}  # With the latest time of the evidence.
+        self._ordered: set[str] = set()  # Those of the suspects that an order names.
+        self._stamps: set[str] = set()  # The new ones since the last rest.
         self._left: dict[str, float] = {}  # The stamps of earlier rests, and when each was left.
         self.stamp, self._asked_at = stamp, -math.inf  # Of the latest reading.
+
+    def order(self, knobs: Collection[str], now: float) -> None:
+        self._ordered = set(knobs)
+        self.suspect(knobs, now)
 
     def suspect(self, knobs: Iterable[str], now: float) -> None:
         self._suspects |= dict.fromkeys(knobs, now)
@@ -43,19 +50,27 @@ class GatewayLags:
             return
         changed = differing(self._config, reading.values, self._rest.values)
         self.suspect(changed, now)
+        if new_stamp:
+            self._stamps.add(reading.stamp)
         if new_stamp or changed:
             self.end = max(self.end, now + reading.lag_s)
             if not reading.moving:
-                moved = self._suspects or dict.fromkeys(reading.values, now)
+                explained = self._suspects and len(self._stamps) <= self._starts()
+                moved = self._suspects if explained else dict.fromkeys(reading.values, now)
                 self.end = max([self.end, *(now + self._config.knobs[name].lag_s for name in moved)])
                 self._suspects = moved if reading.tentative else {}
+                self._ordered &= self._suspects.keys()
                 self._rest_at(reading, now)
         elif not reading.tentative:
             self._suspects = self._still_shown(self._suspects, span)
 
     def _rest_at(self, reading: KnobReading, now: float) -> None:
         self._left[self._rest.stamp] = now
-        self._rest = reading
+        self._rest, self._stamps = reading, set()
+
+    def _starts(self) -> int:
+        suspects = self._suspects.keys()
+        return len(suspects - self._ordered) + bool(suspects & self._ordered)
 
     def _still_shown(self, times: dict[str, float], span: Span) -> dict[str, float]:
         """Those of the times that a reading may be older than."""

@@ -3,8 +3,10 @@
 import asyncio
 from collections import Counter
 from contextlib import closing, suppress
+from functools import partial
 from typing import NoReturn
 
+import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
@@ -24,6 +26,7 @@ RETRY_S = 0.03
 LOOK_EVERY_S = 0.05
 ASK_PREDECESSOR_EVERY_S = 0.2
 SURVEY_EVERY_S = 0.25
+PROOF_WITHIN_S = 1.0
 CATCH_UP_S, CATCH_UP_POLL_S = 0.3, 0.002
 
 
@@ -43,6 +46,7 @@ class Mover:
         self._devices = devices
         self._sequencer = sequencer
         self._committer = committer
+        self._stamped_order = sequencer.head.order
         self._look = asyncio.Event()
         self._loading: asyncio.Timeout | None = None
         self.surveyed = asyncio.Event()  # An edge node has said how it reduces frames.
@@ -119,12 +123,50 @@ class Mover:
         sequencer.end_outdated_epoch(now())
 
     async def _carry_out(self, order: Order) -> None:
+        head = self._sequencer.head
         if not order.targets:
-            await self._devices.stop(self._lease.term, order)
+            await self._stop(order)
         elif order.targets.keys() & REDUCTION_KNOBS:
             await self._change_reduction(order)
         else:
-            await self._devices.move(self._lease.term, order, self._lease.unexpired)
+            if (
+                order.order > self._stamped_order
+            ):  # Nobody has sent it, so a gateway that has restarted may take it.
+                head.move_stamp = self._devices.stamp_for(order)
+                order, self._stamped_order = order._replace(stamp=head.move_stamp), order.order
+            await self._devices.move(self._lease.term, order, partial(self._permit, order))
+
+    async def _stop(self, order: Order) -> None:
+        """Neither the gateway nor the records wait for the other. Raises `Unreachable` until both have heard."""
+
+        async def stop_records() -> None:
+            if self._sequencer.head.told_records < order.step:
+                await self._devices.stop_records(order, partial(self._permit, order))
+                self._note_told(order)
+
+        stops = stop_records(), self._devices.stop_gateway(self._lease.term, order)
+        errors = [it for it in await asyncio.gather(*stops, return_exceptions=True) if it]
+        if errors:
+            raise min(errors, key=lambda it: (isinstance(it, BeamloopError), isinstance(it, Refused)))
+
+    async def _permit(self, order: Order) -> None:
+        """Before each write to a motor record, which cannot turn away an agent that has been replaced."""
+        if order.targets:
+            self._note_told(order)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(PROOF_WITHIN_S):
+                await self._committer.flush()
+                await self._committer.prove_office()
+            if self._sequencer.head.order != order.order:
+                raise Refused("A later command has taken its place.")
+            if self._lease.unexpired():
+                return
+        raise Unreachable("The agent's lease was not confirmed in time.")
+
+    def _note_told(self, order: Order) -> None:
+        if self._devices.has_records and self._sequencer.head.told_records < order.step:
+            self._sequencer.head.told_records = order.step
+            self._sequencer.on_head_changed(self._host.now())
 
     async def _change_reduction(self, order: Order) -> None:
         head = self._sequencer.head
@@ -154,6 +196,8 @@ class Mover:
         head, epoch = self._sequencer.head, self._sequencer.timeline.epoch
         if head.reduction.order and head.reduction.since == (0, 0) and epoch and not self._sequencer.steady:
             head.reduction = replace(head.reduction, since=(epoch.run, epoch.first_frame))
+            stored = {reduction.KEY: msgspec.json.encode(head.reduction)}
+            self._sequencer.on_head_changed(self._host.now(), stored)
 
 
 async def _stands_by(agent: Caller) -> bool:

@@ -4,6 +4,9 @@ A store seals itself whenever it cannot vouch for its own past. Every step here 
 any number of agents may try at once, or die half-way. Opening the store ends all leases, and hides its
 results, which may be old, until a ledger has published again.
 
+Another store may still be serving, as after a move to another machine. So the edge nodes are first told to refuse all
+earlier terms, and what the witness holds after that is all that will ever be committed under those.
+
 A store that shows no loss can do without one edge node. One that does cannot: the node that holds the other copy may
 have lost its disk too, and would not know.
 """
@@ -12,9 +15,12 @@ import logging
 
 import msgspec
 
+from beamloop.config.cluster import Cluster
 from beamloop.control import lease
+from beamloop.control.agent.other_pasts import caught_up_with_archive, highest_possible_run
 from beamloop.control.agent.state import HEAD_KEY, Head
-from beamloop.control.agent.witness import SEQUENCE_KEY, Entry, Witness
+from beamloop.control.agent.testimony import OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY, Entry, Testimony
+from beamloop.control.agent.witness import WAIT_FOR_ALL_S, Witness
 from beamloop.control.epoch_map import EPOCH_PREFIX, WATERMARK_KEY, map_writes
 from beamloop.control.keeping import newest
 from beamloop.control.readable import readable_epoch, short_values
@@ -22,45 +28,99 @@ from beamloop.control.store import Store
 from beamloop.control.store.protocol import RESULTS_HEAD_KEY, SEAL_KEY, fits_one_commit
 from beamloop.errors import Unreachable
 from beamloop.model.epochs import Epoch, Watermark
+from beamloop.net.host import Host
 
 log = logging.getLogger(__name__)
 
-UNCOMMITTED_BEATS = 8  # A store that has lost nothing may lack those that were on their way.
+MAX_PATIENCE_S = 5.0  # With a slow edge node that it cannot do without.
+CLAIM_KEY = "agent/claim"  # The seal for which the leases' floor was last raised.
 
 
-async def restore(store: Store, witness: Witness, seal: bytes) -> None:
-    testimony, silent = await witness.gather()
-    held = await store.read(keys=[SEQUENCE_KEY, WATERMARK_KEY], prefixes=[lease.PREFIX])
-    sequence = held.get(SEQUENCE_KEY)
-    lacking = testimony.after(int(sequence or 0))
-    if silent and (
-        sequence is None or len(lacking) > 1 or _behind(held.get(WATERMARK_KEY), testimony.watermark)
-    ):
-        raise Unreachable(
-            f"It is empty or old, so it waits for every edge node, and {silent} does not answer."
-        )
-    if lacking:
-        # Only the last can be one whose saving was never finished. Later entries will rest on it.
-        await witness.save(lacking[-1])
-    for writes in _commits(lacking):
-        if not await store.commit({SEAL_KEY: seal, SEQUENCE_KEY: sequence}, writes):
+class Restorer:
+    """One agent's attempts on one seal."""
+
+    def __init__(self, host: Host, cluster: Cluster, store: Store, witness: Witness, seal: bytes) -> None:
+        self.seal = seal
+        self._host, self._cluster, self._store, self._witness = host, cluster, store, witness
+        self._patience_s = WAIT_FOR_ALL_S
+        self._whole_past: bool | None = None
+
+    async def attempt(self) -> None:
+        """It may return with the store still sealed, if somebody else has come between."""
+        witness = self._witness
+        testimony, silent = await witness.gather(self._patience_s)
+        held = await self._held(testimony, silent)
+        if self._whole_past is None:
+            self._whole_past = await self._knows_whole_past()
+        if (floor := await self._claim(held, testimony)) is None:
             return
-        sequence = writes[SEQUENCE_KEY]
-    stored = [source.get(WATERMARK_KEY) for source in (held, *(entry.writes for entry in lacking))]
-    mark = newest(testimony.watermark, *(msgspec.json.decode(it, type=Watermark) for it in stored if it))
-    if floor := lease.next_floor(held, testimony.highest_term):
-        await witness.save(
-            Entry(floor, 0, 0, {})
-        )  # A ledger may publish under it before any agent has written.
-    opening = {**lease.ending_all(held, floor), **map_writes([], mark), SEAL_KEY: None}
-    opening[RESULTS_HEAD_KEY] = None
-    if await store.commit({SEAL_KEY: seal, SEQUENCE_KEY: sequence}, opening):
-        log.info("opened the control store, which lacked %d witnessed changes", len(lacking))
+        await witness.fence(floor, self.seal)
+        # Only now is the witness complete. A node that was just done without is not waited for again.
+        testimony, silent = await witness.gather(0.0 if silent else self._patience_s)
+        held = await self._held(testimony, silent)
+        if testimony.highest_term <= floor:
+            await self._open(held, testimony, floor)
+
+    async def _held(self, testimony: Testimony, silent: str | None) -> dict[str, bytes]:
+        """What the store has. Raises `Unreachable` if that cannot do without the silent node."""
+        keys = [SEQUENCE_KEY, WATERMARK_KEY, CLAIM_KEY, OPENED_KEY, RUN_FLOOR_KEY]
+        held = await self._store.read(keys=keys, prefixes=[lease.PREFIX])
+        patience_s, self._patience_s = self._patience_s, min(2 * self._patience_s, MAX_PATIENCE_S)
+        lacking, mark = testimony.after(int(held.get(SEQUENCE_KEY, 0))), _watermark_in(held)
+        is_old = len(lacking) > 1 or (mark.beat if mark else 0) < testimony.committed_beat
+        if silent and (SEQUENCE_KEY not in held or is_old):
+            raise Unreachable(
+                f"It is empty or old, so it waits for every edge node, and {silent} does not answer."
+            )
+        self._patience_s = patience_s
+        return held
+
+    async def _knows_whole_past(self) -> bool:
+        edges, archives = self._cluster.nodes("edge"), self._cluster.nodes("archive")
+        if not archives or any(self._witness.served_an_agent.values()):
+            return True
+        return await caught_up_with_archive(self._host, edges, archives)
+
+    async def _claim(self, held: dict[str, bytes], testimony: Testimony) -> int | None:
+        """The term above which this opening counts on. The store has it before any edge node is fenced with it."""
+        floor = int(held.get(lease.FLOOR_KEY, 0))
+        if held.get(CLAIM_KEY) == self.seal and floor >= testimony.highest_term:
+            return floor
+        floor = lease.next_floor(held, testimony.highest_term)
+        opened = max(
+            testimony.last_opened + 1, int(held.get(OPENED_KEY, 0)) + 1, round(1000 * self._host.unix_time())
+        )
+        expected = {SEAL_KEY: self.seal} | {key: held.get(key) for key in (CLAIM_KEY, lease.FLOOR_KEY)}
+        writes = {CLAIM_KEY: self.seal, lease.FLOOR_KEY: b"%d" % floor, OPENED_KEY: b"%d" % opened}
+        return floor if await self._store.commit(expected, writes) else None
+
+    async def _open(self, held: dict[str, bytes], testimony: Testimony, floor: int) -> None:
+        sequence, ours = held.get(SEQUENCE_KEY), {SEAL_KEY: self.seal, lease.FLOOR_KEY: b"%d" % floor}
+        lacking, last = testimony.after(int(sequence or 0)), testimony.last
+        mark = newest(testimony.watermark, *map(_watermark_in, (held, *(it.writes for it in lacking))))
+        run_floor = max(testimony.run_floor, int(held.get(RUN_FLOOR_KEY, 0)))
+        if last and not self._whole_past:
+            run = max(run_floor, mark.run if mark else 0)
+            run_floor = highest_possible_run(run, last.unix_s, self._host.unix_time())
+        if lacking:
+            # Only the last can be one whose saving was never finished. Later entries will rest on it.
+            await self._witness.save(lacking[-1])
+        for writes in _commits(lacking):
+            if not await self._store.commit(ours | {SEQUENCE_KEY: sequence}, writes):
+                return
+            sequence = writes[SEQUENCE_KEY]
+        floors = {RUN_FLOOR_KEY: b"%d" % run_floor} if run_floor else {}
+        if floor:  # A ledger may publish under it before any agent has written.
+            await self._witness.save(Entry(floor, 0, 0, floors, int(held.get(OPENED_KEY, 0))))
+        opening = {**lease.ending_all(held, floor), **map_writes([], mark), **floors}
+        if await self._store.commit(
+            ours | {SEQUENCE_KEY: sequence}, opening | {SEAL_KEY: None, RESULTS_HEAD_KEY: None}
+        ):
+            log.info("opened the control store, which lacked %d witnessed changes", len(lacking))
 
 
-def _behind(stored: bytes | None, witnessed: Watermark | None) -> bool:
-    beat = msgspec.json.decode(stored, type=Watermark).beat if stored else 0
-    return witnessed is not None and witnessed.beat > beat + UNCOMMITTED_BEATS
+def _watermark_in(writes: dict[str, bytes]) -> Watermark | None:
+    return msgspec.json.decode(writes[WATERMARK_KEY], type=Watermark) if WATERMARK_KEY in writes else None
 
 
 def _commits(entries: list[Entry]) -> list[dict[str, bytes]]:

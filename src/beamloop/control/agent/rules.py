@@ -19,6 +19,7 @@ from beamloop.model.trials import trial_behind
 
 MAX_TEXT_CHARS = 200  # Ids, names of senders and knobs, and values.
 MAX_KNOBS = 32
+TOO_LONG = "It took more than "  # Begins a failure that does not hold if the knobs have arrived after all.
 
 Kind = Literal["gateway", "record", "manual", "reduction"]
 

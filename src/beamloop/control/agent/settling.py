@@ -6,6 +6,7 @@ from typing import NamedTuple
 from beamloop.config.instrument import REDUCTION_KNOBS, InstrumentConfig
 from beamloop.control.agent.evidence import differing
 from beamloop.control.agent.recent_changes import show
+from beamloop.control.agent.rules import TOO_LONG
 from beamloop.control.agent.state import Head
 from beamloop.control.instrument import KnobReading, Setting
 from beamloop.control.readable import storable_cell
@@ -27,7 +28,9 @@ def settle(
     """`cells` has the cell that each sample had when it was last in the beam."""
     move, values = head.move, reading.values
     targets = move.targets if move else {}
-    notes = [move.failure] if move and move.failure else _misses(config, targets, values)
+    notes = _misses(config, targets, values)
+    if move and move.failure and (notes or not targets or not move.failure.startswith(TOO_LONG)):
+        notes = [move.failure]
     failure = " ".join(notes)
     if not targets:
         motors = [name for name, knob in config.knobs.items() if not knob.manual]

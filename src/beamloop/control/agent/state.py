@@ -33,7 +33,12 @@ class Order(NamedTuple):
     order: int
     command: str
     targets: Setting
-    stamp: str  # Of the knobs, when it was accepted.
+    stamp: str  # Of the knobs, before it was first sent.
+
+    @property
+    def step(self) -> tuple[int, bool]:
+        """A move that takes too long is stopped under its own number."""
+        return self.order, not self.targets
 
 
 class Head(msgspec.Struct):
@@ -55,6 +60,9 @@ class Head(msgspec.Struct):
     order: int = 0
     move: Decision | None = None  # The command under way.
     move_stamp: str = ""  # Of the knobs, when that was accepted.
+    move_unix_s: float = 0.0  # When that was accepted, so that a successor does not send one that is stale.
+    # The newest order that the motor records may have got, and whether that was its stop.
+    told_records: tuple[int, bool] = (0, False)
     recent_changes: tuple[RecentChange, ...] = ()
     permit: Permit = Permit()
 

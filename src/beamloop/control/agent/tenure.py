@@ -12,7 +12,9 @@ from typing import NamedTuple, NoReturn
 import msgspec
 
 from beamloop.config.cluster import Cluster
+from beamloop.config.instrument import InstrumentConfig
 from beamloop.control import epoch_map
+from beamloop.control.agent import rules
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import blocked_notice
 from beamloop.control.agent.committer import Committer
@@ -23,8 +25,8 @@ from beamloop.control.agent.headers import HeaderCheck
 from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import HEAD_KEY, Head
+from beamloop.control.agent.testimony import OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY
 from beamloop.control.agent.timeline import Timeline
-from beamloop.control.agent.witness import SEQUENCE_KEY
 from beamloop.control.steering import SubmitCommand, read_decision
 from beamloop.control.store import Store
 from beamloop.errors import BeamloopError, Refused, Unreachable
@@ -44,22 +46,38 @@ class _Waiting(NamedTuple):
     reply: asyncio.Future[Reply]
 
 
-async def resume(host: Host, cluster: Cluster, store: Store, term: int) -> tuple[Sequencer, int]:
-    """Also returns the sequence number of the last witnessed entry that the store holds."""
-    entries = await store.read(keys=[HEAD_KEY, SEQUENCE_KEY], prefixes=[epoch_map.PREFIX])
+async def resume(host: Host, cluster: Cluster, store: Store, term: int) -> tuple[Sequencer, int, int]:
+    """Also returns the sequence number of the last witnessed entry that the store holds, and the store's opening."""
+    numbers = SEQUENCE_KEY, OPENED_KEY, RUN_FLOOR_KEY
+    entries = await store.read(keys=[HEAD_KEY, *numbers], prefixes=[epoch_map.PREFIX])
     head = msgspec.json.decode(entries.pop(HEAD_KEY, b"{}"), type=Head)
-    sequence = int(entries.pop(SEQUENCE_KEY, 0))
+    sequence, opened, run_floor = (int(entries.pop(key, 0)) for key in numbers)
     known = epoch_map.EpochMap(cluster.detector.rate_hz)
     known.apply(entries, None)
     head.make_readable()
     head.fit_held(cluster.instrument)
+    _give_up_if_stale(head, cluster.instrument, host.unix_time())
     # A run is minted only together with its first epoch.
     head.runs = {series: known.run_for(run) for series, run in head.runs.items() if known.current}
     dating = Dating(host.unix_time, cluster.detector.rate_hz)
     catalogue = Catalogue(known)
     headers = HeaderCheck(catalogue.geometry_of, head.setting)
     timeline = Timeline(cluster.instrument, term, known.current, known.watermark, dating, headers)
-    return Sequencer(cluster, head, timeline, catalogue, host.name, host.now()), sequence
+    timeline.run_floor = run_floor
+    return Sequencer(cluster, head, timeline, catalogue, host.name, host.now()), sequence, opened
+
+
+def _give_up_if_stale(head: Head, config: InstrumentConfig, unix_s: float) -> None:
+    """Nobody expects a motor to obey a command from before a long outage."""
+    move, stale = head.move, abs(unix_s - head.move_unix_s) > config.move_timeout_s
+    if (
+        stale
+        and move
+        and move.state == "accepted"
+        and rules.kinds(config, move.targets) <= {"gateway", "record"}
+    ):
+        failure = f"{rules.TOO_LONG}{config.move_timeout_s:g} s to send, and was given up."
+        head.move = msgspec.structs.replace(move, failure=failure)
 
 
 class Tenure:
@@ -88,6 +106,7 @@ class Tenure:
             tasks.create_task(self._keep_reading(mover))
             tasks.create_task(self._keep_deciding(mover))
             tasks.create_task(self.committer.keep_committing())
+            tasks.create_task(self.committer.keep_noting())
             tasks.create_task(mover.keep_ordering())
             tasks.create_task(mover.await_predecessor())
 
@@ -171,9 +190,14 @@ class Tenure:
                 predecessor = await read_decision(self._store, command.after) if command.after else None
                 if answer.done():
                     continue
+                head = self.sequencer.head
+                order, unix_s, head.move_unix_s = head.order, head.move_unix_s, self._host.unix_time()
                 reply = self.sequencer.decide(
                     command, request.sender, earlier, bool(predecessor), self._host.now()
                 )
+                if head.order == order and head.move:  # The time is that of the move under way.
+                    head.move_unix_s = unix_s
+                    self.sequencer.on_head_changed(self._host.now())
                 await self.committer.flush()
                 self.sequencer.on_decision_committed(self._host.now())
                 mover.wake()

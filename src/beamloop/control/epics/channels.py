@@ -3,23 +3,32 @@
 import asyncio
 import math
 from collections.abc import Callable, Iterable
-from typing import Any
+from contextlib import suppress
+from functools import partial
+from typing import Any, NoReturn
 
 from beamloop.errors import Refused, Unreachable, require
 
 TIMEOUT_S = 0.5
+LOOK_EVERY_S = 0.5
+AFRESH_AFTER_S = 5.0
 
 
 class Channels:
+    """caproto gives up for good on a server that was silent for long. So a channel that stays away is opened afresh."""
+
     def __init__(self) -> None:
-        self._context = require("caproto.asyncio.client", "epics").Context(timeout=TIMEOUT_S)
+        self._new_context = partial(require("caproto.asyncio.client", "epics").Context, timeout=TIMEOUT_S)
         self._failures = (require("caproto", "epics").CaprotoError, OSError)
+        self._contexts = [self._new_context()]
         self._channels: dict[str, Any] = {}
-        self._callbacks: list[object] = []  # caproto holds them only weakly.
+        # By channel: what gets its values, and what hears of its connection. caproto holds them only weakly.
+        self._monitors: list[tuple[str, object, object]] = []
+        self._reviving = asyncio.create_task(self._keep_reviving())
 
     async def open(self, names: Iterable[str]) -> None:
         """Returns at once. They connect, and connect again, in the background."""
-        self._channels |= {channel.name: channel for channel in await self._context.get_pvs(*names)}
+        self._channels |= {channel.name: channel for channel in await self._contexts[-1].get_pvs(*names)}
 
     def monitor(
         self, name: str, on_value: Callable[[float], None], on_connection: Callable[[], None]
@@ -30,16 +39,15 @@ class Channels:
         async def connection(*_: object) -> None:
             on_connection()
 
-        self._callbacks += [value, connection]
-        self._channels[name].subscribe().add_callback(value)
-        self._channels[name].connection_state_callback.add_callback(connection)
+        self._monitors.append((name, value, connection))
+        self._subscribe(name, value, connection)
+
+    def connected(self, name: str) -> bool:
+        return bool(self._channels[name].connected)
 
     async def read(self, *names: str) -> list[float]:
         """Fresh from the server, since a monitor is silent both at rest and when its server hangs."""
-        if absent := [name for name in names if not self._channels[name].connected]:
-            raise Unreachable(
-                f"{absent[0]} is not connected. Check its name, its IOC and EPICS_CA_ADDR_LIST."
-            )
+        self._require_connected(*names)
         responses = await asyncio.gather(
             *(self._channels[name].read() for name in names), return_exceptions=True
         )
@@ -49,14 +57,56 @@ class Channels:
         return bool(self._channels[name].connected and self._channels[name].access_rights & 2)
 
     async def write(self, name: str, value: float) -> None:
-        """Does not wait: a motor record confirms a write only when the move is over."""
+        """Does not wait: a motor record confirms a write only when the move is over. `Unreachable`: it was not sent."""
+        self._require_connected(name)
         try:
             await self._channels[name].write([value], wait=False, notify=False)
         except self._failures as error:
             raise Refused(f"{name} could not be written: {error}") from None
 
     async def close(self) -> None:
-        await self._context.disconnect()
+        self._reviving.cancel()
+        for context in self._contexts:
+            await self._disconnect(context)
+
+    def _require_connected(self, *names: str) -> None:
+        if absent := [name for name in names if not self.connected(name)]:
+            raise Unreachable(
+                f"{absent[0]} is not connected. Check its name, its IOC and EPICS_CA_ADDR_LIST."
+            )
+
+    def _subscribe(self, name: str, on_value: object, on_connection: object) -> None:
+        self._channels[name].subscribe().add_callback(on_value)
+        self._channels[name].connection_state_callback.add_callback(on_connection)
+
+    async def _keep_reviving(self) -> NoReturn:
+        away_s: dict[str, float] = {}
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            away_s = {
+                it: away_s.get(it, 0.0) + LOOK_EVERY_S for it in self._channels if not self.connected(it)
+            }
+            if max(away_s.values(), default=0.0) >= AFRESH_AFTER_S:
+                with suppress(*self._failures):
+                    await self._open_afresh(set(away_s))
+                away_s = {}
+
+    async def _open_afresh(self, names: set[str]) -> None:
+        """The other channels stay as they are."""
+        self._contexts.append(self._new_context())
+        await self.open(names)
+        for monitor in self._monitors:
+            if monitor[0] in names:
+                self._subscribe(*monitor)
+        in_use = {channel.context for channel in self._channels.values()}
+        for context in [it for it in self._contexts if it not in in_use]:
+            self._contexts.remove(context)
+            await self._disconnect(context)
+
+    async def _disconnect(self, context: Any) -> None:
+        if context.pvs:  # caproto cannot close one that has never searched.
+            with suppress(*self._failures):
+                await context.disconnect()
 
     def _number(self, name: str, response: Any) -> float:
         if isinstance(response, self._failures):

@@ -5,7 +5,8 @@ for a moment even on target, and for `stall_s` while the readback is off the rec
 every motion, also those that begin and end between two readings.
 """
 
-from collections.abc import Callable, Mapping
+import asyncio
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
 from beamloop.config.instrument import KnobConfig
@@ -18,6 +19,9 @@ from beamloop.net.host import Host
 ON_TARGET_QUIET_S = 0.15
 LONGEST_GAP_S = 1.0  # After a longer one, monitor events may have been dropped or still be on their way.
 _READ = (*MOTION_FIELDS, *ALARM_FIELDS)
+
+Permit = Callable[[], Awaitable[None]]
+"""Asked just before a write, since a record cannot turn away a deposed agent. It raises unless that may be made."""
 
 
 class Motor:
@@ -55,9 +59,14 @@ class EpicsMotors:
         self._host = host
         self._channels = channels
         self._motors = {name: Motor(knob) for name, knob in knobs.items()}
-        self._records = {name: Record(host, channels, str(knob.pv)) for name, knob in knobs.items()}
+        self._records = {
+            name: Record(host, channels, str(knob.pv), knob.tolerance) for name, knob in knobs.items()
+        }
         self._boot = f"{host.random.getrandbits(48):x}"
         self._read_at = host.now()
+        self._stop: object = None  # The latest one.
+        self._stopped: dict[str, str] = {}  # The records that it is done with, each with its refusal if any.
+        self._missed: set[str] = set()  # Those that it has found away.
 
     @property
     def lags_end(self) -> float:
@@ -93,28 +102,46 @@ class EpicsMotors:
         for name in targets:
             await self._records[name].check_ready()
 
-    async def move(self, targets: Setting, in_office: Callable[[], bool]) -> None:
+    async def move(self, targets: Setting, permit: Permit) -> None:
         """`Unreachable` means that nothing was written."""
         former = {name: await self._records[name].target() for name in targets}
         for index, (name, target) in enumerate(targets.items()):
-            # A record cannot turn away a deposed agent, so this is asked at the last moment.
-            if not in_office():
-                raise (Refused if index else Unreachable)("The agent's lease was not confirmed in time.")
-            self._disturb(self._motors[name])
-            await self._records[name].write_target(float(target))
+            try:
+                await permit()
+                self._disturb(self._motors[name])
+                await self._records[name].write_target(float(target))
+            except Unreachable as error:
+                raise (Refused if index else Unreachable)(str(error)) from None
             await self._records[name].confirm_target(float(target), former[name])
 
-    async def stop(self) -> None:
-        """One motor that cannot be stopped does not keep the others from it."""
-        refusals = []
-        for step in (Record.stop, Record.confirm_stop):
-            for record in self._records.values():
-                try:
-                    await step(record)
-                except Refused as error:
-                    refusals.append(str(error))
-        if refusals:
-            raise Refused(" ".join(refusals))
+    async def stop(self, stop: object, permit: Permit) -> None:
+        """Each record gets one `stop` once, however often this is called for it. None waits for another.
+
+        Raises `Unreachable` while any is away. One that has come back is stopped only if it is still moving.
+        """
+        if stop != self._stop:
+            self._stop, self._stopped, self._missed = stop, {}, set()
+        due = [name for name, it in self._records.items() if name not in self._stopped and it.connected]
+        if due:
+            await permit()
+            await asyncio.gather(*map(self._stop_one, due))
+        self._missed = self._records.keys() - self._stopped.keys()
+        if self._missed:
+            raise Unreachable(f"{', '.join(sorted(self._missed))} cannot be told to stop.")
+        if refusals := " ".join(filter(None, self._stopped.values())):
+            raise Refused(refusals)
+
+    async def _stop_one(self, name: str) -> None:
+        record = self._records[name]
+        try:
+            if name not in self._missed or await record.is_moving():
+                await record.stop()
+                await record.confirm_stop()
+            self._stopped[name] = ""
+        except Refused as error:
+            self._stopped[name] = str(error)
+        except Unreachable:
+            pass
 
     async def _read_sound_records(self) -> dict[str, list[float]]:
         """The `MOTION_FIELDS` of each."""

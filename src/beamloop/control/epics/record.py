@@ -7,7 +7,8 @@ A record's fields say only what it knew when it was last processed:
 - It reads its disable link `SDIS` only when it is processed. A disabled record stores a target, and moves to it at some
   time after it has been enabled again.
 
-Writing `PROC` to a record at rest reads that link and asks the driver for its status, so both are asked afresh.
+Writing `PROC` to a record at rest reads that link and asks the driver for its status, so both are asked afresh. It
+would also start a stored target, so a record that holds one is never processed.
 """
 
 import asyncio
@@ -33,8 +34,9 @@ _BUSY = 2  # Of STUP, while the driver's status is awaited.
 class Record:
     """Reads and writes one motor record's fields, and remembers a fault until the driver has denied it."""
 
-    def __init__(self, host: Host, channels: Channels, name: str) -> None:
+    def __init__(self, host: Host, channels: Channels, name: str, tolerance: float) -> None:
         self.name = name
+        self._tolerance = tolerance
         self._host = host
         self._channels = channels
         self.doubted = False
@@ -49,6 +51,13 @@ class Record:
     def channels(self, *fields: str) -> list[str]:
         return [f"{self.name}.{field}" for field in fields]
 
+    @property
+    def connected(self) -> bool:
+        return self._channels.connected(f"{self.name}.STOP")
+
+    async def is_moving(self) -> bool:
+        return await self._read("DMOV") != [1]
+
     def require_sound(self, severity: float, status: float, bits: float) -> None:
         """Raises `Unreachable` unless the position that was read with these `ALARM_FIELDS` can be believed."""
         self._require_no_fault(severity, status, bits)
@@ -60,6 +69,10 @@ class Record:
         done, *alarm = await self._read("DMOV", *ALARM_FIELDS)
         self._require_no_fault(*alarm)
         if done:
+            if await self._holds_a_target():
+                raise Unreachable(
+                    f"{self.name} has had a fault, and holds a target that it has not begun. Stop it."
+                )
             await self._refresh()
             self.doubted = False
 
@@ -85,7 +98,7 @@ class Record:
         done, *alarm = await self._read("DMOV", *ALARM_FIELDS)
         try:
             self._require_no_fault(*alarm)
-            if done:
+            if done and not await self._holds_a_target():
                 await self._refresh()
         except Unreachable as error:
             raise Refused(str(error)) from None
@@ -126,6 +139,11 @@ class Record:
     async def _disabled(self) -> bool:
         value, disabling_value = await self._read("DISA", "DISV")
         return value == disabling_value
+
+    async def _holds_a_target(self) -> bool:
+        """`LVAL` is the last that it has acted on."""
+        target, last, position = await self._read("VAL", "LVAL", "RBV")
+        return target != last and abs(target - position) > self._tolerance
 
     async def _refresh(self) -> None:
         """Only for a record at rest. One that may not be processed from here is taken at its word."""

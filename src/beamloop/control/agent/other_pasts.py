@@ -1,0 +1,48 @@
+"""Whether the archive may know a past that the hutch has forgotten.
+
+If all of the hutch's folders are put back from a backup, nothing there shows it. So when no edge node has been running,
+the archive is asked. What it has of the witness is waited for. If it cannot be had, that past may turn up later, and
+its runs must not be used again. Nobody knows how many there were, so those that the time would allow are left out.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import closing
+
+from beamloop.config.cluster import Node
+from beamloop.control.readable import RUN_LIMIT
+from beamloop.model.records import Kind
+from beamloop.net.host import Host
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import LogClient
+from beamloop.storage.streams import of_streams, stream_kind
+
+SILENT_FOR_S = 3.0
+STALLED_FOR_S = 15.0
+ASK_EVERY_S = 0.1
+RUNS_A_SECOND = 10  # More than any detector is armed, on average.
+UNKNOWN_TIME_S = 86_400.0
+HIGHEST_FLOOR = RUN_LIMIT - (1 << 25)
+
+
+async def caught_up_with_archive(host: Host, edges: Sequence[Node], archives: Sequence[Node]) -> bool:
+    """Whether the edge nodes have all that the archive holds of the witness. It waits while they are getting it."""
+    with closing(LogClient(host, archives)) as centre, closing(LogClient(host, edges)) as hutch:
+        fewest, until = float("inf"), host.now() + SILENT_FOR_S
+        while host.now() < until:
+            if all(answers := list((await centre.holdings()).values())):
+                lacking = BatchSet.union(it.batches for it in answers if it)
+                if lacking:
+                    lacking -= BatchSet.union(it.batches for it in (await hutch.holdings()).values() if it)
+                if not of_streams(lacking, lambda stream: stream_kind(stream) == Kind.WITNESS):
+                    return True
+                if len(lacking) < fewest:
+                    fewest, until = len(lacking), host.now() + STALLED_FOR_S
+            await asyncio.sleep(ASK_EVERY_S)
+    return False
+
+
+def highest_possible_run(run: int, then_unix_s: float, now_unix_s: float) -> int:
+    """`run` was the newest at that time, which is 0 if it is not known."""
+    elapsed_s = now_unix_s - then_unix_s if 0 < then_unix_s < now_unix_s else UNKNOWN_TIME_S
+    return max(run, min(run + round(RUNS_A_SECOND * elapsed_s), HIGHEST_FLOOR))

@@ -1,0 +1,129 @@
+"""The witness's entries, and the one history that they make. Pure.
+
+An agent has one entry under way at a time. It proves its office before its first entry, which precedes its first
+watermark. So only a term's last entry can be one that was never committed, and the next term's first entry then has
+the same sequence number and replaces it.
+
+Each opening of the store fences off all earlier agents, and goes on from the witness as it then is. Entries beyond
+that point which turn up later, as from the archive after the hutch was restored, are of another past and stay apart.
+"""
+
+from itertools import groupby, pairwise
+from typing import NamedTuple
+
+import msgspec
+
+from beamloop.control.epoch_map import WATERMARK_KEY
+from beamloop.control.keeping import newest
+from beamloop.control.lease import restored_between
+from beamloop.errors import Corrupt
+from beamloop.model.epochs import Watermark
+
+SEQUENCE_KEY = "agent/sequence"  # Of the newest entry that the store holds.
+OPENED_KEY = "agent/opened"  # `Entry.opened`, for the terms of this opening.
+RUN_FLOOR_KEY = "agent/run-floor"  # New runs lie above it.
+
+
+class Entry(msgspec.Struct, frozen=True, tag="entry-1"):
+    """With `sequence` 0 it is no change, but a note: that its term is used up, or how far the watermark has come."""
+
+    term: int
+    first: (
+        int  # The sequence number of the term's first entry. In a note, that of the entry which it follows.
+    )
+    sequence: int  # Counts from 1, through all terms.
+    writes: dict[str, bytes]
+    # Orders the openings of the store: by the wall clock in ms, yet above every known one. Two pasts may share terms.
+    opened: int = 0
+    unix_s: float = 0.0
+
+    @property
+    def place(self) -> tuple[int, int, int]:
+        return self.opened, self.term, self.sequence or self.first
+
+
+class _Chain(NamedTuple):
+    entries: dict[int, Entry]  # By sequence number.
+    set_apart: int
+
+
+class Testimony:
+    """What has been read from the witness, in any order and any number of times."""
+
+    def __init__(self) -> None:
+        self.kept: Watermark | None = None  # The newest that an edge node keeps.
+        self.committed_beat = 0  # The store is known to have held a watermark with this beat.
+        self.highest_term = self.last_opened = self.run_floor = 0
+        self._set_apart: int | None = None
+        self._entries: dict[tuple[int, int, int], Entry] = {}
+        self._marks: dict[tuple[int, int, int], Watermark | None] = {}  # By the entry that they follow.
+
+    @property
+    def watermark(self) -> Watermark | None:
+        """A noted one holds only if no boundary below it is missing, so only behind the last entry."""
+        return newest(self.kept, self._marks.get(last.place) if (last := self.last) else None)
+
+    @property
+    def last(self) -> Entry | None:
+        entries = self._chain().entries
+        return entries[max(entries)] if entries else None
+
+    @property
+    def set_apart(self) -> int:
+        """How many committed changes are of another past."""
+        if self._set_apart is None:
+            self._set_apart = self._chain().set_apart
+        return self._set_apart
+
+    def add(self, entry: Entry) -> None:
+        if entry.opened != self.last_opened:
+            self._set_apart = None
+        self.highest_term = max(self.highest_term, entry.term)
+        self.last_opened = max(self.last_opened, entry.opened)
+        self.run_floor = max(self.run_floor, int(entry.writes.get(RUN_FLOOR_KEY, 0)))
+        if entry.sequence:
+            self._entries[entry.place] = entry
+        elif mark := entry.writes.get(WATERMARK_KEY):
+            self._marks[entry.place] = newest(
+                self._marks.get(entry.place), msgspec.json.decode(mark, type=Watermark)
+            )
+
+    def after(self, sequence: int) -> list[Entry]:
+        """The entries that a store which has reached `sequence` lacks, in order."""
+        chain = self._chain().entries
+        wanted = range(sequence + 1, max(chain, default=0) + 1)
+        if lost := [number for number in wanted if number not in chain]:
+            raise Corrupt(
+                f"{len(lost)} changes to the epoch map are in neither the control store nor the edge nodes that "
+                "answer. Start every edge node. If their disks are gone too, begin again with a new `data` folder."
+            )
+        return [chain[number] for number in wanted]
+
+    def _chain(self) -> _Chain:
+        chain: dict[int, Entry] = {}
+        set_apart = last = 0
+        for term in self._terms():
+            first = term[0].first
+            if first < last and _same_opening(chain[last], term[0]):
+                continue  # It would undo more than one entry, so it was begun on a store that had lost some.
+            set_apart += max(0, last - first)
+            for number in range(first, last + 1):
+                chain.pop(number, None)
+            chain |= {entry.sequence: entry for entry in term}
+            last = term[-1].sequence
+        return _Chain(chain, set_apart)
+
+    def _terms(self) -> list[list[Entry]]:
+        """In order, less any whose only entry came after its successor's first, which release 0.3.0 allowed."""
+        entries = (entry for _, entry in sorted(self._entries.items()))
+        terms = [list(its) for _, its in groupby(entries, lambda entry: entry.place[:2])]
+        in_time = [
+            term
+            for term, following in pairwise(terms)
+            if not (following[0].first < term[0].first == term[-1].sequence)
+        ]
+        return in_time + terms[-1:]
+
+
+def _same_opening(earlier: Entry, later: Entry) -> bool:
+    return earlier.opened == later.opened and not restored_between(earlier.term, later.term)

@@ -1,0 +1,55 @@
+"""What becomes of an accepted move when its agent or its gateway is away for a while."""
+
+import asyncio
+
+import pytest
+
+from tests.control.bench import Bench
+
+
+def test_a_move_that_is_accepted_while_the_gateway_restarts_is_made():
+    bench = Bench()
+
+    async def story():
+        bench.world.kill("instrument")
+        await asyncio.sleep(0.1)
+        await bench.send(id="move", set={"jet_um": 5.0})
+        await asyncio.sleep(0.5)
+        bench.world.start("instrument")
+        assert (await bench.settled(0)).setting["jet_um"] == 5.0
+        assert (await bench.decision("move")).state == "settled"
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("away_s", [1.0, 20.0])
+def test_a_successor_sends_an_accepted_move_only_within_its_time_limit(away_s):
+    bench = Bench(agents=1, move_timeout_s=10.0)
+
+    async def story():
+        bench.world.partition(["agent0"], ["instrument"])
+        await asyncio.sleep(1)
+        await bench.send(id="move", set={"jet_um": 5.0})
+        bench.world.kill("agent0")
+        bench.world.heal()
+        await asyncio.sleep(away_s)
+        bench.world.start("agent0")
+        assert (await bench.settled(0)).setting["jet_um"] == (5.0 if away_s < 10 else 0.0)
+        assert ("given up" in (await bench.decision("move")).failure) == (away_s > 10)
+
+    bench.run(story)
+
+
+def test_a_move_that_arrives_while_its_agent_is_paused_has_not_timed_out():
+    bench = Bench(agents=1, move_timeout_s=3.0)
+
+    async def story():
+        await bench.send(id="move", set={"jet_um": 5.0})
+        await asyncio.sleep(0.1)
+        bench.world.pause("agent0")
+        await asyncio.sleep(4)
+        bench.world.resume("agent0")
+        assert (await bench.settled(0)).warnings == ()
+        assert (await bench.decision("move")).state == "settled"
+
+    bench.run(story)
