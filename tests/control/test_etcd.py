@@ -276,15 +276,16 @@ def test_entries_without_a_format_open_whole_and_those_of_a_later_one_stop_the_n
             await gateway.close()
 
     async def story(store):
-        await put(store, new=b"2")
+        assert await patiently(lambda: store.get("old")) == b"1"
+        assert await store.commit({"old": b"1"}, {"new": b"2"})
         assert await store.scan("") == {"new": b"2", "old": b"1"}
-        assert [pair.value for pair in (await directly("range", key=b"beamloop/format")).kvs] == [b"1"]
+        assert [pair.value for pair in (await directly("range", key=b"beamloop/format")).kvs] == [b"2"]
 
     etcd = subprocess.Popen(["etcd", *options.split()], cwd=tmp_path, stderr=subprocess.DEVNULL)
     try:
         asyncio.run(directly("put", key=b"beamloop/old", value=b"1"))
         stores.run(story)
-        before = asyncio.run(directly("put", key=b"beamloop/format", value=b"2")).header.revision
+        before = asyncio.run(directly("put", key=b"beamloop/format", value=b"3")).header.revision
         others = [node for node in local_nodes({}, addresses) if node.role != "store"]
         write_cluster(
             replace(stores.cluster, node=(*stores.cluster.node, *others)), tmp_path / "cluster.toml"
@@ -294,7 +295,7 @@ def test_entries_without_a_format_open_whole_and_those_of_a_later_one_stop_the_n
         (tmp_path / "data/edge0/watermark").touch()
         command = [sys.executable, "-m", "beamloop", "node", "store", "--name", "store0"]
         node = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=60)
-        assert (node.returncode, "has the later format 2. Upgrade beamloop." in node.stderr) == (1, True)
+        assert (node.returncode, "has the later format 3. Upgrade beamloop." in node.stderr) == (1, True)
         assert asyncio.run(directly("range", key=b"beamloop/old")).header.revision == before
     finally:
         etcd.kill()

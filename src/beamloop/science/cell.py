@@ -160,6 +160,8 @@ def parse_cell(text: str, source: str = "the cell file") -> Cell:
 
 
 def _from_pdb(record: str) -> Cell:
+    if not record.isascii():
+        raise InputError("The CRYST1 record has characters outside ASCII.")
     try:
         structure = gemmi.read_pdb_string(record + "\n")
     except RuntimeError as error:
@@ -202,7 +204,7 @@ def _entry(line: str) -> tuple[str, float | str]:
         return key, value
     if key not in _UNITS:
         raise InputError(f"The keys of a cell file are {', '.join([*_WORDS, *_UNITS])}.")
-    match = re.fullmatch(r"(\+?(?:\d+\.?\d*|\.\d+)(?:e[-+]?\d+)?) ?(\D+)", value)
+    match = re.fullmatch(r"(\+?(?:\d+(?:\.\d*)?|\.\d+)(?:e[-+]?\d+)?) ?(\D+)", value)
     if match is None or match[2] not in _UNITS[key]:
         example = "79.1 A or 7.91 nm" if len(key) == 1 else "90 deg or 1.5708 rad"
         raise InputError(f"Expected a number with a decimal point, then its unit, like {example}.")

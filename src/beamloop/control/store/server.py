@@ -100,8 +100,9 @@ class StoreServer:
         await self._database.confirm()
         async with self._sealing:
             if self._database.doubted():
-                if self._witnessed and not await self._database.vouched_for():
-                    await self._database.commit({}, {SEAL_KEY: self._random.randbytes(8)})
+                needs_seal = self._witnessed and not await self._database.vouched_for()
+                if needs_seal and not await self._database.commit({}, {SEAL_KEY: self._random.randbytes(8)}):
+                    raise Refused("It has lost its entries, and is being sealed.")
                 self._database.trust()
 
     def _refuse_if_sealed(self) -> None:

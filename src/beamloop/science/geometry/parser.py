@@ -1,13 +1,15 @@
 """Reads CrystFEL `.geom` files. Whatever the text, the outcome is a usable `Geometry` or an `InputError`."""
 
 import difflib
-import itertools
 import math
 import re
+from collections.abc import Callable
 from dataclasses import replace
 from functools import lru_cache
 from pathlib import Path
 from typing import TypeVar
+
+import numpy as np
 
 from beamloop.config.cluster import Cluster
 from beamloop.errors import InputError
@@ -20,10 +22,18 @@ from beamloop.science.geometry.layout import (
     HeaderValue,
 )
 from beamloop.science.geometry.panel import BadArea, BadPixels, MapSource, MaskSource, Panel
-from beamloop.science.geometry.syntax import FILE_WIDE, OLD_NAMES, Entry, Keys, Sections, split_sections
+from beamloop.science.geometry.syntax import (
+    FILE_WIDE,
+    MAX_PANELS,
+    OLD_NAMES,
+    Entry,
+    Keys,
+    LineError,
+    Sections,
+    split_sections,
+)
 
 MAX_PIXELS = 1 << 27
-MAX_PANELS = 1024
 
 _LENGTH_MM = {"": 1000.0, "m": 1000.0, "cm": 10.0, "mm": 1.0}
 _ENERGY_EV = {"": 1.0, "eV": 1.0, "keV": 1000.0}
@@ -43,8 +53,12 @@ def read_geometry(
     path: str | Path, distance_mm: float | None = None, photon_ev: float | None = None
 ) -> Geometry:
     """Read a `.geom` file. `distance_mm` and `photon_ev` replace its values, or supply those that it lacks."""
+    return _read(path, parse_geometry).supplied(distance_mm, photon_ev)
+
+
+def _read(path: str | Path, parse: Callable[[str], Geometry]) -> Geometry:
     try:
-        geometry = parse_geometry(Path(path).read_text("utf-8-sig", "replace"))
+        geometry = parse(Path(path).read_text("utf-8-sig", "replace"))
     except OSError as error:
         raise InputError(f"Cannot read the geometry {path}: {error.strerror}. Check the path.") from None
     except InputError as error:
@@ -61,12 +75,23 @@ def read_geometry(
         )
         for panel in geometry.panels
     )
-    return replace(geometry, panels=panels).supplied(distance_mm, photon_ev)
+    return replace(geometry, panels=panels)
 
 
 def geometry_for(cluster: Cluster) -> Geometry:
+    """Whoever steers may name any file in the cluster's folder, and every viewer is shown the error."""
     detector = cluster.detector
-    return read_geometry(cluster.path(detector.geometry), detector.distance_mm, detector.photon_ev)
+    geometry = _read(cluster.path(detector.geometry), _parse_unquoted)
+    return geometry.supplied(detector.distance_mm, detector.photon_ev)
+
+
+def _parse_unquoted(text: str) -> Geometry:
+    if "min_fs" not in text.lower():
+        raise InputError("it is no CrystFEL geometry, which has lines such as `p0/min_fs = 0`.")
+    try:
+        return parse_geometry(text)
+    except LineError as error:
+        raise InputError(error.unquoted) from None
 
 
 @lru_cache(maxsize=8)
@@ -88,7 +113,8 @@ def parse_geometry(text: str) -> Geometry:
     panels = [_panel(name, keys, sections.file_wide) for name, keys in sections.panels.items()]
     if isinstance(distance, float):
         panels = [_with_own_distance(p, sections.panels[p.name], distance) for p in panels]
-    regions = [_bad_region(name, keys, panels) for name, keys in sections.bad_regions.items()]
+    by_name = {panel.name: panel for panel in panels}
+    regions = [_bad_region(name, keys, by_name) for name, keys in sections.bad_regions.items()]
 
     slabs = {name: _slab(keys) for name, keys in sections.panels.items()}
     slab_rows = max(panel.rows.stop for panel in panels)
@@ -144,7 +170,7 @@ def _check_keys(sections: Sections) -> None:
         for key, entries in keys.items()
     }
     for key, entry in seen.items():
-        if key not in known and (close := difflib.get_close_matches(key, [*known, *OLD_NAMES], 1, 0.88)):
+        if key not in known and (close := difflib.get_close_matches(key[:80], [*known, *OLD_NAMES], 1, 0.88)):
             raise entry.error(f"no such key. Did you mean `{close[0]}`?")
         if key in FILE_WIDE - {"clen"}:
             raise entry.error(f"`{key}` belongs to the whole detector. Remove the panel's name.")
@@ -316,7 +342,7 @@ def _slab(keys: Keys) -> int:
     return indices[0].whole() if indices else 0
 
 
-def _bad_region(name: str, keys: Keys, panels: list[Panel]) -> BadPixels | BadArea:
+def _bad_region(name: str, keys: Keys, panels: dict[str, Panel]) -> BadPixels | BadArea:
     first = min(entries[0] for entries in keys.values())
     in_lab = bool(keys.keys() & {"min_x", "max_x", "min_y", "max_y"})
     needed = [f"{end}_{axis}" for axis in (("x", "y") if in_lab else ("fs", "ss")) for end in ("min", "max")]
@@ -334,8 +360,8 @@ def _bad_region(name: str, keys: Keys, panels: list[Panel]) -> BadPixels | BadAr
         return BadArea(name, (min_x, max_x), (min_y, max_y))
     if "panel" not in keys and len(panels) > 1:
         raise first.error(f"there are several panels, so add `{name}/panel = ...`.")
-    named = keys["panel"][-1] if "panel" in keys else first._replace(value=panels[0].name)
-    if (panel := next((panel for panel in panels if panel.name == named.value), None)) is None:
+    named = keys["panel"][-1] if "panel" in keys else first._replace(value=next(iter(panels)))
+    if (panel := panels.get(named.value)) is None:
         raise named.error("there is no panel of that name.")
     rows, columns = _common(_extent(keys, "ss"), panel.rows), _common(_extent(keys, "fs"), panel.columns)
     if not rows or not columns:
@@ -354,9 +380,11 @@ def _check_layout(geometry: Geometry) -> None:
     rows, columns = geometry.shape
     if rows * columns > MAX_PIXELS:
         raise InputError(f"its panels span {rows} x {columns} pixels, over the limit of {MAX_PIXELS:,}.")
-    for one, other in itertools.combinations(geometry.panels, 2):
-        if _common(one.rows, other.rows) and _common(one.columns, other.columns):
-            raise InputError(
-                f"panels {one.name} and {other.name} claim the same pixels. "
-                "Give each its own range of min_fs to max_fs and min_ss to max_ss, in one dataset."
-            )
+    areas = [(it.rows.start, it.rows.stop, it.columns.start, it.columns.stop) for it in geometry.panels]
+    top, bottom, left, right = np.array(areas).T
+    reaches = (top[:, None] < bottom) & (left[:, None] < right)
+    for one, other in np.argwhere(np.triu(reaches & reaches.T, 1))[:1]:
+        raise InputError(
+            f"panels {geometry.panels[one].name} and {geometry.panels[other].name} claim the same pixels. "
+            "Give each its own range of min_fs to max_fs and min_ss to max_ss, in one dataset."
+        )

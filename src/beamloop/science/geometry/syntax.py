@@ -22,11 +22,23 @@ OLD_NAMES = {
     "mask_good": "mask0_goodbits",
     "mask_bad": "mask0_badbits",
 }
-_NUMBER = r"[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?"
+_NUMBER = r"[-+]?(?:\d+(?:\.\d*)?|\.\d+)(?:[eE][-+]?\d+)?"
 _QUANTITY = re.compile(rf"({_NUMBER})\s*([^\d\s.,]*)")
-_TERM = re.compile(r"([-+]?)((?:\d+\.?\d*|\.\d+)(?:e[-+]?\d+)?)?([xyz])")
+_TERM = re.compile(r"([-+]?)((?:\d+(?:\.\d*)?|\.\d+)(?:e[-+]?\d+)?)?([xyz])")
 _MAX_MAGNITUDE = 1e12
 _MAX_REPEATS = 16
+# These keep the time that any text takes in proportion to its length.
+MAX_PANELS = 1024
+_MAX_KEYS = 256
+_GROUPS = "group_", "rigid_group_"  # Only programs that refine a geometry use them, and there may be many.
+
+
+class LineError(InputError):
+    """It quotes a line. `unquoted` is for those who have not seen the file."""
+
+    def __init__(self, line: int, content: str, problem: str) -> None:
+        super().__init__(f"line {line} (`{content}`): {problem}")
+        self.unquoted = f"line {line}: {problem}"
 
 
 class Entry(NamedTuple):
@@ -35,7 +47,7 @@ class Entry(NamedTuple):
     value: str
 
     def error(self, problem: str) -> InputError:
-        return InputError(f"line {self.line} (`{self.key} = {self.value[:80]}`): {problem}")
+        return LineError(self.line, f"{self.key[:80]} = {self.value[:80]}", problem)
 
     def quantity(self, units: dict[str, float]) -> float:
         """The number times its unit's factor. The key "" gives the factor for a bare number."""
@@ -73,9 +85,11 @@ class Entry(NamedTuple):
 
     def direction(self) -> Vector:
         text = "".join(self.value.lower().split())
-        terms = list(_TERM.finditer(text))
+        terms: list[re.Match[str]] = []
+        while term := _TERM.match(text, terms[-1].end() if terms else 0):
+            terms.append(term)
         steps = {term[3]: float(term[1] + (term[2] or "1")) for term in terms}
-        readable = "".join(term[0] for term in terms) == text and 0 < len(steps) == len(terms)
+        readable = 0 < len(steps) == len(terms) and terms[-1].end() == len(text)
         if not readable or not 0.1 < math.hypot(*steps.values()) < 10:
             raise self.error("expected a step of about one pixel, such as `+0.002x -0.999y`.")
         return steps.get("x", 0.0), steps.get("y", 0.0), steps.get("z", 0.0)
@@ -94,21 +108,25 @@ class Sections:
 
 
 def split_sections(text: str) -> Sections:
-    sections, defaults = Sections(), Keys()
+    sections, defaults, known = Sections(), Keys(), set[str]()
     for number, line in enumerate(text.splitlines(), 1):
         if not (content := re.split(r";|(?:^|\s)#", line)[0].strip()):
             continue
         full_key, equals, value = (part.strip() for part in content.partition("="))
         if not equals or not full_key:
-            raise InputError(
-                f"line {number} (`{content[:80]}`): expected `key = value`. Comments start with `;`."
-            )
+            raise LineError(number, content[:80], "expected `key = value`. Comments start with `;`.")
         name, slash, key = (part.strip() for part in full_key.rpartition("/"))
         key = OLD_NAMES.get(key.lower(), key.lower())
         if slash and not re.fullmatch(r"[^\s/]+", name):
             raise Entry(number, full_key, value).error("a panel's name is one word, followed by one `/`.")
         if " " in key or not (name + key).isprintable():
             raise Entry(number, full_key, value).error("a key is one word of visible characters.")
+        if not slash and key.startswith(_GROUPS):
+            continue
+        known.add(key)
+        if len(known) > _MAX_KEYS or len(sections.panels) > MAX_PANELS:
+            problem = f"a geometry has at most {MAX_PANELS} panels, and {_MAX_KEYS} different keys for them."
+            raise Entry(number, full_key, value).error(problem)
         if not slash:
             targets = [sections.file_wide] if key in FILE_WIDE else [defaults, sections.late_defaults]
         elif name.startswith("bad"):

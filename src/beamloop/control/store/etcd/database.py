@@ -2,29 +2,35 @@
 
 Every commit also rewrites one key, the tip. A read asks the quorum for the tip's revision, and waits until the table
 has reached it. The tip also counts the commits, so a watch that repeats or skips one, as some releases of etcd do, is
-given up and the table loaded again.
+given up and the table loaded again. If the tip has been deleted, so have the entries. Every commit is conditional on
+the tip that this node knows, so that none can make a new one and hide the loss.
 
 A node that has been without a quorum for `DOUBT_S` cannot know which disks the next one is made of. If they are
 older than its own, its member still confirms reads, but applies no commit. So it must apply one to be vouched for.
 
-The first commit adds the entries' format under a key of its own. Entries without that key are of format 1.
+The first commit adds the entries' format under a key of its own. Entries without that key are of format 1, which
+lacks only checksums.
 """
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
 from typing import Any, NoReturn
 
 from beamloop.control.store.etcd.gateway import TIMEOUT_S, Gateway, Range, Status, Transaction
+from beamloop.control.store.etcd.values import checked, with_checksum
 from beamloop.control.store.protocol import Writes
 from beamloop.control.store.table import Table
-from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
+from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable
 from beamloop.net.host import Host
+
+log = logging.getLogger(__name__)
 
 DOUBT_S = 2.0
 PROBE_EVERY_S = 0.2
 PROBE_TIMEOUT_S = 0.7
-FORMAT_VERSION = b"1"
+FORMAT_VERSION, _EARLIER_FORMAT = b"2", b"1"
 _TIP, _FORMAT = "tip", "format"
 
 
@@ -37,6 +43,7 @@ class EtcdDatabase:
         self.leads = False  # Whether the member that it talks to is etcd's leader.
         self.usable = True  # Cleared while the member could form a quorum alone.
         self.slow = False  # Set while other nodes would serve clients much faster.
+        self.damage = ""  # Set while the member that it talks to holds an entry that fails its checksum.
         self._vouched_for = vouched_for
         self.trouble = "etcd has not answered yet."
         self._host = host
@@ -49,6 +56,8 @@ class EtcdDatabase:
         self._deaf = False  # Its member failed to apply a fresh write, so its reads prove no quorum.
         self._loaded = False
         self._has_format = False
+        self._tip_made_at = 0  # The revision that created the tip in the table. 0: it has none.
+        self._unchecked: set[str] = set()  # The keys whose values are of format 1.
         self._advanced = asyncio.Event()
         self._reload = asyncio.Event()
 
@@ -62,8 +71,7 @@ class EtcdDatabase:
     async def vouched_for(self) -> bool:
         if self._stepped_back or not await self._vouched_for():
             return False
-        await self._prove_hearing()
-        return True
+        return await self._prove_hearing() and not self._stepped_back
 
     def trust(self) -> None:
         self._doubted = self._stepped_back = False
@@ -71,7 +79,7 @@ class EtcdDatabase:
     def forget(self) -> None:
         """The member is about to be replaced, so its revisions will mean something else."""
         self._quorum_at, self._loaded, self.leads = float("-inf"), False, False
-        self._deaf = False
+        self._deaf, self.damage, self._tip_made_at = False, "", 0
         self._reload.set()
 
     async def run(self) -> None:
@@ -83,7 +91,7 @@ class EtcdDatabase:
                 await self._reload.wait()
                 mirroring.cancel()
                 self._loaded = False
-                await asyncio.sleep(PROBE_EVERY_S / 4)
+                await asyncio.sleep(DOUBT_S / 2 if self.damage else PROBE_EVERY_S / 4)
 
     async def confirm(self) -> None:
         self._check_usable()
@@ -94,12 +102,13 @@ class EtcdDatabase:
 
     async def commit(self, expected: Writes, writes: Writes) -> bool:
         self._check_usable()
-        compare = [
+        compare: list[dict[str, Any]] = [
             {"key": self._key(key), "target": "CREATE", "create_revision": 0}
             if value is None
-            else {"key": self._key(key), "target": "VALUE", "value": value}
+            else {"key": self._key(key), "target": "VALUE", "value": self._as_stored(key, value)}
             for key, value in expected.items()
         ]
+        writes = {key: it if it is None else with_checksum(self._key(key), it) for key, it in writes.items()}
         own = {_TIP: b""} if self._has_format else {_TIP: b"", _FORMAT: FORMAT_VERSION}
         success: list[dict[str, Any]] = [
             {"request_delete_range": {"key": self._key(key)}}
@@ -107,26 +116,37 @@ class EtcdDatabase:
             else {"request_put": {"key": self._key(key), "value": value}}
             for key, value in {**writes, **own}.items()
         ]
-        return (
-            await self._gateway.call("kv/txn", {"compare": compare, "success": success}, Transaction)
-        ).succeeded
+        return await self._transact(compare, success, TIMEOUT_S)
+
+    async def _transact(
+        self, compare: list[dict[str, Any]], success: list[dict[str, Any]], timeout_s: float
+    ) -> bool:
+        same_tip = {"key": self._key(_TIP), "target": "CREATE", "create_revision": self._tip_made_at}
+        request = {"compare": compare + [same_tip] * bool(self._tip_made_at), "success": success}
+        return (await self._gateway.call("kv/txn", request, Transaction, timeout_s)).succeeded
 
     def _key(self, key: str) -> bytes:
         return self._prefix + key.encode()
 
+    def _as_stored(self, key: str, value: bytes) -> bytes:
+        return value if key in self._unchecked else with_checksum(self._key(key), value)
+
     def _check_usable(self) -> None:
         if not self.usable:
             raise Refused("This store node waits for a second etcd member.")
+        if self.damage:
+            raise Refused(self.damage)
         if self.slow:
             raise Refused("This store node's disk is slow.")
 
-    async def _prove_hearing(self) -> None:
+    async def _prove_hearing(self) -> bool:
         try:
-            await self._gateway.call("kv/put", {"key": self._key(_TIP)}, object, DOUBT_S)
+            written = await self._transact([], [{"request_put": {"key": self._key(_TIP)}}], DOUBT_S)
         except BeamloopError:
             self._deaf = True
             raise
         self._deaf = False
+        return written
 
     async def _catch_up(self, timeout_s: float) -> None:
         began, known = self._host.now(), self.revision if self._loaded else 0
@@ -162,34 +182,60 @@ class EtcdDatabase:
             await asyncio.sleep(PROBE_EVERY_S)
 
     async def _mirror(self) -> None:
-        with suppress(Refused, Unreachable):
-            loaded = await self._gateway.call("kv/range", self._whole, Range)
-            gone: dict[bytes, bytes | None] = dict.fromkeys(map(self._key, self.table.entries))
-            revision = max((pair.mod_revision for pair in loaded.kvs), default=0)
-            gone[self._key(_FORMAT)] = None
-            self._apply(gone | {pair.key: pair.value for pair in loaded.kvs}, revision)
-            self._loaded = True
-            tip = self._key(_TIP)
-            commits = sum(pair.version for pair in loaded.kvs if pair.key == tip)
-            onwards = self._whole | {"start_revision": loaded.header.revision + 1}
-            async with aclosing(self._gateway.watch(onwards)) as watch:
-                async for events in watch:
-                    tips = [it.kv.version for it in events if it.kv.key == tip]
-                    if tips != list(range(commits + 1, commits + 1 + len(tips))):
-                        break
-                    commits += len(tips)
-                    if events:
-                        writes = {it.kv.key: None if it.type == "DELETE" else it.kv.value for it in events}
-                        self._apply(writes, events[-1].kv.mod_revision)
+        try:
+            with suppress(Refused, Unreachable):
+                await self._load_and_follow()
+        except Corrupt as error:
+            damage = (
+                f"{error} Replace that etcd member, or delete all keys under the prefix to have them rebuilt."
+            )
+            if damage != self.damage:
+                log.error("%s", error)
+            self.damage = damage
+            self._gateway.move_on()
         self._reload.set()
 
+    async def _load_and_follow(self) -> None:
+        loaded = await self._gateway.call("kv/range", self._whole, Range)
+        gone: dict[bytes, bytes | None] = dict.fromkeys(map(self._key, self.table.entries))
+        revision = max((pair.mod_revision for pair in loaded.kvs), default=0)
+        gone[self._key(_FORMAT)] = None
+        self._apply(gone | {pair.key: pair.value for pair in loaded.kvs}, revision)
+        self._loaded, self.damage, tip = True, "", self._key(_TIP)
+        self._see_tip(next((pair.create_revision for pair in loaded.kvs if pair.key == tip), 0))
+        commits = sum(pair.version for pair in loaded.kvs if pair.key == tip)
+        onwards = self._whole | {"start_revision": loaded.header.revision + 1}
+        async with aclosing(self._gateway.watch(onwards)) as watch:
+            async for events in watch:
+                tips = [it.kv.version for it in events if it.kv.key == tip]
+                for event in events:
+                    if event.kv.key == tip:
+                        self._see_tip(0 if event.type == "DELETE" else event.kv.create_revision)
+                if tips != list(range(commits + 1, commits + 1 + len(tips))):
+                    break
+                commits += len(tips)
+                if events:
+                    writes = {it.kv.key: None if it.type == "DELETE" else it.kv.value for it in events}
+                    self._apply(writes, events[-1].kv.mod_revision)
+
+    def _see_tip(self, made_at: int) -> None:
+        self._stepped_back |= self._tip_made_at not in (0, made_at)
+        self._tip_made_at = made_at
+
     def _apply(self, writes: dict[bytes, bytes | None], revision: int) -> None:
-        named = {key.removeprefix(self._prefix).decode(): value for key, value in writes.items()}
+        named, unchecked = dict[str, bytes | None](), set[str]()
+        for key, stored in writes.items():
+            name = key.removeprefix(self._prefix).decode(errors="replace")
+            named[name] = stored and checked(key, stored)
+            if stored is not None and named[name] == stored:
+                unchecked.add(name)
+        self._unchecked.difference_update(named)
+        self._unchecked |= unchecked
         if _FORMAT in named:
-            if (version := named.pop(_FORMAT)) and version != FORMAT_VERSION:
+            if (version := named.pop(_FORMAT)) and version not in (FORMAT_VERSION, _EARLIER_FORMAT):
                 shown = version.decode(errors="replace")
                 raise InputError(f"The control store in etcd has the later format {shown}. Upgrade beamloop.")
-            self._has_format = bool(version)
+            self._has_format = version == FORMAT_VERSION
         self.table.apply({key: value for key, value in named.items() if key != _TIP})
         self._stepped_back |= revision < self.revision
         self.revision = revision

@@ -25,6 +25,7 @@ class Pair(msgspec.Struct):
     value: bytes = b""
     mod_revision: int = 0
     version: int = 0  # How often it has been written.
+    create_revision: int = 0
 
 
 class Range(msgspec.Struct):
@@ -123,6 +124,9 @@ class Gateway:
 
     async def close(self) -> None:
         await self._session.close()
+
+    def move_on(self) -> None:
+        self._leave(self._urls[0])
 
     def _leave(self, url: str) -> None:
         if self._urls[0] == url:

@@ -88,6 +88,8 @@ class OwnMember:
     async def keep_running(self) -> NoReturn:
         membership = Membership(self._host.now())
         while True:
+            if self._database.damage:
+                await self._discard_disk()
             others = await self._peers.standings()
             self._others = others or self._others
             if step := membership.next_step(self.standing(), others, self._host.now()):
@@ -162,6 +164,13 @@ class OwnMember:
         voters = [member.peer_urls[0] for member in self._members if not member.learner]
         self._database.usable = len(voters) >= 2 and own_url in voters
         return self._members
+
+    async def _discard_disk(self) -> None:
+        await self._host.offload(self._process.stop)
+        self._database.forget()
+        self._members, self._database.usable = [], False
+        with suppress(OSError):
+            await self._host.offload(self._process.wipe)
 
     async def _take(self, step: Step, others: list[Standing]) -> None:
         process, alone = self._process, {self._node.name: self._urls[self._node.name]}

@@ -35,6 +35,7 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) ->
         else:
             listening_socket(node.second_address).close()  # Names a port in use better than etcd does.
             process = stack.enter_context(closing(EtcdProcess(cluster, node, folder_of(cluster, node.name))))
+            process.open_gate()
             dial = partial(Gateway, ["http://localhost"], socket=process.socket)
         gateway, second_gateway = dial(), dial()
         stack.push_async_callback(gateway.close)
@@ -73,8 +74,10 @@ def prefix_of(config: StoreConfig, experiment: str) -> str:
 
 
 def _health(database: EtcdDatabase, housekeeper: Housekeeper) -> Health:
-    ready = database.usable and database.without_quorum_s < DOUBT_S
-    alarms = () if ready else (f"This store node is not part of a quorum. {database.trouble}",)
+    ready = database.usable and database.without_quorum_s < DOUBT_S and not database.damage
+    alarms = (
+        () if ready else (database.damage or f"This store node is not part of a quorum. {database.trouble}",)
+    )
     gauges = {"keys": len(database.table.entries)} | housekeeper.gauges()
     return Health(ready, database.leads, gauges, (*housekeeper.alarms(), *alarms))
 

@@ -1,7 +1,8 @@
 """The etcd process of one store node.
 
 It takes clients only on a Unix socket in a folder that only its owner can enter. With credentials, its peers must
-show the cluster's certificate; without, the store node has already refused any address but loopback.
+show the cluster's certificate. Without, the store node has already refused any address but loopback. But etcd serves
+its whole API to its peers. So it then meets them on a second such socket, behind a gate that admits only its own user.
 """
 
 import ctypes
@@ -10,19 +11,22 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 from collections.abc import Mapping
 from pathlib import Path
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.errors import InputError
 from beamloop.model.addresses import split_address
+from beamloop.net import user_gate
 from beamloop.net.access import credentials_of
 from beamloop.net.credentials import HUTCH_NAME
-from beamloop.net.sockets import interface_for
+from beamloop.net.sockets import interface_for, listening_socket
 
 HEARTBEAT_MS = 30
 ELECTION_MS = 300
 _SOCKET = "client:0"  # etcd wants even a socket's name to look like host:port.
+_PEER_SOCKET = "peer:0"
 _OPTION_VARIABLE = re.compile(
     "ETCD_(?!UNSUPPORTED_ARCH)"
 )  # Without that one, etcd 3.4 does not start on Arm.
@@ -55,6 +59,7 @@ class EtcdProcess:
         self._data = self._folder / "data"
         self._descriptor = os.open(self._folder, os.O_RDONLY)
         self._child: subprocess.Popen[bytes] | None = None
+        self._gate: subprocess.Popen[bytes] | None = None
 
     @property
     def socket(self) -> str:
@@ -63,7 +68,7 @@ class EtcdProcess:
 
     @property
     def running(self) -> bool:
-        return self._child is not None and self._child.poll() is None
+        return _runs(self._child) and (self._credentials is not None or _runs(self._gate))
 
     @property
     def has_disk(self) -> bool:
@@ -90,7 +95,7 @@ class EtcdProcess:
             "data-dir": self._data.name,
             "listen-client-urls": f"unix://{_SOCKET}",
             "advertise-client-urls": f"unix://{_SOCKET}",
-            "listen-peer-urls": _listening_url(peer_url),
+            "listen-peer-urls": _listening_url(peer_url) if self._credentials else f"unix://{_PEER_SOCKET}",
             "initial-advertise-peer-urls": peer_url,
             "initial-cluster": ",".join(f"{name}={url}" for name, url in members.items()),
             "initial-cluster-token": os.urandom(8).hex(),
@@ -114,16 +119,28 @@ class EtcdProcess:
         # Variables such as ETCD_NAME would collide with these options.
         environment = {name: value for name, value in os.environ.items() if not _OPTION_VARIABLE.match(name)}
         command = [self._program, *(f"--{name}={value}" for name, value in options.items()), *flags]
-        (self._folder / _SOCKET).unlink(missing_ok=True)
+        for name in _SOCKET, _PEER_SOCKET:
+            (self._folder / name).unlink(missing_ok=True)
+        self.open_gate()
         self._child = subprocess.Popen(
             command, cwd=self._folder, env=environment, stdin=subprocess.DEVNULL, preexec_fn=_end_with_parent
         )
 
+    def open_gate(self) -> None:
+        """If one is needed and does not run yet."""
+        if self._credentials is None and not _runs(self._gate):
+            with listening_socket(self._node.second_address) as port:
+                inner = f"/proc/self/fd/{self._descriptor}/{_PEER_SOCKET}"
+                self._gate = subprocess.Popen(
+                    [sys.executable, "-P", "-m", user_gate.__name__, str(port.fileno()), inner],
+                    stdin=subprocess.DEVNULL,
+                    pass_fds=(port.fileno(), self._descriptor),
+                    preexec_fn=_end_with_parent,
+                )
+
     def stop(self) -> None:
         """Blocks for a moment. etcd has synced all that it confirmed, so it is simply killed."""
-        if self._child is not None:
-            self._child.kill()
-            self._child.wait()
+        _kill(self._child)
 
     def wipe(self) -> None:
         """Blocks. The disk is only renamed, and kept until the next one is wiped."""
@@ -133,7 +150,18 @@ class EtcdProcess:
 
     def close(self) -> None:
         self.stop()
+        _kill(self._gate)
         os.close(self._descriptor)
+
+
+def _runs(process: subprocess.Popen[bytes] | None) -> bool:
+    return process is not None and process.poll() is None
+
+
+def _kill(process: subprocess.Popen[bytes] | None) -> None:
+    if process is not None:
+        process.kill()
+        process.wait()
 
 
 def _listening_url(peer_url: str) -> str:

@@ -16,9 +16,10 @@ import msgspec
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.store.etcd.gateway import Gateway, Range
 from beamloop.control.store.etcd.process import EtcdProcess
+from beamloop.control.store.etcd.values import checked
 from beamloop.control.store.protocol import StoreEntries, StoreRead
 from beamloop.control.store.table import Table
-from beamloop.errors import BeamloopError, Refused
+from beamloop.errors import Corrupt, Refused, Unreachable
 from beamloop.net.access import folder_of
 from beamloop.net.calls import Answer, Router
 from beamloop.net.health import Health, answer_health
@@ -33,7 +34,7 @@ async def serve_stored(host: Host, cluster: Cluster, node: Node) -> None:
     table, router = Table(), Router()
     try:
         table.apply(await _entries(host, cluster, node))
-    except OSError as error:
+    except (OSError, Corrupt) as error:
         log.warning("etcd's files cannot be read: %r", error)
 
     async def read(request: StoreRead, _: memoryview) -> Answer:
@@ -59,10 +60,13 @@ async def _entries(host: Host, cluster: Cluster, node: Node) -> dict[str, bytes]
         try:
             async with asyncio.timeout(READ_WITHIN_S):
                 while process.running:
-                    with suppress(BeamloopError):
+                    with suppress(Refused, Unreachable):
                         found = await gateway.call("kv/range", whole | {"range_end": prefix + b"0"}, Range)
                         return {
-                            pair.key.removeprefix(whole["key"]).decode(): pair.value for pair in found.kvs
+                            pair.key.removeprefix(whole["key"]).decode(errors="replace"): checked(
+                                pair.key, pair.value
+                            )
+                            for pair in found.kvs
                         }
                     await asyncio.sleep(0.1)
         finally:

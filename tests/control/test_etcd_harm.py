@@ -1,0 +1,109 @@
+"""Real etcd against another local user, a flipped bit and the deletion of its keys."""
+
+import asyncio
+import multiprocessing
+import os
+import urllib.request
+from contextlib import closing, suppress
+from functools import partial
+
+import pytest
+
+from beamloop.control.store import Store
+from beamloop.control.store.etcd.values import checked, with_checksum
+from beamloop.control.store.protocol import SEAL_KEY
+from beamloop.errors import Corrupt, Unreachable
+from beamloop.net.local_user import kernel_tells_users
+from tests.control.stores import RealStores, needs_etcd, patiently
+from tests.control.test_etcd import folder, opened, put
+from tests.control.test_existing_etcd import directly, etcd
+
+NOBODY = 65534
+
+
+def test_no_flipped_bit_of_a_stored_value_goes_unnoticed():
+    stored = with_checksum(b"key", b"value")
+    assert (checked(b"key", stored), checked(b"key", b"of format 1")) == (b"value", b"of format 1")
+    for bit in range(8 * len(stored)):
+        with pytest.raises(Corrupt):
+            checked(b"key", (int.from_bytes(stored) ^ 1 << bit).to_bytes(len(stored)))
+    with pytest.raises(Corrupt):
+        checked(b"kez", stored)
+
+
+def answers(user, address):
+    os.seteuid(user)
+    with (
+        suppress(OSError),
+        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+            f"http://{address}/version", timeout=5
+        ) as answer,
+    ):
+        return b"etcdserver" in answer.read()
+    return False
+
+
+@pytest.mark.system
+@needs_etcd
+@pytest.mark.skipif(os.geteuid() != 0 or not kernel_tells_users(), reason="it cannot act as another user")
+def test_without_credentials_the_peer_port_answers_only_its_own_user(tmp_path):
+    stores = RealStores("etcd", tmp_path)
+
+    async def story(_):
+        address = stores.cluster.named("store0").second_address
+        assert [await asyncio.to_thread(pool.apply, answers, (it, address)) for it in (0, NOBODY)] == [
+            True,
+            False,
+        ]
+
+    "warm".encode("idna")  # The other user may not be able to read the codec's module.
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        stores.run(story)
+
+
+@pytest.mark.system
+@needs_etcd
+def test_a_member_with_a_flipped_bit_is_replaced_and_never_served(tmp_path):
+    stores = RealStores("etcd", tmp_path)
+
+    async def story(store):
+        await put(store, value=b"precious")
+        for _ in range(5):  # Until every member's database has it, and not only its log.
+            await put(store, later=b"")
+            await asyncio.sleep(0.1)
+        await stores.stop(*stores.names)
+        database = folder(stores, "store0") / "etcd/data/member/snap/db"
+        content = database.read_bytes()
+        assert b"precious" in content
+        database.write_bytes(content.replace(b"precious", b"qrecious"))
+        for name in stores.names:
+            stores.start(name)
+        with closing(Store(stores.host("client"), [stores.cluster.named("store0").address], True)) as first:
+            assert await patiently(partial(first.get, "value")) == b"precious"
+
+    stores.run(story)
+
+
+@pytest.mark.system
+@needs_etcd
+def test_an_etcd_whose_keys_are_deleted_between_two_commits_is_sealed(tmp_path):
+    async def story(store):
+        async def keep_writing():
+            while True:
+                with suppress(Unreachable):
+                    await store.commit({}, {"busy": b""})
+                await asyncio.sleep(0)
+
+        await opened(stores)
+        await put(store, value=b"1")
+        writers = [asyncio.create_task(keep_writing()) for _ in range(8)]
+        await asyncio.sleep(0.2)
+        await directly(url, "kv/deleterange", key=b"beamloop/", range_end=b"beamloop0")
+        await asyncio.sleep(0.5)
+        assert SEAL_KEY in await patiently(partial(stores.client(restoring=True).scan, ""))
+        for writer in writers:
+            writer.cancel()
+
+    with etcd(tmp_path) as url:
+        stores = RealStores("etcd", tmp_path, witnessed=True, endpoints=(url,))
+        stores.run(story)
