@@ -15,10 +15,11 @@ from beamloop.control.readable import distance_in
 from beamloop.errors import Corrupt, InputError
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.epochs import Epoch
-from beamloop.model.records import Records, RowFlag
+from beamloop.model.records import Records, RowFlag, Table
 from beamloop.model.results import UnitCell
 from beamloop.science.cell import parse_cell, read_cell
 from beamloop.science.geometry import Geometry, geometry_for, stored_geometry
+from beamloop.science.geometry.layout import possible_energies
 from beamloop.science.screening import Finding, Screener
 
 VERSION = 2  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
@@ -77,10 +78,19 @@ class Reader:
     def min_peaks_of(self, epoch: Epoch) -> int:
         return epoch.setup.min_peaks if epoch.setup else int(epoch.setting.get("min_peaks", self._min_peaks))
 
+    def energies(self, rows: Table, epoch: Epoch) -> Floats:
+        """Each frame's own photon energy, or NaN for the geometry's. A correction of that overrules them all."""
+        if (
+            epoch.superseded
+            and self.geometry_of(epoch).photon_ev != self.geometry_of(epoch.at_version(0)).photon_ev
+        ):
+            return np.full(len(rows), np.nan, np.float32)
+        return possible_energies(rows["photon_ev"])
+
     def vectors(self, records: Records, epoch: Epoch) -> npt.NDArray[np.float32]:
         """(n, 3) scattering vectors of the peaks, in 1/angstrom."""
         rows, peaks = records.rows, records.details
-        photon_ev = rows["photon_ev"].repeat(rows["n_peaks"])
+        photon_ev = self.energies(rows, epoch).repeat(rows["n_peaks"])
         q = self.geometry_of(epoch).q(peaks["fs"], peaks["ss"], distance_of(epoch), photon_ev)
         return q.astype(np.float32)
 

@@ -98,7 +98,10 @@ class Cell:
         if group is None:
             raise InputError(f"{space_group!r} is not a space group. Write it like P43212 or C 1 2 1.")
         lattice_type = group.crystal_system_str().replace("trigonal", "hexagonal")
-        return replace(_settled(parameters, lattice_type, group.hm[0], "*"), space_group=group.hm)
+        axis = group.monoclinic_unique_axis() if lattice_type == "monoclinic" else "*"
+        if not _fits(parameters, lattice_type, axis):
+            axis = "*"  # A short symbol such as P 21 names no axis.
+        return replace(_settled(parameters, lattice_type, group.hm[0], axis), space_group=group.hm)
 
     @property
     def parameters(self) -> tuple[float, ...]:

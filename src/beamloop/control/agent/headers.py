@@ -102,6 +102,9 @@ def _differences(epoch: Epoch, geometry: Geometry, beam: _BeamPoint) -> Iterator
         )
     if header.pixel_mm and (factor := max(map(_factor, header.pixel_mm, beam.pixel_mm))) > 1 + SAME_LENGTH:
         yield factor, f"pixels of {_pair(header.pixel_mm)} mm where the geometry has {_pair(beam.pixel_mm)}"
+    energies = header.photon_ev, geometry.photon_ev
+    if energies[0] and energies[1] and (factor := _factor(energies[0], energies[1])) > 1 + SAME_LENGTH:
+        yield factor, f"a photon energy of {energies[0]:.5g} eV where beamloop has {energies[1]:.5g}"
 
 
 def _beam_point(panel: Panel) -> _BeamPoint:

@@ -2,7 +2,7 @@
 
 One stamp covers all the knobs, so a knob is suspect once its readback changes or it is ordered to move. The next rest
 starts the lag of every suspect and clears them. An order explains one new stamp, and so does each other knob that is
-seen to move. Any further stamp may be any knob's.
+seen to move, and each that is seen to turn back. Any further stamp may be any knob's.
 """
 
 import math
@@ -26,6 +26,7 @@ class GatewayLags:
         self._suspects: dict[str, float] = {}  # With the latest time of the evidence.
         self._ordered: set[str] = set()  # Those of the suspects that an order names.
         self._stamps: set[str] = set()  # The new ones since the last rest.
+        self._furthest: dict[str, float] = {}  # How far each knob has been from there.
         self._left: dict[str, float] = {}  # The stamps of earlier rests, and when each was left.
         self.stamp, self._asked_at = stamp, -math.inf  # Of the latest reading.
 
@@ -52,10 +53,12 @@ class GatewayLags:
         self.suspect(changed, now)
         if new_stamp:
             self._stamps.add(reading.stamp)
+        for name in changed:
+            self._furthest[name] = max(self._furthest.get(name, 0.0), self._way(name, reading))
         if new_stamp or changed:
             self.end = max(self.end, now + reading.lag_s)
             if not reading.moving:
-                explained = self._suspects and len(self._stamps) <= self._starts()
+                explained = self._suspects and len(self._stamps) <= self._starts(reading)
                 moved = self._suspects if explained else dict.fromkeys(reading.values, now)
                 self.end = max([self.end, *(now + self._config.knobs[name].lag_s for name in moved)])
                 self._suspects = moved if reading.tentative else {}
@@ -66,11 +69,20 @@ class GatewayLags:
 
     def _rest_at(self, reading: KnobReading, now: float) -> None:
         self._left[self._rest.stamp] = now
-        self._rest, self._stamps = reading, set()
+        self._rest, self._stamps, self._furthest = reading, set(), {}
 
-    def _starts(self) -> int:
-        suspects = self._suspects.keys()
-        return len(suspects - self._ordered) + bool(suspects & self._ordered)
+    def _starts(self, rest: KnobReading) -> int:
+        """How many motions are known to have begun since the rest before this one."""
+        suspects, knobs = self._suspects.keys(), self._config.knobs
+        turns = sum(
+            far > self._way(name, rest) + knobs[name].tolerance for name, far in self._furthest.items()
+        )
+        return len(suspects - self._ordered) + bool(suspects & self._ordered) + turns
+
+    def _way(self, name: str, reading: KnobReading) -> float:
+        """How far from the last rest."""
+        here, there = reading.values[name], self._rest.values.get(name, "")
+        return 0.0 if isinstance(here, str) or isinstance(there, str) else abs(here - there)
 
     def _still_shown(self, times: dict[str, float], span: Span) -> dict[str, float]:
         """Those of the times that a reading may be older than."""

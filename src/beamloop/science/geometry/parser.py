@@ -141,24 +141,16 @@ def parse_geometry(text: str) -> Geometry:
         distance_header=distance if isinstance(distance, HeaderValue) else None,
         photon_header=photon if isinstance(photon, HeaderValue) else None,
         bandwidth=bandwidth[-1].number() if bandwidth else None,
-        groups=_groups(sections),
+        groups=tuple(f"{entry.key} = {entry.value}" for entry in sections.groups),
         dataset=datasets[0].value if datasets else None,
         n_slabs=n_slabs,
+        names_layer=any(
+            entry.value.isdecimal() for keys in sections.panels.values() for entry in _dimensions(keys)
+        ),
         unusual_axis=next(filter(None, (_unusual_axis(k, n_slabs) for k in sections.panels.values())), None),
     )
     _check_layout(geometry)
     return geometry
-
-
-def _groups(sections: Sections) -> tuple[str, ...]:
-    entries = {
-        entry
-        for keys in (*sections.panels.values(), sections.late_defaults)
-        for key, its in keys.items()
-        if key.startswith(("group_", "rigid_group_"))
-        for entry in its
-    }
-    return tuple(f"{entry.key} = {entry.value}" for entry in sorted(entries))
 
 
 def _check_keys(sections: Sections) -> None:
@@ -170,7 +162,11 @@ def _check_keys(sections: Sections) -> None:
         for key, entries in keys.items()
     }
     for key, entry in seen.items():
-        if key not in known and (close := difflib.get_close_matches(key[:80], [*known, *OLD_NAMES], 1, 0.88)):
+        letters = sorted(key)
+        swapped = [name for name in (*known, *OLD_NAMES) if len(key) > 3 and sorted(name) == letters]
+        if key not in known and (
+            close := swapped or difflib.get_close_matches(key[:80], [*known, *OLD_NAMES], 1, 0.88)
+        ):
             raise entry.error(f"no such key. Did you mean `{close[0]}`?")
         if key in FILE_WIDE - {"clen"}:
             raise entry.error(f"`{key}` belongs to the whole detector. Remove the panel's name.")

@@ -104,6 +104,7 @@ class Sections:
     file_wide: Keys = field(default_factory=dict)
     panels: dict[str, Keys] = field(default_factory=dict)
     bad_regions: dict[str, Keys] = field(default_factory=dict)
+    groups: list[Entry] = field(default_factory=list)
     late_defaults: Keys = field(default_factory=dict)  # Set after the last panel's first mention.
 
 
@@ -122,6 +123,7 @@ def split_sections(text: str) -> Sections:
         if " " in key or not (name + key).isprintable():
             raise Entry(number, full_key, value).error("a key is one word of visible characters.")
         if not slash and key.startswith(_GROUPS):
+            sections.groups.append(Entry(number, full_key, value))
             continue
         known.add(key)
         if len(known) > _MAX_KEYS or len(sections.panels) > MAX_PANELS:
