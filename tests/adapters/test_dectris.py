@@ -11,7 +11,6 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from beamloop.adapters.dectris import gateway
-from beamloop.adapters.dectris.lateness import UNKNOWN_DELAY_S, Lateness
 from beamloop.adapters.dectris.messages import End, parse_message
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.detector import DetectorConfig
@@ -483,14 +482,6 @@ def test_frames_that_a_stalled_stream_held_back_never_count_under_the_next_setti
     ]
     assert min(result.first_frame for result in moved) >= 300
     assert sum(result.edge.coverage.captured for result in moved) > 200
-
-
-@pytest.mark.parametrize("uptime_s", [1.0, 1e6])
-def test_only_the_first_image_of_a_punctual_series_is_of_unknown_age_whatever_the_clock(uptime_s):
-    lateness = Lateness(0.17)
-    for number in range(100):
-        lateness.note(number + 1, (number / 100, number / 100), uptime_s + number / 100)
-    assert (lateness.below, lateness.worst_s) == (1, UNKNOWN_DELAY_S)
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -35,4 +35,4 @@ def test_a_series_that_the_gateway_joined_midway_is_not_counted_twice_over():
     book.note(ReportSightings(0, [Sighting("a/1", images=10, numbers=(5000, 5009))], drained=True), 0.0)
     assert count.join(5010, tuple(book.read(0.0)), Span(0.0, 0.0)) is None
     [series] = count.join(5012, tuple(book.read(0.2)), Span(0.2, 0.2))
-    assert (series.first_frame, series.captured) == (5000, 5012)
+    assert (series.first_frame, series.captured) == (0, 5012)

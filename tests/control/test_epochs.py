@@ -204,6 +204,7 @@ def test_a_knob_that_left_and_came_back_while_no_agent_looked_is_noticed():
 @pytest.mark.parametrize("moving", [False, True])
 def test_a_detector_restart_mints_a_run_and_keeps_every_frame(lags, moving):
     bench = Bench(**lags)
+    bench.instrument.extra = lambda series: replace(series, ended=False)
 
     async def story():
         await asyncio.sleep(1)
@@ -479,6 +480,8 @@ def test_the_last_transition_of_a_run_is_open_ended_unless_the_counter_saw_the_e
 
     async def story():
         await asyncio.sleep(1)
+        if moving := counter == "says that it ended":  # Otherwise a readback vouches for the last frames.
+            await bench.send(set={"jet_um": 5.0})
         instrument.restart(gap_s=0.1)
         if counter == "lists the next":
             instrument.extra = lambda listed: replace(listed, ended=False)
@@ -489,6 +492,7 @@ def test_the_last_transition_of_a_run_is_open_ended_unless_the_counter_saw_the_e
         assert [(epoch.run, epoch.kind, epoch.open_ended) for epoch in bench.map.epochs] == [
             (1, "steady", False),
             (1, "transition", counter != "says that it ended"),
+            *[(2, "transition", False)] * moving,
             (2, "steady", False),
         ]
 

@@ -4,7 +4,7 @@ A simulator, a replay or a gateway registers `serve_counter` and `serve_knobs` o
 """
 
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Protocol, TypeAlias
 
 import msgspec
@@ -17,7 +17,9 @@ from beamloop.net.wire import Message
 
 Setting: TypeAlias = dict[str, float | str]
 
-MAX_SERIES = 32  # A reading lists the newest ones.
+MAX_SERIES = 32  # In one reading. Later ones wait until the agent has given these their runs.
+BEHIND_KEPT_S = 0.15
+_START = "/start:"
 
 
 class Series(msgspec.Struct, frozen=True):
@@ -38,6 +40,25 @@ class Series(msgspec.Struct, frozen=True):
     may_grow: bool = False  # A later series is listed, but frames beyond `captured` may still turn up.
     header: DetectorHeader | None = None  # The epochs of this series keep it, and are checked against it.
     joined_late: bool = False  # Its frames are numbered from 0, but those before `first_frame` were missed.
+    # The worst lateness of the frames counted in the last `BEHIND_KEPT_S`, and of those that may still be on their way.
+    behind_s: float = 0.0
+    rearmed: bool = False  # An earlier arming had the name in its id: see `series_id`.
+    # The lowest frame that its sender may yet save, however old. -1: one of a series that is no longer listed.
+    unsaved_from: int | None = None
+
+
+def series_id(name: str, start: int) -> str:
+    """For counters that share a stream. `start` tells armings of one name apart, and is 0 if another counter got it."""
+    return f"{name}{_START}{start:x}"
+
+
+def twin_of(series: Series, known: Collection[str]) -> str | None:
+    """The newest of the `known` ids that another counter has given to the same arming."""
+    name, marked, start = series.id.rpartition(_START)
+    namesakes = [it for it in known if marked and it.startswith(name + _START)]
+    if series.rearmed or not namesakes:
+        return None
+    return namesakes[-1] if start == "0" or namesakes == [series_id(name, 0)] else None
 
 
 class ReadCounter(Message, frozen=True):
@@ -95,7 +116,10 @@ def serve_counter(
     """`assign(series id, run)` is called for each series that `read` lists without a run."""
 
     async def answer_read(_: ReadCounter, __: memoryview) -> CounterReading:
-        return CounterReading(tuple(read()[-MAX_SERIES:]))
+        listed = read()
+        with_run = max((n for n, series in enumerate(listed) if series.run is not None), default=len(listed))
+        first = max(min(with_run, len(listed) - MAX_SERIES), 0)
+        return CounterReading(tuple(listed[first : first + MAX_SERIES]))
 
     async def answer_assign(request: AssignRun, _: memoryview) -> Done:
         if any(series.id == request.series and series.run is None for series in read()):

@@ -35,11 +35,16 @@ class CaptureClock:
         if mark.beat == self._beat:
             return
         self._beat, place = mark.beat, Place(mark.run, mark.captured)
+        sent_after = self.bound.computed_after_s(mark.beat)
         if not self._places or place > self._places[-1]:
+            if self._places and mark.late_below and self._places[-1] < (mark.run, mark.late_below):
+                # The readings before missed these frames.
+                captured_after = -math.inf if sent_after is None else sent_after - mark.lag_s - mark.late_s
+                self._not_passed_at[-1] = min(self._not_passed_at[-1], captured_after)
             self._places.append(place)
             self._not_passed_at.append(self._not_passed_at[-1] if self._not_passed_at else -math.inf)
             self._heard_at.append(now)
-        if (sent_after := self.bound.computed_after_s(mark.beat)) is not None:
+        if sent_after is not None:
             self._not_passed_at[-1] = max(self._not_passed_at[-1], sent_after - mark.lag_s)
         if len(self._places) > MAX_READINGS:
             for column in (self._places, self._not_passed_at, self._heard_at):

@@ -114,11 +114,10 @@ class Counter:
         return self._lead.state(self._host.now())
 
     def _read(self) -> list[Series]:
-        listed = self._lead.book_for_agent(self._host.now()).read(self._host.now())
+        listed = (book := self._lead.book_for_agent(now := self._host.now())).read(now)
         # Without a run nothing can be saved, and only a reading brings one.
-        reading = any(group.state().reading for group in self._groups)
-        if not reading and all(series.run is not None for series in listed):
-            raise Refused("The gateway is not reading the stream, so it does not know the count.")
+        if not book.is_fed(now) and all(series.run is not None for series in listed):
+            raise Refused("No gateway is reading the stream, so the count is not known.")
         return listed
 
     def _assign(self, series_id: str, run: int) -> None:

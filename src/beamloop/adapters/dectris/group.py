@@ -72,7 +72,6 @@ class LocalGroup:
         return GroupState(
             stage=self._stage,
             done=done,
-            reading=not all(it.full for it in receivers),
             received=sum(it.received for it in receivers),
             saved=sum(it.saved for it in receivers),
             lost=sum(it.lost for it in receivers),

@@ -1,39 +1,145 @@
-"""Finds the images that reached the gateway later than the counter's declared lag allows. Pure."""
+"""When images were taken, from their timestamps and the times of their arrival. Pure.
+
+Timestamps count from the start of a series. Its promptest image shows the latest that this start can have been, but
+not how long that image had waited. That doubt lasts until images come at the pace of their timestamps, which those of a
+backlog do not: for a while, or until the stream falls quiet. Until then, all that is known is that a series began after
+the last image of the one before.
+"""
 
 import math
+from bisect import bisect_right
+from collections import deque
+from dataclasses import dataclass
+from itertools import groupby, islice
+from typing import NamedTuple
 
-_CLOCK_DRIFT = 2e-4  # The most that the detector's clock is taken to lose against ours.
+import numpy as np
+
+from beamloop.model.records import Table
+
 UNKNOWN_DELAY_S = 3600.0
-_LATENESS_KEPT_S = 30.0  # For an agent that has missed some readings.
+QUIET_S = 0.3  # Longer than TCP takes to send a lost packet again.
+PATIENCE_S = 2.0  # A doubt that lasts longer is most likely a real backlog.
+
+_CLOCK_DRIFT = 2e-4  # The most that the detector's clock is taken to differ in pace from ours.
+_PACE_WINDOW_S, _WARY_PACE_WINDOW_S = 0.8, 3.0  # The second after a backlog, which may be draining slowly.
+_JITTER_S = 0.015  # Of the promptest image of a quarter of the window.
+_SURPRISE_S = 0.04  # An image that is this much prompter than was believed possible refutes the belief.
+_RECENT_S = 0.05
+_LEAST_SPAN_S = 0.05  # Images that were taken within less look the same however they come.
+
+
+@dataclass(eq=False)
+class Origin:
+    """Bounds on the moment, by our clock, from which some timestamps count."""
+
+    earliest: float
+    latest: float
+    surely_after: float  # Rests on no belief about these images.
+    time_s: float  # Of the newest image.
+    seen_at: float
+
+    @property
+    def doubt_s(self) -> float:
+        return self.latest - self.earliest
+
+    def taken_after(self, time_s: float) -> float:
+        return min(self.earliest, self.latest) + time_s
+
+
+class _Arrival(NamedTuple):
+    at: float
+    origin: Origin
+    offset_s: float  # The arrival less the timestamp.
 
 
 class Lateness:
-    """An image's delay is its arrival less its timestamp, less the smallest such offset so far.
+    """One view of one stream, across its series."""
 
-    The first image has none to compare with, so it may have waited any time.
-    """
+    def __init__(self) -> None:
+        self.doubted_since = -math.inf  # Minus infinity while no backlog is suspected.
+        self._origin: Origin | None = None
+        self._arrivals: deque[_Arrival] = deque()
+        self._wary = False
+        self._paced_at = self._quiet_after = -math.inf
 
-    def __init__(self, allowed_s: float) -> None:
-        self.below, self.worst_s = 0, 0.0
-        self._allowed_s = allowed_s
-        self._offset_s = self._believed_offset_s = math.inf
-        self._newest_s, self._seen_at, self._late_at = -math.inf, 0.0, -math.inf
+    def begin(self, time_s: float, now: float) -> Origin:
+        """For an image whose timestamp does not follow on from those so far. `note` must follow."""
+        offset_s, before = now - time_s, self._origin
+        last_taken = before.taken_after(before.time_s) if before else -math.inf
+        self._origin = origin = Origin(last_taken - time_s, offset_s, last_taken - time_s, time_s, now)
+        if before and origin.doubt_s <= QUIET_S:
+            # With so short a break, the stream is no later than it was.
+            recent = [
+                it for it in self._arrivals if it.origin is before and it.at >= before.seen_at - _RECENT_S
+            ]
+            late_s = min((it.offset_s for it in recent), default=before.latest) - before.taken_after(0.0)
+            origin.earliest = max(origin.earliest, offset_s - late_s * (late_s > _JITTER_S))
+        else:
+            self._doubt(now, wary=before is not None and before.seen_at > last_taken + QUIET_S)
+        return origin
 
-    def note(self, captured: int, times_s: tuple[float, float], now: float) -> None:
-        """For images that raise the count to `captured`. Timestamps that stand still say nothing."""
-        if times_s[1] <= self._newest_s:
+    def note(self, origin: Origin, time_s: float, now: float) -> None:
+        """For the newest image that has come with this origin."""
+        drift_s, latest = _CLOCK_DRIFT * (now - origin.seen_at), origin.latest
+        origin.time_s, origin.seen_at = time_s, now
+        origin.latest, origin.surely_after = (
+            min(latest + drift_s, now - time_s),
+            origin.surely_after - drift_s,
+        )
+        if origin.doubt_s >= 0:
+            origin.earliest += max(origin.latest - latest, 0.0)
+        elif origin.doubt_s >= -_SURPRISE_S:
+            origin.earliest = max(origin.earliest - drift_s, origin.latest)
+        else:
+            origin.earliest = origin.surely_after if origin.surely_after <= origin.latest else -math.inf
+            if origin is self._origin and origin.doubt_s > QUIET_S:
+                self._doubt(now, wary=True)
+        if origin is self._origin:
+            self._arrivals.append(_Arrival(now, origin, now - time_s))
+            self._weigh_pace(origin, now)
+
+    def on_empty(self, until: float) -> bool:
+        """No socket had anything more by then. Returns whether the stream is quiet."""
+        if (origin := self._origin) and until < origin.seen_at + QUIET_S:
+            return False
+        if origin and origin.seen_at > self._quiet_after:
+            self._believe_if_paced(origin.seen_at - _PACE_WINDOW_S)
+            self.doubted_since, self._wary, self._quiet_after = -math.inf, False, origin.seen_at
+        return True
+
+    def _doubt(self, now: float, *, wary: bool) -> None:
+        if self.doubted_since == -math.inf:
+            self.doubted_since, self._wary = now, wary
+            self._arrivals.clear()
+
+    def _weigh_pace(self, newest: Origin, now: float) -> None:
+        wary = self._wary or -math.inf < self.doubted_since < now - PATIENCE_S
+        since, arrivals = now - (_WARY_PACE_WINDOW_S if wary else _PACE_WINDOW_S), self._arrivals
+        while len(arrivals) > 1 and arrivals[1].at <= now - _WARY_PACE_WINDOW_S:
+            arrivals.popleft()
+        if newest.doubt_s > 0 and arrivals[0].at <= since and now >= self._paced_at + _RECENT_S:
+            self._paced_at = now
+            self._believe_if_paced(since)
+
+    def _believe_if_paced(self, since: float) -> None:
+        """Nothing is known of the breaks between series, so the changes of pace within each are added up."""
+        first = max(bisect_right(self._arrivals, since, key=lambda it: it.at) - 1, 0)
+        window = groupby(islice(self._arrivals, first, None), lambda it: it.origin)
+        arrivals = {origin: np.array([(it.at, it.offset_s) for it in its]) for origin, its in window}
+        spans_s = np.array([np.ptp(it[:, 0] - it[:, 1]) for it in arrivals.values()])
+        if spans_s.sum() < _LEAST_SPAN_S:
             return
-        drift_s = _CLOCK_DRIFT * (now - self._seen_at)
-        self._offset_s = min(self._offset_s + drift_s, now - times_s[1])
-        self._believed_offset_s += drift_s
-        delay_s = now - max(times_s[0], self._newest_s) - self._offset_s
-        # Images that come faster than they were taken are a backlog of unknown depth.
-        if self._believed_offset_s - self._offset_s > self._allowed_s / 4:
-            delay_s, self._believed_offset_s = max(delay_s, UNKNOWN_DELAY_S), self._offset_s
-        self.judge(captured, delay_s, now)
-        self._newest_s, self._seen_at = times_s[1], now
+        changes_s = np.array([_promptest_of_quarters(*it.T) for it in arrivals.values()])
+        in_all_s = np.ptp(changes_s.sum(axis=0)) / math.sqrt(spans_s.sum() / spans_s.max())
+        if max(in_all_s, np.ptp(changes_s[spans_s.argmax()])) <= _JITTER_S:
+            self.doubted_since, self._wary = -math.inf, False
+            for origin in arrivals:
+                origin.earliest = max(origin.earliest, origin.latest)
 
-    def judge(self, captured: int, delay_s: float, now: float) -> None:
-        if delay_s > self._allowed_s:
-            recent_s = self.worst_s if now < self._late_at + _LATENESS_KEPT_S else 0.0
-            self.below, self.worst_s, self._late_at = captured, max(recent_s, delay_s), now
+
+def _promptest_of_quarters(arrivals: Table, offsets_s: Table) -> list[float]:
+    """Quarters of the time that the timestamps span. An empty one takes the next image."""
+    times_s = arrivals - offsets_s
+    starts = np.searchsorted(times_s, np.linspace(times_s[0], times_s[-1], 4, endpoint=False))
+    return list(np.minimum.reduceat(offsets_s, np.minimum(starts, len(times_s) - 1)))

@@ -33,12 +33,17 @@ class ReportSightings(Message, frozen=True):
     sightings: list[Sighting]
     drained: bool  # It has just found its socket empty.
     counted: dict[str, int] = {}  # What it has told before of its latest series, perhaps to another book.
+    held: list[str] = []  # The series whose images it holds until they are ready.
+    oldest: tuple[str, int] | None = None  # The series and id of the oldest image that it has not saved.
+    joins: bool = False  # Its first report: its socket is new.
 
 
 class SeriesKnown(Message, frozen=True):
     book: int  # Another number means that another book answers, which may know other series.
     ids: list[str]  # For each sighting, the series that it belongs to.
-    ready: dict[str, tuple[int, float]]  # The series whose frames may be sent: their run and photon energy.
+    ready: dict[
+        str, tuple[int, float]
+    ]  # Of those sighted or held, each that may be sent: run and photon energy.
     waiting: list[str]  # Those whose frames must be held a little longer.
     saturation: dict[str, float] = {}  # Of those that are ready.
 
@@ -47,13 +52,14 @@ class Arming(msgspec.Struct):
     """The part that is kept on disk, so that a restarted gateway carries on with the same run."""
 
     key: str
-    id: str
+    id: str  # Among gateways. The key, unless an earlier arming had that too.
     first_frame: int = 0
     start: int = 0
     photon_ev: float = math.nan
     saturation: float = math.inf
     announced: float = math.inf  # The most images that it can have.
     header: DetectorHeader | None = None
+    listed_as: str | None = None  # To the agent. Empty until it is listed. None: as `id`.
 
 
 class Noted(msgspec.Struct, frozen=True):
@@ -95,7 +101,6 @@ class GroupState(msgspec.Struct, frozen=True):
 
     stage: Stage = Stage.READING
     done: bool = False  # It has caught up or, after hanging up, has saved all that it held.
-    reading: bool = False
     received: int = 0
     saved: int = 0
     lost: int = 0

@@ -10,7 +10,7 @@ import logging
 import math
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
-from itertools import groupby
+from itertools import chain, groupby
 from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
@@ -60,6 +60,13 @@ class _Held:
     book: int = 0
 
 
+class _Offered(NamedTuple):
+    series_id: str
+    images: list[Image]
+    photon_ev: float
+    saturation: float
+
+
 class Receiver:
     def __init__(
         self,
@@ -91,8 +98,7 @@ class Receiver:
         )
         self._held: list[_Held] = []
         self._counted: dict[str, int] = {}
-        # By the identity of the block's info: its images, photon energy and saturation.
-        self._offered: dict[int, tuple[list[Image], float, float]] = {}
+        self._offered: dict[int, _Offered] = {}  # By the identity of the block's info, oldest first.
         self._trouble, self._troubled_at = "", -math.inf
 
     @property
@@ -123,7 +129,7 @@ class Receiver:
                 self._closed = True
 
     async def _read(self) -> NoReturn:
-        await self._take([], drained=False)
+        await self._tell(ReportSightings(self._number, [], drained=False, joins=True))
         while True:
             if self._stopping:
                 self._stopping, self._buffer_bytes = False, 0
@@ -153,23 +159,32 @@ class Receiver:
             self._held.append(_Held(self._sighting(group), self._readable(group)))
         unnamed = [it for it in self._held if not it.series_id]
         sightings = [it.sighting for it in unnamed]
-        known = await self._tell(ReportSightings(self._number, sightings, drained, self._counted))
+        named = list({it.series_id: None for it in self._held if it.series_id})
+        known = await self._tell(
+            ReportSightings(self._number, sightings, drained, self._counted, named, self._oldest_unsaved())
+        )
         for it, series_id in zip(unnamed, known.ids, strict=True):
             it.series_id, it.book = series_id, known.book
             if it.sighting.images:
                 self._counted = {series_id: it.sighting.numbers[1] + 1}
         held, self._held = self._held, []
         for it in held:
-            if it.series_id in known.ready:
-                saturation = known.saturation.get(it.series_id, math.inf)
+            if it.book != known.book:
+                self._held.append(_Held(it.sighting, it.images))
+            elif it.series_id in known.ready:
+                run, photon_ev = known.ready[it.series_id]
                 for block in _blocks(it.images):
-                    self._offer(block, *known.ready[it.series_id], saturation)
+                    self._offer(run, _Offered(it.series_id, block, photon_ev, known.saturation[it.series_id]))
             elif it.series_id in known.waiting:
                 self._held.append(it)
-            elif it.book != known.book:
-                self._held.append(_Held(it.sighting, it.images))
             elif it.images:
                 self._give_up(it.images, "Their series was over before the agent had given it a run.")
+
+    def _oldest_unsaved(self) -> tuple[str, int] | None:
+        unsaved = chain[_Offered | _Held](self._offered.values(), self._held)
+        return next(
+            ((it.series_id, it.images[0].number) for it in unsaved if it.series_id and it.images), None
+        )
 
     def _parsed(self, batch: Sequence[Buffer]) -> Iterator[Start | Image | End]:
         for raw in batch:
@@ -222,12 +237,13 @@ class Receiver:
             return []
         return images
 
-    def _offer(self, images: list[Image], run: int, photon_ev: float, saturation: float) -> None:
+    def _offer(self, run: int, block: _Offered) -> None:
+        _, images, photon_ev, saturation = block
         info = np.array(
             [(it.number, it.time_s, np.nan, photon_ev, 0, self._number) for it in images], FRAME_INFO
         )
         frames: list[Any] = [_limited(image.pixels, saturation) for image in images]
-        self._offered[id(info)] = images, photon_ev, saturation
+        self._offered[id(info)] = block
         try:
             self._lane.offer(run, info, frames)
         except InputError as error:
@@ -236,14 +252,14 @@ class Receiver:
     def _on_saved(self, _: int, info: Table) -> None:
         self.saved += len(info)
         self._overload.on_saved(self._host.now())
-        self.unsaved_bytes -= sum(map(_size, self._offered.pop(id(info))[0]))
+        self.unsaved_bytes -= sum(map(_size, self._offered.pop(id(info)).images))
 
     def _on_lost(self, run: int, info: Table, reason: str) -> None:
-        images, photon_ev, saturation = self._offered.pop(id(info))
+        images = (block := self._offered.pop(id(info))).images
         if len(images) > 1 and not self._closed and reason != SHED:
             # One bad image must not take its neighbours with it.
             for image in images:
-                self._offer([image], run, photon_ev, saturation)
+                self._offer(run, block._replace(images=[image]))
         else:
             self._give_up(images, reason)
 

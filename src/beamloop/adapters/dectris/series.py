@@ -1,12 +1,13 @@
 """What all receivers together know about each arming of the detector. Pure: sightings and the time go in.
 
-The stream deals its messages out among the receivers, so `start`, images and `end` come in any order. The count is one
-more than the highest image id seen, whatever `start` announced. The stream is the only counter there is, and it can
-fall behind: images that were counted later than `counter_lag_s` allows are found by their timestamps, and marked.
+The stream deals its messages out among the receivers, so `start`, images and `end` come in any order. A series is
+counted from image 0 to the highest id seen, whatever `start` announced. The stream is the only counter there is, and it
+can fall behind: see `count`.
 
 Listing a series makes the count of the one before it final. So it waits until every receiver has reached that series or
 has found its socket empty. The network may still hold images back, so a series that is short of what it announced is
-marked, and the agent leaves a transition at its end for them.
+marked, and the agent leaves a transition at its end for them. A series stays in the list until a later one has its run,
+and is remembered long after that, for a receiver that wakes with images of it.
 """
 
 import math
@@ -15,18 +16,19 @@ from random import Random
 
 from msgspec.structs import replace
 
+from beamloop.adapters.dectris.count import Count
 from beamloop.adapters.dectris.lateness import UNKNOWN_DELAY_S, Lateness
 from beamloop.adapters.dectris.protocol import Arming, BookCopy, Noted, ReportSightings, SeriesKnown, Sighting
-from beamloop.control.instrument import MAX_SERIES, Series
+from beamloop.control.instrument import MAX_SERIES, Series, series_id
 
 LEAST_LAG_S = 0.1
 _UNSEEN_LAG_S = 0.03  # What the promptest image is taken to need from its exposure to here.
 _AWAIT_START_S = 0.5  # Then frames go on with the geometry's photon energy.
 _AWAIT_STRAGGLERS_S = 1.0  # After `end`.
 _IN_FLIGHT_S = 0.03  # A socket that is still empty after this holds nothing older.
-_RECEIVER_SILENCE_S = 5.0  # Then no series waits for it.
-_MID_SERIES = 256  # A series that is first seen at a later image was joined midway.
-_WILD_STEP = 1 << 17  # An id so far beyond the count needs a second one near it.
+_RECEIVER_SILENCE_S = 5.0  # Then nothing waits for it.
+_UNFED_S = 0.5
+_MAX_REMEMBERED = 20_000  # Series. A socket's queue holds 1,000 messages.
 _REVIEW_S, _REVIEW_FRAMES, _LEAST_SHARE = 1.0, 8, 0.8
 
 _SECOND_CLIENT = (
@@ -39,122 +41,188 @@ _UNMASKED = "detector: it is not applying its pixel mask. Enable that, or give t
 @dataclass(eq=False)
 class _Entry:
     arming: Arming
-    lateness: Lateness
+    count: Count
     known_at: float
     active_at: float
-    captured: int
     run: int | None = None
     ended: bool = False
-    received: int = 0
-    wild: int = -_WILD_STEP  # The newest image id that lay far beyond the count.
     reboots: int = 0  # How often the detector's series numbers had begun again before it.
-    reviewed: tuple[float, int, int] | None = None  # When, and the counts of captured and received then.
+    received: int = 0
+    reviewed: tuple[float, int, int] | None = None  # When, and the counts of seen and received then.
     warnings: dict[str, str] = field(default_factory=dict)
 
     @property
     def number(self) -> int:
         return int(self.arming.key.rpartition("/")[2])
 
+    @property
+    def turn(self) -> tuple[int, int]:
+        return self.reboots, self.number
+
+    @property
+    def listed_as(self) -> str:
+        return self.arming.listed_as or self.arming.id
+
 
 @dataclass
 class _Progress:
     """Of one receiver."""
 
+    joined_at: float
     heard_at: float
     drained_at: float = -math.inf
     reached: _Entry | None = None
+    unsaved_from: tuple[_Entry, int] | None = None  # It has nothing older, and will get nothing older.
 
 
 class SeriesBook:
     def __init__(self, counter_lag_s: float, random: Random, copy: BookCopy | None, now: float) -> None:
         self._allowed_s = counter_lag_s - _UNSEEN_LAG_S
-        self._random = random
         self._id = random.getrandbits(62)
         copy = copy or BookCopy([], 0, [])
+        self._stream, self._quiet, self._fed_at = Lateness(), False, now
+        self._imaged: _Entry | None = None  # The latest series that has images.
         self._entries: list[_Entry] = []
         self._listed = copy.listed  # How many of the entries a reading has shown.
-        self._receivers = {lane: _Progress(now) for lane in copy.lanes}
+        # Series that were first heard of after a later one was listed. Those with images follow the running one.
+        self._overdue: list[_Entry] = []
+        self._by_id: dict[str, _Entry] = {}
+        self._by_key: dict[str, _Entry] = {}
+        self._receivers = {lane: _Progress(now, now) for lane in copy.lanes}
         for it in copy.entries:
-            lateness = Lateness(self._allowed_s)
-            lateness.judge(it.captured, UNKNOWN_DELAY_S, now)
-            self._entries.append(
-                _Entry(
-                    replace(it.arming), lateness, now, now, it.captured, it.run, it.ended, reboots=it.reboots
-                )
-            )
+            self._entries.append(entry := self._remember(replace(it.arming), now))
+            entry.run, entry.ended, entry.reboots = it.run, it.ended, it.reboots
+            entry.count.note_undated(it.captured, sure=True)
+        self._catch_up(now)
 
     def copy(self) -> BookCopy:
-        entries = [Noted(it.arming, it.captured, it.run, it.ended, it.reboots) for it in self._entries]
+        entries = [Noted(it.arming, it.count.seen, it.run, it.ended, it.reboots) for it in self._entries]
         return BookCopy(entries, self._listed, list(self._receivers))
 
     @property
     def newest(self) -> Arming | None:
         return self._entries[-1].arming if self._entries else None
 
+    def is_fed(self, now: float) -> bool:
+        """Whether some receiver, of any gateway, is reading the stream."""
+        return now < self._fed_at + _UNFED_S
+
     def note(self, report: ReportSightings, now: float) -> SeriesKnown:
-        progress, ids = self._receivers.setdefault(report.lane, _Progress(now)), []
+        if report.joins or report.lane not in self._receivers:
+            self._receivers[report.lane] = _Progress(now, now)
+        progress = self._receivers[report.lane]
         progress.heard_at = now
+        if report.drained or report.sightings:
+            self._fed_at = now
+        for name, seen in report.counted.items():
+            if (entry := self._by_id.get(name)) and seen > entry.count.seen:
+                entry.count.note_undated(seen)
+                entry.active_at = now
+        sighted = [self._note(sighting, progress, now) for sighting in report.sightings]
         if report.drained:
             progress.drained_at = now
-        for entry in self._entries:
-            captured = report.counted.get(entry.arming.id, 0)
-            if captured > entry.captured and _is_believed(entry, captured - 1, captured - 1):
-                entry.captured, entry.active_at = captured, now
-                entry.lateness.judge(captured, UNKNOWN_DELAY_S, now)
-        for sighting in report.sightings:
-            entry = self._note(sighting, now)
-            self._place(entry, progress.reached, bool(sighting.start))
-            progress.reached = entry
-            ids.append(entry.arming.id)
+            self._quiet = self._stream.on_empty(min(it.drained_at for it in self._awake(now)))
+        self._note_unsaved(report, progress, sighted)
+        self._catch_up(now)
+        asked = [*sighted, *(entry for name in report.held if (entry := self._by_id.get(name)))]
         ready = {
-            entry.arming.id: (entry.run, entry.arming.photon_ev)
-            for entry in self._entries
-            if entry.run is not None and (entry.arming.start or now > entry.known_at + _AWAIT_START_S)
+            it.arming.id: (it.run, it.arming.photon_ev)
+            for it in asked
+            if it.run is not None and (it.arming.start or now > it.known_at + _AWAIT_START_S)
         }
-        waiting = [it.arming.id for it in self._entries if it.arming.id not in ready]
-        saturation = {it.arming.id: it.arming.saturation for it in self._entries if it.arming.id in ready}
-        return SeriesKnown(self._id, ids, ready, waiting, saturation)
+        to_come = {*self._entries, *self._overdue}
+        waiting = [it.arming.id for it in asked if it.arming.id not in ready and (it.run or it in to_come)]
+        saturation = {it.arming.id: it.arming.saturation for it in asked if it.arming.id in ready}
+        return SeriesKnown(self._id, [it.arming.id for it in sighted], ready, waiting, saturation)
 
-    def assign(self, series_id: str, run: int) -> None:
-        for entry in self._entries:
-            if entry.arming.id == series_id:
+    def assign(self, listed_as: str, run: int) -> None:
+        for entry in self._entries[: self._listed]:
+            if entry.listed_as == listed_as:
                 entry.run = run
 
     def read(self, now: float) -> list[Series]:
-        while (unlisted := self._entries[self._listed :]) and all(
-            it.reached in unlisted
-            or it.drained_at > unlisted[0].known_at + _IN_FLIGHT_S
-            or it.heard_at < now - _RECEIVER_SILENCE_S
-            for it in self._receivers.values()
-        ):
-            unlisted[0].lateness.judge(unlisted[0].captured, now - unlisted[0].known_at, now)
+        if self._overdue and (self._entries[self._listed :] or self._entries[-1].ended):
+            self._entries[self._listed : self._listed] = [it for it in self._overdue if it.count.seen]
+            self._overdue = [it for it in self._overdue if not it.count.seen][-MAX_SERIES:]
+        while self._catch_up(now) and self._has_room() and self._is_due(now):
+            if self._listed == MAX_SERIES:
+                del self._entries[0]
+                self._listed -= 1
+            if (arming := self._entries[self._listed].arming).listed_as == "":
+                arming.listed_as = series_id(arming.key, arming.start)
             self._listed += 1
-        return [self._series(entry, now) for entry in self._entries[: self._listed]]
+        unsaved = self._unsaved(now)
+        return [self._series(entry, unsaved.get(entry), now) for entry in self._entries[: self._listed]]
 
-    def _series(self, entry: _Entry, now: float) -> Series:
+    def _awake(self, now: float) -> list[_Progress]:
+        return [it for it in self._receivers.values() if it.heard_at >= now - _RECEIVER_SILENCE_S]
+
+    def _catch_up(self, now: float) -> bool:
+        """Returns whether every image of the listed series is counted."""
+        return all([it.count.catch_up(now) for it in self._entries[: self._listed]])  # noqa: C419
+
+    def _has_room(self) -> bool:
+        """The list must keep the newest series that has a run, from which the agent goes on."""
+        listed = self._entries[: self._listed]
+        return len(listed) < MAX_SERIES or any(it.run is not None for it in listed[1:])
+
+    def _is_due(self, now: float) -> bool:
+        unlisted = self._entries[self._listed :]
+        return bool(unlisted) and all(
+            it.reached in unlisted or it.drained_at > unlisted[0].known_at + _IN_FLIGHT_S
+            for it in self._awake(now)
+        )
+
+    def _series(self, entry: _Entry, unsaved_from: int | None, now: float) -> Series:
         self._review(entry, now)
-        may_grow = entry is not self._entries[self._listed - 1] and entry.captured != entry.arming.announced
+        count, is_last = entry.count, entry is self._entries[self._listed - 1]
+        may_grow = not is_last and count.captured != entry.arming.announced
+        over = entry.ended and count.captured == count.seen and now > entry.active_at + _AWAIT_STRAGGLERS_S
+        behind_s = count.behind_s(now, quiet=self._quiet or entry is not self._imaged)
+        if is_last:
+            behind_s = max([behind_s, *(it.count.waiting_s(now) for it in self._entries[self._listed :])])
         return Series(
-            entry.arming.id,
+            entry.listed_as,
             entry.arming.first_frame,
-            entry.captured,
+            count.captured,
             entry.run,
-            ended=entry.ended and not may_grow and now > entry.active_at + _AWAIT_STRAGGLERS_S,
-            late_below=entry.lateness.below,
-            late_s=entry.lateness.worst_s,
+            ended=over if is_last else not may_grow,
+            late_below=count.late_below,
+            late_s=count.worst_s,
+            behind_s=min(behind_s, UNKNOWN_DELAY_S),
             warnings=tuple(entry.warnings.values()),
             may_grow=may_grow,
             header=entry.arming.header,
             joined_late=entry.arming.first_frame > 0,
+            rearmed=entry.arming.id != entry.arming.key,
+            unsaved_from=unsaved_from,
         )
 
-    def _note(self, sighting: Sighting, now: float) -> _Entry:
-        entry = next((it for it in reversed(self._entries) if it.arming.key == sighting.key), None)
+    def _note_unsaved(self, report: ReportSightings, progress: _Progress, sighted: list[_Entry]) -> None:
+        if report.oldest and (entry := self._by_id.get(report.oldest[0])):
+            progress.unsaved_from = entry, report.oldest[1]
+        elif sighted:
+            progress.unsaved_from = sighted[0], report.sightings[0].numbers[0]
+        elif report.drained and self._entries:
+            progress.unsaved_from = self._entries[-1], self._entries[-1].count.seen
+
+    def _unsaved(self, now: float) -> dict[_Entry, int]:
+        """The oldest image that some receiver may yet save. -1: it is of a series before all that are listed."""
+        oldest: dict[_Entry, int] = {}
+        for entry, number in filter(None, (it.unsaved_from for it in self._awake(now))):
+            if entry.run is not None and entry not in self._entries:
+                entry, number = self._entries[0], -1
+            oldest[entry] = min(oldest.get(entry, number), number)
+        return oldest
+
+    def _note(self, sighting: Sighting, progress: _Progress, now: float) -> _Entry:
+        entry = self._by_key.get(sighting.key)
         if entry is None or (sighting.start and entry.arming.start not in (0, sighting.start)):
-            first_frame = sighting.numbers[0] if sighting.numbers[0] >= _MID_SERIES else 0
-            entry = self._add(
-                Arming(sighting.key, f"{sighting.key}/{self._random.getrandbits(48):x}", first_frame), now
-            )
+            name = f"{sighting.key}/{sighting.start:x}" if entry else sighting.key
+            entry = self._remember(Arming(sighting.key, name, listed_as=""), now)
+            self._enter(entry, progress)
+        self._place(entry, progress.reached, bool(sighting.start))
+        progress.reached = entry
         if sighting.start:
             entry.arming.start, entry.arming.photon_ev = sighting.start, sighting.photon_ev
             entry.arming.saturation, entry.arming.announced = sighting.saturation, sighting.announced
@@ -164,29 +232,33 @@ class SeriesBook:
         if sighting.end and not entry.ended:
             entry.ended, entry.active_at = True, now
         if sighting.images:
-            entry.reviewed = entry.reviewed or (now, max(entry.captured, sighting.numbers[0]), 0)
+            entry.reviewed = entry.reviewed or (now, max(entry.count.seen, sighting.numbers[0]), 0)
             entry.received += sighting.images
-            entry.active_at = now
-            if not _is_believed(entry, *sighting.numbers):
-                sound = sighting.numbers[0] if sighting.numbers[0] < entry.captured + _WILD_STEP else -1
-                sighting = replace(sighting, numbers=(sound, sound), times_s=(sighting.times_s[0],) * 2)
-            if sighting.numbers[1] >= entry.captured:
-                times_s, skipped = sighting.times_s, sighting.numbers[1] >= entry.captured + sighting.images
-                # The images in between may have lain with a silent receiver since the last one that was seen.
-                if skipped and any(it.heard_at < now - self._allowed_s for it in self._receivers.values()):
-                    times_s = 0.0, times_s[1]
-                entry.captured = sighting.numbers[1] + 1
-                entry.lateness.note(entry.captured, times_s, now)
+            entry.active_at, self._quiet = now, False
+            if entry is not self._imaged and entry in self._entries:
+                later = self._entries[self._entries.index(entry) :]
+                self._imaged = self._imaged if self._imaged in later else entry
+            entry.count.note(sighting, now, in_turn=entry is self._imaged)
         return entry
 
-    def _add(self, arming: Arming, now: float) -> _Entry:
-        lateness = Lateness(self._allowed_s)
-        self._entries.append(entry := _Entry(arming, lateness, now, now, arming.first_frame))
-        entry.reboots = self._entries[self._listed - 1].reboots if self._listed else 0
-        if len(self._entries) > MAX_SERIES:
-            del self._entries[0]
-            self._listed = max(self._listed - 1, 0)
+    def _remember(self, arming: Arming, now: float) -> _Entry:
+        entry = _Entry(arming, Count(arming.first_frame, self._allowed_s, self._stream), now, now)
+        self._by_id[arming.id] = self._by_key[arming.key] = entry
+        for known in self._by_id, self._by_key:
+            if len(known) > _MAX_REMEMBERED:
+                del known[next(iter(known))]
         return entry
+
+    def _enter(self, entry: _Entry, progress: _Progress) -> None:
+        """A number below the newest listed is news from a receiver that lags, or else the detector has rebooted."""
+        if self._listed:
+            newest, before = self._entries[self._listed - 1], progress.reached
+            entry.reboots = newest.reboots
+            lags = max(progress.joined_at, progress.drained_at) < newest.known_at
+            if lags and entry.turn < newest.turn and (before is None or before.turn < entry.turn):
+                self._overdue.append(entry)
+                return
+        self._entries.append(entry)
 
     def _place(self, entry: _Entry, before: _Entry | None, started: bool) -> None:
         """A quick receiver may have seen a later series first. But in one socket, only a reboot lowers the number."""
@@ -195,24 +267,14 @@ class SeriesBook:
                 straggler = entry.number == before.number - 1 and not started
                 rebooted = entry.number <= before.number and not straggler
                 entry.reboots = max(entry.reboots, before.reboots + rebooted)
-            self._entries[self._listed :] = sorted(
-                self._entries[self._listed :], key=lambda it: (it.reboots, it.number)
-            )
+            self._entries[self._listed :] = sorted(self._entries[self._listed :], key=lambda it: it.turn)
 
     def _review(self, entry: _Entry, now: float) -> None:
         if entry.reviewed is None:
             return
-        at, captured, received = entry.reviewed
-        if now > at + _REVIEW_S and entry.captured >= captured + _REVIEW_FRAMES:
+        at, seen, received = entry.reviewed
+        if now > at + _REVIEW_S and entry.count.seen >= seen + _REVIEW_FRAMES:
             entry.warnings.pop("share", None)
-            if entry.received - received < _LEAST_SHARE * (entry.captured - captured):
+            if entry.received - received < _LEAST_SHARE * (entry.count.seen - seen):
                 entry.warnings["share"] = _SECOND_CLIENT
-            entry.reviewed = now, entry.captured, entry.received
-
-
-def _is_believed(entry: _Entry, lowest: int, highest: int) -> bool:
-    """The count never comes back, so one damaged id must not take it beyond the rest of the series."""
-    if highest < entry.captured + _WILD_STEP:
-        return True
-    before, entry.wild = entry.wild, highest
-    return any(0 < abs(highest - other) < _WILD_STEP for other in (lowest, before))
+            entry.reviewed = now, entry.count.seen, entry.received

@@ -66,7 +66,7 @@ class Worker:
         if (told := self._told) is None:
             return replace(self._earlier, stage=self._wanted, done=True)
         if self._host.now() > self._told_at + _SILENCE_S:
-            told = replace(told, done=False, reading=False, alarms=[_SILENT])
+            told = replace(told, done=False, alarms=[_SILENT])
         counts = ("received", "saved", "lost")
         return replace(told, **{name: getattr(told, name) + getattr(self._earlier, name) for name in counts})
 

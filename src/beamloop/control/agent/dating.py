@@ -8,7 +8,7 @@ from beamloop.model.epochs import Epoch
 
 MAX_ERROR_S = 2.0  # Longer than the gap between two pulse trains.
 SINCE_LEAP_S = 60.0
-MAX_TIMES = 16  # In one epoch. When they are full, the newest is replaced.
+MAX_TIMES = 512  # In one epoch. When they are full, the newest is replaced.
 
 
 class Dating:

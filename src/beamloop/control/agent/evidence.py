@@ -36,9 +36,17 @@ class Counts:
             self._readings.pop()
         self._readings.append((span, self.captured))
 
+    def retract(self) -> None:
+        """The readings so far missed frames that had been captured, so they can start no epoch."""
+        for index in reversed(range(len(self._readings))):
+            span, captured = self._readings[index]
+            if span.sent == -math.inf:
+                return
+            self._readings[index] = Span(-math.inf, span.received), captured
+
     def add_late(self, span: Span, captured: int, late_s: float) -> None:
-        """The earlier readings missed frames that had been captured, so they can start no epoch."""
-        self._readings.clear()
+        """Frames beyond `captured` may have been taken `late_s` earlier than the lag allows."""
+        self.retract()
         self.add(Span(span.sent - late_s, span.received), captured)
 
     def captured_before(self, time: float) -> int | None:

@@ -1,6 +1,7 @@
 """Tells a leap of the frame counter from frames that the detector can really have taken. Pure.
 
-A leap is believed only once it has lasted, since a watermark that followed one wild reading could never come back.
+The watermark can never come back. So a step beyond the time that has passed is believed only once it has lasted, and a
+counter that falls back below the watermark even so is noticed.
 """
 
 import math
@@ -10,32 +11,56 @@ MAX_FRAME = 1 << 62
 BEYOND_RANGE = (
     "counter: The detector's counter gives a number that no frame can have. Arm the detector again."
 )
+FALLEN = (
+    "counter: The detector's counter has fallen back, so the frames that come now already have their epoch. "
+    "Nothing can be moved until it has caught up. Arm the detector again."
+)
 
+PROMPT_S, PROMPT_FRAMES = 2.0, 1024  # A pulse train or a burst may be so far ahead of the declared rate.
 SLACK_S = 600.0  # Of frames. A smaller step is taken for missing frames, which costs little.
 LEAST_LEAP_FRAMES = 1 << 17  # A replay is far faster than the frame rate that it declares.
 LONGEST_UNREAD_S = 3600.0
-DOUBT_S = 0.25
+DOUBT_S = 0.65
 CALM_S = 10.0  # Leaps that are closer together than this share one transition.
+RISING_S = 2.0  # A counter that stands still for longer may only have restarted.
 
 
 class Leaps:
     """What one agent has seen of leaps."""
 
-    def __init__(self, rate_hz: float) -> None:
+    def __init__(self, rate_hz: float, lag_s: float) -> None:
         self.calm_at = -math.inf  # No steady epoch begins before this.
-        self._rate_hz = rate_hz
+        self._rate_hz, self._lag_s = rate_hz, lag_s
         self._doubted_since = math.inf
-        self._leapt_at = -math.inf
+        self._leapt_at = self._rose_at = -math.inf
+        self._below_since, self._reading = math.inf, 0
 
     def judge(self, step: int, unread_s: float, now: float) -> Literal["frames", "doubted", "leap"]:
         """The counter has risen by `step` since the last reading that was believed, `unread_s` ago."""
-        if step <= max(LEAST_LEAP_FRAMES, self._rate_hz * (min(unread_s, LONGEST_UNREAD_S) + SLACK_S)):
+        unread_s = min(unread_s, LONGEST_UNREAD_S)
+        if step <= max(PROMPT_FRAMES, self._rate_hz * (unread_s + self._lag_s + PROMPT_S)):
             self._doubted_since = math.inf
             return "frames"
         self._doubted_since = min(self._doubted_since, now)
         if now < self._doubted_since + DOUBT_S:
             return "doubted"
+        self._doubted_since = math.inf
+        if step <= max(LEAST_LEAP_FRAMES, self._rate_hz * (unread_s + SLACK_S)):
+            return "frames"
         if now < self._leapt_at + CALM_S:
             self.calm_at = now + CALM_S
-        self._doubted_since, self._leapt_at = math.inf, now
+        self._leapt_at = now
         return "leap"
+
+    def compare(self, reading: int, watermark: int, now: float) -> None:
+        if reading >= watermark:
+            self._below_since = math.inf
+        elif self._below_since == math.inf:
+            self._below_since, self._rose_at = now, -math.inf
+        elif reading > self._reading:
+            self._rose_at = now
+        self._reading = reading
+
+    def has_fallen(self, now: float) -> bool:
+        """Whether frames are being taken under numbers that the watermark has passed."""
+        return self._below_since + self._lag_s < self._rose_at > now - RISING_S

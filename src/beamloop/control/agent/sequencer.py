@@ -24,7 +24,7 @@ from beamloop.control.agent import corrections
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import CommandLog
 from beamloop.control.agent.evidence import Span, differing, unmoved
-from beamloop.control.agent.leaps import BEYOND_RANGE, MAX_FRAME, Leaps
+from beamloop.control.agent.leaps import BEYOND_RANGE, FALLEN, MAX_FRAME, Leaps
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
 from beamloop.control.agent.rests import Rests
 from beamloop.control.agent.rules import Turn
@@ -32,7 +32,7 @@ from beamloop.control.agent.settling import settle
 from beamloop.control.agent.state import HEAD_KEY, Change, Changes, Head, Order
 from beamloop.control.agent.timeline import Timeline
 from beamloop.control.epoch_map import inherited_indexer_writes, map_writes, revision_writes
-from beamloop.control.instrument import MAX_SERIES, KnobReading, Series, Setting
+from beamloop.control.instrument import BEHIND_KEPT_S, MAX_SERIES, KnobReading, Series, Setting, twin_of
 from beamloop.control.reduction import StoredSetup
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch, Watermark
@@ -44,6 +44,8 @@ INHERITED_LAG_S = 3600.0  # Nobody knows how old the count is that a predecessor
 BLIND_S = 2.0  # After so long without a readback, frames are counted in a transition.
 STILL_WITHIN_S = 0.2  # Only so recent a readback proves that a stop is not needed.
 CAUGHT_UP_S = 0.06  # Two beats. What the watermark trails by beyond the lags goes to the next transition.
+VOUCHED_WITHIN_S = 0.3  # Of the last reading that held no series back.
+LATE_MARGIN_S = 0.25  # A late stream's next frames may be somewhat later still.
 EDITED = "reduction: The edge nodes have started with another geometry, mask, calibration or threshold."
 EDITED_INDEXER = (
     "indexer: The cluster file names another indexer, or other options, than the epoch before had."
@@ -70,11 +72,15 @@ class Sequencer:
         self._trusted_from = now + config.readback_lag_s
         self._series_ended = self._counted = False
         self._inherited_count_at = now - timeline.count_age_s()
+        # The frames beyond the count were captured after this, and so were the counter's latest late frames.
+        self._uncounted_after = now - INHERITED_LAG_S
+        self._late_below, self._late_after, self._behind_s = (0, 0), now, 0.0
+        self._unsaved_from: tuple[int, int] | None = None
         self._series_waits_until = now
         self._vouched_at = -math.inf
         self._stamp = head.stamp  # Of the latest reading.
         self._readback: Setting = {}  # Its values. Empty while the knobs are silent.
-        self._leaps = Leaps(cluster.detector.rate_hz)
+        self._leaps = Leaps(cluster.detector.rate_hz, config.counter_lag_s)
         self._rests = Rests(config, head.stamp)
         growing = self.steady and (head.loading or not head.move)
         if not growing:
@@ -90,26 +96,38 @@ class Sequencer:
         return self.timeline.epoch is not None and self.timeline.epoch.kind == "steady"
 
     def watermark(self, now: float) -> Watermark | None:
-        lag_s = now - self._counted_at + self._config.counter_lag_s
-        readback = {} if self.steady else self._readback
-        return self.timeline.next_watermark(lag_s if self._counted else INHERITED_LAG_S, readback)
+        mark = self.timeline.next_watermark(
+            now - self._uncounted_after, {} if self.steady else self._readback
+        )
+        if mark and self._late_below[0] == mark.run:
+            late_s = max(self._uncounted_after - self._late_after, 0.0)
+            mark = replace(mark, late_below=self._late_below[1], late_s=late_s)
+        return mark and replace(mark, unsaved_from=self._unsaved_from)
 
     def on_counter(self, listed: tuple[Series, ...], span: Span) -> None:
         timeline = self.timeline
         still_listed = may_grow = False
         for series in listed:
+            if series.id not in self.head.runs and (twin := twin_of(series, self.head.runs)):
+                self._name_run(series, self.head.runs[twin])
+                self._write(span.received)
             run = self.head.runs.get(series.id) or series.run or timeline.next_run
             if series.id not in self.head.runs and run > timeline.run:
                 if series.captured == series.first_frame and series is not listed[-1] and not series.may_grow:
                     continue
-                if still_listed and self._rests.current and span.received < self._series_waits_until:
+                if still_listed and self._series_waits(self._series_ended or may_grow, span.received):
                     return
                 self._on_series(series, run, span, still_listed, may_grow)
             if self.head.runs.get(series.id) == timeline.run:
-                if not self._count_unless_doubted(series, span):
+                # The frames of a series that follows are known only to be newer than the last reading.
+                sent = span.sent if series is listed[-1] else self._counted_at
+                if not self._count_unless_doubted(series, Span(sent, span.received)):
                     return
                 still_listed, self._series_ended, may_grow = True, series.ended, series.may_grow
         self._counted_at, self._counted = span.sent, True
+        if still_listed:
+            self._uncounted_after = span.sent - self._config.counter_lag_s - self._behind_s
+        self._unsaved_from = _oldest_unsaved(listed, self.head.runs)
         if not still_listed:
             timeline.counts.add(span, timeline.counts.captured)
         if timeline.epoch and not timeline.open and timeline.counts.captured > timeline.frame:
@@ -170,7 +188,8 @@ class Sequencer:
             self.end_outdated_epoch(now)
         order, still = self.head.order, now - self._vouched_at <= STILL_WITHIN_S
         changes = told_since(self.head.recent_changes, command.epoch)
-        turn = Turn(self.timeline.epoch, self.head.move, after_decided, still, changes)
+        halted = FALLEN.partition(": ")[2] * self._leaps.has_fallen(now)
+        turn = Turn(self.timeline.epoch, self.head.move, after_decided, still, changes, halted)
         planned: list[corrections.Correction] = []
 
         def plan(request: Reindex) -> dict[int, int]:
@@ -313,6 +332,7 @@ class Sequencer:
         if series.captured > MAX_FRAME:
             series = replace(series, captured=timeline.counts.captured, warnings=(BEYOND_RANGE,))
         unread_s = span.received - (self._counted_at if self._counted else self._inherited_count_at)
+        unread_s += series.late_s * (series.late_below > timeline.counts.captured)
         step = self._leaps.judge(series.captured - timeline.counts.captured, unread_s, span.received)
         if step == "doubted":
             return False
@@ -325,24 +345,44 @@ class Sequencer:
                 timeline.begin(timeline.epoch)
             timeline.leap(span, series.captured)
             self._write(span.received)
+        self._leaps.compare(series.captured, timeline.frame, span.received)
+        if self._leaps.has_fallen(span.received):
+            series = replace(series, warnings=(*series.warnings, FALLEN))
         self._count(series, span)
         return True
 
     def _count(self, series: Series, span: Span) -> None:
         counts = self.timeline.counts
-        captured_before = counts.captured
+        captured_before, late_s, lag_s = counts.captured, series.behind_s, self._config.counter_lag_s
         if series.late_below > counts.captured and series.captured > counts.captured:
-            earliest = self._counted_at - self._config.counter_lag_s - series.late_s
-            if self.steady and earliest < self._steady_since:
+            if not late_s or not self._counted or span.received > self._counted_at + BEHIND_KEPT_S:
+                late_s = max(late_s, series.late_s)
+            self._late_below = self.timeline.run, series.late_below
+            self._late_after = self._counted_at - lag_s - late_s
+            if self.steady and self._late_after < self._steady_since:
                 self._interrupt("late")
                 self._write(span.received)
-            counts.add_late(span, series.captured, series.late_s)
+            counts.add_late(Span(self._counted_at, span.received), captured_before, late_s + LATE_MARGIN_S)
+            counts.add(Span(span.sent - late_s - LATE_MARGIN_S, span.received), series.captured)
+        elif late_s:
+            counts.add_late(span, series.captured, late_s + LATE_MARGIN_S)
         else:
             counts.add(span, series.captured)
+        self._behind_s = late_s
         redated = self.timeline.date(captured_before)
         checked = self.timeline.note_header(series.header)
         if (series.warnings and self.timeline.warn(series.warnings)) or redated or checked:
             self._write(span.received)
+
+    def _series_waits(self, end_known: bool, now: float) -> bool:
+        """For a rest to be confirmed, or for a readback that vouches for the last frames of the series before.
+
+        If the counter has not said how that one ended, they go to a transition, which later frames can join.
+        """
+        timeline, resting = self.timeline, bool(self._rests.current)
+        unvouched = timeline.frame < timeline.counts.captured and (self.steady or resting)
+        in_time = now < self._counted_at + self._config.readback_lag_s + VOUCHED_WITHIN_S
+        return (end_known and unvouched and in_time) or (resting and now < self._series_waits_until)
 
     def _on_series(self, series: Series, run: int, span: Span, count_final: bool, may_grow: bool) -> None:
         """`count_final` and `may_grow` are about the series before."""
@@ -356,7 +396,7 @@ class Sequencer:
         if self.steady and (may_grow or unvouched):
             self._interrupt("restart")
         timeline.enter_run(run, series.first_frame, end_seen=self._series_ended)
-        self.head.runs = dict([*self.head.runs.items(), (series.id, run)][-MAX_SERIES:])
+        self._name_run(series, run)
         if (
             epoch is not None
             and not count_final
@@ -371,6 +411,10 @@ class Sequencer:
             cause = "restart" if epoch.kind == "steady" else epoch.cause
             timeline.begin(replace(epoch, cause=cause, tagging=self.head.tagging))
             self._write(span.received)
+
+    def _name_run(self, series: Series, run: int) -> None:
+        """Each of two counters may have an id of its own for a series."""
+        self.head.runs = dict([*self.head.runs.items(), (series.id, run)][-2 * MAX_SERIES :])
 
     def _cross(self, span: Span) -> None:
         """Carry a transition forward, and end it if the knobs have settled."""
@@ -388,7 +432,8 @@ class Sequencer:
             return
         self._series_waits_until = rest.since + SERIES_WAITS_S
         if self._rests.settled(rest, move.targets if move else {}, span):
-            self._steady_since, self._trusted_from = span.received, rest.since + self._config.readback_lag_s
+            self._steady_since = self._rests.effective_at(rest)
+            self._trusted_from = rest.since + self._config.readback_lag_s
             self._settle(rest.reading)
             self._vouch(span)
             self._write(span.received)
@@ -445,3 +490,10 @@ class Sequencer:
         writes = self.catalogue.with_geometries(map_writes(self.timeline.take_unwritten(), mark))
         writes |= self._log.take_writes() | (more or {})
         self.changes.add(Change(writes | {HEAD_KEY: msgspec.json.encode(self.head)}, mark, now))
+
+
+def _oldest_unsaved(listed: tuple[Series, ...], runs: dict[str, int]) -> tuple[int, int] | None:
+    for series in listed:
+        if series.unsaved_from is not None and series.id in runs:
+            return (runs[series.id], series.unsaved_from) if series.unsaved_from >= 0 else (0, 0)
+    return None

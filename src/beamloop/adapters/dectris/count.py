@@ -1,0 +1,103 @@
+"""The count of one series' images, and how late each step of it was. Pure.
+
+An image is counted once the gateway can say when it was taken, or has waited long enough for that. It is saved
+meanwhile. So the start of a series goes to no transition merely because nothing was known of it yet.
+"""
+
+import math
+from typing import NamedTuple
+
+from beamloop.adapters.dectris.lateness import PATIENCE_S, QUIET_S, UNKNOWN_DELAY_S, Lateness, Origin
+from beamloop.adapters.dectris.protocol import Sighting
+from beamloop.control.instrument import BEHIND_KEPT_S
+
+_WORST_KEPT_S = 30.0  # For an agent that has missed some readings.
+_WILD_STEP = 1 << 17  # An id so far beyond the count needs a second one near it.
+
+
+class _Stamp(NamedTuple):
+    origin: Origin | None
+    time_s: float
+
+    def delay_s(self, now: float) -> float:
+        return (
+            min(now - self.origin.taken_after(self.time_s), UNKNOWN_DELAY_S)
+            if self.origin
+            else UNKNOWN_DELAY_S
+        )
+
+
+class Count:
+    def __init__(self, first_frame: int, allowed_s: float, stream: Lateness) -> None:
+        self.seen = self.captured = (
+            first_frame  # One more than the highest id that came, and that is counted.
+        )
+        self.late_below, self.worst_s = 0, 0.0  # Lateness is what a delay has beyond the allowed one.
+        self._allowed_s, self._stream = allowed_s, stream
+        self._newest = _Stamp(None, 0.0)
+        # The first image that is not counted was taken no earlier than this, and exactly then if it has come itself.
+        self._next, self._next_came = self._newest, False
+        self._waits_since = math.inf
+        # Timestamps that stand still say nothing, so our own clock goes on for them.
+        self._stamped_s = self._stood_s = 0.0
+        self._late: list[tuple[float, float]] = []  # Recent late steps: when, and how late.
+        self._wild = -_WILD_STEP  # The newest id that lay far beyond the count.
+
+    def note(self, sighting: Sighting, now: float, *, in_turn: bool) -> None:
+        """`in_turn`: no image of a later series has come."""
+        (lowest, highest), (first_s, last_s) = sighting.numbers, sighting.times_s
+        if not self._is_believed(lowest, highest):
+            highest, last_s = lowest if lowest < self.seen + _WILD_STEP else -1, first_s
+        origin = self._newest.origin
+        if highest >= self.seen:
+            self._stood_s += now - origin.seen_at if origin and last_s == self._stamped_s else 0.0
+            self._stamped_s, last_s = last_s, last_s + self._stood_s
+            if origin is None or last_s < self._newest.time_s:
+                unknown = Origin(-math.inf, now - last_s, -math.inf, last_s, now)
+                origin = self._stream.begin(last_s, now) if in_turn else unknown
+            self._stream.note(origin, last_s, now)
+            self._newest, self.seen = _Stamp(origin, last_s), highest + 1
+            if self._next.origin is None:
+                self._next = _Stamp(origin, 0.0)
+        if lowest <= self.captured <= highest and not self._next_came:
+            self._next, self._next_came = _Stamp(self._newest.origin, first_s + self._stood_s), True
+
+    def note_undated(self, seen: int, *, sure: bool = False) -> None:
+        """Another book was told of these images. `sure`: it believed their ids."""
+        if seen > self.seen and (sure or self._is_believed(seen - 1, seen - 1)):
+            self.seen = seen
+
+    def catch_up(self, now: float) -> bool:
+        """Count what has come, unless a moment's wait may show that it was punctual. Returns whether all is."""
+        if self.captured == self.seen:
+            return True
+        self._waits_since, origin = min(self._waits_since, now), self._newest.origin
+        if origin and origin.doubt_s > QUIET_S and now < self._stream.doubted_since + PATIENCE_S:
+            return False
+        if (late_s := self._next.delay_s(now) - self._allowed_s) > 0:
+            if origin and not self._next_came and now < self._waits_since + self._allowed_s / 2:
+                return False
+            recent = self._late and now < self._late[-1][0] + _WORST_KEPT_S
+            self.late_below, self.worst_s = self.seen, max(late_s, self.worst_s if recent else 0.0)
+            self._late = [*(it for it in self._late if it[0] > now - BEHIND_KEPT_S), (now, late_s)]
+        self.captured, self._waits_since = self.seen, math.inf
+        self._next, self._next_came = self._newest, False
+        return True
+
+    def waiting_s(self, now: float) -> float:
+        """How late the images that have come, and are not counted, are by now."""
+        return max(self._next.delay_s(now) - self._allowed_s, 0.0) if self.captured < self.seen else 0.0
+
+    def behind_s(self, now: float, *, quiet: bool) -> float:
+        """The worst lateness of the last moment, and of images that may still be queued behind the latest."""
+        late_s = [late_s for at, late_s in self._late if at > now - BEHIND_KEPT_S]
+        if not quiet and (origin := self._newest.origin):
+            late_s.append(self._newest.delay_s(origin.seen_at) - self._allowed_s)
+        return max(self.waiting_s(now), *late_s, 0.0)
+
+    def _is_believed(self, lowest: int, highest: int) -> bool:
+        """The count never comes back, so one damaged id must not take it beyond the rest of the series."""
+        if highest < self.seen + _WILD_STEP:
+            return True
+        before, self._wild = self._wild, highest
+        return any(0 < abs(highest - other) < _WILD_STEP for other in (lowest, before))

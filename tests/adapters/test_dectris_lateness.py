@@ -1,0 +1,244 @@
+"""Streams that are late, or only look so, through a whole cluster in virtual time."""
+
+import asyncio
+from random import Random
+
+import pytest
+
+from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
+from beamloop.adapters.dectris.series import SeriesBook
+from tests.adapters.stream2 import end, image, start
+from tests.adapters.test_dectris import BLANK, RATE_HZ, Beamline
+from tests.adapters.test_dectris_stopping import Stoppable
+
+
+class NarrowLink:
+    """It carries at most `most_hz` messages a second, each after `delay_s`. `taken` has the truth of each image."""
+
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
+        self.most_hz, self.delay_s, self.free_at, self.taken = 1e6, 0.0, 0.0, []
+
+    def send(self, message):
+        self.queue.append((self.world.now() + self.delay_s, message))
+
+    async def series(self, count, rate_hz=RATE_HZ):
+        self.taken.append(taken := [])
+        self.send(start(series := len(self.taken), number_of_images=count))
+        began = self.world.now()
+        for number in range(count):
+            await asyncio.sleep(began + number / rate_hz - self.world.now())
+            taken.append((self.world.now(), self.jet_um))
+            self.send(image(number, BLANK, self.world.now() - began, series))
+        self.send(end(series))
+
+    def steady(self):
+        return [it for it in self.results if it.kind == "steady" and it.edge.coverage.captured]
+
+    def under_another_setting(self):
+        return sum(
+            jet_um != it.setting["jet_um"]
+            for it in self.steady()
+            for _, jet_um in self.taken[it.run - 1][it.first_frame : it.end_frame]
+        )
+
+    async def _fetch(self):
+        due = max(self.free_at, self.queue[0][0]) if self.queue and not self.stalled else 1e9
+        if due > self.world.now() + 0.01:
+            await asyncio.sleep(0.01)
+            return []
+        self.free_at, (_, message) = (
+            max(due, self.world.now() - 0.01) + 1 / self.most_hz,
+            self.queue.popleft(),
+        )
+        await asyncio.sleep(max(due - self.world.now(), 0) + self.world.random.uniform(0.001, 0.004))
+        return [message]
+
+
+class Narrow(NarrowLink, Beamline):
+    pass
+
+
+class StoppableNarrow(NarrowLink, Stoppable):
+    pass
+
+
+@pytest.mark.parametrize(("cause", "most_hz"), [("restart", 104), ("burst", 110), ("burst", 101)])
+def test_a_backlog_that_drains_slowly_never_counts_under_the_next_setting(cause, most_hz):
+    beamline = Narrow()
+    beamline.most_hz = most_hz
+
+    async def story():
+        if cause == "burst":
+            await beamline.series(300, 300)
+        taking = asyncio.create_task(beamline.series(1000))
+        await asyncio.sleep(1.5)
+        if cause == "restart":
+            beamline.world.kill("gateway")
+            await asyncio.sleep(2)
+            beamline.world.start("gateway")
+        await asyncio.sleep(4)
+        beamline.jet_um = 1.0
+        await taking
+        await beamline.counts_when_final()
+
+    beamline.run(story)
+    assert beamline.under_another_setting() == 0
+
+
+def test_late_images_are_shown_with_their_age_and_fresh_again_once_they_are_punctual():
+    beamline = Narrow()
+
+    async def story():
+        taking = asyncio.create_task(beamline.series(1000))
+        await asyncio.sleep(2)
+        beamline.most_hz = 30
+        for _ in range(40):
+            await asyncio.sleep(0.1)
+            shown = beamline.seen.current
+            taken_at, _ = beamline.taken[0][shown.first_frame + shown.edge.coverage.captured - 1]
+            assert shown.edge.age_s >= beamline.world.now() - taken_at - 0.1  # A result waits for the next.
+        assert shown.edge.stale
+        beamline.most_hz = 1000
+        await asyncio.sleep(2)
+        assert not beamline.seen.current.edge.stale
+        await taking
+
+    beamline.run(story)
+    assert len(beamline.steady()) == 1
+
+
+def test_a_stream_that_stays_late_by_a_known_time_gets_a_steady_epoch_after_a_move():
+    beamline = Narrow()
+
+    async def story():
+        taking = asyncio.create_task(beamline.series(900))
+        await asyncio.sleep(2)
+        beamline.delay_s = 1.0
+        await asyncio.sleep(2)
+        beamline.jet_um = 1.0
+        await taking
+        await beamline.counts_when_final()
+
+    beamline.run(story)
+    assert beamline.under_another_setting() == 0
+    assert beamline.steady()[-1].edge.coverage.captured > 300
+
+
+@pytest.mark.parametrize(("images", "pause_s"), [(40, 1.0), (20, 0.05), (20, 0.35)])
+def test_rows_of_a_chip_go_to_no_transition_while_nothing_moves(images, pause_s):
+    beamline = Narrow()
+
+    async def story():
+        for _ in range(6):
+            await beamline.series(images)
+            await asyncio.sleep(pause_s)
+        assert await beamline.counts_when_final() == [[images, images]] * 6
+
+    beamline.run(story)
+    assert sum(it.edge.coverage.captured for it in beamline.steady()) >= 6 * images * 0.95
+
+
+def test_a_move_there_and_back_between_two_rows_gives_a_transition():
+    beamline = Narrow()
+
+    async def story():
+        await beamline.series(40)
+        await asyncio.sleep(1)
+        beamline.stalled, beamline.jet_um = True, 1.0
+        await beamline.series(40)
+        beamline.jet_um = 0.0
+        await asyncio.sleep(1)
+        beamline.stalled = False
+        assert await beamline.counts_when_final() == [[40, 40]] * 2
+
+    beamline.run(story)
+    assert [it.run for it in beamline.steady()] == [1]
+
+
+@pytest.mark.xfail(strict=True, reason="Images that are all equally late look like those of a later arming.")
+def test_a_series_that_is_equally_late_throughout_never_counts_under_the_next_setting():
+    beamline = Narrow()
+    beamline.delay_s = 1.5
+
+    async def story():
+        taking = asyncio.create_task(beamline.series(500))
+        await asyncio.sleep(4)
+        beamline.jet_um = 1.0
+        await taking
+        await beamline.counts_when_final()
+
+    beamline.run(story)
+    assert beamline.under_another_setting() == 0
+
+
+def test_a_gateway_that_is_stopped_while_a_backlog_drains_slowly_reads_all_of_it():
+    beamline = StoppableNarrow()
+    beamline.most_hz = 110
+
+    async def story():
+        taking = asyncio.create_task(beamline.series(3000))
+        await asyncio.sleep(2)
+        beamline.free_at = beamline.world.now() + 0.8
+        await asyncio.sleep(1.5)
+        await beamline.stop()
+        assert beamline.dropped < 15
+        taking.cancel()
+
+    beamline.run(story)
+
+
+def test_a_gateway_that_keeps_up_with_short_series_stops_at_once(caplog):
+    beamline = StoppableNarrow()
+
+    async def rows():
+        while True:
+            await beamline.series(20)
+
+    async def story():
+        taking = asyncio.create_task(rows())
+        await asyncio.sleep(2)
+        assert await beamline.stop() < 1
+        taking.cancel()
+
+    beamline.run(story)
+    assert "behind" not in caplog.text
+
+
+def tell(book, lane, number, time_s, now):
+    sighting = Sighting("a/1", images=1, numbers=(number, number), times_s=(time_s, time_s))
+    book.note(ReportSightings(lane, [sighting], drained=False), now)
+
+
+@pytest.mark.parametrize("uptime_s", [1.0, 1e6])
+@pytest.mark.parametrize("clock_pace", [1, 1 - 1e-4, 1 + 1e-4])
+def test_a_punctual_stream_is_never_late_however_long_it_runs_and_whatever_the_clock(uptime_s, clock_pace):
+    book, random = SeriesBook(0.1, Random(0), None, uptime_s), Random(1)
+    for number in range(20_000):
+        now = uptime_s + number / 10 + random.uniform(0, 0.01)
+        tell(book, 0, number, clock_pace * number / 10, now)
+        (series,) = book.read(now)
+    assert series.captured == 20_000
+    assert series.late_below < 15
+
+
+def test_triggers_are_punctual_though_a_receiver_is_gone_and_their_second_image_comes_first():
+    book = SeriesBook(0.25, Random(0), None, 0.0)
+    book.note(ReportSightings(9, [], drained=True), 0.0)
+    for second in range(10, 20):
+        for lane, within in (0, 1), (1, 0):
+            tell(book, lane, 2 * (second - 10) + within, second + within / 1000, second + 0.005 + lane / 500)
+        for lane in 0, 1:
+            book.note(ReportSightings(lane, [], drained=True), second + 0.9)
+        (series,) = book.read(second + 0.9)
+    assert (series.captured, series.late_below) == (20, 2)
+
+
+def test_one_wild_timestamp_does_not_hide_later_lateness():
+    book = SeriesBook(0.25, Random(0), None, 0.0)
+    for number in range(900):
+        now = number / 100 + 2 * (number >= 800)
+        tell(book, 0, number, 1e9 if number == 200 else number / 100, now)
+        (series,) = book.read(now)
+        assert number != 799 or not series.behind_s
+    assert series.late_below == 900

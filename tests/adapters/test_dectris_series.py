@@ -1,0 +1,160 @@
+"""Each arming is one run with all its images, whichever gateway sees it and whenever. A cluster in virtual time."""
+
+import asyncio
+from collections import deque
+from functools import partial
+
+import pytest
+
+from beamloop.adapters.dectris import gateway
+from tests.adapters.stream2 import end, image, start
+from tests.adapters.test_dectris import BLANK, Beamline, frames
+
+
+class Dealt(Beamline):
+    """Each gateway has one socket with a queue of its own."""
+
+    def __init__(self, **options):
+        super().__init__(standby=True, **options)
+        self.sockets = {"gateway": deque(), "standby": deque()}
+
+    def start_gateway(self, name, first_lane, place=None):
+        async def fetch():
+            await asyncio.sleep(0.002 if socket else 0.02)
+            return [socket.popleft()] if socket else []
+
+        socket, options = self.sockets[name], {"place": place, "first_lane": first_lane}
+        options["buffer_bytes"] = self._buffer_bytes
+        self.world.start(name, partial(gateway.run, cluster=self.cluster, sources=[fetch], **options))
+
+    async def deal(self, numbers, series):
+        for number in numbers:
+            await asyncio.sleep(0.02)
+            self.sockets[("gateway", "standby")[number % 2]].append(image(number, BLANK, number / 50, series))
+
+
+@pytest.mark.parametrize("first_images", ["late", "lost"])
+def test_a_series_is_counted_from_its_first_image_though_a_later_one_comes_first(first_images):
+    beamline = Beamline()
+
+    async def story():
+        beamline.queue += frames(*range(300, 320))
+        await asyncio.sleep(1)
+        beamline.queue += [start(), *frames(*range(300))] * (first_images == "late") + [end()]
+        assert await beamline.counts_when_final() == [[320 if first_images == "late" else 20, 320]]
+
+    beamline.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="Stream V2 does not say how many images a series had.")
+def test_the_last_images_of_a_series_are_captured_though_they_never_arrive():
+    beamline = Beamline()
+
+    async def story():
+        beamline.queue += [start(number_of_images=10), *frames(*range(7)), end()]
+        assert await beamline.counts_when_final() == [[7, 10]]
+
+    beamline.run(story)
+
+
+@pytest.mark.parametrize("away", ["edge1", "agent"])
+def test_no_series_is_dropped_in_an_outage(away):
+    beamline = Beamline()
+
+    async def story():
+        beamline.world.kill(away)
+        for series in range(1, 71):
+            beamline.queue += [start(series, number_of_images=1), *frames(0, series=series), end(series)]
+            await asyncio.sleep(0.05)
+        beamline.world.start(away)
+        await beamline.until(lambda: beamline.seen.current and beamline.seen.current.run == 70)
+        assert await beamline.counts_when_final() == [[1, 1]] * 70
+
+    beamline.run(story)
+
+
+def test_a_gateway_that_wakes_with_images_of_many_old_series_adds_them_to_their_runs():
+    beamline = Dealt()
+
+    async def story():
+        beamline.world.pause("standby")
+        await asyncio.sleep(5)
+        for series in range(1, 41):
+            beamline.sockets["gateway"].append(start(series, number_of_images=3))
+            await beamline.deal(range(3), series)
+            beamline.sockets["gateway"].append(end(series))
+        await asyncio.sleep(2)
+        beamline.world.resume("standby")
+        assert await beamline.counts_when_final() == [[3, 3]] * 40
+
+    beamline.run(story)
+
+
+@pytest.mark.parametrize("gets_start", ["gateway", "standby"])
+def test_a_series_is_one_run_though_the_agent_turns_from_one_gateway_to_another_that_is_cut_off(gets_start):
+    beamline = Dealt()
+
+    async def story():
+        cuts = beamline.world.partition(["gateway"], ["standby"])
+        await asyncio.sleep(6)
+        beamline.sockets[gets_start].append(start())
+        await beamline.deal(range(100), 1)
+        beamline.world.pause("gateway")
+        await beamline.deal(range(100, 150), 1)
+        beamline.world.resume("gateway")
+        await beamline.deal(range(150, 200), 1)
+        beamline.world.heal(cuts)
+        await beamline.deal(range(200, 300), 1)
+        beamline.sockets["gateway"].append(end())
+        assert await beamline.counts_when_final() == [[300, 300]]
+
+    beamline.run(story)
+
+
+@pytest.mark.parametrize("images", [0, 1])
+def test_late_news_of_an_earlier_series_does_not_end_the_running_one(images):
+    beamline = Dealt()
+
+    async def story():
+        beamline.world.pause("standby")
+        beamline.sockets["standby"] += [start(1), *frames(*range(images)), end(1)]
+        await asyncio.sleep(5)
+        beamline.sockets["gateway"].append(start(2))
+        await beamline.deal(range(50), 2)
+        beamline.world.resume("standby")
+        await beamline.deal(range(50, 200), 2)
+        shown = beamline.seen.current
+        assert (shown.run, shown.kind, shown.edge.stale) == (1, "steady", False)
+        beamline.sockets["gateway"].append(end(2))
+        assert await beamline.counts_when_final() == [[200, 200], *[[1, 1]] * images]
+
+    beamline.run(story)
+
+
+def test_images_that_a_gateway_still_holds_are_not_missing():
+    beamline = Dealt()
+
+    async def story():
+        beamline.sockets["gateway"].append(start())
+        cuts = beamline.world.partition(["standby"], ["edge0", "edge1"])
+        await beamline.deal(range(50), 1)
+        beamline.sockets["gateway"].append(end())
+        await asyncio.sleep(7)
+        assert not any(it.edge.missing for it in beamline.results)
+        beamline.world.heal(cuts)
+        assert await beamline.counts_when_final() == [[50, 50]]
+
+    beamline.run(story)
+
+
+def test_the_count_goes_on_while_only_the_gateway_that_serves_it_is_full():
+    beamline = Dealt(buffer_bytes=10)
+
+    async def story():
+        beamline.sockets["gateway"].append(start())
+        await beamline.deal(range(100), 1)
+        beamline.world.partition(["gateway"], ["edge0", "edge1"])
+        await beamline.deal(range(100, 200), 1)
+        assert sum(it.edge.coverage.captured for it in beamline.results) > 180
+
+    beamline.run(story)
