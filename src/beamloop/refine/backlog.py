@@ -25,6 +25,7 @@ class Job:
     hit: Hit
     priority: Priority
     last_try: bool = False
+    stopped: bool = False  # A try at it has given its slot to an urgent hit.
     givers: list[Connection] = field(default_factory=list)  # Only compared here, never used.
 
 

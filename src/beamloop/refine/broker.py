@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from itertools import groupby
 from typing import Any
 
+from beamloop.model.records import Reason
 from beamloop.net.host import Connection
 from beamloop.refine.backlog import MAX_JOBS, Backlog, Job, Key
 from beamloop.refine.protocol import (
@@ -60,6 +61,7 @@ class _Flight:
     leased_at: float
     holders: list[_Worker] = field(default_factory=list)
     mishaps: tuple[_Worker, ...] = ()  # Where it hung or crashed.
+    lacking: tuple[_Worker, ...] = ()  # Where its indexer cannot run. That is no try.
 
     @property
     def tries(self) -> int:
@@ -124,6 +126,12 @@ class Broker:
                 worker.answered = True
             elif (flight := self._flights.get(key)) is None or worker not in flight.holders:
                 continue
+            elif answer.reason == Reason.UNAVAILABLE:
+                flight.lacking += (worker,)
+                able = (it for it in self.workers.values() if it not in flight.lacking)
+                if (flight.mishaps or len(flight.lacking) < MAX_TRIES) and any(able):
+                    self._end_lease(flight, worker)
+                    continue
             else:
                 self.mishaps += 1
                 flight.mishaps += (worker,)
@@ -152,10 +160,7 @@ class Broker:
         for a slow worker."""
         while self._to_retry and self.workers:
             _, flight = self._to_retry.popitem()
-            # A worker that fails every hit must not use up this one's tries.
-            proven = reversed(self.workers.values())
-            worker = next((it for it in proven if it not in flight.mishaps), None)
-            self._lease(worker or next(reversed(self.workers.values())), [flight.job], now)
+            self._lease(self._worker_to_retry(flight), [flight.job], now)
         for priority, queue in zip(Priority, self.backlog.waiting, strict=True):
             pools = [(self._with_room[level], level) for level in (Priority.BACKFILL, priority)]
             if priority != Priority.URGENT:
@@ -183,11 +188,17 @@ class Broker:
             if not held or now - flight.leased_at < held**2 * overdue_s or flight.tries >= MAX_TRIES:
                 continue
             if (priority := flight.job.priority) != Priority.BACKFILL or not any_waiting:
-                tried = *flight.holders, *flight.mishaps
+                tried = *flight.holders, *flight.mishaps, *flight.lacking
                 if worker := next((it for it in self._with_room[priority] if it not in tried), None):
                     self._with_room[priority].move_to_end(worker)
                     self._lease(worker, [flight.job], now)
                     self.hedges += 1
+
+    def _worker_to_retry(self, flight: _Flight) -> _Worker:
+        """A worker that fails every hit must not use up this one's tries."""
+        return min(
+            reversed(self.workers.values()), key=lambda it: (it in flight.lacking, it in flight.mishaps)
+        )
 
     def _lease(self, worker: _Worker, jobs: list[Job], now: float) -> None:
         """The jobs share one priority. A hit that has been tried before comes alone."""
@@ -211,7 +222,7 @@ class Broker:
             leases.pop(key, None)
         if flight.holders:
             return
-        if flight.mishaps:
+        if flight.mishaps or flight.lacking:
             self._to_retry[key] = flight
         else:
             del self._flights[key]

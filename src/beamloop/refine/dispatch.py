@@ -7,9 +7,8 @@ its books.
 """
 
 import asyncio
-import heapq
 import math
-from collections import Counter, defaultdict, deque
+from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -36,24 +35,20 @@ from beamloop.refine.protocol import (
     pack_hits,
     unpack_outcomes,
 )
+from beamloop.refine.retries import Retries
 from beamloop.refine.review import Review
-from beamloop.refine.scheduler import Order, Scheduler
+from beamloop.refine.scheduler import Order, Scheduler, size_of
 from beamloop.storage.batch import select_rows
 
 ROUND_S = 0.01  # Between two looks for room and work.
-RETRY_S = (
-    0.25  # Before vectors that could not be had are asked for again, and longer when there are many such.
-)
-RETRIES_HZ = 2000
 CONFIRM_S = 15.0  # An outcome that is not in the books by then is taken for lost, and its hit is sent again.
 # Unless a verdict waits, a broker that holds this share of its credit gets more only so often, in larger orders.
 WELL_STOCKED, TOP_UP_EVERY_S = 0.75, 0.04
 # Likewise, an outcome may wait for its save for this share of what a hit costs.
 HOLD_COSTS, LONGEST_HOLD_S = 0.1, 0.5
 MAX_UNSAVED = 50_000  # Outcomes. Beyond it no more work is sent.
-MAX_ABSENT = (
-    20_000  # Hits of one epoch whose vectors could not be had. Beyond it that epoch's backfill waits.
-)
+MAX_ABSENT = 20_000  # Hits that cannot be done. Beyond it, the backfill of their epochs waits.
+HEALTHIER_S = 5.0  # A broker that has given real answers for this much longer than another is the sounder.
 
 
 class Backlog(Protocol):
@@ -87,7 +82,8 @@ class _Broker:
         self.outstanding = dict.fromkeys(Priority, 0)
         self.vector_bytes = dict.fromkeys(Priority, 0)
         self.fetching: set[_Lot] = set()  # They have room kept for them, and are not sent yet.
-        self.served_at = -math.inf
+        self.served_at = self.answered_at = -math.inf  # The second is of an answer that was no mishap.
+        self.referred: list[Order] = []  # Hits that have failed at another broker, and come here next.
 
     @property
     def count(self) -> int:
@@ -137,16 +133,19 @@ class Dispatcher:
         self._host, self._review, self._backlog = host, review, backlog
         self._scheduler = Scheduler(review)
         self._brokers: list[_Broker] = []
-        self._again: deque[Order] = deque()  # They keep their place in the sample, and go first.
-        # A heap by time. Whichever of these hits are still pending then are sent again.
-        self._later: list[tuple[float, Order, bool]] = []
-        self._absent: Counter[int] = Counter()  # By epoch: how many of those are there for want of vectors.
+        self._retries = Retries(review)
+        self._crashed_once: set[tuple[int, int]] = set()  # Run and frame, until another broker has tried.
         self._saver = OutcomeSaver(backlog.save_outcomes)
         self._pace = Pace()
         self._urgent: list[int] = []
         self.unavailable: dict[
             int, float
         ] = {}  # By epoch: when workers last said that they lack its indexer.
+
+    @property
+    def stuck_epochs(self) -> set[int]:
+        """Those with hits that cannot be done for now."""
+        return self._retries.stuck_epochs
 
     def gauges(self) -> dict[str, float]:
         fetching = sum(lot.count for broker in self._brokers for lot in broker.fetching)
@@ -156,7 +155,7 @@ class Dispatcher:
             "hit_cost_s": max((it.credit.cost_s for it in self._brokers if it.credit.slots), default=0.0),
             "hits_outstanding": sum(broker.count for broker in self._brokers) - fetching,
             "hits_fetching": fetching,
-            "hits_unfetchable": self._absent.total(),
+            "hits_unfetchable": self._retries.absent.total(),
             "hits_allowed_hz": self._pace.hits_hz,
             "outcomes_unsaved": self._saver.unsaved,
         }
@@ -173,8 +172,9 @@ class Dispatcher:
                 await self._listen(offer.name, broker)
         finally:
             self._brokers.remove(broker)
+            self._retries.send_again(broker.referred)
             for run, hits in broker.hits.items():
-                self._again += broker.release(run, list(hits))
+                self._retries.send_again(broker.release(run, list(hits)))
 
     async def run(self) -> NoReturn:
         """Give out work until cancelled. Only the ledger that holds the lease runs this."""
@@ -184,11 +184,11 @@ class Dispatcher:
             while True:
                 began = self._host.now()
                 self._demote_old_work()
-                self._take_back_due()
+                self._retries.take_back_due(self._urgent, began)
                 # The emptiest broker chooses first, so that a trickle of work is spread over all of them.
                 for broker in sorted(self._brokers, key=lambda each: each.count / max(each.credit.hits, 1)):
-                    if not self._again and not self._scheduler.has_work():
-                        break
+                    if not (self._retries or broker.referred or self._scheduler.has_work()):
+                        continue
                     for epoch, frames, priority in self._choose(broker, began):
                         self._pace.allowed -= len(frames)
                         run = self._review.samples[epoch].book.epoch.run
@@ -214,44 +214,35 @@ class Dispatcher:
 
     def _choose(self, broker: _Broker, now: float) -> list[Order]:
         credit, most = broker.credit, self._pace.allowed
+        if not credit.slots:
+            self._retries.send_again(broker.referred)
+            broker.referred = []
         if not credit.slots or most <= 0 or self._saver.unsaved > MAX_UNSAVED:
             return []
         stocked = broker.count > WELL_STOCKED * credit.hits and now < broker.served_at + TOP_UP_EVERY_S
         if stocked and not self._urgent:
             return []
-        used, orders, broker.served_at = broker.used(), [], now
-        for _ in range(len(self._again)):
-            epoch, frames, priority = order = self._again.popleft()
-            room = min(credit.hits - sum(used[each] for each in Priority if each <= priority), most)
-            if epoch not in self._review.samples:
-                continue
-            if room <= 0:
-                self._again.append(order)
-                continue
-            orders.append(Order(epoch, taken := frames[:room], priority))
-            used[priority], most = used[priority] + len(taken), most - len(taken)
-            self._again += [Order(epoch, frames[room:], priority)] if len(frames) > room else []
-        stalled = [epoch for epoch, count in self._absent.items() if count > MAX_ABSENT]
-        return orders + self._scheduler.choose(credit.hits, used, stalled, most)
+        used, retries, broker.served_at = broker.used(), self._retries, now
+        orders, broker.referred = [it for it in broker.referred if it.epoch in self._review.samples], []
+        orders += retries.take_first(credit.hits, used, most)
+        stuck = retries.stuck_epochs | {
+            epoch for epoch, count in retries.absent.items() if count > MAX_ABSENT
+        }
+        chosen = self._scheduler.choose(credit.hits, used, stuck, most - size_of(orders))
+        room = min(credit.hits - sum(used.values()), most - size_of(orders)) - size_of(chosen)
+        if stuck and room > 0 and not self._scheduler.has_work(besides=stuck):
+            # Hits that have not been tried go before those that have failed.
+            if retries.absent.total() <= MAX_ABSENT:
+                chosen += (untried := self._scheduler.backfill(room))
+                room -= size_of(untried)
+            chosen += retries.take_stuck(room)
+        return orders + chosen
 
     def _not_outstanding(self, run: int, frames: list[int]) -> list[int]:
         """A hit that is so slow that its sample has moved on is chosen again, while a broker still has it."""
         chosen = set(frames)
         held = set[int]().union(*(broker.hits[run].keys() & chosen for broker in self._brokers))
         return [frame for frame in frames if frame not in held] if held else frames
-
-    def _put_off(self, order: Order, delay_s: float, absent: bool) -> None:
-        heapq.heappush(self._later, (self._host.now() + delay_s, order, absent))
-        if absent:
-            self._absent[order.epoch] += len(order.frames)
-
-    def _take_back_due(self) -> None:
-        while self._later and self._later[0][0] <= self._host.now():
-            _, (epoch, frames, priority), absent = heapq.heappop(self._later)
-            if absent:
-                self._absent -= Counter({epoch: len(frames)})
-            if frames := self._review.pending_among(epoch, frames):
-                self._again.append(Order(epoch, frames, priority))
 
     def _demote_old_work(self) -> None:
         """When the verdict that people wait for changes, what was urgent for the last one must not stand in its way."""
@@ -283,19 +274,46 @@ class Dispatcher:
             if len(sent) < len(order.frames):
                 # If the session has ended meanwhile, it has handed them on, and none is outstanding.
                 for absent in broker.release(run, sorted(set(order.frames).difference(sent))):
-                    self._put_off(absent, RETRY_S + self._absent[order.epoch] / RETRIES_HZ, absent=True)
+                    self._retries.put_off(absent, self._host.now())
 
     def _receive(self, broker: _Broker, records: Records) -> None:
         answered = broker.release(records.run, records.rows["frame"].tolist())
         highest = int(records.rows["reason"].max(initial=0))
         if highest >= Reason.UNAVAILABLE or any(self._review.version_of(it.epoch) for it in answered):
             records, answered = self._without_void(records, answered)
+        records, answered = self._without_doubted(broker, records, answered)
         if not len(records.rows):
             return
         for order in answered:
-            self._put_off(order, CONFIRM_S, absent=False)
+            self._retries.expect_outcomes(order, self._host.now() + CONFIRM_S)
         urgent = any(order.priority == Priority.URGENT for order in answered)
         self._saver.add(records, 0.0 if urgent else min(HOLD_COSTS * broker.credit.cost_s, LONGEST_HOLD_S))
+
+    def _without_doubted(
+        self, broker: _Broker, records: Records, answered: list[Order]
+    ) -> tuple[Records, list[Order]]:
+        """All of a broker's workers may be broken. So a hit that has failed there goes to the soundest other one, if
+        that is plainly sounder. A crash is quick, so it always gets a second opinion."""
+        frames, reasons = records.rows["frame"], records.rows["reason"] & REASON_BITS
+        failed = (reasons == Reason.HUNG.value) | (reasons == Reason.CRASHED.value)
+        if not failed.all():
+            broker.answered_at = self._host.now()
+        if not (self._crashed_once or failed.any()):
+            return records, answered
+        others = [it for it in self._brokers if it is not broker and it.credit.slots]
+        again = [(records.run, frame) in self._crashed_once for frame in frames.tolist()]
+        self._crashed_once.difference_update((records.run, frame) for frame in frames.tolist())
+        if not (soundest := max(others, key=lambda it: it.answered_at, default=None)):
+            return records, answered
+        if soundest.answered_at <= broker.answered_at + HEALTHIER_S:
+            failed &= (reasons == Reason.CRASHED.value) & ~np.array(again, bool)
+        doubted, kept = set(frames[failed].tolist()), []
+        for order in answered:
+            kept.append(order._replace(frames=[it for it in order.frames if it not in doubted]))
+            if referred := [it for it in order.frames if it in doubted]:
+                soundest.referred.append(order._replace(frames=referred))
+                self._crashed_once.update((records.run, frame) for frame in referred)
+        return select_rows(records, np.flatnonzero(~failed).tolist()) if doubted else records, kept
 
     def _without_void(self, records: Records, answered: list[Order]) -> tuple[Records, list[Order]]:
         """Send again the hits that were answered under another indexing version, or whose indexer could not run."""
@@ -310,7 +328,5 @@ class Dispatcher:
             if (its & unavailable).any():
                 self.unavailable[order.epoch] = self._host.now()
             if void := frames[its & ~good].tolist():
-                self._put_off(
-                    order._replace(frames=void), RETRY_S + self._absent[order.epoch] / RETRIES_HZ, absent=True
-                )
+                self._retries.put_off(order._replace(frames=void), self._host.now())
         return records if counts.all() else select_rows(records, np.flatnonzero(counts).tolist()), kept

@@ -29,6 +29,11 @@ class Engines:
         self._engines = [self.own]
         self._others: dict[Indexer, asyncio.Task[Engine | None]] = {}
 
+    @property
+    def start_s(self) -> float:
+        """How long a slot is idle after its try has been stopped."""
+        return max((it.start_s for it in self._engines if isinstance(it, PluginEngine)), default=0.0)
+
     def is_own(self, indexer: Indexer) -> bool:
         return not indexer.name or indexer == self._own_indexer
 

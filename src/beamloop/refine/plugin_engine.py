@@ -2,10 +2,12 @@
 
 Whatever a hit does to a child, the worker goes on: the child's whole process group is killed and another is started.
 A plug-in that cannot even start is the machine's fault and not the hit's, so that ends the worker instead.
-For the same reason children start in the background, where no time limit of a hit and no cancelled try can touch them.
+One that only refuses a cell which it has never loaded leaves that cell's hits waiting.
+Children start in the background, where no time limit of a hit and no cancelled try can touch them.
 """
 
 import asyncio
+import logging
 import os
 from collections import Counter
 from collections.abc import Callable
@@ -21,11 +23,18 @@ from beamloop.refine.protocol import Hit
 from beamloop.refine.time_limit import within
 from beamloop.science.first_cell import first_cell
 
+log = logging.getLogger(__name__)
+
 START_S = 600.0  # The longest that a plug-in may take to load a cell.
+REFUSED_FOR_S = 30.0  # Then the cell is offered again.
 
 
 class IndexerCrashed(BeamloopError):
     """This try at a hit killed the indexer. The engine can still be used."""
+
+
+class CellRefused(InputError):
+    """The plug-in does not start with this cell. The engine can still be used."""
 
 
 class _Child(Child):
@@ -44,7 +53,10 @@ class PluginEngine:
         self._readying: dict[asyncio.Task[None], str] = {}  # With the cell that each loads.
         self._most_readying = len(os.sched_getaffinity(0))
         self._failure: InputError | None = None
+        self._loaded: set[str] = set()
+        self._refused: dict[str, CellRefused] = {}
         self._changed = asyncio.Event()
+        self.start_s = 0.0  # What the latest child took to get ready.
 
     async def prepare(self) -> None:
         child = await self._child_for(first_cell(self._cluster).text())
@@ -76,6 +88,8 @@ class PluginEngine:
                 self._idle = [child for child in self._idle if child.alive]
                 if child := self._take_idle(lambda its: its == cell):
                     return child
+                if cell in self._refused:
+                    raise CellRefused(str(self._refused[cell]))
                 coming = list(self._readying.values())
                 if coming.count(cell) < self._wanted[cell] and len(coming) < self._most_readying:
                     spare = self._take_idle(lambda its: not self._wanted[its])
@@ -93,14 +107,23 @@ class PluginEngine:
         return child
 
     async def _make_ready(self, child: _Child | None, cell: str) -> None:
+        loop = asyncio.get_running_loop()
+        began, is_new = loop.time(), child is None
         try:
             child = child or await self._start()
             async with asyncio.timeout(START_S):
                 await child.ask(Frame.CELL, cell.encode())
         except (IndexerCrashed, OSError) as error:
             reason = f"It took over {START_S:g} s." if isinstance(error, TimeoutError) else error
-            self._failure = InputError(f"The indexer {self._config.indexer!r} cannot start. {reason}")
+            failure = CellRefused(f"The indexer {self._config.indexer!r} cannot start. {reason}")
+            if cell in self._loaded:
+                self._failure = InputError(str(failure))
+            elif self._refused.setdefault(cell, failure) is failure:
+                log.error("hits with one cell are left to other workers: %s", failure)
+                loop.call_later(REFUSED_FOR_S, self._refused.pop, cell)
         else:
+            self._loaded.add(cell)
+            self.start_s = loop.time() - began if is_new else self.start_s
             child.cell = cell
             self._idle.append(child)
 

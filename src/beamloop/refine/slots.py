@@ -1,8 +1,9 @@
 """Which of a worker's hits run now. Pure: the caller starts and stops the tries.
 
 The most urgent hit gets the next free slot. Slow work of another priority gives its slot back when urgent hits would
-otherwise wait. A try that has overrun badly steps aside: it goes on until its time limit, but no longer counts, so
-that hits which hang cannot block the worker. At most `max(slots, 8)` tries stand aside at once.
+otherwise wait, but only once, or a hit that hangs might never reach its limit. The next time, and once a try has
+overrun badly, it steps aside: it goes on until its time limit, but no longer counts, so that hits which hang cannot
+block the worker. At most `max(slots, 8)` tries stand aside at once.
 """
 
 from beamloop.refine.backlog import Backlog, Job, Key
@@ -13,6 +14,7 @@ _MAX_SPARE_HITS = 1000
 _COST_MEMORY_HITS = 100
 _URGENT_WAIT_S = 0.2  # A shorter wait is not worth the work that would be thrown away.
 _OVERTAKEN_COSTS = 4
+_LEAST_ASIDE = 8
 _OVERRUN_COSTS, _LEAST_OVERRUN_S = 8, 0.15
 
 
@@ -35,23 +37,33 @@ class Slots:
             self._count, self.cost_s, self._count + len(self._aside) + spare, MAX_VECTOR_BYTES, now
         )
 
-    def take_back(self) -> list[Key]:
-        """The tries to stop, newest first since they lose least. Their hits wait again."""
+    def take_back(self, start_s: float = 0.0) -> list[Key]:
+        """The tries to stop, newest first since they lose least. Their hits wait again.
+
+        None, if the indexer would need longer to start again than they need to end.
+        """
         may_wait = int(_URGENT_WAIT_S * self._count / self.cost_s) + self._count - len(self._running)
+        wanted = len(self._backlog.waiting[Priority.URGENT]) - may_wait
+        if wanted <= 0 or self.cost_s <= max(_URGENT_WAIT_S, start_s):
+            return []
         stopped: list[Key] = []
-        for key, (job, _) in reversed(self._running.items()):
-            if len(self._backlog.waiting[Priority.URGENT]) - len(stopped) <= may_wait:
-                break
-            if job.priority != Priority.URGENT and self.cost_s > _URGENT_WAIT_S:
+        for job, began in [
+            it for it in reversed(self._running.values()) if it[0].priority != Priority.URGENT
+        ][:wanted]:
+            if not job.stopped:
+                job.stopped = True
                 self._backlog.put_back(job)
-                stopped.append(key)
+                stopped.append(job.key)
+            elif len(self._aside) < max(self._count, _LEAST_ASIDE):
+                del self._running[job.key]
+                self._aside[job.key] = began
         return stopped
 
     def fill(self, now: float) -> list[Job]:
         """The tries to start."""
         overrun_s = max(_OVERRUN_COSTS * self.cost_s, _LEAST_OVERRUN_S)
         overrun_before = now - (overrun_s if self._timed else max(overrun_s, self._first_overrun_s))
-        while self._running and len(self._aside) < max(self._count, 8):
+        while self._running and len(self._aside) < max(self._count, _LEAST_ASIDE):
             key, (_, began) = next(iter(self._running.items()))
             if began > overrun_before:
                 break

@@ -16,7 +16,7 @@ from beamloop.refine.engine import BuiltinEngine, Engine, IndexerCrashed, OtherL
 from beamloop.refine.engines import Engines
 from beamloop.refine.homing import keep_taking, preferred_brokers
 from beamloop.refine.intake import Intake
-from beamloop.refine.plugin_engine import PluginEngine
+from beamloop.refine.plugin_engine import CellRefused, PluginEngine
 from beamloop.refine.protocol import MISHAPS, Answer, Rerank, WorkCredit
 from beamloop.refine.slots import Slots
 from beamloop.refine.time_limit import TimeLimit, within
@@ -65,7 +65,7 @@ class _Worker:
 
     def fill_slots(self) -> None:
         now = self._host.now()
-        self.forget(self._slots.take_back())
+        self.forget(self._slots.take_back(self._engines.start_s))
         for job in self._slots.fill(now):
             self._tries[job.key] = self._tasks.create_task(self._try(job))
 
@@ -99,6 +99,8 @@ class _Worker:
                 reason = Reason.UNAVAILABLE
         except OtherLattice:
             reason = Reason.OTHER_LATTICE
+        except CellRefused:
+            reason = Reason.UNAVAILABLE
         except TimeoutError:
             waited_s = self._host.now() - began
             log.warning("run %d, frame %d: the indexer gave no answer in %.0f s", *job.key, waited_s)
