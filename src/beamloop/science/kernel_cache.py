@@ -9,6 +9,7 @@ import fcntl
 import os
 import shutil
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
@@ -22,7 +23,7 @@ import numpy as np
 import xxhash
 from llvmlite import binding
 
-TURN_PATIENCE_S = 30.0  # The process whose turn it is may be paused.
+TURN_PATIENCE_S = 30.0  # Without a sign of life from the process whose turn it is, which may be paused.
 
 _KEEP_OUTDATED_S = 24 * 3600  # A process that was started before an upgrade may still use such a folder.
 _digests: dict[str, str] = {}
@@ -81,14 +82,37 @@ def turn_to_compile(folder: Path, name: str) -> Iterator[None]:
     """The lock is for all of a kernel's signatures, because they share an index."""
     with ExitStack() as turn:
         with suppress(OSError):  # Without a lock, compiling only takes longer.
-            _wait_for(turn.enter_context((folder / f"{name}.lock").open("ab")).fileno())
+            if _wait_for(lock := turn.enter_context((folder / f"{name}.lock").open("ab")).fileno()):
+                turn.enter_context(_showing_life(lock))
         yield
 
 
-def _wait_for(lock: int) -> None:
-    deadline_s = time.monotonic() + TURN_PATIENCE_S
-    while time.monotonic() < deadline_s:
+def _wait_for(lock: int) -> bool:
+    """However long a busy machine takes, as long as the holder keeps touching the file. Returns whether it is held."""
+    touched_ns, deadline_s = None, 0.0
+    while True:
         with suppress(BlockingIOError):
-            return fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return True
+        if touched_ns != (touched_ns := os.fstat(lock).st_mtime_ns):
+            deadline_s = time.monotonic() + TURN_PATIENCE_S
+        if time.monotonic() > deadline_s:
+            return False
         time.sleep(0.05)
-    return None
+
+
+@contextmanager
+def _showing_life(lock: int) -> Iterator[None]:
+    def touch() -> None:
+        with suppress(OSError):
+            os.utime(lock)
+            while not done.wait(TURN_PATIENCE_S / 10):
+                os.utime(lock)
+
+    done = threading.Event()
+    (thread := threading.Thread(target=touch, daemon=True)).start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()

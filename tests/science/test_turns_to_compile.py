@@ -1,0 +1,33 @@
+"""Processes that need one kernel wait for the one that compiles it."""
+
+import fcntl
+import threading
+import time
+
+from beamloop.science import kernel_cache
+from beamloop.science.kernel_cache import turn_to_compile
+
+
+def test_a_compilation_that_outlasts_the_patience_is_waited_for(tmp_path, monkeypatch):
+    monkeypatch.setattr(kernel_cache, "TURN_PATIENCE_S", 1.5)
+    order = []
+
+    def second():
+        with turn_to_compile(tmp_path, "kernel"):
+            order.append("second")
+
+    with turn_to_compile(tmp_path, "kernel"):
+        (thread := threading.Thread(target=second)).start()
+        time.sleep(2.5)
+        order.append("first")
+    thread.join()
+    assert order == ["first", "second"]
+
+
+def test_a_holder_that_gives_no_sign_of_life_is_not_waited_for(tmp_path, monkeypatch):
+    monkeypatch.setattr(kernel_cache, "TURN_PATIENCE_S", 0.2)
+    with (tmp_path / "kernel.lock").open("ab") as paused:
+        fcntl.flock(paused, fcntl.LOCK_EX)
+        began = time.monotonic()
+        with turn_to_compile(tmp_path, "kernel"):
+            assert 0.2 <= time.monotonic() - began < 10
