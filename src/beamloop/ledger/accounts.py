@@ -17,7 +17,7 @@ from beamloop.ledger.reading import Reader
 from beamloop.ledger.reports import Reports
 from beamloop.ledger.tally import Changes, Tally
 from beamloop.model.entries import Grid
-from beamloop.model.epochs import Epoch
+from beamloop.model.epochs import Epoch, Watermark
 from beamloop.net.host import Host
 from beamloop.storage.batch import Lot
 from beamloop.storage.batchset import BatchSet
@@ -34,7 +34,9 @@ class Accounts:
         reader.geometries = self.map.geometries
         self.clock = CaptureClock()
         self.tally = tally = Tally(Grid.at(cluster.detector.rate_hz), reader)
-        self.judge = Judge(tally, cluster.verdicts, at_hutch=cluster.indexing.at_hutch)
+        self.judge = Judge(
+            tally, cluster.verdicts, at_hutch=cluster.indexing.at_hutch, knobs=cluster.instrument.knobs
+        )
         self.advice = AdviceShown()
         self.reports = Reports(BatchSet())
         self.following = Following(host, cluster.nodes("edge"), self.reports, self._take, lambda: tally.full)
@@ -75,9 +77,11 @@ class Accounts:
             self.on_change(changes)
 
     def past_resending(self) -> Place | None:
-        """Frames before this can no longer be resent, and have been read if they were saved."""
-        caught_up = self.following.caught_up()
-        return self.clock.captured_before(self._host.now() - self._expiry_s) if caught_up else None
+        """Frames before this can no longer be sent. None while this ledger knows itself to be behind."""
+        if not self.following.caught_up():
+            return None
+        place, mark = self.clock.captured_before(self._host.now() - self._expiry_s), self._recent_watermark()
+        return min(place, Place(*mark.unsaved_from)) if place and mark and mark.unsaved_from else place
 
     def age_s(self, epoch: int) -> float:
         """Of the newest 50 ms of frames that are mostly included. An epoch without any is as fresh as the last."""
@@ -89,11 +93,19 @@ class Accounts:
 
     def stray_alarms(self) -> tuple[str, str]:
         """Only a fresh counter proves that a sender is ahead of it. Otherwise it is the map that is behind."""
-        mark, heard_at, ahead = self.map.watermark, self.map.heard_at, ""
-        if mark and heard_at is not None and self._host.now() - heard_at + mark.lag_s < READ_LATELY_S:
+        ahead = ""
+        if (mark := self._recent_watermark()) and mark.lag_s < READ_LATELY_S:
             margin = round(PLAUSIBLE_AHEAD_S * self.tally.grid.rate_hz)
             ahead = self.tally.alarm_ahead(Place(mark.run, mark.captured + margin))
         return ahead, self.tally.aside.alarm_passed()
+
+    def _recent_watermark(self) -> Watermark | None:
+        heard_at = self.map.heard_at
+        return (
+            self.map.watermark
+            if heard_at is not None and self._host.now() < heard_at + READ_LATELY_S
+            else None
+        )
 
     def _take(self, lot: Lot) -> None:
         self.batches_taken += len(lot.batches)

@@ -5,6 +5,7 @@ comes late is in the ring when it is next asked for. Backfill goes in order, so 
 """
 
 import asyncio
+import logging
 from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import aclosing
@@ -14,6 +15,7 @@ from operator import itemgetter
 
 import numpy as np
 
+from beamloop.errors import BeamloopError
 from beamloop.ledger.book import Book
 from beamloop.ledger.kernels import Places
 from beamloop.ledger.pages import Key
@@ -25,6 +27,8 @@ from beamloop.model.records import BatchId, Kind, Records, Table
 from beamloop.refine.protocol import Hits
 from beamloop.storage.client import LogClient
 from beamloop.storage.tables import Tables
+
+log = logging.getLogger(__name__)
 
 # A round makes at most one call for each batch. The next begins this long after it, so that calls carry many.
 GATHER_S_A_BATCH, LONGEST_GATHER_S = 0.001, 0.06
@@ -129,6 +133,8 @@ class Backlog:
                     for parcel in _parcels_of(found):
                         await self._keep(parcel, sorted(round_.pages))
                         self._forget(round_, parcel.batches)
+        except BeamloopError as error:  # Nobody awaits this, and what is still wanted is asked for again.
+            log.warning("peaks cannot be read for indexing: %s", error)
         finally:
             self._forget(round_, round_.batches)
 

@@ -87,7 +87,7 @@ class Book:
         book._order = None if saved.windows is None else WindowOrder(saved.windows)
         book._totals = _sums(book._slices)
         book._totals[0] = book.captured
-        for index in np.flatnonzero(2 * book.slices["included"] > book.slices["captured"])[-1:].tolist():
+        for index in np.flatnonzero(book.slices["included"] >= book._most_of_a_slice)[-1:].tolist():
             book.full_until = book.first_frame_of(index) + int(book.slices["included"][index])
         book._find_answered(np.arange(len(book.slices)))
         return book
@@ -391,6 +391,11 @@ class Book:
         if whole:
             self.finish(np.array(whole))
 
+    @property
+    def _most_of_a_slice(self) -> int:
+        """Fewer will do only while the whole run has fewer."""
+        return min(self.grid.slice_frames, self.epoch.first_frame + self.captured) // 2 + 1
+
     def _find_full_run(self, first_frame: int, page: Table, last_written: int) -> None:
         """Lanes that shed do not know where slices begin, so the run may begin anywhere in the page."""
         size = self.grid.slice_frames
@@ -398,7 +403,7 @@ class Book:
         start = max(self.full_until - first_frame - size, 0)
         included = page["marks"][start : min((last_written + 2) * size, captured)] & Mark.INCLUDED.value != 0
         places = start + np.flatnonzero(included)
-        most = min(size, captured) // 2 + 1
+        most = self._most_of_a_slice
         ends = places[most - 1 :]
         if len(full := ends[ends - places[: len(ends)] < size]):
             self.full_until = max(self.full_until, first_frame + int(full[-1]) + 1)

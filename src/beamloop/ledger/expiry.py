@@ -1,6 +1,8 @@
 """Gives up on absent frames once their resend window has passed, and pledges that where it would show.
 
 While no frame is absent, nothing is written. No fresh result ever waits for a pledge.
+
+Not heard is not missing. A log that is followed may be behind by any time, so the nodes are asked what they hold.
 """
 
 import asyncio
@@ -15,11 +17,16 @@ from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.answers import extend_ranges
 from beamloop.ledger.capture_clock import Place
 from beamloop.ledger.pledge import Pledge
+from beamloop.ledger.survey import of_kind
 from beamloop.ledger.tally import Tally
+from beamloop.model.records import Kind
+from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 
 LOOK_EVERY_S = 0.1
 PLEDGE_EVERY_S = 0.5  # Restoring the control store reads every pledge, so they are kept few.
+HOLDINGS_TIMEOUT_S = 0.5
+ASK_AGAIN_S = 3.0
 
 
 async def keep_expiring(accounts: Accounts, edge_log: LogClient, active: Callable[[], bool]) -> NoReturn:
@@ -30,12 +37,34 @@ async def keep_expiring(accounts: Accounts, edge_log: LogClient, active: Callabl
         if not leaves_frames_missing(accounts.tally, place):
             accounts.tally.expire(place)
         if active() and pledge_due(accounts.tally, place):
+            sure = not leaves_frames_missing(accounts.tally, place) or await _has_all_saved(
+                accounts, edge_log
+            )
             accounts.fold()  # The frames may have just come.
+            if not sure or accounts.tally.waits_for_pages():
+                place = accounts.tally.expired
             if not (pledge := pledge_due(accounts.tally, place)):
                 continue
             with suppress(Unreachable):
                 await edge_log.save(pledge.records())
             await asyncio.sleep(PLEDGE_EVERY_S - LOOK_EVERY_S)
+
+
+async def _has_all_saved(accounts: Accounts, edge_log: LogClient) -> bool:
+    """Whether this ledger has taken every frame that was acknowledged when it asked.
+
+    Such a frame is on two nodes, so one may be silent. A batch that only one node shows may be among them, and counts
+    once its other holder is heard or repair has copied it.
+    """
+    holdings = (await edge_log.holdings(HOLDINGS_TIMEOUT_S)).values()
+    if sum(held is None for held in holdings) > 1:
+        return False
+    unread = of_kind(BatchSet.union(held.batches for held in holdings if held), Kind.FRAMES)
+    with suppress(TimeoutError):
+        async with asyncio.timeout(ASK_AGAIN_S):
+            while unread := unread - accounts.reports.accepted - accounts.following.deferred:
+                await asyncio.sleep(LOOK_EVERY_S / 4)
+    return not unread
 
 
 def leaves_frames_missing(tally: Tally, place: Place) -> bool:

@@ -136,6 +136,12 @@ class Floor:
             behind = (key for key, value in self.values.items() if update.entries.get(key) != value)
             self.unwritten = dict.fromkeys(behind)
 
+    def restore(self, entries: Mapping[str, bytes]) -> None:
+        """Take in what was once published, and what the store may have lost."""
+        before = {key: self.values.get(key) for key in entries}
+        self.hear(Update(dict(entries), whole=False))
+        self.unwritten |= {key: None for key in entries if self.values[key] != before[key]}
+
     def entries(self) -> dict[str, bytes]:
         """As another ledger can `hear` them."""
         return self.values | {PROGRESS_KEY: msgspec.msgpack.encode(self.progress)}

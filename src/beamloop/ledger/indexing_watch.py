@@ -20,21 +20,27 @@ class RemoteAge:
     def __init__(self, clock: CaptureClock) -> None:
         self._clock = clock
         self._epoch = -1
-        self._waiting = 0  # That hit's slice, or the next slice that could hold it.
+        self._unanswered = 0  # The slice after the newest that has an answer.
+        self._waiting: int | None = None  # That hit's slice.
 
     def age_s(self, book: Book, edge_age_s: float, now: float) -> float:
         if book.epoch.end_frame is not None or not book.epoch.has_cell:
             return edge_age_s
         slices, end = book.slices, book.newest_full_slice + 1
-        first = max(self._waiting, end - RECENT_SLICES)
+        first = max(self._unanswered, end - RECENT_SLICES)
         if book.epoch.number != self._epoch:
-            self._epoch, self._waiting, first = book.epoch.number, 0, 0
+            self._epoch, self._unanswered, self._waiting, first = book.epoch.number, 0, None, 0
         if len(answered := np.flatnonzero(slices["refined"][first:])):
-            self._waiting = first + int(answered[-1]) + 1
-        if self._waiting < end and not slices["hits"][self._waiting]:
-            with_hits = np.flatnonzero(slices["hits"][self._waiting : end])
-            self._waiting = self._waiting + int(with_hits[0]) if len(with_hits) else end
-        if self._waiting >= end:
+            first = self._unanswered = first + int(answered[-1]) + 1
+            self._waiting = None
+        # A hit may be saved long after the blanks around it.
+        if len(
+            with_hits := np.flatnonzero(
+                slices["hits"][first : end if self._waiting is None else self._waiting]
+            )
+        ):
+            self._waiting = first + int(with_hits[0])
+        if self._waiting is None:
             return edge_age_s
         age_s = self._clock.age_s(book.epoch.run, book.first_frame_of(self._waiting) + 1, now)
         if math.isinf(age_s):  # The clock does not reach back so far.
@@ -48,8 +54,8 @@ def unavailable_alarm(said_at: Mapping[int, float], books: Sequence[Book], now: 
         return ""
     return (
         f"indexing: the workers cannot run `{books[numbers[0]].epoch.indexing.indexer}`, the indexer of epoch "
-        f"{numbers[0]}, so its hits wait. Install it and restart them. Or name another in the cluster file, restart "
-        "the agents, and run: beamloop reindex"
+        f"{numbers[0]}, so its hits wait. It is not installed, or refuses that epoch's cell: their logs say which. "
+        "Mend it and restart them. Or name another in the cluster file, restart the agents, and run: beamloop reindex"
     )
 
 

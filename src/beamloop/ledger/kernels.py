@@ -13,6 +13,7 @@ Places = npt.NDArray[np.int64]
 _STORED_HIT, _HIT, _USABLE = Mark.STORED_HIT.value, Mark.HIT.value, Mark.USABLE.value
 _NO_BEAM, _NO_JET, _OTHER = Mark.NO_BEAM.value, Mark.NO_JET.value, Mark.OTHER_REDUCTION.value
 _INDEXED, _LOST = Status.INDEXED.value, Mark.LOST.value
+_BLANK_SEEN, _DISPUTED = 1, 2  # The bits of an entry's `once_blank`.
 _FIRST_RARE_BIT = Mark.LOST.bit_length() - 1
 
 # Rare things, counted for each page and not for each slice.
@@ -31,6 +32,12 @@ def _row_order(marks: np.int64, checksum: np.int64, tag: np.int64) -> np.int64:
     return np.int64((marks & _STORED_HIT) == 0) << 56 | checksum << 24 | tag << 16 | marks
 
 
+@kernel(inline="always")
+def _unless_disputed(entry: Table, marks: int) -> int:
+    """Nobody knows which of two frames under one number was taken at this setting, so neither enters a verdict."""
+    return marks & ~_USABLE if entry["once_blank"] & _DISPUTED else marks & 0xFFFF
+
+
 @kernel()
 def fold_rows(
     page: Table,
@@ -47,7 +54,7 @@ def fold_rows(
         entry, row, origin = page[places[i]], rows[i], origins[i]
         stamp = np.int64(row.time_s * 1e6) & 0xFFFF
         if not marks[i] & _HIT:
-            entry.once_blank = 1
+            entry.once_blank |= _BLANK_SEEN
         if entry.marks == 0:
             news[i] = 1
         elif entry.marks & _LOST:
@@ -56,13 +63,22 @@ def fold_rows(
             if entry.reason == REASON_LOST:
                 entry.status = entry.reason = 0
         else:
+            # Checksums do not tell, since a row also holds what its reducer had learnt from other frames.
             both_hits = entry.marks & marks[i] & _STORED_HIT and not (entry.marks | marks[i]) & _OTHER
-            if entry.stamp != stamp or (both_hits and entry.checksum != row.checksum):
+            if entry.stamp != stamp or (both_hits and entry.n_peaks != row.n_peaks):
                 conflicts += 1
+                entry.once_blank |= _DISPUTED
+                entry.marks &= ~_USABLE
             held = _row_order(np.int64(entry.marks), np.int64(entry.checksum), np.int64(entry.tag))
-            if held <= _row_order(np.int64(marks[i]), np.int64(row.checksum), np.int64(tags[i])):
+            if held <= _row_order(
+                np.int64(_unless_disputed(entry, marks[i])), np.int64(row.checksum), np.int64(tags[i])
+            ):
                 continue
-        entry.marks, entry.checksum, entry.n_peaks = marks[i], row.checksum, row.n_peaks
+        entry.marks, entry.checksum, entry.n_peaks = (
+            _unless_disputed(entry, marks[i]),
+            row.checksum,
+            row.n_peaks,
+        )
         entry.stamp, entry.slot, entry.lane, entry.tag = stamp, row.slot, row.lane & 0xFF, tags[i]
         entry.stream, entry.sequence = origin.stream, origin.sequence
         entry.row, entry.first_peak = origin.row, origin.first_detail
@@ -128,7 +144,10 @@ def measure_samples(
         for place in range(first, first + slice_frames):
             entry = page[place]
             if entry.marks and (
-                entry.status or entry.once_answered or entry.once_blank or not entry.marks & _HIT
+                entry.status
+                or entry.once_answered
+                or entry.once_blank & _BLANK_SEEN
+                or not entry.marks & _HIT
             ):
                 settled += 1
                 settled_run += settled_run == place - first

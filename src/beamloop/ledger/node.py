@@ -165,7 +165,15 @@ class Ledger:
         self._rivals = Rivals(host, _others(cluster, node), accounts.following.nodes, floor, self._fitness)
         self._history = History(host, cluster, accounts, edge_log, floor)
         self._tenure = tenure = Tenure(
-            host, store, node.address, accounts, floor, self._history, self._rivals, self._dispatcher
+            host,
+            store,
+            node.address,
+            accounts,
+            floor,
+            self._history,
+            self._rivals,
+            self._dispatcher,
+            edge_log,
         )
         self._desk = Desk(accounts, edge_log, lambda: tenure.active)
         self._completeness = CompletenessService(host, cluster, accounts, edge_log, lambda: tenure.active)
@@ -204,7 +212,7 @@ class Ledger:
             ):
                 tasks.create_task(work)
             if self._hutch:
-                tasks.create_task(self._hutch.run(lambda: self._ready))
+                tasks.create_task(self._hutch.run(lambda: self._ready and accounts.map.heard_at is not None))
             if advises:
                 tasks.create_task(self._keep_advising())
             while not accounts.following.caught_up():
@@ -266,7 +274,7 @@ class Ledger:
     async def _keep_samples_few(self) -> NoReturn:
         while True:
             await asyncio.sleep(REST_EVERY_S)
-            self._accounts.judge.rest_and_wake()
+            self._accounts.judge.rest_and_wake(self._dispatcher.stuck_epochs)
 
     def _frames_to_beat(self, counted: int) -> int | None:
         """What another ledger's checkpoint must hold for this one to start again from it. None if it is up to date."""

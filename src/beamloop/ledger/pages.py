@@ -75,6 +75,14 @@ class Pages:
         return sum(self._unsaved.values()) + sum(self._saving.values())
 
     @property
+    def crowded(self) -> bool:
+        """Whether work that can wait for the next checkpoint and eviction should."""
+        return not self.cannot_save and (
+            self.unsaved_bytes > 2 * SAVE_AT_BYTES
+            or self.resident_bytes > MAX_CLEAN_BYTES + 2 * SAVE_AT_BYTES
+        )
+
+    @property
     def resident_bytes(self) -> int:
         return sum(page.nbytes for page in self.resident.values())
 

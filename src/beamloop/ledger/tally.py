@@ -198,11 +198,11 @@ class Tally:
         return bisect_right(self.books, (run, frame), key=lambda b: (b.epoch.run, b.epoch.first_frame)) - 1
 
     def _stretch(self, parcel: Parcel, frame: int) -> Book | None:
-        """A run that ended while its counter was unreadable has frames beyond its last epoch, a transition."""
+        """A run that ended while its counter was unreadable has frames beyond its last epoch, which is open-ended."""
         index = self._index_at(parcel.run, frame)
         if index < 0 or (epoch := self.books[index].epoch).run != parcel.run or epoch.end_frame is None:
             return None
-        if epoch.kind == "steady" or frame - epoch.end_frame > MAX_UNCOUNTED_S * self.grid.rate_hz:
+        if not epoch.open_ended or frame - epoch.end_frame > MAX_UNCOUNTED_S * self.grid.rate_hz:
             return None
         self.books[index].capture(frame + 1 - epoch.first_frame)
         self._first_young = min(self._first_young, index)
@@ -224,6 +224,12 @@ class Tally:
             if (book := self.locate(parcel.run, frame) or self._stretch(parcel, frame)) is None:
                 end = self._strays_end(parcel.run, frames, start)
                 self.aside.note_passed(parcel.kind, parcel.rows[parcel.waiting[start:end]])
+                start = end
+                continue
+            if book.sparse and self.pages.crowded:
+                # Frames that are scattered over a leap take a page each, so they wait for the next checkpoint.
+                end = int(np.searchsorted(frames, book.epoch.first_frame + book.captured))
+                left.append(parcel.waiting[start:end])
                 start = end
                 continue
             first, size = book.epoch.first_frame, self.grid.window_frames

@@ -12,7 +12,7 @@ from beamloop.control import epoch_map
 from beamloop.control.lease import EXPIRY_S, Lease, restored_between
 from beamloop.control.store import Store, Update
 from beamloop.errors import Unreachable
-from beamloop.ledger import published
+from beamloop.ledger import kept_figures, published
 from beamloop.ledger.accounts import UNKNOWN_AGE_S, Accounts
 from beamloop.ledger.floor import PROGRESS_KEY, Floor, progress_in
 from beamloop.ledger.history import History
@@ -20,6 +20,7 @@ from beamloop.ledger.publisher import Publisher
 from beamloop.ledger.rivals import Rivals
 from beamloop.net.host import Host
 from beamloop.refine.dispatch import Dispatcher
+from beamloop.storage.client import LogClient
 
 log = logging.getLogger(__name__)
 
@@ -42,6 +43,7 @@ class Tenure:
         history: History,
         rivals: Rivals,
         dispatcher: Dispatcher,
+        edge_log: LogClient,
     ) -> None:
         self.active = False  # It holds the lease, and has caught up.
         self._rivals = rivals
@@ -51,6 +53,7 @@ class Tenure:
         self._floor = floor
         self._history = history
         self._dispatcher = dispatcher
+        self._edge_log = edge_log
         self._publisher = Publisher(accounts, floor, address, host.membership.experiment)
 
     async def serve(self, lease: Lease) -> None:
@@ -76,6 +79,9 @@ class Tenure:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._dispatcher.run())
                 tasks.create_task(self._keep_noting_dispatch())
+                tasks.create_task(
+                    kept_figures.keep_saving(self._accounts.tally.books, self._floor, self._edge_log)
+                )
                 await self._keep_publishing(lease)
         finally:
             self.active, self._accounts.on_change = False, None
@@ -100,6 +106,8 @@ class Tenure:
             floor.hear(stored)
         if restored:
             await self._vouch_for_single_copies()
+            if any(book.epoch.superseded for book in accounts.tally.books):
+                await kept_figures.recall(self._host, list(accounts.following.nodes.values()), floor)
         progress = floor.progress
         accounts.following.vouch(progress.counted)
         give_up_at = self._host.now() + GIVE_UP_S

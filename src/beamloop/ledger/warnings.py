@@ -73,7 +73,7 @@ def _on_counts(book: Book) -> Iterator[str]:
     if book.findings.conflicts:
         yield (
             "identity: different frames arrived under one frame number. All are saved, and each number counts "
-            "once. Check that the detector was not restarted or armed without beamloop seeing it."
+            "once, but in no verdict. Check that the detector was not restarted or armed without beamloop seeing it."
         )
     if (lost_s := totals["no_beam"] / rate_hz) >= LEAST_LOST_S:
         yield f"beam off: {lost_s:.1f} s without beam. Those frames are left out of the verdicts."

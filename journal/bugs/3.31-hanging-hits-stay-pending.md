@@ -1,0 +1,18 @@
+# Hits that hang were still pending after 11 minutes
+
+**Found by.** A model that had not written the code, in a run of 0.3.0 on 44 machines, with an indexer of seconds.
+
+**How it showed.** 30 hits of one epoch were pending 11 minutes after it had closed.
+
+**Cause.** Two were found by reading. That run could not be repeated, so it is not known which it was.
+
+- A try's limit is 40 times the usual cost, and the last is three times that. At 4 s a hit, three tries take 13 minutes.
+  That is meant, since a hit that is stopped too soon is a wrong answer, and the manual gives the figure.
+- A try was stopped for urgent hits until it had run for 8 times the usual cost. With moves more often than that, a hit
+  that hangs began again for ever.
+
+**Fix.** A hit is stopped once. The next time it steps aside, and runs on to its limit.
+
+**Test.** `tests/refine/test_undoable_work.py`.
+
+**Cost.** An urgent hit may share its core with such a try.

@@ -1,0 +1,54 @@
+"""Saves the figures that an epoch keeps while it is indexed again, and finds them after the control store is lost.
+
+The books count only the new version, so those figures are the one part of a result that cannot be counted again.
+"""
+
+import asyncio
+from collections.abc import Iterable
+from contextlib import aclosing, suppress
+from typing import NoReturn
+
+from beamloop.config.cluster import Node
+from beamloop.errors import Unreachable
+from beamloop.ledger.book import Book
+from beamloop.ledger.capture_clock import Place
+from beamloop.ledger.floor import Floor
+from beamloop.ledger.pledge import Pledge
+from beamloop.ledger.published import result_key, windows_prefix
+from beamloop.model.records import Author, Kind
+from beamloop.net.host import Host
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import LogClient, follow
+
+LOOK_EVERY_S = 0.25
+EPOCHS_A_PLEDGE = 20
+
+
+async def keep_saving(books: list[Book], floor: Floor, edge_log: LogClient) -> NoReturn:
+    saved: dict[int, int] = {}  # By epoch, the newest version for which there is nothing more to save.
+    while True:
+        await asyncio.sleep(LOOK_EVERY_S)
+        due = [it.epoch for it in books if it.epoch.indexing.version > saved.get(it.epoch.number, 0)]
+        kept: dict[str, bytes] = {}
+        for epoch in due[:EPOCHS_A_PLEDGE]:
+            if (result := floor.result(epoch.number)) and result.indexing.version < epoch.indexing.version:
+                prefixes = result_key(epoch.number), windows_prefix(epoch.number)
+                kept |= {key: value for key, value in floor.values.items() if key.startswith(prefixes)}
+        with suppress(Unreachable):
+            if kept:
+                await edge_log.save(Pledge(Place(-1, 0), [], kept).records())
+            saved |= {epoch.number: epoch.indexing.version for epoch in due[:EPOCHS_A_PLEDGE]}
+
+
+async def recall(host: Host, nodes: Iterable[Node], floor: Floor) -> None:
+    read = BatchSet()
+    for node in nodes:
+        with suppress(Unreachable):
+            async with aclosing(follow(host, node, read.copy(), [Kind.WITNESS])) as deliveries:
+                async for batches, caught_up in deliveries:
+                    for batch, records in batches:
+                        read.add(batch)
+                        if records.run == Author.LEDGER:
+                            floor.restore(Pledge.read(records).kept)
+                    if caught_up:
+                        break

@@ -1,0 +1,58 @@
+"""A frame is called missing only if no edge node has saved it, and a fixed denominator stays fixed."""
+
+import asyncio
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from beamloop.model.epochs import Epoch
+from tests.ledger.hutch import Hutch, frame_records
+
+
+@pytest.mark.parametrize(("edges", "unheard"), [(4, ["edge0", "edge1"]), (3, ["edge0"]), (3, ["edge1"])])
+def test_a_ledger_that_does_not_hear_a_holder_calls_no_saved_frame_missing(edges, unheard):
+    hutch = Hutch(edges=edges, ledgers=1)
+
+    async def story():
+        hutch.world.partition(["ledger0"], unheard)
+        await asyncio.sleep(3)
+        hutch.change()
+        for _ in range(60):
+            await asyncio.sleep(0.1)
+            assert not any(it.edge.missing for it in hutch.seen.results.values())
+        hutch.world.heal()
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_a_node_that_stays_dead_does_not_keep_an_epoch_with_absent_frames_from_being_final():
+    hutch = Hutch()
+
+    async def story():
+        hutch.unsent = lambda frames: frames % 100 == 0
+        await asyncio.sleep(1)
+        hutch.world.kill("edge0")
+        await asyncio.sleep(1)
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_a_stray_frame_does_not_lengthen_the_last_transition_of_a_run_whose_end_was_seen():
+    hutch = Hutch()
+
+    async def story():
+        hutch.change("transition")
+        await asyncio.sleep(1.5)
+        hutch.beam_on = False
+        last = hutch.epochs[1] = replace(hutch.epochs[1], end_frame=hutch.captured)
+        hutch.epochs.append(Epoch(2, "steady", 2, 0, None, {}))
+        await hutch.until(lambda: 1 in hutch.seen.results and hutch.seen.results[1].state == "final")
+        await hutch.log.save(frame_records(np.array([last.end_frame + 5000])))
+        await asyncio.sleep(1)
+        result = hutch.seen.results[1]
+        assert (result.end_frame, result.edge.coverage.fraction) == (last.end_frame, 1)
+
+    hutch.run(story)
