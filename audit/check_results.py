@@ -253,7 +253,7 @@ def _understated_ages(record, views):
         where = f"epoch {result['epoch']} version {result['version']} at t={view['got_t']:.2f}"
         if edge["age_s"] > 1.001 and not edge["stale"]:
             yield f"{where} is {edge['age_s']} s old but not stale"
-        if (remote := result["remote"]).get("age_s", 0) > 5.001 and not remote["stale"]:
+        if ((remote := result["remote"]).get("age_s") or 0) > 5.001 and not remote["stale"]:
             yield f"{where} has a yield that is {remote['age_s']} s old but not stale"
         place = bisect.bisect(sent_t, view["got_t"])
         if place and result["run"] in armings:
