@@ -116,6 +116,14 @@ def test_deleting_an_experiment_leaves_exports_backups_and_what_lies_behind_link
     assert sorted(path.name for path in data.iterdir()) == ["edge0.bak", "experiments", "ours", "theirs"]
 
 
+def test_a_link_to_an_experiment_is_no_way_to_delete_it(run, tmp_path):
+    run("experiment", "new", "team-b")
+    collect(tmp_path)
+    (tmp_path / "data/experiments/latest").symlink_to("team-b")
+    assert run("experiment", "delete", "latest", "--yes")[0] == 1
+    assert (tmp_path / "data/experiments/team-b/edge0/0-1.segment").exists()
+
+
 def test_the_lines_that_init_prints_can_be_pasted(run, tmp_path):
     words = shlex.split(
         run("init", "beam time", "--edge", "127.0.24.2", "--edge", "127.0.24.3")[1].partition("steer:")[2]

@@ -108,8 +108,8 @@ def delete(
     if links := experiments.delete(cluster, name):
         targets = ", ".join(f"{link} -> {link.resolve()}" for link in links)
         raise InputError(
-            f"Deleted all of {name} but what lies behind links: {targets}. "
-            "Empty those folders yourself, and run this again."
+            f"These folders of {name} are links, so nothing behind them was deleted: {targets}. "
+            "See that they hold nothing else, and remove them and the links yourself."
         )
     print(f"Deleted {name} from this machine.")
     if cluster.store.endpoints and found.identity:

@@ -116,6 +116,8 @@ def delete(current: Cluster, name: str) -> list[Path]:
     deletable(current, name)
     cluster = _as_it_ran(current, name)
     check_one_experiment(cluster)
+    if name != DEFAULT_EXPERIMENT and cluster.experiment_folder.is_symlink():
+        return [cluster.experiment_folder]
     links = [part for part in _parts(cluster) if part.is_symlink() and files_in(part)]
     with ExitStack() as locks:
         if not _lock_folders(cluster, locks):

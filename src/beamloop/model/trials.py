@@ -1,12 +1,11 @@
 """A trial: an old and a new setting take turns in a random order, until it is sure which is better."""
 
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import Annotated, Literal
 
 import msgspec
 
-from beamloop.model.epochs import Epoch
 from beamloop.model.results import Snapshot, Verdict
 
 DEFAULT_SECONDS, DEFAULT_MOVES = 120.0, 60
@@ -88,19 +87,3 @@ def passing_epochs(causes: Mapping[int, str]) -> set[int]:
     """Those that one trial both opened and ended. The epoch at which a trial ends is an ordinary one."""
     trials = {number: trial_behind(it) for number, it in causes.items() if it.startswith(COMMAND_PREFIX)}
     return {number for number, trial_id in trials.items() if trial_id and trials.get(number + 1) == trial_id}
-
-
-def never_best(epochs: Sequence[Epoch]) -> set[int]:
-    """The short stays of trials, and every epoch at a setting that has lost a later trial."""
-    passed_over = passing_epochs({epoch.number: epoch.cause for epoch in epochs})
-    winners: dict[str | None, dict[str, float | str]] = {}
-    losers = set()
-    for epoch in reversed(epochs if passed_over else ()):
-        trial_id = trial_behind(epoch.cause)
-        if has_won(epoch.cause):
-            winners.setdefault(trial_id, epoch.setting)
-        elif epoch.kind == "steady" and winners.get(trial_id, epoch.setting) != epoch.setting:
-            losers.add(frozenset(epoch.setting.items()))
-        if losers and frozenset(epoch.setting.items()) in losers:
-            passed_over.add(epoch.number)
-    return passed_over

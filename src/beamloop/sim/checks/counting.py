@@ -84,17 +84,17 @@ def _miscounts(scenario: Scenario, record: Record, result: Json) -> Iterator[str
     # Frames that only ice, salt, a streak or hot pixels lit up may be kept as hits. The count must be of crystals.
     kept, lit = stored["hit"] == 1, during("ice", "salt", "streak", "hot_pixels")
     counts = kept & ~(lit & (truth["crystals"] == 0))
-    least, most = (int((counts & (stored["copies"] >= copies)).sum()) for copies in (2, 1))
+    fewest, all_kept = (int((counts & (stored["copies"] >= copies)).sum()) for copies in (2, 1))
     # Spots of ice and salt can lie where a crystal's might, so only those two are screened with a margin.
     doubtful = during("ice", "salt")
     margin = 2 + _CRYSTAL_MARGIN * int((counts & doubtful).sum()) if doubtful.any() else 0
     indexed = between("outcome", Status.INDEXED)
     numbers = len(truth) + record.skipped(result)
-    wanted = {
+    wanted: dict[str, tuple[int, tuple[float, float]]] = {
         "captured": (edge["coverage"]["captured"], (numbers, numbers)),
         "included": (edge["coverage"]["included"], (len(twice), len(truth) if beyond else len(once))),
         "included + missing": (edge["coverage"]["included"] + edge["missing"], (numbers, numbers)),
-        "hits": (edge["hits"], (least - margin, math.inf if beyond else most + margin)),
+        "hits": (edge["hits"], (fewest - margin, math.inf if beyond else all_kept + margin)),
         "indexed": (
             remote["indexed"],
             (0, indexed[1]) if result["state"] != "final" else indexed,
