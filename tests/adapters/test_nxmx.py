@@ -72,7 +72,7 @@ def test_all_masks_add_up_and_one_may_change_with_each_frame(path):
     ("mask", "said"),
     [
         (np.zeros(SHAPE[::-1], "u4"), r"has shape \(12, 8\)"),
-        (np.ones(SHAPE, "u4"), "rejects every pixel"),
+        (np.ones(SHAPE, "u4"), "hides 100% of the pixels"),
         (h5py.ExternalLink("a_meta.h5", "mask"), r"a_meta\.h5, which is absent"),
     ],
 )

@@ -35,7 +35,7 @@ def test_peaks_are_found_and_counts_are_those_of_the_exact_constants(name):
     pedestal = rng.normal(pedestal_mean, pedestal_spread, SHAPE)
     gain[0, :5] *= 3  # Wild constants.
     pedestal[1, :5] /= 4
-    calibration, mask = Calibration(pedestal, gain, 1000), rng.random(SHAPE) < 0.003
+    calibration, mask = Calibration(pedestal, gain / 9, 9000), rng.random(SHAPE) < 0.003
     at = scattered(rng, SHAPE, 30)
     photons = rng.poisson(add_spots(np.full(SHAPE, float(level)), at, 80 + 60 * level**0.5))
     words = pedestal + gain * (photons + rng.normal(0, noise, SHAPE))

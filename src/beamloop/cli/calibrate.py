@@ -30,6 +30,8 @@ def calibrate(
     out: Annotated[Path, typer.Option("--out", "-o")] = Path("calibration.npz"),
 ) -> None:
     """Make a calibration file from dark frames or pedestal files, and the detector's gain."""
+    from functools import partial
+
     import numpy as np
     from rich.console import Console
     from rich.progress import track
@@ -39,14 +41,17 @@ def calibrate(
     from beamloop.cli.replay import show_notes
     from beamloop.errors import InputError
     from beamloop.science.calibration import Calibration, Jungfrau
-    from beamloop.science.darks import pedestals_from_darks
+    from beamloop.science.darks import pedestals_from_darks, unlike_darks
     from beamloop.science.geometry import read_geometry
+    from beamloop.science.masks import require_enough
 
     if bool(darks) == bool(pedestal) or bool(gain) == bool(adu_per_photon) or (pedestal and not gain):
         raise InputError("Give dark frames or --pedestal, with --gain; or dark frames with --adu-per-photon.")
     geometry = read_geometry(geom) if geom else None
     # A geometry's maps are for frames that have been corrected.
-    files = [open_frames(path, geometry and geometry.without_maps()) for path in darks or ()]
+    files = [
+        open_frames(path, geometry and geometry.without_maps(), corrections="none") for path in darks or ()
+    ]
     show_notes(files)
     high_gain = mode_of_darks(files, None if gain_mode is None else gain_mode == "high")
     gains = read_stages(gain, high_gain) if gain else None
@@ -55,21 +60,25 @@ def calibrate(
     if pedestal:
         pedestals = read_stages(pedestal, high_gain)
     else:
-        frames = frames_in_mode(files, high_gain)
-        shown = track(
-            frames, "Dark frames", sum(map(len, files)), console=Console(stderr=True), transient=True
-        )
-        pedestals = pedestals_from_darks(shown, 3 if gain else 1)
+        stages, console = 3 if gain else 1, Console(stderr=True)
+        shown = partial(track, total=sum(map(len, files)), console=console, transient=True)
+        if unlike := unlike_darks(shown(frames_in_mode(files, high_gain), "Comparing the darks"), stages):
+            console.print(
+                f"! {len(unlike)} frames are far brighter or darker than the others, and are left out."
+            )
+        frames = enumerate(shown(frames_in_mode(files, high_gain), "Averaging the darks"))
+        pedestals = pedestals_from_darks((frame for place, frame in frames if place not in unlike), stages)
     if gains is None:
         per_kev = (adu_per_photon or 0) * 1000 / max(photon_ev, 1)
         calibration = Calibration(pedestals, np.full_like(pedestals, per_kev), photon_ev)
     else:
         calibration = Jungfrau(pedestals, gains, photon_ev)
+    masked = np.isnan(calibration.photons_per_adu()[0])
+    require_enough(masked, "This calibration", "Check the darks and the gain.")
     try:
         calibration.save(out)
     except OSError as error:
         raise InputError(f"Cannot write {out}: {error.strerror}. Check the path.") from None
-    masked = np.isnan(calibration.photons_per_adu()[0])
     print(
         f"Wrote {out} for {masked.shape[0]} x {masked.shape[1]} pixels, of which {masked.sum():,} are masked."
     )

@@ -35,10 +35,10 @@ class Calibration:
     def stages(self) -> int:
         return len(self.pedestal)
 
-    def photons_per_adu(self) -> npt.NDArray[np.float32]:
-        """NaN where a pixel cannot be calibrated."""
+    def photons_per_adu(self, photon_ev: float | None = None) -> npt.NDArray[np.float32]:
+        """For photons of this energy, or else of its own. NaN where a pixel cannot be calibrated."""
         with np.errstate(divide="ignore", over="ignore"):
-            scale = np.float32(1000 / self.photon_energy_ev) / self.gain
+            scale = np.float32(1000 / (photon_ev or self.photon_energy_ev)) / self.gain
         scale[~(np.isfinite(scale) & np.isfinite(self.pedestal) & np.isfinite(self.gain))] = np.nan
         return scale
 

@@ -15,6 +15,9 @@ from beamloop.science.geometry.panel import MapSource, MaskSource
 
 Mask = npt.NDArray[np.bool_]
 
+CHECK_THE_BITS = "Check the geometry's `mask_good` and `mask_bad`."
+_MOST_HIDDEN = 0.8
+
 
 def read_mask(path: str | Path, shape: tuple[int, int]) -> Mask:
     """Read an .npy that is true, or not zero, for bad pixels."""
@@ -25,11 +28,28 @@ def read_mask(path: str | Path, shape: tuple[int, int]) -> Mask:
         raise InputError(f"Cannot read the mask {path}: {error}. Save it with numpy.save.") from None
     if mask.shape != shape:
         raise InputError(f"The mask {path} has shape {mask.shape}, but the geometry describes {shape}.")
-    if mask.mean() > 0.8:
-        raise InputError(
-            f"The mask {path} hides {mask.mean():.0%} of the pixels. It must be true for bad ones."
-        )
+    require_enough(mask, f"The mask {path}", "It must be true for bad ones.")
     return mask
+
+
+def panel_pixels(geometry: Geometry) -> Mask:
+    """Those that the geometry means to use."""
+    wanted = np.zeros(geometry.shape, bool)
+    for panel in geometry.panels:
+        wanted[panel.area] = not panel.ignored
+    return wanted
+
+
+def require_enough(bad: Mask, source: str, remedy: str) -> None:
+    """No raw frame is kept, so whatever hides nearly everything would cost every crystal for good."""
+    if (share := bad.mean() if bad.size else 1.0) > _MOST_HIDDEN:
+        raise InputError(f"{source} hides {share:.0%} of the pixels. {remedy}")
+
+
+def require_frame_shape(array: Any, shape: tuple[int, int], source: str) -> None:
+    """Modules may lie along an axis of their own. An array that was saved transposed has other columns."""
+    if array.size != shape[0] * shape[1] or (array.ndim > 1 and array.shape[-1] != shape[1]):
+        raise InputError(f"{source} has shape {array.shape}, but the frames have {shape}.")
 
 
 def failing(bits: npt.NDArray[np.integer], source: MaskSource) -> Mask:
@@ -41,13 +61,16 @@ def failing(bits: npt.NDArray[np.integer], source: MaskSource) -> Mask:
 def geometry_mask(geometry: Geometry) -> Mask:
     """The geometry's bad regions, and the masks in the files that it names."""
     bad, read = geometry.bad_pixels(), dict[MaskSource, Mask]()
+    masked = np.zeros_like(bad)
     for panel in geometry.panels:
         for source in panel.masks:
             if source.file is not None:
                 if source not in read:
                     read[source] = failing(_read_map(source, geometry.shape, "mask"), source)
-                bad[panel.area] |= read[source][panel.area]
-    return bad
+                masked[panel.area] |= read[source][panel.area]
+    if read:
+        require_enough(masked[panel_pixels(geometry)], f"The mask in {next(iter(read)).file}", CHECK_THE_BITS)
+    return bad | masked
 
 
 class ValueLimits:
@@ -95,9 +118,11 @@ def _read_map(source: MapSource, shape: tuple[int, int], kind: str) -> npt.NDArr
     require("hdf5plugin", "files")
     try:
         with h5py.File(source.file, "r") as file:
-            return np.asarray(file[source.dataset][()].reshape(shape) + 0)  # Text cannot be added to.
+            values = np.asarray(file[source.dataset][()] + 0)  # Text cannot be added to.
     except (OSError, KeyError, ValueError, TypeError):
         raise InputError(
             f"The geometry names the {kind} {source.dataset} in {source.file}, but no array of {shape[0]} x "
             f"{shape[1]} can be read there. Put that file in place, or remove the geometry's {kind} lines."
         ) from None
+    require_frame_shape(values, shape, f"The {kind} {source.dataset} in {source.file}")
+    return values.reshape(shape)

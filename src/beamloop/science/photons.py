@@ -16,13 +16,14 @@ from beamloop.errors import InputError
 from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import Geometry
 from beamloop.science.jit import step
-from beamloop.science.masks import ValueLimits
+from beamloop.science.masks import ValueLimits, panel_pixels, require_enough
 from beamloop.science.planes import Planes, bring
 from beamloop.science.rough import rough_constants
 from beamloop.science.simd import WIDTH, Lanes, bits, load_clipped, prefetch, where
 
 Array = npt.NDArray[Any]
 
+REAL_PEDESTAL_ADU = 100  # Far below such a pedestal, a zero is what receivers write for a lost packet.
 _SATURATED_G0 = 0x3FFF
 _READ_IN_PLACE = frozenset(map(np.dtype, (np.uint16, np.int32, np.uint32, np.float32)))
 _NO_PLANES = np.empty(0, np.int64)
@@ -81,7 +82,7 @@ class Converter:
             self.scale = np.ones((1, bad.size), np.float32)
         elif calibration.pedestal.shape[1:] == geometry.shape:
             self.pedestal = calibration.pedestal.reshape(-1, bad.size)
-            self.scale = calibration.photons_per_adu().reshape(-1, bad.size)
+            self.scale = calibration.photons_per_adu(geometry.photon_ev).reshape(-1, bad.size)
         else:
             raise InputError(
                 f"The calibration is for frames of {calibration.pedestal.shape[1:]} pixels, but the geometry "
@@ -92,12 +93,20 @@ class Converter:
                 "The geometry's saturation_map is for corrected values, but this calibration is for raw words "
                 "with gain bits, which say themselves when they saturate. Remove the saturation_map lines."
             )
+        wanted = panel_pixels(geometry)
+        require_enough(
+            np.isnan(self.scale[0][wanted.ravel()]), "The calibration", "Its constants must be finite."
+        )
         self.scale[:, bad.ravel()] = np.nan
         self.usable = np.isfinite(self.scale[0]).reshape(bad.shape)
+        require_enough(
+            ~self.usable[wanted], "The sum of the masks, bad regions and calibration", "Check each of them."
+        )
         first_pedestal = self.pedestal[0] if len(self.pedestal) else np.zeros(bad.size, np.float32)
         self.rough = rough_constants(first_pedestal, self.scale[0])
-        # Far below a real pedestal, a zero is what receivers write for a lost packet.
-        self._zero_is_flag = calibration is not None and np.mean(self.pedestal[0, ::97] > 100) > 0.5
+        self._zero_is_flag = (
+            calibration is not None and np.mean(self.pedestal[0, ::97] > REAL_PEDESTAL_ADU) > 0.5
+        )
 
     def raw(self, frames: Array | Sequence[Array] | Planes) -> Raw:
         """Separate frames have one shape and type. They are read where they lie, so keep them meanwhile."""

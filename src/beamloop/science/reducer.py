@@ -19,6 +19,7 @@ from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, PEAK, ROW, Kind, Records, RowFlag, Table, reduction_version
 from beamloop.science.calibration import Calibration, read_calibration
 from beamloop.science.geometry import Geometry, geometry_for
+from beamloop.science.geometry.layout import possible_energies
 from beamloop.science.geometry.panel import MaskSource
 from beamloop.science.history import Artefacts
 from beamloop.science.hot_pixels import HotPixels
@@ -115,6 +116,7 @@ class Reducer:
         if not len(rows):
             return Records(Kind.FRAMES, run, rows, np.empty(0, PEAK))
         rows.view(_ROW_HEAD)["info"] = info
+        rows["photon_ev"] = possible_energies(rows["photon_ev"])
         rows["reduction"] = reduction_version(self.digest)
         dtype = (images[0] if separate else images).dtype
         conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
@@ -230,10 +232,10 @@ def _digest(
 ) -> int:
     """Equal for reducers with equal settings, whatever files those came from."""
     # What the geometry's files hold is in `bad` and `saturation`. Their paths may differ between machines.
-    layout = replace(geometry.without_maps(), bandwidth=None)
+    layout = replace(geometry.without_maps(), bandwidth=None, groups=())
     digest = xxhash.xxh3_64(f"{layout.text()} {thresholds}".encode() + np.packbits(bad).tobytes())
     if calibration is not None:
-        for part in calibration.pedestal, calibration.photons_per_adu():
+        for part in calibration.pedestal, calibration.photons_per_adu(geometry.photon_ev):
             digest.update(part.data)
     if saturation is not None:
         digest.update(saturation.data)

@@ -43,6 +43,7 @@ class Chunk:
     fields: dict[str, str] = field(default_factory=dict)
     crystals: list[StreamCrystal] = field(default_factory=list)
     panels: list[str] | None = None  # The panel of each peak. None: the one that holds its position.
+    serial: str | None = None  # Its place in the order of the images. None: its place in the file.
 
     def panel_numbers(self, geometry: Geometry) -> Table:
         if self.panels is None:
@@ -100,7 +101,9 @@ class StreamReader:
         self._name = name
         self._number = 0
         self._lines = self._stripped(file)
-        if not next(self._lines, "").startswith("CrystFEL stream format 2."):
+        first_line = next(self._lines, "")
+        self._names_panels = not first_line.endswith(" 2.2")
+        if not first_line.startswith("CrystFEL stream format 2."):
             raise self._error(f"A stream file begins with {FORMAT!r}. Check that this is one.")
         self._block("----- Begin geometry file -----")
         self.geometry_text = self._geometry_text()
@@ -133,20 +136,31 @@ class StreamReader:
 
     def _chunk(self) -> Chunk:
         chunk = Chunk("", None, np.empty(0, PEAK), panels=[])
+        listed = False
         for line in self._until("----- End chunk -----"):
             key, equals, value = line.partition("=")
             if line.startswith("Image filename:"):
                 chunk.filename = line.partition(":")[2].strip()
             elif line.startswith("Event:"):
                 chunk.event = line.partition(":")[2].strip()
+            elif line.startswith("Image serial number:"):
+                chunk.serial = line.partition(":")[2].strip()
             elif line == "Peaks from peak search":
                 rows = [row.split() for row in self._until("End of peak list") if not row.startswith("fs/px")]
-                peaks = [(float(fs) - 0.5, float(ss) - 0.5, float(signal)) for fs, ss, _, signal, _ in rows]
-                chunk.peaks, chunk.panels = np.array(peaks, PEAK), [row[4] for row in rows]
+                peaks = [
+                    (float(fs) - 0.5, float(ss) - 0.5, float(signal))
+                    for fs, ss, _, signal in (row[:4] for row in rows)
+                ]
+                chunk.peaks, listed = np.array(peaks, PEAK), True
+                chunk.panels = [name for _, _, _, _, name in rows] if self._names_panels else None
             elif line == "--- Begin crystal":
                 chunk.crystals.append(_crystal(self._block("--- End crystal")))
             elif equals:
                 chunk.fields[key.strip()] = value.strip()
+        if not listed and chunk.fields.get("hit") != "0" and chunk.fields.get("num_peaks", "0") != "0":
+            raise self._error(
+                "This chunk counts peaks but has no peak list. Run indexamajig without --no-peaks-in-stream."
+            )
         return chunk
 
     def _block(self, end: str) -> list[str]:
@@ -246,7 +260,7 @@ class ChunkFormat:
         lines = ["----- Begin chunk -----", f"Image filename: {chunk.filename}"]
         if chunk.event is not None:
             lines.append(f"Event: {chunk.event}")
-        lines.append(f"Image serial number: {serial}")
+        lines.append(f"Image serial number: {chunk.serial or serial}")
         lines += [f"{key} = {value}" for key, value in fields.items()]
         lines += ["Peaks from peak search", _PEAK_TITLES]
         # A name or a value must not be able to start a line of its own.

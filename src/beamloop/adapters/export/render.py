@@ -18,6 +18,7 @@ from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
 from beamloop.science.cell import Cell, parse_cell
 from beamloop.science.geometry import Geometry
+from beamloop.science.geometry.layout import possible_energies
 from beamloop.science.photons import Array
 from beamloop.science.screening import Finding, Screener
 from beamloop.science.stream import Chunk, ChunkFormat, StreamCrystal
@@ -85,20 +86,21 @@ class Renderer:
         self._complete = (
             epoch.number != NO_EPOCH and not subject.misfit_pixels and is_complete(self.geometry, epoch)
         )
+        opened = reader.geometry_from(subject.screened_with or subject.geometry)
+        self._overruled = opened.photon_ev != self.geometry.photon_ev
         if not self._complete:
             return
         self.geometry = self.geometry.supplied(distance_of(epoch))
         self.geometry_text = geometry_text(self.geometry, subject.energy_varies)
         self.format = ChunkFormat(self.geometry_text, subject.cell())
-        self._screened = reader.geometry_from(subject.screened_with or subject.geometry).supplied(
-            distance_of(epoch)
-        )
+        self._screened = opened.supplied(distance_of(epoch))
         self._screener, self._min_peaks = Screener(self._screened), reader.min_peaks_of(epoch)
 
     def render(self, hits: Hits, first_event: int) -> Rendered:
         rows, peaks = hits.rows, hits.peaks
+        own_ev = possible_energies(rows["photon_ev"])
         photon_ev = np.where(
-            np.isnan(rows["photon_ev"]), np.float64(self.geometry.photon_ev or np.nan), rows["photon_ev"]
+            np.isnan(own_ev) | self._overruled, np.float64(self.geometry.photon_ev or np.nan), own_ev
         )
         stream, findings = b"", np.zeros(len(rows), np.uint8)
         if self._complete:
@@ -107,7 +109,7 @@ class Renderer:
             )
             if self._subject.screened_with:
                 screened = self._screened.q(
-                    peaks["fs"], peaks["ss"], None, np.repeat(rows["photon_ev"], rows["n_peaks"])
+                    peaks["fs"], peaks["ss"], None, np.repeat(own_ev, rows["n_peaks"])
                 )
             findings = self._screener.screen(rows, screened, None, self._min_peaks)
             if self._subject.geometry_known:

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from beamloop.adapters.files.cbf import open_cbf
-from beamloop.adapters.files.frame_file import FrameFile
+from beamloop.adapters.files.frame_file import Corrections, FrameFile
 from beamloop.adapters.files.hdf5 import open_hdf5
 from beamloop.errors import InputError
 from beamloop.science.geometry import Geometry
@@ -11,7 +11,9 @@ from beamloop.science.geometry import Geometry
 __all__ = ["FrameFile", "open_frames"]
 
 
-def open_frames(path: Path, geometry: Geometry | None, skip_absent: bool = False) -> FrameFile:
+def open_frames(
+    path: Path, geometry: Geometry | None, skip_absent: bool = False, corrections: Corrections = "all"
+) -> FrameFile:
     """Read a file's headers. `geometry` may say where in the file the frames and their headers are.
 
     With `skip_absent`, a master whose other files are not all there gives the frames that are.
@@ -22,5 +24,5 @@ def open_frames(path: Path, geometry: Geometry | None, skip_absent: bool = False
     if ".cbf" in suffixes:
         return open_cbf(path, geometry)
     if suffixes & {".h5", ".hdf5", ".hdf", ".cxi", ".nxs", ".nx", ".nx5", ".nxmx"}:
-        return open_hdf5(path, geometry, skip_absent)
+        return open_hdf5(path, geometry, skip_absent, corrections)
     raise InputError(f"{path} is not a kind of file that holds frames. Give .cbf, .cxi, .h5 or .nxs files.")

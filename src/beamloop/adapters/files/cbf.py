@@ -51,8 +51,12 @@ class _Header:
         return float(gains[0]) if len(gains) == 1 and 0 < gains[0] != 1 else np.nan
 
     @property
+    def counts_photons(self) -> bool:
+        return bool(_COUNTS_PHOTONS.search(self._text))
+
+    @property
     def _integrates(self) -> bool:
-        return "_array_intensities" in self._text and not _COUNTS_PHOTONS.search(self._text)
+        return "_array_intensities" in self._text and not self.counts_photons
 
     def invalid(self, frame: Array) -> Array:
         limits = (*self.numbers("Count_cutoff"), *self.items.numbers("_array_intensities.overload"))
@@ -135,7 +139,14 @@ def open_cbf(path: Path, geometry: Geometry | None) -> FrameFile:
 
     distance, energy = believed_distance(header.distance_mm, geometry), believed_energy(photon_ev)
     return FrameFile(
-        path, np.arange(1), distance, energy, frames, own_geometry, adu_per_photon=header.adu_per_photon
+        path,
+        np.arange(1),
+        distance,
+        energy,
+        frames,
+        own_geometry,
+        adu_per_photon=header.adu_per_photon,
+        counts_photons=header.counts_photons,
     )
 
 

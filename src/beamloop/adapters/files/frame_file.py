@@ -3,12 +3,16 @@
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
 import numpy as np
 
 from beamloop.adapters.files.headers import Header
 from beamloop.science.geometry import Geometry
 from beamloop.science.photons import Array
+
+# Which of a file's own corrections apply. A scale from elsewhere needs only its offset, and a calibration neither.
+Corrections = Literal["all", "offset", "none"]
 
 
 @dataclass(frozen=True)
@@ -25,6 +29,8 @@ class FrameFile:
     notes: tuple[str, ...] = ()  # For the user: what was left out, and why.
     high_gain: Array | None = None  # JUNGFRAU only: 1 or 0 for each frame, or NaN in a forced gain stage.
     adu_per_photon: float = 1.0  # NaN if the file shows that its values are not photons, but not their scale.
+    counts_photons: bool = False  # Its header says so.
+    storage_cells: frozenset[int] = frozenset()  # JUNGFRAU only: those that its frames come from.
 
     def __len__(self) -> int:
         return len(self.events)

@@ -14,7 +14,7 @@ from beamloop.errors import InputError
 from beamloop.science.geometry import Geometry
 from beamloop.science.geometry.layout import HeaderValue
 from beamloop.science.geometry.panel import MapSource, MaskSource
-from beamloop.science.masks import failing
+from beamloop.science.masks import CHECK_THE_BITS, failing, panel_pixels, require_enough, require_frame_shape
 from beamloop.science.photons import Array
 
 
@@ -60,6 +60,8 @@ class DataFileMaps:
         self._file, self._geometry = file, geometry
         self._applies: dict[MapSource, Array] = {}
         self._fixed: dict[MapSource, Array] = {}
+        self._least_hidden: dict[MapSource, Array] = {}
+        self._last = series.events[-1]
         for source in geometry.maps_in_data_files() if geometry.shape == series.shape else ():
             self._applies[source] = np.zeros(geometry.shape, np.bool_)
             for panel in geometry.panels:
@@ -84,7 +86,16 @@ class DataFileMaps:
         varies = dataset.size > self._applies[source].size
         values = dataset[number if of_shot else stack.first + number] if varies else dataset[()]
         values = values.reshape(-1, values.shape[-1])[: self._geometry.shape[0]]
+        where = f"{path} in {self._file.filename}"
+        require_frame_shape(values, self._geometry.shape, where)
         values = failing(values, source) if isinstance(source, MaskSource) else values
+        if isinstance(source, MaskSource):
+            # One frame may have lost most of its modules, but not every frame.
+            self._least_hidden[source] = self._least_hidden.get(source, values) & values
+            if not (varies or of_shot) or stack.first + number == self._last:
+                require_enough(
+                    self._least_hidden[source][panel_pixels(self._geometry)], where, CHECK_THE_BITS
+                )
         if not (varies or of_shot):
             self._fixed[source] = values
         return np.asarray(values)

@@ -11,10 +11,10 @@ from typing import Any
 import numpy as np
 
 from beamloop.adapters.files import nexus, nxmx, nxmx_geometry
-from beamloop.adapters.files.frame_file import FrameFile, flagged
+from beamloop.adapters.files.frame_file import Corrections, FrameFile, flagged
 from beamloop.adapters.files.geometry_paths import DataFileMaps, header_values, matching
 from beamloop.adapters.files.headers import Module, believed_distance, believed_energy, geometry_of
-from beamloop.adapters.files.jungfrau import high_gain_of
+from beamloop.adapters.files.jungfrau import high_gain_of, storage_cells_of
 from beamloop.adapters.files.series import Axes, Series
 from beamloop.errors import InputError, require
 from beamloop.science.geometry import Geometry
@@ -31,11 +31,14 @@ class _Part:
     series: Series
     detector: str | None
     channel: str | None
-    scaled_by: str | None  # The NXdata group whose offset and scale apply.
+    offset: str | None  # With `scale`: the datasets of those corrections that apply.
+    scale: str | None
 
     def validity(self, file: Any) -> nxmx.Validity:
-        detector, data = (file[name] if name else None for name in (self.detector, self.scaled_by))
-        return nxmx.Validity(detector, self.channel, self.series.shape, data)
+        detector, offset, scale = (
+            file[name] if name else None for name in (self.detector, self.offset, self.scale)
+        )
+        return nxmx.Validity(detector, self.channel, self.series.shape, offset, scale)
 
     def read(self, file: Any, events: Array) -> Iterator[Array]:
         validity = self.validity(file)
@@ -43,12 +46,18 @@ class _Part:
             yield validity.apply(frame, event, unwritten)
 
 
-def open_hdf5(path: Path, geometry: Geometry | None, skip_absent: bool) -> FrameFile:
+def open_hdf5(
+    path: Path, geometry: Geometry | None, skip_absent: bool, corrections: Corrections
+) -> FrameFile:
     if geometry:
         geometry.require_usual_axes()
+    if corrections == "all" and geometry and not geometry.counts_photons:
+        corrections = "offset"
     with _opened(path) as file:
         entry = nxmx.Entry(file, geometry.dataset if geometry else None)
-        parts = [_part(file, entry, *found, geometry) for found in _find_frames(file, entry, geometry)]
+        parts = [
+            _part(file, entry, *found, geometry, corrections) for found in _find_frames(file, entry, geometry)
+        ]
         notes = tuple(note for part in parts for note in _account_for(file, part, skip_absent))
         notes += tuple(_other_place(file, geometry, parts[0].series))
         events, series = reduce(np.intersect1d, (part.series.events for part in parts)), parts[0].series
@@ -73,9 +82,9 @@ def open_hdf5(path: Path, geometry: Geometry | None, skip_absent: bool) -> Frame
             return entry.photon_ev(events)
 
         distance, energy = believed_distance(distance_mm, geometry), believed_energy(photon_ev)
-        high_gain = high_gain_of(series.beside_frames(file, "daq_rec", events))
+        daq_rec = series.beside_frames(file, "daq_rec", events)
         unit = nexus.attribute(file[series.stacks[0].name], "units").lower()
-        adu_per_photon = np.nan if unit in _NOT_PHOTONS else 1.0
+        adu_per_photon = np.nan if unit in _NOT_PHOTONS and not parts[0].scale else 1.0
 
     def frames() -> Iterator[Array]:
         with _opened(path) as file:
@@ -88,7 +97,18 @@ def open_hdf5(path: Path, geometry: Geometry | None, skip_absent: bool) -> Frame
         with _opened(path) as file:
             return geometry_of(_modules(file, parts, events))
 
-    return FrameFile(path, events, distance, energy, frames, own_geometry, notes, high_gain, adu_per_photon)
+    return FrameFile(
+        path,
+        events,
+        distance,
+        energy,
+        frames,
+        own_geometry,
+        notes,
+        high_gain_of(daq_rec),
+        adu_per_photon,
+        storage_cells=storage_cells_of(daq_rec),
+    )
 
 
 @contextmanager
@@ -139,21 +159,34 @@ def _find_frames(file: Any, entry: nxmx.Entry, geometry: Geometry | None) -> lis
     return [(names, next(iter(entry.detectors), None))]
 
 
-def _part(file: Any, entry: nxmx.Entry, names: list[str], detector: Any, geometry: Geometry | None) -> _Part:
+def _part(
+    file: Any,
+    entry: nxmx.Entry,
+    names: list[str],
+    detector: Any,
+    geometry: Geometry | None,
+    corrections: Corrections,
+) -> _Part:
     shape = next((dataset.shape for dataset in map(file.get, names) if dataset is not None), ())
     channels, channel = entry.channels(detector)
     axes = nxmx.axes_of(len(shape), detector, channels, channel, geometry.n_slabs if geometry else 1)
     if geometry and geometry.n_slabs == 1 and axes.modules and geometry.shape[0] in shape[-2:-1]:
         axes = Axes(channel=0)  # The geometry describes only the first of the frame's layers.
+    layers = max(shape[1:2]) if axes.channel is not None and len(shape) == 4 else 1
+    if layers > 1 and not channels and not (geometry and geometry.names_layer):
+        raise InputError(
+            f"{names[0]} in {file.filename} has shape {shape}, and nothing says what its second axis is. If that holds "
+            "further frames, make a virtual dataset of (frames, rows, columns). If it holds thresholds, give --geom "
+            "with `dim1 = 0`."
+        )
     series = Series(file, names, axes, nxmx.planned_frames(detector) if detector else 0)
     if detector or series.cut_short:
         series.drop_empty_end(file)
-    scaled = entry.data is not None and (geometry is None or geometry.counts_photons)
     return _Part(
         series,
         detector.name if detector else None,
         channels[channel] if channels else None,
-        entry.data.name if scaled and entry.data else None,
+        *nxmx.corrections_of(entry.data, corrections),
     )
 
 

@@ -15,6 +15,7 @@ MODE_NAMES = {False: "normal", True: "high"}
 _HIGH_GAIN_MAPS = {4: [3, 1, 2], 6: [3, 4, 5]}
 _LEAST_HIGH_GAIN = 70.0  # ADU/keV, half-way between the usual G0 and HG0.
 _HIGH_GAIN_BIT, _FORCED_STAGE_BITS = 1, 0b11 << 12
+_CELL_SHIFT = 8
 
 
 def read_stages(paths: Sequence[Path], high_gain: bool | None) -> Array:
@@ -52,8 +53,18 @@ def high_gain_of(daq_rec: Array | None) -> Array | None:
     return np.where(settings & _FORCED_STAGE_BITS, np.nan, settings & _HIGH_GAIN_BIT)
 
 
+def storage_cells_of(daq_rec: Array | None) -> frozenset[int]:
+    settings = np.zeros(0, np.int64) if daq_rec is None else daq_rec[:, :1].astype(np.int64)
+    return frozenset((settings.ravel() >> _CELL_SHIFT & 0xF).tolist())
+
+
 def modes_in(files: Sequence[FrameFile]) -> set[bool]:
-    """The gain modes that these files record, with true for high gain."""
+    """The gain modes that these files record, with true for high gain. Raises unless one calibration can fit them."""
+    if len(cells := sorted({cell for file in files for cell in file.storage_cells})) > 1:
+        raise InputError(
+            f"These frames come from the storage cells {', '.join(map(str, cells))}. Each has pedestals of its own, "
+            "and a calibration holds only one set. Give the frames of one cell."
+        )
     recorded = [file.high_gain for file in files if file.high_gain is not None]
     return {mode for mode in (False, True) if any((values == mode).any() for values in recorded)}
 

@@ -10,12 +10,13 @@ from typing import Any
 import numpy as np
 
 from beamloop.adapters.files import nexus
-from beamloop.adapters.files.frame_file import flagged
+from beamloop.adapters.files.frame_file import Corrections, flagged
 from beamloop.adapters.files.headers import ELECTRONVOLTS, MILLIMETRES, energy_ev
 from beamloop.adapters.files.series import Axes
 from beamloop.adapters.files.written import linked_file
 from beamloop.errors import InputError
 from beamloop.science.geometry.layout import PHOTON_EV
+from beamloop.science.masks import require_enough
 from beamloop.science.photons import Array
 
 _SIGNS_OF_PIXELS = ("pixel_mask", "x_pixel_size", "saturation_value", "detectorSpecific")
@@ -88,6 +89,15 @@ def modules_of(detector: Any) -> list[Any]:
     )
 
 
+def corrections_of(data: Any, wanted: Corrections) -> tuple[str | None, str | None]:
+    """The paths of an NXdata group's offset and scale. The scale's second name is from before NXmx had one."""
+    offset, scale = (
+        next((f"{data.name}/{name}" for name in names if data is not None and name in data), None)
+        for names in (["data_offset"], ["data_scaling_factor", "data_scale_factor"])
+    )
+    return offset if wanted != "none" else None, scale if wanted == "all" else None
+
+
 def planned_frames(detector: Any) -> int:
     """As DECTRIS states it, or 0."""
     counts = (nexus.numbers(detector.get(f"detectorSpecific/{name}"))[0] for name in ("nimages", "ntrigger"))
@@ -97,7 +107,9 @@ def planned_frames(detector: Any) -> int:
 class Validity:
     """Flags the pixels that a detector's masks and limits reject, and applies the data's scale."""
 
-    def __init__(self, detector: Any, channel: str | None, shape: tuple[int, int], scaled_by: Any) -> None:
+    def __init__(
+        self, detector: Any, channel: str | None, shape: tuple[int, int], offset: Any, scale: Any
+    ) -> None:
         holders = [] if detector is None else [detector, detector.get("detectorSpecific")]
         holders += [detector.get(f"{channel}_channel")] if channel and holders else []
         self._holders = [holder for holder in holders if holder is not None]
@@ -115,10 +127,7 @@ class Validity:
             it for it in self._limits("bit_depth_readout") if it == 16
         ]
         self._depth = next((int(depth) for depth in depths if depth in (8, 16, 32)), 64)
-        self._offset, self._scale = (
-            None if scaled_by is None else scaled_by.get(name)
-            for name in ("data_offset", "data_scale_factor")
-        )
+        self._offset, self._scale = offset, scale
 
     def apply(self, frame: Array, event: int, unwritten: Array) -> Array:
         bad = unwritten | self._always_bad
@@ -156,8 +165,7 @@ class Validity:
         where = f"{mask.name} in {mask.file.filename}"
         if mask.shape[-1] == shape[1] and mask.size == self._always_bad.size:
             self._always_bad |= _rejected(mask[()]).reshape(shape)
-            if self._always_bad.all():
-                raise InputError(f"{where} rejects every pixel. A pixel_mask is 0 for the good ones.")
+            require_enough(self._always_bad, where, "A pixel_mask is 0 for the good ones.")
         elif mask.shape[-1] == shape[1] and mask.size == len(mask) * self._always_bad.size:
             self._masks_by_frame.append(mask)
         else:

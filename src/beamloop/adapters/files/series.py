@@ -49,11 +49,11 @@ class Series:
         self.absent: dict[str, int] = {}  # Files, each with the first frame that it would hold.
         self.cut_short, self.count = False, 0
         present: list[Array] = []
-        per_file = -(-n_planned // len(names))
-        for name in names:
+        per_file, after_absent = -(-n_planned // len(names)), False
+        for place, name in enumerate(names):
             if (dataset := file.get(name)) is None:
                 self.absent.setdefault(linked_file(file, name) or name, self.count)
-                self.count += per_file
+                self.count, after_absent = self.count + per_file, True
                 continue
             if dataset.ndim - axes.rank not in (0, 1) or dataset.dtype.kind not in "uif":
                 raise InputError(
@@ -61,6 +61,12 @@ class Series:
                     "does not hold this detector's frames. Check the geometry's `data` and `dim` lines."
                 )
             written = written_parts(dataset, dataset.ndim > axes.rank)
+            if after_absent:  # Only a file that is there can say how many frames those before it hold.
+                if (lowest := np.ravel(dataset.attrs.get("image_nr_low", 0))[0]) > place:
+                    self.count = int(lowest) - 1
+                elif not self.stacks and place < len(names) - 1:
+                    self.count = place * max(per_file, written.count)
+            after_absent = False
             self.stacks.append(Stack(name, self.count, written))
             self.absent |= {source: self.count + first for source, first in written.absent.items()}
             self.cut_short = written.cut_short or written.count < per_file

@@ -35,18 +35,31 @@ def own_geometry(files: list[FrameFile]) -> Geometry:
     return first
 
 
-def with_scale(geometry: Geometry, adu_per_photon: float) -> Geometry:
-    panels = (replace(panel, adu_per_photon=adu_per_photon, adu_per_ev=None) for panel in geometry.panels)
-    return replace(geometry, panels=tuple(panels))
+def with_scale(
+    geometry: Geometry, files: list[FrameFile], option: float | None, *, stated: bool
+) -> tuple[Geometry, list[FrameFile]]:
+    """The option's scale, or else that of a geometry that the user has `stated`, or else the files' own.
+
+    A counter's pixels are photons, whatever the `adu_per_eV` that CrystFEL wants for its error estimates.
+    """
+    counted = all(file.counts_photons for file in files)
+    if not option and stated and counted and any(panel.adu_per_ev for panel in geometry.panels):
+        note = f"{files[0].path} is of a photon counter, so the geometry's adu_per_eV is not applied."
+        files = [replace(files[0], notes=(*files[0].notes, note)), *files[1:]]
+    elif not option and stated and any(panel.adu_per_photon or panel.adu_per_ev for panel in geometry.panels):
+        return geometry, files
+    scale = option or _own_scale(files)
+    panels = (replace(panel, adu_per_photon=scale, adu_per_ev=None) for panel in geometry.panels)
+    return replace(geometry, panels=tuple(panels)), files
 
 
-def own_scale(files: list[FrameFile]) -> float:
+def _own_scale(files: list[FrameFile]) -> float:
     """The value of one photon. Taken for photons, the noise of an integrating detector would make hits."""
     # NaN differs even from itself.
     if doubted := next((file for file in files if file.adu_per_photon != files[0].adu_per_photon), None):
         raise InputError(
             f"The pixels of {doubted.path} are not photon counts, and the headers give no single scale. "
-            "Give --adu-per-photon, --calibration or --geom."
+            "Give --adu-per-photon, --calibration, or --geom with `adu_per_photon`."
         )
     return files[0].adu_per_photon
 

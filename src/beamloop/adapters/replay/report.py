@@ -8,7 +8,10 @@ import numpy as np
 from beamloop.adapters.files import FrameFile
 from beamloop.adapters.winners import Winners, crystals_of
 from beamloop.config.cluster import Cluster
-from beamloop.model.records import Kind, RowFlag
+from beamloop.ledger.reading import reader_for
+from beamloop.model.entries import Mark
+from beamloop.model.epochs import Epoch
+from beamloop.model.records import Kind
 from beamloop.net.access import folder_of
 from beamloop.science.cell import cell_parameters
 from beamloop.storage.offline import read_folder
@@ -30,12 +33,16 @@ class FrameReport(msgspec.Struct):
 
 
 def frame_reports(cluster: Cluster, files: list[FrameFile]) -> Iterator[FrameReport]:
-    winners = Winners()
+    winners, reader, hits = Winners(), reader_for(cluster), set[int]()
     # There are two edge nodes, so each holds everything.
     for stored in read_folder(
         folder_of(cluster, cluster.nodes("edge")[0].name), (Kind.FRAMES, Kind.OUTCOMES)
     ):
         winners.add(stored.id, stored.records, np.ones(len(stored.records.rows), bool))
+        if (records := stored.records).kind == Kind.FRAMES:
+            epoch = Epoch(0, "steady", records.run, 0, None, {})  # It follows the cluster's files.
+            marks = reader.marks(records, epoch, reader.vectors(records, epoch))
+            hits.update(records.rows["frame"][marks & Mark.HIT.value != 0].tolist())
     frames, crystals = winners.tables()
     places = ((file, event) for file in files for event in file.events.tolist())
     for (file, event), winner in zip(places, frames, strict=True):
@@ -48,5 +55,5 @@ def frame_reports(cluster: Cluster, files: list[FrameFile]) -> Iterator[FrameRep
             )
             for basis, limit_a, count in crystals_of(winner, crystals)
         ]
-        hit = bool(row["flags"] & RowFlag.HIT.value and not row["flags"] & RowFlag.HOT_PIXELS.value)
+        hit = int(row["frame"]) in hits
         yield FrameReport(str(file.path), event, int(row["frame"]), hit, int(row["n_found"]), lattices)

@@ -10,11 +10,11 @@ from pathlib import Path
 import numpy as np
 
 from beamloop.adapters.files import FrameFile, open_frames
+from beamloop.adapters.files.frame_file import Corrections
 from beamloop.adapters.files.jungfrau import modes_in, require_mode
 from beamloop.adapters.replay.headers import (
     cropped,
     own_geometry,
-    own_scale,
     with_distance,
     with_photon_energy,
     with_scale,
@@ -55,15 +55,19 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
     given = (
         read_geometry(request.geometry, request.distance_mm, request.photon_ev) if request.geometry else None
     )
+    corrections: Corrections = (
+        "none" if request.calibration else "offset" if request.adu_per_photon else "all"
+    )
+    read = partial(open_frames, geometry=given, skip_absent=request.skip_absent, corrections=corrections)
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
-        files = list(
-            threads.map(partial(open_frames, geometry=given, skip_absent=request.skip_absent), request.files)
-        )
+        files = list(threads.map(read, request.files))
     if (geometry := given) is None:
         geometry = own_geometry(files).supplied(request.distance_mm, request.photon_ev)
         files = [cropped(file, geometry.shape) for file in files]
-    if request.adu_per_photon or not (given or request.calibration):
-        geometry = with_scale(geometry, request.adu_per_photon or own_scale(files))
+    if not request.calibration:
+        geometry, files = with_scale(geometry, files, request.adu_per_photon, stated=bool(given))
+    elif request.adu_per_photon:
+        raise InputError("--calibration and --adu-per-photon both give the scale. Leave one out.")
     geometry, files = with_photon_energy(with_distance(geometry, files), files)
     geometry.require_complete()
     if request.calibration and (modes := modes_in(files)):

@@ -1,0 +1,47 @@
+"""Which photon energy gives a frame its scattering vectors."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from beamloop.adapters.export.render import Renderer, Subject
+from beamloop.adapters.export.source import Hits
+from beamloop.control.epoch_map import INHERITED
+from beamloop.ledger.reading import reader_for
+from beamloop.model.epochs import Epoch
+from beamloop.model.header import DetectorHeader
+from beamloop.model.indexing import NO_CELL, Indexing
+from beamloop.model.records import CRYSTAL, PEAK, ROW, Kind, Records
+from tests.api.support import make_cluster
+from tests.control.test_headers import GEOMETRY, checked
+
+OPENED = Epoch(0, "steady", 1, 0, 9, {}, cell=NO_CELL)
+TEXTS = {INHERITED: GEOMETRY.text(), "corrected": dataclasses.replace(GEOMETRY, photon_ev=12800.0).text()}
+
+
+@pytest.mark.parametrize(
+    ("own_ev", "corrected", "used_ev"), [(9000, False, 9000), (0, False, 9500), (9000, True, 12800)]
+)
+def test_a_frames_own_counts_unless_it_is_impossible_or_corrected(own_ev, corrected, used_ev):
+    rows, peaks, epoch = np.zeros(1, ROW), np.ones(1, PEAK), OPENED
+    rows["photon_ev"], rows["n_peaks"] = own_ev, 1
+    if corrected:
+        epoch = replace(
+            epoch, indexing=Indexing(1, geometry="corrected"), superseded=((Indexing(), NO_CELL),)
+        )
+    reader = reader_for(cluster := make_cluster([]))
+    reader.geometries = TEXTS
+    q = reader.vectors(Records(Kind.FRAMES, 1, rows, peaks), epoch)
+    assert q == pytest.approx(GEOMETRY.q([1], [1], photon_ev=used_ev))
+    subject = Subject(
+        cluster, epoch, None, reader.geometry_text(epoch), True, False, screened_with=TEXTS[INHERITED]
+    )
+    hits = Hits(rows, peaks, np.empty(0, np.uint8), np.zeros(1, int), np.empty(0, CRYSTAL))
+    assert f"photon_energy_eV = {used_ev}.0" in Renderer(subject).render(hits, 0).stream.decode()
+
+
+def test_a_detector_that_was_told_another_energy_is_warned_of():
+    [warning] = checked(DetectorHeader(photon_ev=12000.0)).warnings
+    assert "12000 eV where beamloop has 9500" in warning
