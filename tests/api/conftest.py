@@ -5,6 +5,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 import beamloop
+from tests.api.hutch import Hutch
 from tests.api.support import Beamline, demo_process, free_address, read_until
 
 
@@ -24,6 +25,15 @@ def beamline(tmp_path):
 def two_apis(tmp_path):
     with Beamline(tmp_path, apis=2) as running:
         yield running.ready()
+
+
+@pytest.fixture
+def hutch(tmp_path):
+    with Hutch(tmp_path) as running:
+        running.ready()
+        with beamloop.connect(running.urls) as viewer:
+            next(viewer.follow())
+        yield running
 
 
 @pytest.fixture
@@ -56,7 +66,9 @@ def page():
     expect.set_options(timeout=60_000)
     faults = []
     with sync_playwright() as playwright, playwright.chromium.launch(executable_path=chromium) as browser:
-        opened = browser.new_page(viewport={"width": 1600, "height": 900}, ignore_https_errors=True)
+        opened = browser.new_context(
+            viewport={"width": 1600, "height": 900}, ignore_https_errors=True
+        ).new_page()
         opened.set_default_timeout(60_000)
         opened.on("pageerror", lambda error: faults.append(error))
         opened.on(

@@ -1,97 +1,278 @@
-"""A trial against a scripted cluster, in virtual time."""
+"""Trials against the real agent and store, in virtual time: each has one end, and moves nothing after it."""
 
 import asyncio
-from types import SimpleNamespace
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
 
-from beamloop.api.trial_runner import TrialRunner
-from beamloop.api.trials import planned
-from beamloop.errors import Unreachable
-from beamloop.model.results import Coverage
-from beamloop.model.trials import TrialRequest
-from beamloop.sim.virtual.world import World
-from tests.api.support import make_cluster, make_result
+from beamloop.api.services import Services
+from beamloop.api.trial_store import EndRequest, TrialStore
+from beamloop.api.trials import Trials
+from beamloop.errors import InputError, Unreachable
+from beamloop.ledger.queries import StayAnswer
+from beamloop.model.results import Coverage, IndexingState
+from beamloop.model.trials import Stay, TrialRequest
+from tests.api.support import make_result
+from tests.control.bench import Bench
 
-MOVE_S = 0.3
 
+class Ledger:
+    """Stands in for an API process's feed and ledger. It mirrors the map, unless it is paused."""
 
-class Beamline:
-    """Stands in for all of an API process's services. The detector restarts during the move with this number."""
+    def __init__(self, bench):
+        self.bench, self.paused, self.gain, self.lacks_cell = bench, None, 1, None
 
-    def __init__(self, host, restarts_at):
-        self.host, self.cluster = host, make_cluster([])
-        self.feed = self.steering = self.trial_store = self
-        self.commands, self.saved = [], None
-        self._restarts_at, self._result, self._settles_s = restarts_at, make_result(), host.now()
-
-    @property
-    def held_s(self):
-        return self.host.now()
+    def result(self, epoch):
+        frames = self.bench.map.final_end(epoch) - epoch.first_frame
+        indexing = IndexingState(has_cell=epoch.setting.get("sample") != self.lacks_cell)
+        result = make_result(1, epoch.number, kind=epoch.kind, setting=epoch.setting, indexing=indexing)
+        return replace(result, edge=replace(result.edge, coverage=Coverage(frames, frames, None)))
 
     def held(self):
-        frames = round((self.host.now() - self._settles_s) * self.cluster.detector.rate_hz)
-        if frames < 0:
-            return replace(self._result, epoch=self._result.epoch - 1, kind="transition")
-        return replace(self._result, edge=replace(self._result.edge, coverage=Coverage(frames, frames, None)))
+        return self.paused or self.result(self.bench.map.current)
+
+    async def epochs(self):
+        return {epoch.number: self.result(epoch) for epoch in self.bench.map.epochs}
 
     async def news(self, within_s):
         await asyncio.sleep(within_s)
 
-    async def submit(self, command, _sender):
-        self.commands.append(command)
-        old, restarts = self.held(), len(self.commands) == self._restarts_at
-        self._settles_s = self.host.now() + MOVE_S
-        first_frame = (
-            old.first_frame + old.edge.coverage.captured + round(MOVE_S * self.cluster.detector.rate_hz)
+    async def ask(self, query, _):
+        if self.gain == 1:
+            raise Unreachable("No stay is ever read, so the trial cannot end with an answer.")
+        hits = 100 * (self.gain if self.bench.map.epochs[query.epoch].setting["jet_um"] else 1)
+        return StayAnswer(Stay(3000, 3000, 0, 3000, hits, hits, hits, hits, None))
+
+
+class TrialBench(Bench):
+    """One API process, and a client that holds whichever trial runs."""
+
+    def __init__(self, **options):
+        super().__init__(**options)
+        self.ledger = Ledger(self)
+
+    def start(self):
+        super().start()
+        self.world.start("api", self._api)
+        self.seen = TrialStore(client := self.world.host("holder"), self.store)
+        client.spawn(self._hold())
+
+    async def _api(self, host):
+        services = self.services = Services(host, self.cluster)
+        services.feed, services.ask_ledger = self.ledger, self.ledger.ask
+        self.trials = Trials(services)
+        await asyncio.gather(services.trial_store.follow(), self.trials.run())
+
+    async def _hold(self):
+        while True:
+            await asyncio.sleep(0.25)
+            with suppress(Unreachable):
+                await self.seen.hold()
+
+    @property
+    def trial(self):
+        return self.services.trial_store.newest
+
+    @property
+    def positions(self):
+        return [targets.get("jet_um") for _, targets in self.instrument.actuations]
+
+    async def begin(self, targets=None, **limits):
+        await self.trials.start(
+            TrialRequest("t", self.map.current.number, targets or {"jet_um": 5.0}, **limits)
         )
-        self._result = replace(
-            old,
-            epoch=old.epoch + 2,
-            cause=command.id,
-            setting=old.setting | command.set,
-            run=old.run + restarts,
-            first_frame=0 if restarts else first_frame,
+
+    async def at_new(self, **limits):
+        await self.begin(**limits)
+        await self.until(
+            lambda: self.map.current.kind == "steady" and self.map.current.setting["jet_um"] == 5
         )
-        return SimpleNamespace(status="accepted")
 
-    async def ask_ledger(self, _query, _answer):
-        raise Unreachable("No stay is ever read, so the trial cannot end with an answer.")
+    async def cancel(self):
+        await self.seen.ask_to_end(EndRequest("t", "cancelled", "It was cancelled."))
 
-    def end_request(self, _trial_id):
-        return None
+    async def ended(self, within_s=30):
+        """Its ending, and what it kept. Nothing may move afterwards, and the report must be true."""
+        await self.until(lambda: self.trial and self.trial.state == "ended", within_s)
+        trial, positions = self.trial, self.positions
+        await asyncio.sleep(6)
+        assert (self.trial, self.positions) == (trial, positions)
+        assert trial.setting["jet_um"] == self.instrument.values(self.world.now())["jet_um"]
+        return trial.ending, trial.kept
 
-    async def save(self, _owner, trial):
-        self.saved = trial
-        return True
 
-    save_move = save
-
-
-def run_trial(restarts_at):
-    world = World(1)
-
-    async def story():
-        beamline = Beamline(world.host("api"), restarts_at)
-        request = TrialRequest("t", 0, {"jet_um": 5.0}, max_seconds=60, max_moves=8)
-        trial = planned(request, start := beamline.held(), beamline.cluster)
-        await TrialRunner(beamline, b"owner", trial, start).run()
-        return beamline
-
-    return world.run(story())
+@pytest.fixture
+def bench():
+    return TrialBench(agents=1, edges=2)
 
 
 @pytest.mark.parametrize("restarts_at", [1, 2])
-def test_a_restart_of_the_detector_during_a_move_ends_the_trial_at_the_old_setting(restarts_at):
-    beamline = run_trial(restarts_at)
-    trial = beamline.saved
-    assert (trial.state, trial.ending, trial.kept) == ("ended", "failed", "old")
-    assert trial.reason.startswith("The detector restarted")
-    assert [command.set["jet_um"] for command in beamline.commands] == [5.0, 0.0]
+def test_a_restart_of_the_detector_during_a_move_ends_the_trial_at_the_old_setting(bench, restarts_at):
+    async def story():
+        await bench.begin()
+        await bench.until(lambda: len(bench.positions) == restarts_at)
+        bench.instrument.restart()
+        assert await bench.ended() == ("failed", "old")
+        assert bench.trial.reason.startswith("The detector restarted")
+        assert bench.positions == [5.0, 0.0]
+
+    bench.run(story)
 
 
-def test_without_a_restart_the_trial_goes_on_to_its_limit():
-    trial = run_trial(restarts_at=None).saved
-    assert (trial.state, trial.ending, trial.kept) == ("ended", "limit", "old")
-    assert trial.moves > 4
+def test_without_a_restart_the_trial_goes_on_to_its_limit(bench):
+    async def story():
+        await bench.begin(max_seconds=60, max_moves=8)
+        await bench.until(lambda: len(bench.positions) > 4)
+        await asyncio.sleep(1)
+        assert await bench.ended(70) == ("limit", "old")
+        assert bench.trial.moves == len(bench.positions) <= 8
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("api_too", [False, True])
+def test_a_rollback_of_the_store_does_not_revive_a_trial(bench, api_too):
+    async def story():
+        bench.ledger.gain = 5
+        await bench.at_new()
+        old = bench.world.disks["store0"].snapshot()
+        assert await bench.ended(60) == ("sure", "new")
+        trial, positions, names = bench.trial, bench.positions, ["store0", *["api"] * api_too]
+        assert trial.report[0] == "jet_um=5 is better than jet_um=0; kept jet_um=5"
+        for name in names:
+            bench.world.kill(name)
+        bench.world.rollback("store0", old)
+        for name in names:
+            bench.world.start(name)
+        await asyncio.sleep(8)
+        stored = await bench.seen.read("t")
+        assert (bench.positions, stored.state, stored.kept) == (positions, "ended", "new")
+        assert api_too or stored == trial
+
+    bench.run(story)
+
+
+def test_a_trial_that_the_store_has_lost_goes_back(bench):
+    async def story():
+        await bench.at_new()
+        bench.world.kill("store0")
+        bench.world.wipe("store0")
+        bench.world.start("store0")
+        assert await bench.ended() == ("failed", "old")
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("outage_s", [35, 80])
+def test_a_report_names_no_setting_while_a_move_is_undecided(bench, outage_s):
+    async def story():
+        await bench.at_new(max_seconds=10)
+        bench.world.kill("edge1")
+        await asyncio.sleep(outage_s)
+        assert bench.trial.kept == (None if outage_s < 60 else "unknown")
+        bench.world.start("edge1")
+        await bench.until(lambda: bench.trial.setting)
+        assert (await bench.ended())[1] == "old" or outage_s > 60
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize(("rest_s", "kept"), [(10, "old"), (70, "new")])
+@pytest.mark.parametrize(("fault", "cure"), [("kill", "start"), ("pause", "resume")])
+def test_it_goes_back_after_the_loss_of_its_process_unless_the_knobs_have_rested(
+    bench, fault, cure, rest_s, kept
+):
+    async def story():
+        await bench.at_new(max_seconds=600)
+        getattr(bench.world, fault)("api")
+        bench.instrument.end()
+        await asyncio.sleep(rest_s)
+        bench.instrument.restart()
+        await asyncio.sleep(0.5)
+        getattr(bench.world, cure)("api")
+        assert await bench.ended() == ("failed", kept)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("wakes_after_the_end", [False, True])
+def test_another_process_that_wakes_from_a_pause_leaves_the_trial_alone(bench, wakes_after_the_end):
+    async def other(host):
+        services = Services(host, bench.cluster)
+        services.feed = bench.ledger
+        await asyncio.gather(services.trial_store.follow(), Trials(services).run())
+
+    async def story():
+        bench.world.start("other", other)
+        bench.ledger.gain = 5
+        await bench.at_new()
+        bench.world.pause("other")
+        await asyncio.sleep(5)
+        await bench.until(lambda: (bench.trial.state == "ended") == wakes_after_the_end, 60)
+        bench.world.resume("other")
+        assert await bench.ended(60) == ("sure", "new")
+
+    bench.run(story)
+
+
+def test_a_rejected_command_ends_it_though_its_process_hears_nothing_of_that(bench):
+    async def story():
+        await bench.at_new()
+        reply = await bench.send(epoch=0, set={"jet_um": 9.0}, by="ben")
+        assert (reply.status, "has ended the trial" in reply.reason) == ("rejected", True)
+        assert await bench.ended() == ("interrupted", "new")
+        assert (bench.trial.reason, bench.positions) == ("ben sent a command.", [5.0])
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize(("target", "end"), [(5.0, ("failed", "old")), (7.0, ("interrupted", "other"))])
+def test_only_a_knob_that_is_elsewhere_is_blamed_on_a_hand(bench, target, end):
+    async def story():
+        await bench.at_new()
+        bench.instrument.turn("jet_um", target)  # A new stamp, as after the restart of a gateway.
+        assert await bench.ended() == end
+        assert ("by hand" in bench.trial.reason) == (target != 5)
+
+    bench.run(story)
+
+
+def test_the_way_back_is_sent_again_if_an_arming_outdates_it(bench):
+    async def story():
+        await bench.at_new()
+        submit = bench.services.steering.submit
+
+        async def late(command, sender):
+            if command.id == "try-t-back":
+                bench.instrument.restart()
+                await bench.settled(command.epoch)
+            return await submit(command, sender)
+
+        bench.services.steering.submit = late
+        await bench.cancel()
+        assert await bench.ended() == ("cancelled", "old")
+
+    bench.run(story)
+
+
+def test_the_way_back_needs_no_ledger(bench):
+    async def story():
+        await bench.begin()
+        await bench.until(lambda: bench.map.current.kind == "transition")
+        bench.ledger.paused = bench.ledger.held()
+        await bench.cancel()
+        assert await bench.ended(5) == ("cancelled", "old")
+
+    bench.run(story)
+
+
+def test_a_sample_without_a_cell_is_not_tried(bench):
+    async def story():
+        bench.ledger.lacks_cell = "b"
+        for sample in ("b", "a"):
+            await bench.change(set={"sample": sample})
+        with pytest.raises(InputError, match="sample b has no cell"):
+            await bench.begin({"sample": "b"})
+
+    bench.run(story)

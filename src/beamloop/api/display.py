@@ -15,13 +15,14 @@ from beamloop.api.routes import Count, Number, compared, known_epoch
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
 from beamloop.api.timeline import timeline
-from beamloop.api.wording import headline, step_words
+from beamloop.api.trial_wording import headline_in
+from beamloop.api.wording import is_of_a_trial, step_words
 from beamloop.errors import InputError
 from beamloop.ledger.queries import PlotsAnswer, PlotsQuery, SummaryAnswer, SummaryQuery
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.insights import Plots, Summary
 from beamloop.model.results import Result
-from beamloop.model.trials import passing_epochs
+from beamloop.model.trials import passing_epochs, trial_behind
 
 UnixTime = Annotated[float, Query(ge=0, le=1e11)]
 
@@ -29,11 +30,14 @@ UnixTime = Annotated[float, Query(ge=0, le=1e11)]
 def add_display_routes(routes: Routes, services: Services) -> None:
     feed, cluster = services.feed, services.cluster
 
-    def card(result: Result, passing: bool = False) -> Card:
+    async def card(result: Result, passing: bool = False) -> Card:
+        trial = None
+        if is_of_a_trial(result) and not passing:
+            trial = await services.trial_store.recall(trial_behind(result.cause) or "")
         end_frame = result.first_frame + result.edge.coverage.captured
         ended_unix_s = unix_time_of(result.frame_times, end_frame, cluster.detector.rate_hz)
         news = [News(step.unix_s, step_words(step)) for step in result.jet_steps]
-        return Card(result, headline(result), ended_unix_s, news, passing)
+        return Card(result, headline_in(trial, result), ended_unix_s, news, passing)
 
     @routes.get("/instrument", Instrument)
     async def instrument() -> Response:
@@ -48,12 +52,12 @@ def add_display_routes(routes: Routes, services: Services) -> None:
         results = [it for _, it in sorted((await feed.epochs()).items())]
         passing = passing_epochs({it.epoch: it.cause for it in results})
         shown = [it for it in results if it.kind == "steady" and it.version > since]
-        return as_json([card(it, it.epoch in passing) for it in shown])
+        return as_json([await card(it, it.epoch in passing) for it in shown])
 
     @routes.get("/cards/{n}/against/{other}", Card)
     async def card_against(n: Number, other: Number) -> Response:
         """One epoch judged against another, with that verdict in words."""
-        return as_json(card(await compared(services, n, other)))
+        return as_json(await card(await compared(services, n, other)))
 
     @routes.get("/timeline", list[Stretch])
     async def recent_seconds(seconds: Annotated[int, Query(ge=1, le=3600)] = 300) -> Response:

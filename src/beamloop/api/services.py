@@ -29,9 +29,9 @@ class Services:
         self.cluster = cluster
         self.store = open_store(host, cluster)
         self.feed = Feed(host, self.store, alone=len(cluster.nodes("api")) == 1)
-        self.broadcast = Broadcast(host, self.feed)
-        self.steering = Steering(host, cluster)
         self.trial_store = TrialStore(host, self.store)
+        self.broadcast = Broadcast(host, self.feed, self.trial_store)
+        self.steering = Steering(host, cluster)
         self.monitor = Monitor(host, cluster)
         self.metric_node = next((Caller(host, node.address) for node in cluster.nodes("metric")), None)
         self._ledgers: dict[str, Caller] = {}

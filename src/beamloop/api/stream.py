@@ -14,7 +14,8 @@ from starlette.types import Receive, Scope, Send
 
 from beamloop.api.feed import Feed
 from beamloop.api.server import OUTLET, Outlet, chunk
-from beamloop.api.wording import headline
+from beamloop.api.trial_store import TrialStore
+from beamloop.api.trial_wording import headline_in
 from beamloop.errors import Unreachable
 from beamloop.model.results import Result
 from beamloop.net.host import Host
@@ -37,7 +38,8 @@ class _Viewer:
 
 
 class Broadcast:
-    def __init__(self, host: Host, feed: Feed) -> None:
+    def __init__(self, host: Host, feed: Feed, trials: TrialStore) -> None:
+        self._trials = trials
         self._host = host
         self._feed = feed
         self._viewers: set[_Viewer] = set()
@@ -82,7 +84,7 @@ class Broadcast:
         body = b"id: %d\nclock: %.4f\nheadline: %b\ndata: %b\n\n" % (
             result.version,
             self._host.now(),
-            msgspec.json.encode(headline(result)),
+            msgspec.json.encode(headline_in(self._trials.newest, result)),
             msgspec.json.encode(result),
         )
         return chunk(body)

@@ -16,21 +16,22 @@ Post = Callable[[str, object], Trial]
 def attend(post: Post, request: TrialRequest, show: Callable[[Trial], object]) -> Trial:
     """Returns the trial once it has ended. `show` is given each state, the last one also after an interruption."""
     path = f"trials/{request.id}"
+    showing = False  # An error of beamloop's own is then the caller's, and says nothing of the API.
     try:
         trial = _patiently(post, "trials", request)
         while trial.state == "running":
+            showing = True
             show(trial)
+            showing = False
             trial = _patiently(post, f"{path}/hold", {})
-    except (InputError, Unreachable):
-        raise
-    except BaseException:
-        with suppress(
-            BeamloopError
-        ):  # It may never have begun. Otherwise it ends by itself, for want of a client.
-            trial = post(f"{path}/cancel", {})
-            while trial.state == "running":
-                trial = _patiently(post, f"{path}/hold", {})
-            show(trial)
+    except BaseException as error:
+        if showing or not isinstance(error, InputError | Unreachable):
+            # It may never have begun. Otherwise it ends by itself, for want of a client.
+            with suppress(BeamloopError):
+                trial = _patiently(post, f"{path}/cancel", {})
+                while trial.state == "running":
+                    trial = _patiently(post, f"{path}/hold", {})
+                show(trial)
         raise
     show(trial)
     return trial

@@ -1,10 +1,12 @@
 """Carries out one trial: sends its moves as ordinary commands, reads its stays, and ends at a known setting.
 
-It runs in an API process, so that it can still go back when its client is gone. Each command is issued against the
-epoch that the trial itself opened, so none is accepted once anybody else has moved anything.
+It runs in an API process, so that it can still go back when its client is gone. The agent accepts its moves only
+while it has the permit, which anybody's command takes away, and which it gives back before it reports. Results only
+pace its turns: where the knobs are, it learns from the agent's record.
 """
 
 import asyncio
+import itertools
 import statistics
 from collections import deque
 from contextlib import suppress
@@ -13,24 +15,28 @@ from typing import NamedTuple, NoReturn
 from msgspec.structs import replace
 
 from beamloop.api.services import Services
+from beamloop.api.trial_course import Course
 from beamloop.api.trial_wording import with_report
 from beamloop.control.instrument import Setting
-from beamloop.control.steering import read_decision
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.ledger.queries import StayAnswer, StayQuery
-from beamloop.model.commands import Command
+from beamloop.model.commands import Command, Reply
 from beamloop.model.entries import Grid
-from beamloop.model.results import Result
-from beamloop.model.trials import BACK, TO_THE_WINNER, Ending, Kept, Trial, command_id, trial_behind
+from beamloop.model.epochs import WITHOUT_A_MOVE, Epoch
+from beamloop.model.trials import BACK, END, TO_THE_WINNER, Ending, Trial, command_id
 from beamloop.verdicts.alternation import Alternation, Turn, is_ready, least_time_s, winner_of
 
 CLIENT_SILENCE_S = 3.0
 SAVE_EVERY_S = 0.4
 POLL_S = 0.05
 SLACK_S = 1.0  # Of the time limit, for a last move that is slower than the others.
-CLUSTER_PATIENCE_S = 20.0  # For a command's decision, and beyond `move_timeout_s` for the epoch after it.
-_WITHOUT_A_MOVE = ("restart", "late", "leap")
+LATEST_RETURN_S = 60.0  # Of rest. After longer, people have got used to the setting, and no move is expected.
+ASK_AGAIN_S = 1.0  # After a last move was rejected, though its epoch was the current one.
+CLUSTER_PATIENCE_S = 5.0  # For the report, beyond the time that a move may take.
+RESULTS_WITHIN_S = 1.0  # The report waits so long for the results to show its epoch.
 _RESTARTED = "The detector restarted, or its frames could not be placed."
+_UNVOUCHED = "The agent could not vouch for the setting for a moment."
+_UNDECIDED = "A move is undecided, and may still be made once the cluster is well."
 
 
 class _Ended(Exception):
@@ -47,13 +53,18 @@ class _Unread(NamedTuple):
 class TrialRunner:
     """One trial, from its first turn or from the death of the process that ran it, to its report."""
 
-    def __init__(self, services: Services, owner: bytes, trial: Trial, start: Result) -> None:
+    def __init__(self, services: Services, owner: bytes, trial: Trial, busy_s: float) -> None:
+        """`busy_s` is when the trial last took a turn or had a move under way."""
         self._services, self._host, self._store = services, services.host, services.trial_store
         self._owner, self._trial, self._request = owner, trial, trial.request
+        instrument = services.cluster.instrument
         self._grid = Grid.at(services.cluster.detector.rate_hz)
         self._alternation = Alternation(trial.request, services.cluster.verdicts, self._host.random)
-        self._start = self._here = start  # `_here` is the steady epoch that the trial last knew for its own.
-        self._began_s = self._host.now() - trial.seconds
+        self._course = Course(services.store, trial, instrument.knobs)
+        self._longest_move_s = instrument.move_timeout_s + max(it.lag_s for it in instrument.knobs.values())
+        self._here = trial.request.epoch  # The steady epoch that the trial last knew for its own.
+        self._began_s, self._busy_s = self._host.now() - trial.seconds, busy_s
+        self._undecided = False  # One of its moves.
         self._gaps_s: list[float] = []  # From the end of a stay to the start of the next, across a move.
         self._unread: deque[_Unread] = deque()
         self._saving = asyncio.Lock()
@@ -78,66 +89,68 @@ class TrialRunner:
             except _Ended as ended:
                 self._trial = replace(self._trial, ending=ended.ending, reason=ended.reason)
         try:
-            await self._make_last_move()
+            if self._trial.ending != "interrupted":
+                await self._make_last_move()
         except _Ended as ended:
-            if ended.reason != self._trial.reason:
-                self._trial = replace(self._trial, reason=f"{self._trial.reason} Then: {ended.reason}")
-        await self._note_setting()
-        while True:
-            with suppress(Unreachable):
-                await self._save()
-                return
-            await asyncio.sleep(POLL_S)
+            first = "" if self._trial.reason in (ended.reason, _UNVOUCHED) else f"{self._trial.reason} Then: "
+            self._trial = replace(self._trial, ending=ended.ending, reason=first + ended.reason)
+        await self._report()
 
     async def _take_turns(self) -> NoReturn:
         grid, at_new = self._grid, False
-        end_slice = self._here.edge.coverage.captured // grid.slice_frames + 1
+        await self._check()
+        here = self._course.epochs[0]
+        end_slice = self._counted_frames // grid.slice_frames + 1
         while turn := self._alternation.next_turn(self._elapsed_s + SLACK_S, self._trial.moves, self._move_s):
             first_slice = end_slice + round(self._move_s / grid.slice_s)
             if turn.is_new != at_new:
-                left_at = self._here.first_frame + end_slice * grid.slice_frames
-                await self._move(self._trial.new if turn.is_new else self._trial.old, self._trial.moves + 1)
-                self._gaps_s.append(max(self._here.first_frame - left_at, 0) / grid.rate_hz)
+                left_at = here.first_frame + end_slice * grid.slice_frames
+                here = await self._take_turn(self._trial.new if turn.is_new else self._trial.old)
+                self._gaps_s.append(max(here.first_frame - left_at, 0) / grid.rate_hz)
                 first_slice, at_new = 0, turn.is_new
             end_slice = first_slice + max(round(turn.stay_s / grid.slice_s), 1)
-            while self._checked().edge.coverage.captured < end_slice * grid.slice_frames:
+            while self._counted_frames < end_slice * grid.slice_frames:
                 await self._services.feed.news(POLL_S)
-            query = StayQuery(self._here.epoch, first_slice, end_slice, self._start.indexer)
+                await self._check()
+            query = StayQuery(here.number, first_slice, end_slice, self._trial.verdict.indexer)
             self._unread.append(_Unread(turn, query, self._host.now()))
-        while self._unread and self._checked():
+        while self._unread:
             await asyncio.sleep(POLL_S)
-        self._checked()
+            await self._check()
+        await self._check()
         raise self._at_its_limit()
 
-    def _checked(self) -> Result:
-        """The current result, if the trial is to go on."""
+    async def _check(self) -> None:
+        """Returns if the trial is to go on."""
+        await self._look()
         if asked := self._store.end_request(self._request.id):
             raise _Ended(asked.ending, asked.reason)
-        current = self._services.feed.held() or self._here
-        if current.epoch > self._here.epoch:
-            raise self._taken_by(current)
+        if (current := self._course.epochs[-1]).number > self._here and not self._undecided:
+            raise _Ended("failed", _RESTARTED if current.cause in WITHOUT_A_MOVE else _UNVOUCHED)
         if self._alternation.is_sure:
             raise _Ended("sure", "The answer is sure.")
         if self._host.now() > max(self._store.held_s, self._began_s) + CLIENT_SILENCE_S:
             raise _Ended("client_lost", f"Its client was not heard from for {CLIENT_SILENCE_S:g} s.")
         if self._elapsed_s + self._move_s + SLACK_S > self._request.max_seconds:
             raise self._at_its_limit()
-        return current
+        self._busy_s = self._host.now()
 
-    def _interruption(self) -> _Ended | None:
-        asked = self._store.end_request(self._request.id)
-        return _Ended(asked.ending, asked.reason) if asked and asked.ending == "interrupted" else None
+    async def _look(self) -> None:
+        """Reads the agent's record. Returns unless the knobs are to be left alone."""
+        while not (read := await self._read()) and not self._is_late:
+            await asyncio.sleep(POLL_S)
+        if read and (interference := self._course.interference):
+            raise _Ended("interrupted", interference)
+        if self._is_late:
+            late = f"After {LATEST_RETURN_S:g} s without a move, it was too late for another."
+            raise _Ended("failed", _UNDECIDED if self._undecided else late)
 
-    def _taken_by(self, current: Result) -> _Ended:
-        """Why an epoch has begun that the trial did not open."""
-        if interruption := self._interruption():
-            return interruption
-        if current.cause in _WITHOUT_A_MOVE:
-            return _Ended("failed", _RESTARTED)
-        who = (
-            "A knob was moved by hand" if current.cause == "hand" else "Somebody else's command was accepted"
-        )
-        return _Ended("interrupted", f"{who}.")
+    async def _read(self) -> bool:
+        with suppress(Unreachable):
+            await self._course.read()
+            self._trial = replace(self._trial, moves=len(self._course.moves))
+            return True
+        return False
 
     def _at_its_limit(self) -> _Ended:
         moves, seconds = self._request.max_moves, self._request.max_seconds
@@ -147,104 +160,113 @@ class TrialRunner:
         limit = f"{moves} moves" if self._trial.moves + 3 > moves else f"{seconds:g} s"
         return _Ended("limit", f"It reached its limit of {limit}.")
 
-    async def _make_last_move(self) -> None:
-        if self._trial.ending == "interrupted" or (current := await self._at_rest()) is None:
-            return
-        own = current.epoch == self._start.epoch or trial_behind(current.cause) == self._request.id
-        if not own and not (current.cause in _WITHOUT_A_MOVE and self._kept(current) != "other"):
-            raise self._taken_by(current)
-        self._here = current
-        if self._trial.ending in ("sure", "limit") and (winner := winner_of(self._trial.verdict)):
-            # This is sent even if the knobs are there already: it tells the ledger which setting has lost.
-            if current.cause != command_id(self._request.id, TO_THE_WINNER):
-                await self._move(self._trial[winner], TO_THE_WINNER)
-        elif self._kept(current) != "old":
-            await self._move(self._trial.old, BACK)
-
-    async def _move(self, targets: Setting, number: int | str) -> None:
-        """Returns once the knobs rest at the targets, in the epoch `_here`."""
-        by = f"{self._request.by} (trial)".lstrip()
-        command = Command(command_id(self._request.id, number), self._here.epoch, set=targets, by=by)
-        await self._send(command, is_last=isinstance(number, str))
-        if (current := await self._at_rest(after=command.epoch)) is None:
-            raise _Ended("failed", "No steady epoch followed a move.")
-        if current.cause != command.id:
-            raise self._taken_by(current)
-        self._here = current
-        if not self._is_at(current, targets):
-            failure = ""
-            with suppress(Unreachable):
-                decision = await read_decision(self._services.store, command.id)
-                failure = decision.failure if decision else ""
-            # The knobs did not do as they were told, or somebody has a hand on them. Either way, they are left alone.
-            raise _Ended("interrupted", f"A move did not lead to the setting asked for. {failure}".strip())
+    async def _take_turn(self, targets: Setting) -> Epoch:
+        """Returns the epoch in which the knobs rest at the targets."""
+        command = self._command(self._trial.moves + 1, targets)
+        while (reply := await self._send(command)).status == "unknown":
+            await self._check()
+        here = await self._at_rest()
+        if reply.status == "rejected" and here.number == command.epoch:
+            raise _Ended("failed", f"A move was rejected. {reply.reason}")
         # A transition keeps its cause across a restart of the detector, so only the run shows one.
-        if isinstance(number, int) and current.run != self._start.run:
+        if here.cause in WITHOUT_A_MOVE or here.run != self._course.epochs[0].run:
             raise _Ended("failed", _RESTARTED)
+        if here.cause != command.id:
+            raise _Ended("failed", _UNVOUCHED)
+        return here
 
-    async def _send(self, command: Command, *, is_last: bool) -> None:
-        deadline_s, recorded, trouble = (
-            self._host.now() + CLUSTER_PATIENCE_S,
-            False,
-            "The control store is silent.",
-        )
-        while self._host.now() < deadline_s:
-            if interruption := self._interruption():
-                raise interruption
-            if not (recorded or is_last):
-                self._checked()
-            if recorded := recorded or await self._record_move():
-                reply = await self._services.steering.submit(command, f"a trial via {self._host.name}")
-                if reply.status == "accepted":
-                    return
-                if reply.status == "rejected":
-                    self._trial = replace(self._trial, moves=self._trial.moves - 1)
-                    raise self._interruption() or _Ended("failed", f"A move was rejected. {reply.reason}")
-                trouble = reply.reason or ""
+    async def _make_last_move(self) -> None:
+        await self._look()
+        # That turn may be on its way, from this process or from one that ran the trial before.
+        await self._decided(replace(self._command(self._trial.moves + 1, {}), withdraw=True))
+        winner = winner_of(self._trial.verdict) if self._trial.ending in ("sure", "limit") else None
+        for attempt in itertools.count(1):
+            here = await self._at_rest()
+            # A move to the winner is sent even if the knobs are there: it tells the ledger which setting has lost.
+            if self._course.has_won or not self._course.may_move:
+                return
+            if not winner and self._course.kept(here) == "old":
+                return
+            name = f"{TO_THE_WINNER if winner else BACK}{attempt if attempt > 1 else ''}"
+            reply = await self._decided(self._command(name, self._trial[winner or "old"]))
+            if reply.status == "rejected" and reply.epoch == here.number:
+                await asyncio.sleep(ASK_AGAIN_S)
+
+    def _command(self, move: int | str, targets: Setting) -> Command:
+        by = f"{self._request.by} (trial)".lstrip()
+        return Command(command_id(self._request.id, move), self._here, set=targets, by=by)
+
+    async def _decided(self, command: Command) -> Reply:
+        while (reply := await self._send(command)).status == "unknown":
+            await self._look()
+        return reply
+
+    async def _send(self, command: Command) -> Reply:
+        """It is sent only while this process owns the trial, and has heard of any cancellation."""
+        reply = Reply("unknown", command.id)
+        with suppress(Unreachable):
+            async with self._saving:
+                is_clear = await self._store.save_move(self._owner, self._progress())
+            if is_clear and not self._is_late:
+                self._undecided |= bool(command.set)
+                reply = await self._submit(command)
+        if reply.status == "unknown":
             await asyncio.sleep(POLL_S)
-        raise _Ended("failed", f"A move was not decided within {CLUSTER_PATIENCE_S:g} s. {trouble}")
+        else:
+            self._undecided = False
+        return reply
 
-    async def _record_move(self) -> bool:
-        async with self._saving:
-            with suppress(Unreachable):
-                if await self._store.save_move(self._owner, self._progress(more_moves=1)):
-                    self._trial = replace(self._trial, moves=self._trial.moves + 1)
-                    return True
-        return False
+    async def _submit(self, command: Command) -> Reply:
+        return await self._services.steering.submit(command, f"a trial via {self._host.name}")
 
-    async def _at_rest(self, after: int = -1) -> Result | None:
-        """The current result, once it is of a steady epoch beyond `after`. None if none comes."""
-        feed = self._services.feed
+    async def _at_rest(self) -> Epoch:
+        overdue_s = self._host.now() + self._longest_move_s
+        while True:
+            await self._look()
+            if here := self._course.resting:
+                self._here = here.number
+                return here
+            if self._course.is_moving and self._course.is_live and self._host.now() < overdue_s:
+                self._busy_s = self._host.now()
+            await asyncio.sleep(POLL_S)
+
+    async def _report(self) -> None:
+        """If the cluster cannot tell in time where the knobs are, the report says so until it can."""
+        rest_s = max(self._busy_s + LATEST_RETURN_S - self._host.now(), 0)
+        moving_s = self._longest_move_s * (self._trial.ending == "interrupted")
+        try:
+            async with asyncio.timeout(max(rest_s, moving_s) + CLUSTER_PATIENCE_S):
+                here = await self._give_permit_back()
+        except TimeoutError:
+            self._trial = replace(self._progress(), state="ended", kept="unknown")
+            here = await self._give_permit_back()
+        feed, trial = self._services.feed, self._progress()
         with suppress(TimeoutError):
-            async with asyncio.timeout(self._services.cluster.instrument.move_timeout_s + CLUSTER_PATIENCE_S):
-                while not ((current := feed.held()) and current.kind == "steady" and current.epoch > after):
+            async with asyncio.timeout(RESULTS_WITHIN_S):
+                while (shown := feed.held()) and shown.epoch < here.number:
                     await feed.news(POLL_S)
-                return current
-        return None
-
-    async def _note_setting(self) -> None:
-        if (
-            self._trial.ending == "interrupted"
-        ):  # The command that ended it may not have reached the results yet.
-            await asyncio.sleep(2 * SAVE_EVERY_S)
-        trial, current = self._trial, await self._at_rest()
-        if current and not (current.edge.stale and trial.ending == "failed"):
-            trial = replace(trial, kept=self._kept(current), setting=current.setting, epoch=current.epoch)
-        self._trial = replace(trial, state="ended", kept=trial.kept or "unknown")
-
-    def _kept(self, current: Result) -> Kept:
-        if self._is_at(current, self._trial.old):
-            return "old"
-        return "new" if self._is_at(current, self._trial.new) else "other"
-
-    def _is_at(self, current: Result, targets: Setting) -> bool:
-        """Whether these knobs are at their targets, and all others where they were at the start."""
-        knobs = self._services.cluster.instrument.knobs
-        expected = self._start.setting | targets
-        return expected.keys() == current.setting.keys() and all(
-            same_position(value, current.setting[name], knobs[name].tolerance if name in knobs else 0.0)
-            for name, value in expected.items()
+        kept, reason = (
+            self._course.kept(here),
+            self._trial.reason.replace(_UNDECIDED, "The cluster was unwell."),
         )
+        self._trial = replace(
+            trial, state="ended", kept=kept, setting=here.setting, epoch=here.number, reason=reason
+        )
+        while True:
+            with suppress(Unreachable):
+                await self._save()
+                return
+            await asyncio.sleep(POLL_S)
+
+    async def _give_permit_back(self) -> Epoch:
+        """Returns where the knobs then come to rest."""
+        while (
+            await self._submit(replace(self._command(END, {}), epoch=self._request.epoch))
+        ).status == "unknown":
+            await asyncio.sleep(POLL_S)
+        while not (await self._read() and (here := self._course.resting)):
+            await asyncio.sleep(POLL_S)
+        return here
 
     async def _read_stays(self) -> NoReturn:
         alternation = self._alternation
@@ -274,9 +296,21 @@ class TrialRunner:
         async with self._saving:
             return await self._store.save(self._owner, self._progress())
 
-    def _progress(self, more_moves: int = 0) -> Trial:
-        trial = replace(self._trial, seconds=round(self._elapsed_s, 2), moves=self._trial.moves + more_moves)
-        return with_report(trial)
+    def _progress(self) -> Trial:
+        if self._trial.state == "ended":
+            return with_report(self._trial)
+        busy_unix_s = round(self._host.unix_time() - (self._host.now() - self._busy_s), 1)
+        return with_report(replace(self._trial, seconds=round(self._elapsed_s, 2), busy_unix_s=busy_unix_s))
+
+    @property
+    def _counted_frames(self) -> int:
+        """Those of the epoch `_here` that the results know of."""
+        shown = self._services.feed.held()
+        return shown.edge.coverage.captured if shown and shown.epoch == self._here else 0
+
+    @property
+    def _is_late(self) -> bool:
+        return self._host.now() > self._busy_s + LATEST_RETURN_S
 
     @property
     def _elapsed_s(self) -> float:
@@ -285,9 +319,3 @@ class TrialRunner:
     @property
     def _move_s(self) -> float:
         return statistics.median(self._gaps_s or [0.0])
-
-
-def same_position(first: float | str, second: float | str, tolerance: float) -> bool:
-    if isinstance(first, str) or isinstance(second, str):
-        return first == second
-    return abs(first - second) <= tolerance

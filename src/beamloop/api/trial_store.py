@@ -1,21 +1,22 @@
 """Trials in the control store, so that any API process can show one, end it, or wind it up.
 
 At most one trial runs. The process named under `_OWNER` runs it, and every write of that process expects its name
-there. It records each move before sending it, and that write fails if somebody has asked for the end meanwhile.
+there. It writes before each move, and that write fails if somebody has asked for the end meanwhile.
+
+The witness does not keep these entries, so each process remembers the newest trial, and that never steps back.
 """
 
-import asyncio
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 
 import msgspec
 
 from beamloop.control.store import Store
 from beamloop.errors import Unreachable
-from beamloop.model.commands import Command
 from beamloop.model.trials import Ending, Trial
 from beamloop.net.host import Host
 
-INTERRUPT_WITHIN_S = 0.3
+BUSY_ROUNDING_S = 0.15
+RECALL_AGAIN_S = 5.0
 
 _NOW = "trial/now/"
 _OWNER, _NEWEST, _HELD, _END = (_NOW + name for name in ("owner", "newest", "held", "end"))
@@ -34,6 +35,12 @@ class TrialStore:
         self._host, self._store = host, store
         self._copy: dict[str, bytes | None] = {}
         self._changed_s: dict[str, float] = {}
+        self._earlier: dict[str, Trial | None] = {}
+        self._silent_until_s = 0.0
+        self.newest: Trial | None = None
+        self.busy_s = (
+            0.0  # When that trial last took a turn or had a move under way, on this process's clock.
+        )
 
     async def follow(self) -> None:
         async with aclosing(self._store.watch(_NOW)) as updates:
@@ -42,10 +49,22 @@ class TrialStore:
                 changed = [key for key, value in entries.items() if value != self._copy.get(key)]
                 self._changed_s |= dict.fromkeys(changed, self._host.now())
                 self._copy |= entries
+                if _NEWEST in changed and (trial := _decoded(entries[_NEWEST])):
+                    self._remember(trial, as_written=not update.whole)
+
+    def _remember(self, trial: Trial, *, as_written: bool) -> None:
+        if (known := self.newest) and _precedes(trial, known):
+            return
+        if not known or abs(known.busy_unix_s - trial.busy_unix_s) > BUSY_ROUNDING_S or not as_written:
+            # Only the clock on the wall can tell how long an entry has lain in the store.
+            age_s = 0.0 if as_written and known else max(self._host.unix_time() - trial.busy_unix_s, 0.0)
+            self.busy_s = self._host.now() - age_s
+        self.newest = trial
 
     @property
-    def newest(self) -> Trial | None:
-        return _decoded(self._copy.get(_NEWEST))
+    def has_forgotten(self) -> bool:
+        """The store has been lost or rolled back since it held `newest`."""
+        return _decoded(self._copy.get(_NEWEST)) != self.newest
 
     @property
     def held_s(self) -> float:
@@ -62,28 +81,46 @@ class TrialStore:
         return asked if asked and asked.trial_id == trial_id else None
 
     async def read(self, trial_id: str) -> Trial | None:
-        return _decoded(await self._store.get(_key(trial_id)))
+        stored, known = _decoded(await self._store.get(_key(trial_id))), self.newest
+        if known and known.request.id == trial_id and (not stored or _precedes(stored, known)):
+            return known
+        return stored
+
+    async def recall(self, trial_id: str) -> Trial | None:
+        """For display: it may be behind the store, or missing while that is silent."""
+        if self.newest and self.newest.request.id == trial_id:
+            return self.newest
+        if trial_id not in self._earlier and self._host.now() > self._silent_until_s:
+            try:
+                self._earlier[trial_id] = await self.read(trial_id)
+            except Unreachable:
+                self._silent_until_s = self._host.now() + RECALL_AGAIN_S
+        return self._earlier.get(trial_id)
+
+    async def running(self) -> Trial | None:
+        trial = _decoded(await self._store.get(_NEWEST))
+        if self.newest and (not trial or _precedes(trial, self.newest)):
+            trial = self.newest
+        return trial if trial and trial.state == "running" else None
 
     async def begin(self, trial: Trial) -> bytes | None:
         """Returns the owner's name, or None if a trial is running or has had this id."""
-        owner = self._new_word()
-        expected = {_OWNER: None, _key(trial.request.id): None}
-        return (
-            owner
-            if await self._store.commit(expected, {_OWNER: owner, _END: None, **_writes(trial)})
-            else None
-        )
+        owner, entry = self._new_word(), await self._store.get(_NEWEST)
+        if (last := _decoded(entry)) and last.state == "running":
+            return None
+        expected = {_NEWEST: entry, _key(trial.request.id): None}
+        writes = {_OWNER: owner, _END: None, **_writes(trial)}
+        return owner if await self._store.commit(expected, writes) else None
 
-    async def take_over(self) -> bytes | None:
+    async def take_over(self, trial: Trial) -> bytes | None:
         """Returns the new owner's name, or None if the old owner has shown life, or another process was first."""
         owner = self._new_word()
         expected = {key: self._copy.get(key) for key in (_OWNER, _NEWEST)}
-        return owner if await self._store.commit(expected, {_OWNER: owner}) else None
+        return owner if await self._store.commit(expected, {_OWNER: owner, **_writes(trial)}) else None
 
     async def save(self, owner: bytes, trial: Trial) -> bool:
         """False if the trial has another owner now."""
-        release = {_OWNER: None} if trial.state == "ended" else {}
-        return await self._store.commit({_OWNER: owner}, {**_writes(trial), **release})
+        return await self._store.commit({_OWNER: owner}, _writes(trial))
 
     async def save_move(self, owner: bytes, trial: Trial) -> bool:
         """False also if an end was asked for which `end_request` does not show yet."""
@@ -93,21 +130,16 @@ class TrialStore:
         await self._store.commit({}, {_HELD: self._new_word()})
 
     async def ask_to_end(self, request: EndRequest) -> None:
-        """A cancellation, which leads to one more move, never replaces an interruption, which forbids it."""
-        expected = {} if request.ending == "interrupted" else {_END: None}
-        await self._store.commit(expected, {_END: msgspec.json.encode(request)})
-
-    async def interrupt(self, command: Command) -> None:
-        """Anybody's command ends a running trial, also one that is rejected, so that the next is not outdated too."""
-        if (trial := self.newest) and trial.state == "running":
-            reason = f"{command.by or 'Somebody':.100} sent {'Stop' if command.stop else 'a command'}."
-            # The command must not wait long. If it is accepted, the trial finds out by itself.
-            with suppress(TimeoutError, Unreachable):
-                async with asyncio.timeout(INTERRUPT_WITHIN_S):
-                    await self.ask_to_end(EndRequest(trial.request.id, "interrupted", reason))
+        await self._store.commit({}, {_END: msgspec.json.encode(request)})
 
     def _new_word(self) -> bytes:
         return self._host.random.randbytes(8).hex().encode()
+
+
+def _precedes(trial: Trial, other: Trial) -> bool:
+    if trial.request.id != other.request.id:
+        return trial.request.epoch < other.request.epoch
+    return trial.state == "running" and other.state == "ended"
 
 
 def _key(trial_id: str) -> str:

@@ -2,17 +2,20 @@
 
 import asyncio
 import logging
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import Annotated, NoReturn
 
 from fastapi import HTTPException, Path, Request, Response
 from msgspec.structs import replace
 
+from beamloop.api.agent_record import AgentRecord
 from beamloop.api.guard import decoded_body
 from beamloop.api.routes import ANOTHER_EXPERIMENT
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.services import Services
-from beamloop.api.trial_runner import TrialRunner, same_position
+from beamloop.api.trial_course import same_position
+from beamloop.api.trial_runner import TrialRunner
 from beamloop.api.trial_store import EndRequest
 from beamloop.api.trial_wording import with_report
 from beamloop.api.wording import setting_text
@@ -22,16 +25,14 @@ from beamloop.control.agent import rules
 from beamloop.errors import InputError, Unreachable
 from beamloop.model.commands import Command
 from beamloop.model.results import Result, Verdict
-from beamloop.model.trials import ID_PATTERN, Trial, TrialRequest
+from beamloop.model.trials import BEGIN, ID_PATTERN, Trial, TrialRequest, command_id
 
 log = logging.getLogger(__name__)
 
 OWNER_SILENCE_S = 4.0
 LOOK_EVERY_S = 0.5
+FRESH_WITHIN_S = 2.0  # Results that stay stale for so long show that no trial could be judged.
 HOLD_S = 0.25  # A client asks again at once, so it needs no timer, which a browser slows in a hidden tab.
-LATEST_RETURN_S = (
-    60.0  # Of beam at one setting. After longer, people have got used to it, and no move is expected.
-)
 
 TrialId = Annotated[str, Path(pattern=ID_PATTERN)]
 
@@ -41,9 +42,7 @@ class Trials:
 
     def __init__(self, services: Services) -> None:
         self._services, self._store = services, services.trial_store
-        self._begun: asyncio.Queue[TrialRunner] = (
-            asyncio.Queue()
-        )  # The store lets only one trial run at a time.
+        self._begun: asyncio.Queue[TrialRunner] = asyncio.Queue()  # The store lets only one begin at a time.
 
     async def run(self) -> NoReturn:
         while True:
@@ -59,38 +58,60 @@ class Trials:
     async def start(self, request: TrialRequest) -> Trial:
         """Asking again with the same id gives the same trial."""
         if (known := await self._store.read(request.id)) is None:
-            running = self._store.newest
-            if running and running.state == "running":
+            if not (running := await self._store.running()):
+                if trial := await self._begin(request):
+                    return trial
+            elif running.request.id != request.id:
                 raise InputError(_busy(running))
-            current = await self._services.feed.current()
-            trial = with_report(planned(request, current, self._services.cluster))
-            if owner := await self._store.begin(trial):
-                self._begun.put_nowait(TrialRunner(self._services, owner, trial, current))
-                return trial
             if (known := await self._store.read(request.id)) is None:
                 raise InputError("Another trial has just begun. Wait for it, or end it with Stop.")
         if known.request != request:
             raise InputError(f"The id {request.id!r} was used for another trial. Choose a new id.")
         return known
 
-    async def _abandoned(self) -> TrialRunner | None:
-        services, trial = self._services, self._store.newest
-        if not trial or trial.state == "ended" or services.host.now() < self._store.saved_s + OWNER_SILENCE_S:
-            return None
-        current = await services.feed.current()
-        start = await services.feed.epoch(trial.request.epoch) or current
-        if not (owner := await self._store.take_over()):
-            return None
-        trial = replace(
-            trial,
-            ending=trial.ending or "failed",
-            reason=f"{trial.reason} The API process that ran it was lost.".lstrip(),
-        )
-        if current.exposed_frames > LATEST_RETURN_S * services.cluster.detector.rate_hz:
-            trial = replace(
-                trial, ending="interrupted", reason=f"{trial.reason} It was too late to move again."
+    async def _begin(self, request: TrialRequest) -> Trial | None:
+        """The permit comes first, so that any command ends a trial that anybody has seen."""
+        services, host = self._services, self._services.host
+        epochs = await services.feed.epochs()
+        trial = planned(request, await self._next_fresh(epochs[max(epochs)]), services.cluster)
+        _require_cell(trial, (epochs[number] for number in sorted(epochs, reverse=True)))
+        marker = Command(command_id(request.id, BEGIN), request.epoch, by=request.by)
+        if (reply := await services.steering.submit(marker, f"a trial via {host.name}")).status == "unknown":
+            raise Unreachable(f"The trial has not begun. {reply.reason}")
+        await (record := AgentRecord(services.store, request.epoch)).read()
+        if not record.head.permit.allows(request.id):
+            raise InputError(
+                "The trial was stopped before it began, or its id has been used. Ask with a new id."
             )
-        return TrialRunner(services, owner, trial, start)
+        trial = with_report(replace(trial, busy_unix_s=host.unix_time()))
+        if not (owner := await self._store.begin(trial)):
+            return None
+        self._begun.put_nowait(TrialRunner(services, owner, trial, host.now()))
+        return trial
+
+    async def _next_fresh(self, current: Result) -> Result:
+        """On a busy machine, each result may turn stale just before the next comes, though frames are being counted."""
+        feed = self._services.feed
+        with suppress(TimeoutError):
+            async with asyncio.timeout(FRESH_WITHIN_S):
+                while current.edge.stale and current.state == "open":
+                    await feed.news(FRESH_WITHIN_S)
+                    current = feed.held() or current
+        return current
+
+    async def _abandoned(self) -> TrialRunner | None:
+        store, trial = self._store, self._store.newest
+        if trial and trial.state == "ended" and store.has_forgotten:
+            await store.take_over(trial)
+        if not trial or trial.state == "ended" or self._services.host.now() < store.saved_s + OWNER_SILENCE_S:
+            return None
+        lost = (
+            "The control store lost it." if store.has_forgotten else "The API process that ran it was lost."
+        )
+        trial = replace(trial, ending=trial.ending or "failed", reason=f"{trial.reason} {lost}".lstrip())
+        busy_s = store.busy_s
+        owner = await store.take_over(with_report(trial))
+        return TrialRunner(self._services, owner, trial, busy_s) if owner else None
 
 
 def planned(request: TrialRequest, current: Result, cluster: Cluster) -> Trial:
@@ -135,6 +156,18 @@ def planned(request: TrialRequest, current: Result, cluster: Cluster) -> Trial:
     return Trial(request, old, new, verdict=Verdict(request.epoch, indexer=current.indexer))
 
 
+def _require_cell(trial: Trial, newest_first: Iterable[Result]) -> None:
+    """A sample gets back the cell that it last had."""
+    if (sample := trial.new.get("sample")) is not None:
+        last = next(
+            (it for it in newest_first if it.kind == "steady" and it.setting.get("sample") == sample), None
+        )
+        if last and not last.indexing.has_cell:
+            raise InputError(
+                f"A trial is judged by yield, and the sample {sample} has no cell. Steer to it with --cell first."
+            )
+
+
 def _busy(running: Trial) -> str:
     who = running.request.by or "Somebody"
     return f"{who} is trying {setting_text(running.new)}. Wait for that trial, or end it with Stop."
@@ -148,6 +181,17 @@ def add_trial_routes(routes: Routes, services: Services, trials: Trials) -> None
             raise HTTPException(404, f"There is no trial with the id {trial_id!r}.")
         return trial
 
+    def as_of_now(trial: Trial | None) -> Trial | None:
+        now = services.feed.held()
+        left = (
+            trial
+            and now
+            and trial.epoch is not None
+            and now.epoch > trial.epoch
+            and now.setting != trial.setting
+        )
+        return with_report(trial, since_left=True) if trial and left else trial
+
     @routes.post("/trials", TrialRequest, {200: Trial})
     async def start(request: Request) -> Response:
         """Start a trial. It goes back to the old setting and ends unless it is held at least every 3 s."""
@@ -159,12 +203,12 @@ def add_trial_routes(routes: Routes, services: Services, trials: Trials) -> None
     @routes.get("/trials/newest", Trial | None)
     async def newest() -> Response:
         """The trial that is running, or else the last one. Null if there has been none."""
-        return as_json(store.newest)
+        return as_json(as_of_now(store.newest))
 
     @routes.get("/trials/{id}", Trial)
     async def trial(id: TrialId) -> Response:
         """How far a trial has come, or how it ended."""
-        return as_json(await known(id))
+        return as_json(as_of_now(await known(id)))
 
     @routes.post("/trials/{id}/hold", dict, {200: Trial})
     async def hold(id: TrialId) -> Response:

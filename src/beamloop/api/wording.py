@@ -6,8 +6,9 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from beamloop.model.epochs import WITHOUT_A_MOVE
 from beamloop.model.results import Interval, JetStep, Result
-from beamloop.model.trials import has_won
+from beamloop.model.trials import has_won, trial_behind
 
 Tone = Literal["better", "worse", "same", "mixed", "undecided", "moving"]
 
@@ -28,10 +29,16 @@ SYMBOLS: dict[str, str] = {
 }
 
 
-class Headline(msgspec.Struct, frozen=True):
+class Headline(msgspec.Struct, frozen=True, omit_defaults=True):
     tone: Tone
     title: str
     detail: str
+    of_trial: bool = False  # These words take the place of the result's own verdict.
+
+
+def is_of_a_trial(result: Result) -> bool:
+    """Its verdict is against a short stay of the trial that opened it, which only that trial can judge."""
+    return trial_behind(result.cause) is not None and result.verdict.against in (None, result.epoch - 2)
 
 
 def headline(result: Result) -> Headline:
@@ -39,10 +46,9 @@ def headline(result: Result) -> Headline:
     verdict = result.verdict
     if result.kind == "transition":
         return Headline("moving", "Changing", "these frames are saved, but are part of no verdict")
-    if (
-        has_won(result.cause) and verdict.against == result.epoch - 2
-    ):  # That is only the trial's last short stay.
-        return Headline("better", "Won its trial", "the other setting was surely worse")
+    if is_of_a_trial(result):
+        title = "Kept by a trial" if has_won(result.cause) else "Set by a trial"
+        return Headline("undecided", title, "the trial's report has the verdict", of_trial=True)
     if verdict.against is None:
         return Headline("undecided", "First setting", "change a knob to see whether it helps")
     tone: Tone = verdict.yield_ if result.indexing.has_cell else verdict.hit_rate
@@ -55,6 +61,15 @@ def headline(result: Result) -> Headline:
         words = words.replace("Too early to tell", "Undecided").replace("still open", "undecided")
     title, _, detail = words.replace(";", ":").partition(": ")
     return Headline(tone, title, detail)
+
+
+def yield_is_stale(result: Result) -> bool:
+    """Frames are counted, but the figures that need indexing stand still."""
+    return centre_is_silent(result) and result.figures.stale
+
+
+def centre_is_silent(result: Result) -> bool:
+    return result.remote.stale and not result.edge.stale and (result.state, result.kind) == ("open", "steady")
 
 
 def knob_value(value: float | str | None) -> str:
@@ -88,7 +103,7 @@ def position_text(result: Result) -> str:
     """The setting. While knobs move it is where they are, each with its target, or "?" without a readback."""
     if result.kind == "steady" or result.state != "open":
         return setting_text(result.setting)
-    commanded = result.cause not in ("start", "hand", "restart", "late", "leap")
+    commanded = result.cause not in ("start", "hand", *WITHOUT_A_MOVE)
     positions = {}
     for knob, target in result.setting.items():
         here = knob_value(result.readback[knob]) if knob in result.readback else "?"

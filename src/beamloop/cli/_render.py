@@ -15,6 +15,7 @@ from rich.text import Text
 from beamloop.api.wording import (
     SYMBOLS,
     basis_text,
+    centre_is_silent,
     change_text,
     clock_time,
     headline,
@@ -24,6 +25,7 @@ from beamloop.api.wording import (
     percent,
     position_text,
     step_news,
+    yield_is_stale,
 )
 from beamloop.cli import _user_metrics
 from beamloop.cli._tags import tag_line, tag_view
@@ -58,7 +60,8 @@ def plain(text: str, style: str = "") -> Text:
 
 
 def result_view(result: Result, against: Result | None, own: Sequence[UserMetric] = ()) -> RenderableType:
-    tone, title, detail = astuple(headline(result))
+    tone, title, detail, of_trial = astuple(headline(result))
+    against = None if of_trial else against
     stale = is_stale(result)
     parts: list[RenderableType] = []
     if stale:
@@ -72,7 +75,7 @@ def result_view(result: Result, against: Result | None, own: Sequence[UserMetric
         why = f"it has indexed no hit of the last {result.remote.age_s:.0f} s"
         parts.append(Text(f" CENTRE SILENT: {why} ", "bold black on yellow"))
     parts.append(Text.assemble((f"{SYMBOLS[tone]} {title.upper()}", f"bold {COLOURS[tone]}"), "   ", detail))
-    if result.verdict.detail:
+    if result.verdict.detail and not of_trial:
         parts.append(plain(result.verdict.detail))
     if against is not None:
         parts.append(plain(f"against epoch {against.epoch}: {change_text(against.setting, result.setting)}"))
@@ -143,7 +146,7 @@ class EpochTable:
 
 
 def _epoch_cells(result: Result, knobs: list[str], own: Sequence[UserMetric]) -> list[str]:
-    tone, title, _ = astuple(headline(result))
+    tone, title, *_ = astuple(headline(result))
     return [
         str(result.epoch),
         clock_time(result.began_unix_s),
@@ -164,8 +167,8 @@ def _epoch_cells(result: Result, knobs: list[str], own: Sequence[UserMetric]) ->
 
 def result_line(result: Result, own: Sequence[UserMetric] = ()) -> Text:
     """For logs and pipes, where nothing can be redrawn."""
-    tone, title, detail = astuple(headline(result))
-    judged = result.verdict.against is not None
+    tone, title, detail, of_trial = astuple(headline(result))
+    judged = result.verdict.against is not None and not of_trial
     values = ", ".join(f"{m.name} {m.value}{f' ({m.call})' * judged}" for m in metrics(result) if m.interval)
     coverage = result.edge.coverage
     stale = "STALE " * is_stale(result) + "YIELD IS STALE " * yield_is_stale(result)
@@ -177,7 +180,7 @@ def result_line(result: Result, own: Sequence[UserMetric] = ()) -> Text:
         f"{coverage.included:,} of {coverage.captured:,} frames",
         *map(str.strip, _user_metrics.lines(own, result, None)),
         *map(tag_line, result.tags),
-        *filter(None, [result.verdict.detail]),
+        *filter(None, [result.verdict.detail * (not of_trial)]),
         *(f"* {news}" for news in step_news(result)),
         *(f"! {warning}" for warning in result.warnings),
     ]
@@ -186,15 +189,6 @@ def result_line(result: Result, own: Sequence[UserMetric] = ()) -> Text:
 
 def is_stale(result: Result) -> bool:
     return result.edge.stale and result.state == "open"
-
-
-def yield_is_stale(result: Result) -> bool:
-    """Frames are counted, but the figures that need indexing stand still."""
-    return centre_is_silent(result) and result.figures.stale
-
-
-def centre_is_silent(result: Result) -> bool:
-    return result.remote.stale and not result.edge.stale and (result.state, result.kind) == ("open", "steady")
 
 
 class _MetricTable:

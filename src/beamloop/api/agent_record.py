@@ -1,0 +1,45 @@
+"""What the agent has recorded from one epoch on: the epochs, the command under way, and the trial that may move.
+
+It has a move's epoch as soon as that move has settled. It needs no ledger, and outlasts the loss of the store.
+"""
+
+import msgspec
+
+from beamloop.control.agent.state import HEAD_KEY, Head
+from beamloop.control.epoch_map import WATERMARK_KEY, epoch_key
+from beamloop.control.store import Store
+from beamloop.model.epochs import Epoch
+
+EPOCHS_A_READ = 16
+
+
+class AgentRecord:
+    def __init__(self, store: Store, first_epoch: int) -> None:
+        self._store, self._first = store, first_epoch
+        self._watermark: bytes | None = None
+        self.epochs: list[Epoch] = []
+        self.head = Head()
+        self.is_live = False  # An agent has written between the last two reads.
+
+    async def read(self) -> None:
+        """Afterwards it is that of one instant, later than this call. Raises `Unreachable` without the store."""
+        while True:
+            kept = self.epochs[:-1]  # The last one may have been open.
+            first = self._first + len(kept)
+            keys = [epoch_key(number) for number in range(first, first + EPOCHS_A_READ)]
+            entries = await self._store.read(keys=[HEAD_KEY, WATERMARK_KEY, *keys])
+            found = [msgspec.json.decode(entries[key], type=Epoch) for key in keys if key in entries]
+            self.epochs = kept + found
+            if len(found) < EPOCHS_A_READ:
+                break
+        self.head = msgspec.json.decode(entries.get(HEAD_KEY, b"{}"), type=Head)
+        self.is_live, self._watermark = (
+            entries.get(WATERMARK_KEY) != self._watermark,
+            entries.get(WATERMARK_KEY),
+        )
+
+    @property
+    def resting(self) -> Epoch | None:
+        """The current epoch, if it is steady and no command has been accepted against it."""
+        current = self.epochs[-1] if self.epochs else None
+        return current if current and current.kind == "steady" and not self.head.move else None

@@ -1,0 +1,48 @@
+"""A trial as its client sees it."""
+
+import threading
+
+import pytest
+
+import beamloop
+from beamloop.api.trial_wording import with_report
+from beamloop.errors import InputError
+from beamloop.model.results import Interval, Verdict
+from beamloop.model.trials import Trial, TrialRequest
+from tests.api.support import wait_until
+
+
+def test_an_error_of_beamloops_own_in_progress_first_leads_back(hutch):
+    def progress(trial):
+        if trial.state == "running" and hutch.instrument.orders:
+            client.epoch(10**6)
+
+    with beamloop.connect(hutch.urls) as client:
+        with pytest.raises(InputError, match="no epoch"):
+            client.try_setting(jet_um=0.01, progress=progress)
+        trial = client.get("trials/newest", Trial)
+    assert (trial.state, trial.ending, hutch.instrument.values["jet_um"]) == ("ended", "cancelled", 0)
+
+
+def test_a_trial_is_refused_if_results_stay_stale_and_not_if_one_is_late(hutch):
+    with beamloop.connect(hutch.urls) as client:
+        hutch.publishing = False
+        wait_until(lambda: client.current().edge.stale)
+        with pytest.raises(InputError, match="No fresh frames"):
+            client.try_setting(jet_um=0.01, max_moves=4)
+        assert hutch.instrument.orders == []
+        threading.Timer(0.2, setattr, (hutch, "publishing", True)).start()
+        assert client.try_setting(jet_um=0.01, max_moves=4).ending == "limit"
+
+
+@pytest.mark.parametrize(
+    ("ratio", "bound"),
+    [
+        (Interval(0.004, 0.001, 0.02), "surely below -90.0%"),
+        (Interval(200, 50, 900), "surely above +900.0%"),
+        (Interval(1, 0.01, 100), "not bounded"),
+    ],
+)
+def test_a_very_large_change_has_a_bound(ratio, bound):
+    trial = Trial(TrialRequest("t", 0), {"a": 1.0}, {"a": 2.0}, verdict=Verdict(change={"yield": ratio}))
+    assert with_report(trial).report[1].endswith(f"and {bound}.")
