@@ -1,7 +1,7 @@
 """The Python client: `beamloop.connect(url)`.
 
 Whichever API process answers, a client never returns an older current result of one experiment than it did before,
-and ages results on its own timer. A command keeps its id through every retry, so it applies at most once.
+and ages results on its own timer. Only a result that it returns counts as shown to the caller.
 """
 
 import math
@@ -17,13 +17,14 @@ from urllib.parse import quote, urlencode
 
 import msgspec
 
+from beamloop.api.command_sender import RETRY_PAUSE_S, CommandSender, checked
 from beamloop.api.completeness_wording import Worded
-from beamloop.api.held import Held, StreamClock
-from beamloop.api.transport import Answer, Transport, refusal
+from beamloop.api.held import Held, StreamClock, aged
+from beamloop.api.transport import Transport, decoded
 from beamloop.api.trial_client import attend
 from beamloop.api.wording import METRIC_NAMES
 from beamloop.config.api import DEFAULT_URL
-from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable
+from beamloop.errors import BeamloopError, InputError, Refused, Unreachable
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.completeness import Aim
 from beamloop.model.indexing import Reindex
@@ -32,9 +33,7 @@ from beamloop.model.trials import DEFAULT_MOVES, DEFAULT_SECONDS, Trial, TrialRe
 from beamloop.model.user_metrics import UserMetric, UserMetrics
 
 T = TypeVar("T")
-R = TypeVar("R", Command, TrialRequest)
 
-RETRY_PAUSE_S = 0.05
 STALE_REPEAT_S = 1.0
 REINDEXING_POLL_S = 0.5
 
@@ -66,11 +65,11 @@ class Client:
         self._name = name
         self._held = Held()
         self._news = threading.Condition()
-        self._steering = threading.Lock()
-        self._seen_epoch: int | None = None  # The newest that the caller was shown since its last move.
-        self._moved_from = -1  # The epoch that the last accepted command ended.
-        self._experiment = ""  # That of the last result shown. Epochs are numbered anew in each.
-        self.last_command: Command | None = None
+        self._sender = CommandSender(transport, self._newest)
+
+    @property
+    def last_command(self) -> Command | None:
+        return self._sender.last_command
 
     def __enter__(self) -> Self:
         return self
@@ -81,17 +80,11 @@ class Client:
     def get(self, path: str, kind: type[T] | Any = Any) -> T:
         """Any resource below /api/v1/, such as "epochs/4/windows". The path may be given in full."""
         below = path.lstrip("/").removeprefix("api/v1/")
-        return _decoded(self._transport.request(f"/api/v1/{below}"), kind)
+        return decoded(self._transport.request(f"/api/v1/{below}"), kind)
 
     def current(self) -> Result:
         """The current epoch's result. While no API answers, it is the last one known, growing stale."""
-        try:
-            answer = self._transport.request("/api/v1/epochs/current")
-            self._accept(_decoded(answer, Result), answer.requested_s)
-        except Unreachable:
-            if self._held.result is None:
-                raise
-        return self._show()
+        return self._shown(self._newest())
 
     def epoch(self, number: int) -> Result:
         return self.get(f"epochs/{number}", Result)
@@ -113,7 +106,7 @@ class Client:
         if unknown := aim.keys() - Aim.__struct_fields__:
             raise InputError(f"{min(unknown)} is not one of {', '.join(Aim.__struct_fields__)}.")
         query = urlencode({name: value for name, value in aim.items() if value is not None})
-        path = f"epochs/{self.current().epoch if epoch is None else epoch}/completeness?{query}"
+        path = f"epochs/{self._newest().epoch if epoch is None else epoch}/completeness?{query}"
         began_s = time.monotonic()
         while True:
             answer: Worded = self.get(path, Worded)
@@ -133,25 +126,8 @@ class Client:
 
         It reconnects by itself. A result that turns stale is given again at once, and then every second.
         """
-        deadline_s = time.monotonic() + timeout_s
-        self.current()
-        done = threading.Event()
-        failures: list[BeamloopError] = []
-        threading.Thread(target=self._follow, args=(done, failures), daemon=True).start()
-        try:
-            while not failures:
-                result = self._show()
-                yield result
-                with self._news:
-                    if self._held.result and self._held.result.version == result.version:
-                        now_s = time.monotonic()
-                        wake_s = now_s + STALE_REPEAT_S if result.edge.stale else self._held.stale_at_s
-                        self._news.wait(min(wake_s, deadline_s) - now_s)
-                if time.monotonic() >= deadline_s:
-                    return
-            raise failures[0]
-        finally:
-            done.set()
+        with closing(self._watch(timeout_s)) as results:
+            yield from map(self._shown, results)
 
     def steer(
         self,
@@ -169,40 +145,20 @@ class Client:
     ) -> Reply:
         """Ask for a move: `steer(jet_um=5)`, `steer({"jet_um": 5})`, `steer(step={"jet_um": -2})`.
 
-        It is issued against `epoch`: by default the one that this client last showed, so that it is
-        rejected if somebody else has moved since. A stop is issued against the newest epoch, shown or not. The
-        reply is `unknown` if no decision was heard within `timeout_s`; then `retry()` asks again.
+        It is issued against `epoch`: by default the one that this client last showed, or that its own commands have
+        led to, so that it is rejected if somebody else has moved since. A stop is issued against the newest epoch,
+        shown or not. The reply is `unknown` if no decision was heard within `timeout_s`; then `retry()` asks again.
         """
-        with self._steering:
-            stops_any_epoch = stop and epoch is None and id is None
-            previous = self.last_command
-            repeated = previous if previous and previous.id == id else None
-            if repeated and epoch is None:
-                epoch = repeated.epoch
-            if epoch is None:
-                looks_again = self._seen_epoch is None or stop or confirm
-                epoch = self.current().epoch if looks_again else self._seen_epoch
-            follows = previous and not stop and previous.experiment in ("", self._experiment)
-            after = previous.id if previous and follows else None
-            fields = {
-                "id": id or secrets.token_hex(8),
-                "epoch": epoch,
-                "set": {**(set or {}), **knobs},
-                "step": dict(step or {}),
-                "stop": stop,
-                "confirm": confirm,
-                "cell": cell,
-                "reindex": reindex,
-                "after": repeated.after if repeated else after,
-                "experiment": repeated.experiment if repeated else self._experiment,
-                "by": self._name,
-            }
-            command, deadline_s = _command(fields), time.monotonic() + timeout_s
-            reply = self._send(command, deadline_s)
-            while stops_any_epoch and reply.status == "rejected" and reply.epoch not in (None, command.epoch):
-                command = _command(fields | {"id": secrets.token_hex(8), "epoch": reply.epoch})
-                reply = self._send(command, deadline_s)
-            return reply
+        fields = {
+            "set": {**(set or {}), **knobs},
+            "step": dict(step or {}),
+            "stop": stop,
+            "confirm": confirm,
+            "cell": cell,
+            "reindex": reindex,
+            "by": self._name,
+        }
+        return self._sender.send(fields, epoch, id, timeout_s)
 
     def reindex(
         self,
@@ -218,15 +174,13 @@ class Client:
         Each is the text of its file. With neither, earlier epochs get what is in force now. `epochs` chooses them.
         It is a command like those of `steer`, and by default is issued against the newest epoch.
         """
-        if epoch is None and id is None:
-            epoch = self.current().epoch
         request = Reindex(geometry, cell, None if epochs is None else tuple(epochs))
         return self.steer(reindex=request, epoch=epoch, id=id)
 
     def advice(self, epoch: int | None = None, timeout_s: float = 60.0) -> Advice:
         """What a sample of hits says about the geometry and the cell. It waits for the first, as `follow` would."""
-        with closing(self.follow(epoch, timeout_s)) as results:
-            if advice := next((it.advice for it in results if it.advice), None):
+        with closing(self._follow(epoch, timeout_s)) as results:
+            if advice := next((it.advice for it, _ in results if it.advice), None):
                 return advice
         raise Unreachable(
             f"There is no advice after {timeout_s:g} s. It needs hits without ice or salt, and some idle CPU time on "
@@ -237,7 +191,7 @@ class Client:
         """Apply its offer, as by `reindex`. It is rejected if what the advice was measured on has changed since."""
         if advice.offer is None:
             raise InputError("No correction is on offer, so nothing was changed.")
-        return self.steer(reindex=advice.offer, epoch=self.current().epoch)
+        return self.steer(reindex=advice.offer)
 
     def decision(self, reply: Reply) -> Decision:
         """What has become of a command."""
@@ -278,35 +232,30 @@ class Client:
         `progress` is called a few times a second, and must return within one. After an exception, such as that of
         Ctrl-C, the trial goes back to the old setting, and `progress` is told so before the exception goes on.
         """
-        if epoch is None:
-            epoch = self.current().epoch if self._seen_epoch is None else self._seen_epoch
         fields = {
             "id": secrets.token_hex(6),
-            "epoch": epoch,
+            "epoch": self._sender.known_epoch() if epoch is None else epoch,
             "set": {**(set or {}), **knobs},
             "step": dict(step or {}),
             "max_seconds": max_seconds,
             "max_moves": max_moves,
             "by": self._name,
-            "experiment": self._experiment,
+            "experiment": self._sender.experiment,
         }
 
         def post(path: str, body: object) -> Trial:
-            return _decoded(self._transport.request(f"/api/v1/{path}", msgspec.json.encode(body)), Trial)
+            return decoded(self._transport.request(f"/api/v1/{path}", msgspec.json.encode(body)), Trial)
 
         def show(trial: Trial) -> None:
             if trial.state == "ended" and trial.epoch is not None:
-                self._seen_epoch, self._moved_from = trial.epoch, trial.epoch - 1
+                self._sender.note_trial_ended(trial.epoch)
             progress(trial)
 
-        return attend(post, _request(fields, TrialRequest, "trial"), show)
+        return attend(post, checked(fields, TrialRequest, "trial"), show)
 
     def retry(self, timeout_s: float = 10.0) -> Reply:
         """Send the last command again, unchanged. It still applies at most once."""
-        with self._steering:
-            if self.last_command is None:
-                raise InputError("This client has sent no command, so there is none to retry.")
-            return self._send(self.last_command, time.monotonic() + timeout_s)
+        return self._sender.retry(timeout_s)
 
     def wait_for_verdict(
         self,
@@ -319,80 +268,135 @@ class Client:
     ) -> Result:
         """The first fresh result of `epoch` that has a verdict on `metric`; at `timeout_s`, its latest one.
 
-        By default it is the steady epoch that follows this client's last move, or else the current one, and it is
-        judged against the one before it. Raises `Unreachable` if that epoch has not begun in time.
+        By default it is the first steady epoch with frames after this client's last move, or else the current one,
+        and it is judged against the one before it. Raises `Unreachable` if that epoch has not begun in time.
         With `tag`, it waits for the verdict in `result.tag(tag)`.
         """
         if tag is not None and against is not None:
             raise InputError("A tag is judged only against the epoch before. Leave out `against` or `tag`.")
         if metric not in METRIC_NAMES:
             raise InputError(f"There is no verdict on {metric!r}. Choose one of: {', '.join(METRIC_NAMES)}.")
-        latest = None
-        with closing(self.follow(epoch, timeout_s)) as results:
-            for result in results:
+        latest, latest_s = None, 0.0
+        with closing(self._follow(epoch, timeout_s)) as results:
+            for result, awaits_frames in results:
                 with suppress(Unreachable):
+                    asked_s = time.monotonic()
                     latest = result if against is None else self.compare(against, result.epoch)
-                    if _is_answer(latest, metric, tag):
+                    latest_s = asked_s
+                    if not awaits_frames and _is_answer(_aged_since(latest, latest_s), metric, tag):
                         break
         if latest is None:
             raise Unreachable(
                 f"No steady epoch could be judged within {timeout_s:g} s. See `beamloop status`."
             )
-        return latest
+        return self._shown(_aged_since(latest, latest_s))
 
     def follow(self, epoch: int | None = None, timeout_s: float = math.inf) -> Generator[Result, None, None]:
         """Like `watch`, for one steady epoch, chosen as in `wait_for_verdict`. It goes on after the epoch closes."""
-        number = epoch if epoch is not None or self._moved_from < 0 else self._moved_from + 1
-        with closing(self.watch(timeout_s)) as results:
-            for current in results:
-                number = current.epoch if number is None else number
-                with suppress(Unreachable):
-                    while number <= current.epoch:
-                        result = current if number == current.epoch else self.epoch(number)
-                        if result.kind == "steady":
-                            yield result
-                            break
-                        if epoch is not None:
-                            raise InputError(f"Epoch {epoch} is a transition, so it gets no verdict.")
-                        number += 1
+        with closing(self._follow(epoch, timeout_s)) as results:
+            yield from (self._shown(result) for result, _ in results)
 
     def wait_for_move(self, reply: Reply, timeout_s: float = 300.0) -> None:
-        """Wait until the move has settled. Raises `Refused` if it was rejected or failed."""
+        """Wait until the move has settled. Raises `Refused` if it was rejected or failed.
+
+        While the reply is `unknown`, the command is sent again under its id.
+        """
         deadline_s = time.monotonic() + timeout_s
-        while time.monotonic() < deadline_s:
+        while True:
+            if reply.status == "unknown":
+                reply = self._sender.pursue(reply)
+            if reply.status == "rejected":
+                raise Refused(reply.reason)
             with suppress(Unreachable):
-                answer = self._transport.request(f"/api/v1/commands/{quote(reply.id, safe='')}")
-                if answer.status != 404:
-                    decision = _decoded(answer, Decision)
-                    if decision.state == "settled":
-                        return
-                    if decision.state in ("rejected", "failed"):
-                        failure = decision.failure and f"The move failed. {decision.failure}"
-                        raise Refused(failure or decision.reply.reason)
+                if (decision := self._sender.decision(reply.id)) and decision.state == "settled":
+                    return
+                if decision and decision.state in ("rejected", "failed"):
+                    failure = decision.failure and f"The move failed. {decision.failure}"
+                    raise Refused(failure or decision.reply.reason)
+            if time.monotonic() >= deadline_s:
+                raise Unreachable(
+                    f"Command {reply.id} has not settled within {timeout_s:g} s. See `beamloop status`."
+                )
             time.sleep(RETRY_PAUSE_S)
-        raise Unreachable(
-            f"Command {reply.id} has not settled within {timeout_s:g} s. See `beamloop status`."
-        )
+
+    def _newest(self) -> Result:
+        try:
+            answer = self._transport.request("/api/v1/epochs/current")
+            self._accept(decoded(answer, Result), answer.requested_s)
+        except Unreachable:
+            if self._held.result is None:
+                raise
+        return self._aged()
+
+    def _watch(self, timeout_s: float) -> Generator[Result, None, None]:
+        deadline_s = time.monotonic() + timeout_s
+        self._newest()
+        done = threading.Event()
+        failures: list[BeamloopError] = []
+        threading.Thread(target=self._read_stream, args=(done, failures), daemon=True).start()
+        try:
+            while not failures:
+                result = self._aged()
+                yield result
+                with self._news:
+                    if self._held.result and self._held.result.version == result.version:
+                        now_s = time.monotonic()
+                        wake_s = now_s + STALE_REPEAT_S if result.edge.stale else self._held.stale_at_s
+                        self._news.wait(min(wake_s, deadline_s) - now_s)
+                if time.monotonic() >= deadline_s:
+                    return
+            raise failures[0]
+        finally:
+            done.set()
+
+    def _follow(self, epoch: int | None, timeout_s: float) -> Generator[tuple[Result, bool], None, None]:
+        """With each result, whether it only stands in for the epoch that will have its setting's first frames."""
+        number = epoch
+        with closing(self._watch(timeout_s)) as results:
+            for current in results:
+                if number is None:
+                    if not self._sender.knows_last_outcome():
+                        continue
+                    moved_from = self._sender.moved_from
+                    has_moved = moved_from is not None and self._sender.experiment in ("", current.experiment)
+                    number = (moved_from or 0) + 1 if has_moved else current.epoch
+                with suppress(Unreachable):
+                    result = self._first_steady(number, current)
+                    if epoch is not None and epoch <= current.epoch and (not result or result.epoch != epoch):
+                        raise InputError(f"Epoch {epoch} is a transition, so it gets no verdict.")
+                    awaits_frames = False
+                    while epoch is None and result and _is_empty(result):
+                        later = self._first_steady(result.epoch + 1, current)
+                        if later is None or later.setting != result.setting:
+                            awaits_frames = later is None
+                            break
+                        result = later
+                    if result:
+                        number = result.epoch
+                        yield result, awaits_frames
+
+    def _first_steady(self, first: int, current: Result) -> Result | None:
+        numbers = range(first, current.epoch + 1)
+        results = (current if number == current.epoch else self.epoch(number) for number in numbers)
+        return next((it for it in results if it.kind == "steady"), None)
+
+    def _shown(self, result: Result) -> Result:
+        self._sender.note_shown(result)
+        return result
 
     def _accept(self, result: Result, as_of_s: float) -> None:
         with self._news:
             if self._held.accept(result, as_of_s):
                 self._news.notify_all()
 
-    def _show(self) -> Result:
+    def _aged(self) -> Result:
         with self._news:
             result = self._held.shown(time.monotonic())
         if result is None:
             raise AssertionError("a result is fetched before any is shown")
-        if result.experiment != self._experiment:
-            if self._experiment:
-                self._seen_epoch, self._moved_from = None, -1
-            self._experiment = result.experiment
-        if result.epoch > self._moved_from and result.kind == "steady":
-            self._seen_epoch = result.epoch
         return result
 
-    def _follow(self, done: threading.Event, failures: list[BeamloopError]) -> None:
+    def _read_stream(self, done: threading.Event, failures: list[BeamloopError]) -> None:
         clock = StreamClock(time.monotonic())
         while not done.is_set():
             clock.reopen(time.monotonic())
@@ -411,23 +415,13 @@ class Client:
                 failures.append(error)
                 return
 
-    def _send(self, command: Command, deadline_s: float) -> Reply:
-        before, self.last_command = self.last_command, command
-        while True:
-            try:
-                answer = self._transport.request("/api/v1/commands", msgspec.json.encode(command))
-                break
-            except Unreachable as error:
-                if time.monotonic() >= deadline_s:
-                    return Reply("unknown", command.id, reason=str(error))
-                time.sleep(RETRY_PAUSE_S)
-        if answer.status not in (200, 409):  # It never reached the log, so nothing may come `after` it.
-            self.last_command = before
-            raise refusal(answer)
-        reply = msgspec.json.decode(answer.body, type=Reply)
-        if reply.status == "accepted" and command.epoch > self._moved_from:
-            self._moved_from, self._seen_epoch = command.epoch, None
-        return reply
+
+def _is_empty(result: Result) -> bool:
+    return result.state != "open" and not result.edge.coverage.captured
+
+
+def _aged_since(result: Result, since_s: float) -> Result:
+    return aged(result, time.monotonic() - since_s) if result.state == "open" else result
 
 
 def _is_answer(result: Result, metric: str, tag: str | None) -> bool:
@@ -436,28 +430,3 @@ def _is_answer(result: Result, metric: str, tag: str | None) -> bool:
         return True
     decided = verdict[metric if result.indexing.has_cell else "hit_rate"] != "undecided"
     return bool(decided) and not (result.state == "open" and result.edge.stale)
-
-
-def _command(fields: dict[str, Any]) -> Command:
-    return _request(fields, Command, "command")
-
-
-def _request(fields: dict[str, Any], kind: type[R], name: str) -> R:
-    try:
-        # numpy numbers, which scans are made of, become plain ones on the way.
-        command = msgspec.convert(msgspec.to_builtins(fields, enc_hook=lambda value: value.item()), kind)
-    except (msgspec.ValidationError, AttributeError, ValueError) as error:
-        raise InputError(f"This is not a {name}: {error}.") from None
-    for knob, value in (command.set | command.step).items():
-        if isinstance(value, float) and not math.isfinite(value):
-            raise InputError(f"{knob} cannot be {value}. Give a finite number.")
-    return command
-
-
-def _decoded(answer: Answer, kind: type[T]) -> T:
-    if answer.status != 200:
-        raise refusal(answer)
-    try:
-        return msgspec.json.decode(answer.body, type=kind)
-    except msgspec.DecodeError as error:
-        raise Corrupt(f"The answer is not beamloop's ({error}). Check the address.") from None

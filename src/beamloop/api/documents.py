@@ -8,6 +8,8 @@ from beamloop.api.wording import Headline
 from beamloop.model.results import Interval, Result
 from beamloop.net.restarts import Restart
 
+MAX_OWN_COMMANDS = 16  # That a sender names when it asks for a sequel.
+
 NodeState = Literal[
     "ready", "standby", "starting", "silent", "stuck", "left", "joining", "draining", "retired"
 ]
@@ -41,6 +43,12 @@ class Instrument(msgspec.Struct, frozen=True):
     rate_hz: float
     knobs: dict[str, tuple[float, float] | None]  # Each one's limits. None for a knob that takes a name.
     manual: list[str]  # The knobs that a person sets, and confirms.
+
+
+class Sequel(msgspec.Struct, frozen=True):
+    """The newest epoch that holds no news for a sender, against which its next command is issued."""
+
+    epoch: int
 
 
 class News(msgspec.Struct, frozen=True):

@@ -1,26 +1,31 @@
 """The routes for results and commands. Their docstrings are the text of /openapi.json."""
 
+import asyncio
 import logging
 from typing import Annotated, Literal
 
 import msgspec
 from fastapi import HTTPException, Path, Query, Request, Response
 
-from beamloop.api.documents import NodeReport
+from beamloop.api.documents import MAX_OWN_COMMANDS, NodeReport, Sequel
 from beamloop.api.guard import decoded_body
 from beamloop.api.schema import Routes, as_json
+from beamloop.api.sequel import sequel
 from beamloop.api.services import Services
 from beamloop.api.workers import summarised
 from beamloop.control.steering import read_decision
+from beamloop.errors import InputError, Unreachable
 from beamloop.ledger import queries
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.results import FrameList, FrameStory, Result, Window
+from beamloop.model.trials import trial_behind
 
 log = logging.getLogger(__name__)
 
 Number = Annotated[int, Path(ge=0, lt=1 << 63)]
 Count = Annotated[int, Query(ge=0, lt=1 << 63)]
 
+SEQUEL_WITHIN_S = 1.0
 STATUS_OF_REPLY = {"accepted": 200, "rejected": 409, "unknown": 503}
 ANOTHER_EXPERIMENT = (
     "Another experiment has begun at this address since that epoch was shown. "
@@ -36,8 +41,10 @@ async def known_epoch(services: Services, number: int) -> Result:
 
 
 async def compared(services: Services, number: int, against: int) -> Result:
-    result, _ = await known_epoch(services, number), await known_epoch(services, against)
+    for epoch in (number, against):
+        await known_epoch(services, epoch)
     answer = await services.ask_ledger(queries.CompareQuery(number, against), queries.CompareAnswer)
+    result = await known_epoch(services, number)  # An age holds at the moment of sending.
     return msgspec.structs.replace(result, verdict=answer.verdict, indexer=answer.verdict.indexer)
 
 
@@ -106,15 +113,29 @@ def add_command_routes(routes: Routes, services: Services) -> None:
         example = '{"id": "c1", "epoch": 6, "set": {"distance_mm": 120}}'
         command = await decoded_body(request, Command, "command", example)
         sender = request.client.host if request.client else ""
+        if trial_behind(command.id) and not command.withdraw:
+            raise InputError(
+                f"Ids such as {command.id!r:.80} are kept for trials. Begin yours with another word."
+            )
         if command.experiment and not command.stop and command.experiment != services.feed.experiment:
             reply = Reply("rejected", command.id, reason=ANOTHER_EXPERIMENT)
         else:
             # The log is all of one experiment, and a retry that does not name it is still the same command.
             command = msgspec.structs.replace(command, experiment="")
-            await services.trial_store.interrupt(command)
             reply = await services.steering.submit(command, f"{sender} via {services.host.name}")
         log.info("%s sent %.1000r: %r", sender, command, reply)
         return as_json(reply, STATUS_OF_REPLY[reply.status])
+
+    @routes.get("/epochs/{n}/sequel", Sequel)
+    async def sequel_of(
+        n: Number, own: Annotated[tuple[str, ...], Query(max_length=MAX_OWN_COMMANDS)] = ()
+    ) -> Response:
+        """The newest epoch up to which nothing has moved since this one, but by the commands with the ids in `own`."""
+        try:
+            async with asyncio.timeout(SEQUEL_WITHIN_S):
+                return as_json(Sequel(await sequel(services.store, n, own)))
+        except TimeoutError:
+            raise Unreachable("The control store is not answering.") from None
 
     @routes.get("/commands/{id:path}", Decision)
     async def command(id: str) -> Response:

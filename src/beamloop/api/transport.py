@@ -3,6 +3,7 @@
 It is built on `http.client`, which a short command imports in a fraction of the time of any other client.
 """
 
+import queue
 import ssl
 import threading
 import time
@@ -10,15 +11,17 @@ from collections.abc import Iterator, Sequence
 from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
 
 from beamloop.api.documents import Problem
 from beamloop.config.api import names_loopback
-from beamloop.errors import InputError, Refused, Unreachable
+from beamloop.errors import Corrupt, InputError, Refused, Unreachable
 from beamloop.model.commands import Reply
+
+T = TypeVar("T")
 
 ANSWER_WITHIN_S = 5.0
 STREAM_SILENCE_S = 0.75  # Three of the server's keep-alives. After it, another address is tried.
@@ -53,17 +56,19 @@ class Transport:
         self._lock = threading.Lock()
         self._idle: dict[str, tuple[HTTPConnection, float]] = {}
 
-    def request(self, path: str, body: bytes | None = None) -> Answer:
-        """The first answer that is not "unavailable". A request may be sent more than once."""
-        failures, advice = [], "Check that the cluster runs, and its address."
-        for url in list(self._urls):
-            try:
-                answer = self._exchange(url, path, body)
-            except (OSError, HTTPException) as error:
-                failures.append(f"{url}: {error}")
+    def request(self, path: str, body: bytes | None = None, *, everywhere: bool = False) -> Answer:
+        """The first answer that is not "unavailable". A request may be sent more than once.
+
+        With `everywhere`, all addresses are asked at once, so that one that hangs costs no time.
+        """
+        urls, failures, advice = self._urls, [], "Check that the cluster runs, and its address."
+        in_turn = (self._attempt(url, path, body) for url in urls)
+        for url, answer in self._attempts(urls, path, body) if everywhere and len(urls) > 1 else in_turn:
+            if isinstance(answer, Exception):
+                failures.append(f"{url}: {answer}")
+            elif answer.status < 500:
+                return answer
             else:
-                if answer.status < 500:
-                    return answer
                 failures.append(f"{url}: {_detail(answer).rstrip('.')}")
                 advice = "Try again, or see which node is in trouble with `beamloop status`."
             self._demote(url)
@@ -94,6 +99,23 @@ class Transport:
         with self._lock:
             while self._idle:
                 self._idle.popitem()[1][0].close()
+
+    def _attempt(self, url: str, path: str, body: bytes | None) -> tuple[str, Answer | Exception]:
+        try:
+            return url, self._exchange(url, path, body)
+        except (OSError, HTTPException) as error:
+            return url, error
+
+    def _attempts(
+        self, urls: Sequence[str], path: str, body: bytes | None
+    ) -> Iterator[tuple[str, Answer | Exception]]:
+        """As they end. The threads are daemons, since a command must not wait for them in order to exit."""
+        ended: queue.SimpleQueue[tuple[str, Answer | Exception]] = queue.SimpleQueue()
+        for url in urls:
+            threading.Thread(
+                target=lambda url=url: ended.put(self._attempt(url, path, body)), daemon=True
+            ).start()
+        return (ended.get() for _ in urls)
 
     def _exchange(self, url: str, path: str, body: bytes | None) -> Answer:
         with self._lock:
@@ -132,6 +154,15 @@ class Transport:
         self._urls = sorted(self._urls, key=url.__eq__)
 
 
+def decoded(answer: Answer, kind: type[T]) -> T:
+    if answer.status != 200:
+        raise refusal(answer)
+    try:
+        return msgspec.json.decode(answer.body, type=kind)
+    except msgspec.DecodeError as error:
+        raise Corrupt(f"The answer is not beamloop's ({error}). Check the address.") from None
+
+
 def refusal(answer: Answer) -> Exception:
     if answer.status >= 500:
         return Unreachable(_detail(answer))
@@ -154,5 +185,5 @@ def _checked(url: str) -> str:
     with suppress(ValueError):
         parts = urlsplit(url)
         if parts.scheme in ("http", "https") and parts.hostname and parts.port != 0 and " " not in url:
-            return url
+            return parts.geturl()  # With its scheme in small letters.
     raise InputError(f"{url!r} is not an API address. One looks like http://127.0.0.1:8750.")

@@ -1,17 +1,20 @@
 """`beamloop steer`: ask for a change of setting."""
 
 import re
+import shlex
 import sys
-from contextlib import suppress
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from beamloop.api.documents import Instrument
+from beamloop.api.wording import setting_text
 from beamloop.cli._options import Json, Url, print_json
 from beamloop.config.instrument import REDUCTION_KNOBS
-from beamloop.errors import InputError, Unreachable
+from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.indexing import NO_CELL
 
 if TYPE_CHECKING:
@@ -19,6 +22,7 @@ if TYPE_CHECKING:
     from beamloop.model.commands import Reply
 
 EXIT_CODES = {"accepted": 0, "rejected": 1, "unknown": 3}
+_FILE_KNOBS = ("geometry", "mask", "calibration")
 _MINUS_SIGNS = re.compile(
     "[\u2010-\u2013\u2212\ufe63\uff0d]"
 )  # As a word processor or a web page writes one.
@@ -42,18 +46,26 @@ def steer(
         bool, typer.Option("--no-cell", help="With sample=NAME: its cell is not known, so find it.")
     ] = False,
     stop: Annotated[bool, typer.Option("--stop", help="Halt the move that is under way.")] = False,
-    confirm: Annotated[bool, typer.Option("--confirm", help="Say that a manual knob has been set.")] = False,
+    confirm: Annotated[
+        bool, typer.Option("--confirm", help="Say that a manual knob has been set, and to what.")
+    ] = False,
     wait: Annotated[float, typer.Option(min=0, help="Wait up to this many seconds for the verdict.")] = 0,
 ) -> None:
     """Move one or more knobs. Exits with 0 if accepted, 1 if rejected or failed, and 3 if the outcome is unknown."""
     from beamloop.api.client import connect
 
     targets, steps = parse_moves(moves or [])
-    if bool(targets) + bool(steps) + stop + confirm != 1:
+    if bool(targets or confirm) + bool(steps) + stop != 1:
         raise InputError("Give either targets (jet_um=5), or steps (jet_um+=5), or --stop, or --confirm.")
     if cell and no_cell:
         raise InputError("Give either --cell or --no-cell.")
     with connect(url) as client:
+        instrument = instrument_of(client, command_id) if moves else None
+        targets, steps = parse_moves(moves or [], named_knobs(instrument) if instrument else ())
+        if confirm:
+            if targets and epoch is None and command_id is None:
+                _require_request(client, targets)
+            targets = {}
         unknown = NO_CELL if no_cell else None
         cell_text = cell.read_text(encoding="utf-8-sig", errors="replace") if cell else unknown
         reply = client.steer(
@@ -67,32 +79,77 @@ def steer(
         else:
             say_unless_accepted(client, reply, "stopped" if stop else "moved")
         if reply.status == "accepted":
-            if (targets or steps) and not as_json:
-                _ask_for_hands(client, {*targets, *steps})
-            if targets.keys() & REDUCTION_KNOBS:  # Only the edge nodes can tell whether a file is usable.
-                client.wait_for_move(reply)
+            with still_accepted():
+                if not as_json and (confirm or (instrument and {*targets, *steps} & {*instrument.manual})):
+                    _say_what_hands_do(client, reply)
+                if targets.keys() & REDUCTION_KNOBS:  # Only the edge nodes can tell whether a file is usable.
+                    client.wait_for_move(reply)
+                if wait:
+                    _show_verdict(client, wait, as_json)
             if wait:
-                _show_verdict(client, wait, as_json)
                 with suppress(Unreachable):  # A motor that stalls gives a verdict too, on the wrong setting.
-                    client.wait_for_move(reply, timeout_s=0.1)
+                    client.wait_for_move(reply, timeout_s=0)
     raise typer.Exit(EXIT_CODES[reply.status])
+
+
+def instrument_of(client: "Client", command_id: str | None = None) -> Instrument:
+    try:
+        return client.get("instrument", Instrument)
+    except Unreachable as error:
+        if command_id is None:
+            raise
+        print(
+            f"The outcome is unknown. {error}\nTo find out without moving twice, repeat this.",
+            file=sys.stderr,
+        )
+        raise typer.Exit(EXIT_CODES["unknown"]) from None
+
+
+def named_knobs(instrument: Instrument) -> set[str]:
+    return {knob for knob, limits in instrument.knobs.items() if limits is None}
+
+
+@contextmanager
+def still_accepted() -> Iterator[None]:
+    """For whatever follows an acceptance. A script that took a lost API for a rejection would move twice."""
+    try:
+        yield
+    except Unreachable as error:
+        print(f"The command stands, but what came of it cannot be shown. {error}", file=sys.stderr)
 
 
 def say_unless_accepted(client: "Client", reply: "Reply", undone: str) -> None:
     if reply.status == "rejected":
         print(f"Rejected, and nothing was {undone}. {reply.reason}", file=sys.stderr)
-    elif reply.status == "unknown" and client.last_command:
+    elif reply.status == "unknown":
+        sent = client.last_command
+        epoch = f" --epoch {sent.epoch}" if sent and sent.id == reply.id else ""
+        advice = f"To find out without moving twice, repeat this with: --id {reply.id}{epoch}"
+        if undone == "stopped":  # A stop under the same id would be tied to an epoch that may be outdated.
+            advice = "The motors may still be moving. Repeat this."
+        print(f"The outcome is unknown. {reply.reason}\n{advice}", file=sys.stderr)
+
+
+def _require_request(client: "Client", fitted: Mapping[str, float | str]) -> None:
+    """The confirmation is then issued against the epoch that is looked at here."""
+    setting = client.current().setting
+    asked = {knob: setting.get(knob, "?") for knob in fitted}
+    if asked != fitted:
+        raise Refused(f"Nothing was confirmed. The setting that is asked for now has {setting_text(asked)}.")
+
+
+def _say_what_hands_do(client: "Client", reply: "Reply") -> None:
+    decision = client.decision(reply)
+    values = [
+        f"{knob}={str(it).removesuffix('.0') if isinstance(it, float) else it}"
+        for knob, it in decision.targets.items()
+    ]
+    if not decision.command.confirm:
         print(
-            f"The outcome is unknown. {reply.reason}\n"
-            f"To find out without moving twice, repeat this with: --id {reply.id} --epoch {client.last_command.epoch}",
-            file=sys.stderr,
+            f"Now set {' and '.join(decision.targets)} by hand, then run: beamloop steer --confirm {shlex.join(values)}"
         )
-
-
-def _ask_for_hands(client: "Client", knobs: set[str]) -> None:
-    with suppress(Unreachable):
-        if manual := knobs.intersection(client.get("instrument", Instrument).manual):
-            print(f"Now set {' and '.join(sorted(manual))} by hand, then run: beamloop steer --confirm")
+    elif values:
+        print(f"You have confirmed {' and '.join(values)}.")
 
 
 def _show_verdict(client: "Client", wait_s: float, as_json: bool) -> None:
@@ -111,7 +168,10 @@ def _show_verdict(client: "Client", wait_s: float, as_json: bool) -> None:
     show(result_view(result, before))
 
 
-def parse_moves(moves: list[str]) -> tuple[dict[str, float | str], dict[str, float]]:
+def parse_moves(
+    moves: list[str], named: Collection[str] = ("sample",)
+) -> tuple[dict[str, float | str], dict[str, float]]:
+    """The knobs in `named` take a name, which is kept as it was typed. So is the name of a file."""
     targets: dict[str, float | str] = {}
     steps: dict[str, float] = {}
     for move in moves:
@@ -121,9 +181,11 @@ def parse_moves(moves: list[str]) -> tuple[dict[str, float | str], dict[str, flo
         if knob in targets or knob in steps:
             raise InputError(f"{knob} is given twice. Give each knob once.")
         value: float | str = text
-        # Only the cluster knows which knobs take a name. It rejects the others with a reason.
+        # The cluster rejects what is left as text for any other knob, with a reason.
         with suppress(ValueError):
-            if (sign or knob != "sample") and "_" not in text:  # Python alone reads 1_5 as 15.
+            if (
+                sign or knob not in (*named, *_FILE_KNOBS)
+            ) and "_" not in text:  # Python alone reads 1_5 as 15.
                 value = float(_MINUS_SIGNS.sub("-", text))
         if not sign:
             targets[knob] = value

@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 from beamloop.cli._options import Json, Url, print_json
-from beamloop.cli.steer import parse_moves
+from beamloop.cli.steer import instrument_of, named_knobs, parse_moves
 from beamloop.errors import InputError
 from beamloop.model.trials import DEFAULT_MOVES, DEFAULT_SECONDS, Trial
 
@@ -24,7 +24,7 @@ def trial(
     url: Url = None,
     as_json: Json = False,
     max_seconds: Annotated[
-        float, typer.Option(min=5, max=3600, help="The longest that it may take.")
+        float, typer.Option(min=5, max=3600, help="Its time limit. A move under way is still finished.")
     ] = DEFAULT_SECONDS,
     max_moves: Annotated[
         int, typer.Option(min=4, max=500, help="The most moves that it may make.")
@@ -35,7 +35,7 @@ def trial(
 ) -> None:
     """Alternate the present setting and a new one until the verdict is sure, and stay at the winner.
 
-    Ctrl-C goes back to the old setting. Exits with 0 if it ran its course, and 1 if it was refused or cut short.
+    Ctrl-C goes back to the old setting. Exits with 0 if it ran its course, 130 after Ctrl-C, and otherwise 1.
     """
     from rich.console import Console
 
@@ -67,6 +67,7 @@ def trial(
                 raise InputError("There has been no trial yet. Start one with: beamloop try KNOB=VALUE")
             _print(last, as_json)
             return
+        targets, steps = parse_moves(moves, named_knobs(instrument_of(client)))
         try:
             with console.status("") as status:
                 ended = client.try_setting(

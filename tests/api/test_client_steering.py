@@ -1,0 +1,259 @@
+"""The Python client and `beamloop steer` against the real agent: a motor does only what somebody meant."""
+
+import socket
+import threading
+import time
+from contextlib import suppress
+
+import pytest
+
+import beamloop
+from beamloop.api.transport import Transport
+from beamloop.cli.main import main
+from beamloop.errors import InputError, Refused, Unreachable
+from tests.api.support import wait_until
+
+
+@pytest.fixture
+def ana(hutch):
+    with beamloop.connect(hutch.urls, name="ana") as client:
+        yield client
+
+
+@pytest.fixture
+def ben(hutch):
+    """Looks, moves, and returns once the results show the new epoch."""
+
+    def move(**command):
+        with beamloop.connect(hutch.urls, name="ben") as client:
+            assert client.steer(**command).status == "accepted"
+            wait_until(
+                lambda: client.current().epoch > client.last_command.epoch + ("nozzle_um" not in command)
+            )
+
+    return move
+
+
+@pytest.fixture
+def run(hutch, capsys):
+    def command(*arguments):
+        with pytest.raises(SystemExit) as end:
+            main([*arguments, "--url", hutch.urls[0]])
+        printed = capsys.readouterr()
+        return end.value.code, printed.out + printed.err
+
+    return command
+
+
+def advice(client):
+    with suppress(Unreachable):
+        client.advice(timeout_s=0.1)
+
+
+def completeness(client):
+    with suppress(Unreachable):
+        client.completeness(wait_s=0)
+
+
+@pytest.mark.parametrize(
+    "meanwhile",
+    [
+        lambda client: client.wait_for_verdict(),
+        lambda client: next(client.follow()),
+        lambda client: client.steer(stop=True),
+        lambda client: client.reindex(),
+        advice,
+        completeness,
+        lambda client: None,
+    ],
+)
+def test_a_step_is_rejected_after_a_colleagues_move_that_was_never_shown(hutch, ana, ben, meanwhile):
+    ana.wait_for_move(ana.steer(jet_um=10))
+    wait_until(
+        lambda: (
+            ana.epochs()[-1].epoch == hutch.map.current.number
+            and hutch.map.final_end(hutch.map.current) > hutch.map.current.first_frame
+        )
+    )
+    ben(jet_um=100)
+    meanwhile(ana)
+    reply = ana.steer(step={"jet_um": 1})
+    assert (reply.status, "ben" in reply.reason) == ("rejected", True)
+    assert hutch.instrument.orders == [{"jet_um": 10}, {"jet_um": 100}]
+
+
+def test_a_lone_scan_needs_no_result_of_its_own_moves_and_outlasts_an_arming(hutch, ana):
+    ana.current()
+    hutch.publishing = False
+    for _ in range(3):
+        ana.wait_for_move(ana.steer(step={"jet_um": 1}))
+        ana.wait_for_move(ana.steer(step={"jet_um": 1}))
+        epoch = hutch.settled(ana.last_command.epoch).number
+        hutch.instrument.arm()
+        hutch.settled(epoch)
+    assert hutch.instrument.values["jet_um"] == 6
+
+
+def test_a_turn_by_hand_during_ones_own_move_is_news(hutch, ana):
+    hutch.instrument.move_s = 60
+    reply = ana.steer(jet_um=1)
+    wait_until(lambda: hutch.instrument.targets)
+    hutch.instrument.move_s = 0
+    hutch.instrument.turn({"jet_um": 1.0, "dilution": 8.0})
+    ana.wait_for_move(reply)
+    assert ana.steer(step={"dilution": 1}).status == "rejected"
+
+
+def test_a_confirmation_is_of_the_request_that_its_sender_knows(hutch, ana, ben, run):
+    ana.steer(nozzle_um=75)
+    wait_until(lambda: ana.current().kind == "transition")
+    ben(stop=True)
+    wait_until(lambda: ana.epochs()[-1].kind == "steady")
+    ben(nozzle_um=100)
+    assert ana.steer(confirm=True).status == "rejected"
+    code, text = run("steer", "--confirm", "nozzle_um=75")
+    assert (code, "nozzle_um=100" in text) == (1, True)
+    code, text = run("steer", "--confirm", "nozzle_um=100")
+    assert (code, "You have confirmed nozzle_um=100." in text) == (0, True)
+
+
+def test_ones_own_request_is_confirmed_without_a_look(hutch, ana):
+    ana.steer(nozzle_um=75)
+    wait_until(lambda: hutch.map.current.kind == "transition")
+    ana.wait_for_move(ana.steer(confirm=True))
+    assert hutch.settled().setting["nozzle_um"] == 75
+
+
+@pytest.mark.parametrize("more", [[], ["--id", "s1"]])
+def test_a_stop_needs_no_result(hutch, ana, run, more):
+    ana.wait_for_move(ana.steer(jet_um=1))
+    hutch.instrument.move_s = 60
+    ana.steer(jet_um=100)
+    wait_until(lambda: hutch.instrument.targets)
+    hutch.stop("ledger0")
+    hutch.stop("api0")
+    hutch.start("api0")
+    assert run("steer", "--stop", *more)[0] == 0
+    wait_until(lambda: hutch.instrument.orders[-1] is None)
+
+
+def test_a_stop_does_not_wait_for_an_address_that_hangs(hutch, ana):
+    hutch.instrument.move_s = 60
+    ana.steer(jet_um=100)
+    with socket.create_server(("127.0.0.1", 0)) as deaf:
+        client = beamloop.connect([f"127.0.0.1:{deaf.getsockname()[1]}", *hutch.urls])
+        began_s = time.monotonic()
+        assert client.steer(stop=True).status == "accepted"
+        assert time.monotonic() - began_s < 4
+
+
+@pytest.fixture
+def lost(monkeypatch):
+    """While it is set, commands that move something do not arrive."""
+    losing, request = threading.Event(), Transport.request
+
+    def lossy(self, path, body=None, **options):
+        if losing.is_set() and b'"set"' in (body or b""):
+            raise Unreachable("It is on its way.")
+        return request(self, path, body, **options)
+
+    monkeypatch.setattr(Transport, "request", lossy)
+    losing.set()
+    return losing
+
+
+def test_a_stop_withdraws_a_move_that_is_still_on_its_way(hutch, ana, lost):
+    assert ana.steer(jet_um=100, timeout_s=0).status == "unknown"
+    move = ana.last_command
+    ana.steer(stop=True)
+    lost.clear()
+    assert beamloop.connect(hutch.urls).steer(jet_um=100, id=move.id, epoch=move.epoch).status == "rejected"
+    assert not any(hutch.instrument.orders)
+
+
+def test_waiting_for_a_move_that_never_arrived_sends_it_again(hutch, ana, lost):
+    reply = ana.steer(jet_um=5, timeout_s=0)
+    lost.clear()
+    ana.wait_for_move(reply, timeout_s=20)
+    assert hutch.instrument.orders == [{"jet_um": 5}]
+
+
+def test_after_an_unknown_reply_the_verdict_is_never_that_of_the_move_before(hutch, ana, ben, lost):
+    lost.clear()
+    ana.steer(jet_um=5)
+    assert ana.wait_for_verdict().verdict.yield_ == "better"
+    lost.set()
+    reply = ana.steer(jet_um=1, timeout_s=0)
+    with pytest.raises(Unreachable):
+        ana.wait_for_verdict(timeout_s=0.2)
+    lost.clear()
+    ben(jet_um=1, id=reply.id, epoch=ana.last_command.epoch)
+    assert ana.wait_for_verdict().verdict.yield_ == "worse"
+
+
+def test_waiting_for_a_rejected_move_fails_though_its_id_has_settled(ana):
+    ana.wait_for_move(ana.steer(jet_um=5, id="p1"))
+    with pytest.raises(Refused, match="another command"):
+        ana.wait_for_move(ana.steer(jet_um=9, id="p1"))
+
+
+def test_a_command_that_is_repeated_by_its_id_gets_its_first_reply(hutch, ana, run):
+    first = run("steer", "jet_um+=5", "--id", "a1")
+    wait_until(lambda: ana.current().setting["jet_um"] == 5 and ana.current().kind == "steady")
+    assert run("steer", "jet_um+=5", "--id", "a1") == first
+    assert (first[0], hutch.instrument.orders) == (0, [{"jet_um": 5}])
+
+
+def test_an_accepted_move_exits_with_0_though_its_verdict_cannot_be_shown(run, monkeypatch):
+    def gone(*_):
+        raise Unreachable("No answer.")
+
+    monkeypatch.setattr("beamloop.api.client.Client.epoch", gone)
+    code, text = run("steer", "jet_um=5", "--wait", "2")
+    assert (code, "Accepted" in text) == (0, True)
+
+
+@pytest.mark.parametrize("name", ["007", "2E3", "1.10"])
+def test_a_name_reaches_the_instrument_as_it_was_typed(hutch, run, name):
+    assert run("steer", f"well={name}")[0] == 0
+    assert wait_until(lambda: hutch.instrument.orders) == [{"well": name}]
+
+
+def test_an_id_like_a_trials_is_refused(hutch, ana):
+    with pytest.raises(InputError, match="kept for trials"):
+        ana.steer(jet_um=1, id="try-jet-1")
+    assert ana.steer(jet_um=1, id="try-jet").status == "accepted"
+
+
+def test_the_verdict_on_a_move_between_two_series_is_that_of_the_first_frames(hutch, ana):
+    wait_until(lambda: ana.current().edge.coverage.captured)
+    hutch.instrument.disarm()
+    wait_until(lambda: ana.current().state == "final")
+    ana.wait_for_move(ana.steer(jet_um=5))
+    wait_until(lambda: (it := ana.current()).setting["jet_um"] == 5 and it.state == "final")
+    threading.Timer(0.3, hutch.instrument.arm).start()
+    result = ana.wait_for_verdict(timeout_s=20)
+    assert (result.cause, result.verdict.yield_) == ("restart", "better")
+    assert ana.wait_for_verdict(timeout_s=20).epoch == result.epoch
+
+
+def test_a_comparison_ages_while_the_ledger_says_to_try_again(hutch, ana):
+    first = ana.current().epoch
+    ana.wait_for_move(ana.steer(dilution=4))
+    compare = ana.compare
+
+    def once(*epochs):
+        answer = compare(*epochs)
+        hutch.answering = False
+        return answer
+
+    ana.compare = once
+    result = ana.wait_for_verdict(against=first, timeout_s=2)
+    assert result.edge.stale
+    assert result.verdict.against == first
+
+
+@pytest.mark.parametrize("scheme", ["Http", "HTTP"])
+def test_a_token_is_kept_from_plain_http_however_that_is_spelt(scheme):
+    with pytest.raises(InputError, match="unencrypted"):
+        beamloop.connect(f"{scheme}://control.invalid:8750", token="secret")
