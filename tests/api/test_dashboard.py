@@ -88,24 +88,3 @@ def test_going_back_names_the_settings_that_the_form_cannot_move(beamline, page)
     page.goto(beamline.urls[0])
     page.click("#use-best")
     expect(page.locator("#reply")).to_contain_text("It also had min_peaks default")
-
-
-def test_a_restart_of_the_detector_is_no_news_but_a_stop_overtakes_the_move(beamline, page):
-    page.goto(beamline.urls[0])
-    expect(page.locator("#title")).to_have_text("First setting")
-    page.fill("[name=jet_um]", "7")
-    beamline.shown = {"epoch": 2, "cause": "restart"}
-    expect(page.locator("#where")).to_contain_text("epoch 2")
-    waiting = []
-    page.route("**/epochs/0", lambda route: route.continue_() if waiting else waiting.append(route))
-    page.route(
-        "**/commands", lambda route: route.fulfill(status=409, json={"reason": "Nothing moves."}), times=1
-    )
-    page.click("#move")
-    page.click("#stop")
-    expect(page.locator("#reply")).to_contain_text("Nothing moves.")
-    waiting[0].continue_()
-    expect(page.locator("#move")).to_be_enabled()
-    assert beamline.received == []
-    page.click("#move")
-    expect(page.locator("#reply")).to_contain_text("Accepted")

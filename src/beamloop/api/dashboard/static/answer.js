@@ -5,6 +5,7 @@ import { INDEXED_AT, SYMBOLS, WITHOUT_A_MOVE, angstrom, byId, changeText, clockT
 const STALE_AFTER_S = 1;
 export const STRIP_CELLS = 30;
 const NEWS_SHOWN = 2;
+const NO_VERDICT = { change: {} };
 
 // `span` is the factor at either end of the bar that shows the change.
 export const METRICS = [
@@ -15,7 +16,7 @@ export const METRICS = [
 ];
 
 // `heldS` is how long the result has been on its way and on the page.
-export function showFreshness(held, heldS, connected, trouble) {
+export function showFreshness(held, heldS, { connected, trouble }) {
   const { edge, remote, kind, state } = held?.result ?? {};
   const ageS = edge?.age_s + heldS;
   const stale = !held || edge.stale || ageS > STALE_AFTER_S;
@@ -34,25 +35,27 @@ export function showFreshness(held, heldS, connected, trouble) {
   document.title = `${stale ? "STALE" : frozen ? "YIELD STALE" : `${SYMBOLS[held.headline.tone]} ${held.headline.title}`} · beamloop`;
 }
 
-export function showAnswer({ result, headline }, against, news) {
+// Only a trial can judge its own stays, so its headline takes the place of their verdicts.
+export function showAnswer({ result, headline }, before, news) {
   const { verdict, cell } = result;
+  const against = headline.of_trial ? undefined : before;
   const steady = result.kind === "steady";
   const since = result.began_unix_s === null ? "" : ` since ${clockTime(result.began_unix_s)}`;
-  byId("answer").className = `live span-9 ${headline.tone}`;
+  byId("answer").className = `live span-9 ${headline.tone}${headline.of_trial ? " of-trial" : ""}`;
   setText("where", `epoch ${result.epoch}${since} · ${whereText(result)}`);
   setText("symbol", SYMBOLS[headline.tone]);
   setText("title", headline.title);
   setText("detail", headline.detail);
-  setText("known", verdict.detail);
+  setText("known", headline.of_trial ? "" : verdict.detail);
   setText("change", steady && against ? changeText(against, result) : whereText(result));
   const basis = [
-    steady && verdict.against !== null && verdict.frames > 0 && `Against epoch ${verdict.against}, from ${count(verdict.frames)} frames, at ${+(100 * verdict.confidence).toFixed(1)}% confidence, ${result.indexing.has_cell ? INDEXED_AT[verdict.indexer] : "by hit rate alone"}`,
+    steady && !headline.of_trial && verdict.against !== null && verdict.frames > 0 && `Against epoch ${verdict.against}, from ${count(verdict.frames)} frames, at ${+(100 * verdict.confidence).toFixed(1)}% confidence, ${result.indexing.has_cell ? INDEXED_AT[verdict.indexer] : "by hit rate alone"}`,
     steady && verdict.indexing_versions.some(Boolean) && `Indexing version ${verdict.indexing_versions[0]} here, and ${verdict.indexing_versions[1]} there`,
     steady && result.indexer === "hutch" && result.hutch && `Figures from a sample of ${count(result.hutch.hits_sampled)} hits ${INDEXED_AT.hutch}`,
     cell && `Cell ${cell.lattice_type} ${cell.centering}, ${[cell.a, cell.b, cell.c].map(knobValue).join(" ")} Å, ${[cell.alpha, cell.beta, cell.gamma].map(knobValue).join(" ")}°`,
   ];
   setText("basis", basis.filter(Boolean).join(" · "));
-  byId("metrics").replaceChildren(...metricTiles(result, against));
+  byId("metrics").replaceChildren(...metricTiles(headline.of_trial ? { ...result, verdict: NO_VERDICT } : result, against));
   byId("news").replaceChildren(...news.slice(-NEWS_SHOWN).map((step) => element("li", {}, `⚡ ${newsText(step)}`)));
   byId("warnings").replaceChildren(...result.warnings.map((warning) => element("li", {}, `⚠ ${warning}`)));
   const { edge, remote } = result;
@@ -75,16 +78,20 @@ function whereText(result) {
 
 export function metricTiles(result, against) {
   const steady = result.kind === "steady";
+  // An epoch keeps its old figures until its new ones are complete, and a verdict does not wait for that.
+  const isOld = ({ indexing }, side) => indexing.next_version !== null || indexing.version < (result.verdict.indexing_versions?.[side] ?? 0);
+  const mixed = against && (isOld(result, 0) || isOld(against, 1));
   return METRICS.map(({ key, name, of, text, span }) => {
     const [interval, before] = [steady && of(result), against && of(against, result.indexer)];
-    const [call, change] = [result.verdict[key], result.verdict.change[key]];
+    const withheld = mixed && key !== "hit_rate";
+    const [call = "undecided", change] = [result.verdict[key], withheld && isOld(result, 0) ? null : result.verdict.change[key]];
     return element(
       "div",
       { className: `metric ${call} of-${key}` },
       element("div", { className: "top" }, name, element("b", { className: "toned" }, steady && against ? `${SYMBOLS[call]} ${call}` : "")),
       element("div", { className: "value" }, interval ? text(interval.value) : "–"),
       element("p", { className: "quiet" }, interval ? `${text(interval.low)} to ${text(interval.high)}` : ""),
-      element("p", {}, before ? `was ${text(before.value)}` : ""),
+      element("p", {}, withheld ? `epoch ${isOld(result, 0) ? result.epoch : against.epoch} is being indexed again` : before ? `was ${text(before.value)}` : ""),
       ratioBar(change, span),
       element("p", { className: "quiet" }, factorText(change)),
     );
@@ -104,8 +111,7 @@ function ratioBar(change, span) {
   return bar;
 }
 
-export function showStrips(stretches) {
-  const newest = stretches.at(-1)?.epoch;
+export function showStrips(stretches, newest) {
   const seconds = stretches.flatMap(({ epoch, seconds }) => seconds.map((second) => ({ ...second, epoch })));
   for (const tier of ["counted", "refined"]) {
     const cells = seconds.slice(-STRIP_CELLS).map((second) => {
@@ -119,7 +125,8 @@ export function showStrips(stretches) {
   }
 }
 
-export function showSummary(summary) {
+export function showSummary(summary, current) {
+  if (summary?.epoch !== current.epoch) return byId("insight").replaceChildren();
   const { no_beam_s, no_jet_s, multi_lattice_share, indexed_so_far, target_indexed, beam_time_needed_s: needed } = summary;
   const toGo = needed?.high ? `: ${duration(needed.low)} to ${duration(needed.high)} more for ${count(target_indexed)}` : "";
   const lines = [

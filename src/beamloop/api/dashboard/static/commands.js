@@ -1,14 +1,21 @@
-// Sending commands. Each keeps its id until it has been decided, so that no retry can move anything twice.
+// Sending commands, and telling what became of each. A command keeps its id until it has been decided, so that no retry
+// can move anything twice. Stop and a reload withdraw those that are undecided, so that none moves anything later.
 
-import { byId, setText } from "./page.js";
-import { askForToken, get, pause, post } from "./server.js";
+import { byId, element } from "./page.js";
+import { askForToken, get, now, pause, post } from "./server.js";
 
 const OWN_COMMANDS_KEPT = 16;
+const RESULT_WITHIN_S = 1.5;
+const STOP_OUTLASTS_RELOAD_MS = 60000;
 
+const undecided = new Map(); // By id: what withdraws the command, and gives its reply.
+const untold = new Map(JSON.parse(sessionStorage.untold ?? "[]")); // By id: the command, and when it was sent.
 let ownIds = [];
+let shown = null;
+let stopping = false;
 
-export const isOwn = (id) => ownIds.includes(id);
-export const say = (tone, words) => setText("reply", words, tone);
+export const isSending = () => stopping || undecided.size > 0;
+export const noteShown = (result) => (shown = result);
 
 export function sender() {
   const name = byId("name").value.trim();
@@ -18,43 +25,133 @@ export function sender() {
 byId("name").value = localStorage.name ?? "";
 byId("name").addEventListener("input", () => (localStorage.name = byId("name").value));
 
-// Returns the reply, or nothing if a later command has taken over. `shown` gives the result that is on the page.
-export async function submit(fields, shown) {
-  const command = { id: crypto.randomUUID(), by: sender(), ...fields };
-  const latest = () => ownIds.at(-1) === command.id;
-  ownIds = [...ownIds, command.id].slice(-OWN_COMMANDS_KEPT);
-  say("undecided", "Sending…");
-  for (;;) {
-    const [status, reply] = await post("commands", command)
-      .then(async (response) => [response.status, await response.json()])
-      .catch(() => [503, {}]);
-    if (status === 200) {
-      if (latest()) follow(command, latest, shown);
-      return reply;
-    }
-    // The epoch on show may be an old one, or another cluster's, and a stop is meant for whatever moves now.
-    if (command.stop && latest() && (reply.epoch ?? command.epoch) !== command.epoch) return submit({ ...fields, epoch: reply.epoch }, shown);
-    if (status < 500) {
-      say("worse", `✕ Rejected, and nothing was ${command.stop ? "stopped" : command.reindex ? "changed" : "moved"}. ${reply.reason ?? reply.detail}`);
-      if (status === 403) askForToken(reply.detail);
-      return reply;
-    }
-    say("mixed", `? No answer yet, so it may or may not have ${command.stop ? "stopped. Asking again." : "moved. Asking again; it cannot move twice."}`);
-    await pause(0.5);
-    // After a Stop, a move that never arrived must not be sent again.
-    if (!latest()) return;
-  }
+// Each command has a line of its own, which stays until its outcome has been told and something else is pressed.
+function newLine({ clearing = true } = {}) {
+  if (clearing) for (const old of byId("reply").querySelectorAll(":scope > :not([data-open])")) old.remove();
+  const line = byId("reply").appendChild(element("p", {}));
+  return (tone, words, { open = false } = {}) => {
+    Object.assign(line, { className: tone, textContent: words, hidden: !words });
+    line.toggleAttribute("data-open", open);
+  };
 }
 
-async function follow({ id, epoch, set, stop, reindex }, latest, shown) {
-  say("better", `✓ Accepted.${set ? " Moving…" : stop ? " Stopping…" : reindex ? " The table of epochs shows how far indexing has come." : ""}`);
-  while (set || stop) {
+export const say = (tone, words) => newLine()(tone, words);
+
+// The epoch for a command of somebody who knew epoch `seen`. Only their own commands and the detector advance it.
+export async function sequelOf(seen, result) {
+  if (seen >= result.epoch) return result.epoch;
+  const { epoch } = await get(`epochs/${seen}/sequel?${new URLSearchParams(ownIds.map((id) => ["own", id]))}`).catch(() => ({ epoch: seen }));
+  return Math.min(epoch, result.epoch);
+}
+
+// Returns the reply, however long that takes.
+export async function submit(fields) {
+  const [command, line] = [newCommand(fields), newLine()];
+  const reply = await decide(command, line);
+  tell(command, reply, line);
+  return reply;
+}
+
+export async function stop() {
+  if (stopping) return;
+  stopping = true;
+  const line = newLine();
+  const slow = setTimeout(() => line("mixed", "? No answer yet, so it may or may not have stopped. Asking again.", { open: true }), 1000);
+  line("undecided", "Stopping…", { open: true });
+  let command = newCommand({ epoch: shown?.epoch ?? 0, stop: true });
+  remember(command);
+  await Promise.all([...undecided.values()].map((withdraw) => withdraw()));
+  clearTimeout(slow);
+  let reply;
+  // The epoch on show may be an old one, or another cluster's, and a stop is meant for whatever moves now.
+  while (((reply = await decide(command, line)).epoch ?? command.epoch) !== command.epoch) {
+    forget(command);
+    command = newCommand({ epoch: reply.epoch, stop: true });
+  }
+  stopping = false;
+  forget(command);
+  tell(command, reply, line);
+}
+
+// While `request` lasts, Stop withdraws the command with this id, which the server sends on the page's behalf.
+export async function withdrawable(id, request) {
+  undecided.set(id, async () => {
+    while ((await post("commands", { id, epoch: 0, withdraw: true }))[0] >= 500) await pause(0.5);
+  });
+  return request.finally(() => undecided.delete(id));
+}
+
+const newCommand = (fields) => ({ id: crypto.randomUUID(), by: sender(), ...fields });
+
+function remember({ id, epoch, by, set, stop, reindex }) {
+  if (!untold.has(id)) untold.set(id, [{ id, epoch, by, set, stop, reindex: reindex && {} }, Date.now()]);
+  sessionStorage.untold = JSON.stringify([...untold]);
+}
+
+function forget({ id }) {
+  untold.delete(id);
+  sessionStorage.untold = JSON.stringify([...untold]);
+}
+
+function decide(command, line, { withdrawn = false } = {}) {
+  const { id, epoch, by } = command;
+  let breaker;
+  let mayHaveArrived = withdrawn;
+  async function ask() {
+    for (;;) {
+      const [status, reply] = await post("commands", withdrawn ? { id, epoch, by, withdraw: true } : command, (breaker = new AbortController()));
+      if (status === 403) askForToken(reply.detail);
+      if (status === 200) ownIds = [...ownIds, id].slice(-OWN_COMMANDS_KEPT);
+      if ([200, 409].includes(status) || (status < 500 && !mayHaveArrived)) return reply;
+      mayHaveArrived = true;
+      line("mixed", `? No answer yet, so it may or may not have ${command.stop ? "stopped. Asking again." : "moved. Asking again; it cannot move twice."}`, { open: true });
+      if (!breaker.signal.aborted) await pause(0.5);
+    }
+  }
+  remember(command);
+  line("undecided", command.stop ? "Stopping…" : "Sending…", { open: true });
+  const decided = ask().finally(() => undecided.delete(id));
+  undecided.set(id, () => {
+    withdrawn = true;
+    breaker.abort();
+    return decided;
+  });
+  return decided;
+}
+
+async function tell(command, reply, line) {
+  if (reply.status !== "accepted") {
+    line("worse", `✕ Rejected, and nothing was ${command.stop ? "stopped" : command.reindex ? "changed" : "moved"}. ${reply.reason ?? reply.detail}`);
+  } else if (command.set || command.stop) line(...(await follow(command, line)));
+  else line("better", `✓ Accepted.${command.reindex ? " The table of epochs shows how far indexing has come." : ""}`);
+  forget(command);
+}
+
+async function follow({ id, epoch, stop }, line) {
+  let decision = { state: "accepted" };
+  while (!["settled", "failed"].includes(decision.state)) {
+    const course = !decision.state ? "Whether it has ended cannot be found out just now." : stop ? "Stopping…" : "Moving…";
+    line(decision.state ? "better" : "mixed", `✓ Accepted. ${course}`, { open: true });
     await pause(0.3);
-    const { state, failure } = await get(`commands/${id}`).catch(() => ({}));
-    if (!latest()) return;
-    if (state === "failed") return say("worse", `✕ The ${stop ? "stop" : "move"} failed. ${failure}`);
-    // It is announced only once the page has the new epoch, against which the next move is sent.
-    const arrived = shown()?.kind === "steady" && shown().epoch > epoch;
-    if (state === "settled" && arrived) return say("better", stop ? "✓ The motors have stopped." : "✓ The move has settled.");
+    decision = await get(`commands/${id}`).catch(() => ({}));
+  }
+  if (decision.state === "failed") {
+    const stopped = decision.failure.startsWith("It was stopped by");
+    return ["worse", stopped ? `✕ The ${stop ? "stop was overtaken by another" : "move was accepted, and then stopped"}.` : `✕ The ${stop ? "stop" : "move"} failed. ${decision.failure}`];
+  }
+  // The next move is sent against the new epoch, so the page should have that first.
+  const arrived = () => shown?.kind === "steady" && shown.epoch > epoch;
+  for (const until = now() + RESULT_WITHIN_S; !arrived() && now() < until; ) await pause(0.05);
+  return ["better", stop ? "✓ The motors have stopped." : "✓ The move has settled."];
+}
+
+// What was under way when the page was loaded again.
+for (const [command, sentMs] of [...untold.values()]) {
+  if (command.stop || sessionStorage.newExperiment) {
+    forget(command);
+    if (command.stop && Date.now() - sentMs < STOP_OUTLASTS_RELOAD_MS) queueMicrotask(stop);
+  } else {
+    const line = newLine({ clearing: false });
+    decide(command, line, { withdrawn: true }).then((reply) => tell(command, reply, line));
   }
 }

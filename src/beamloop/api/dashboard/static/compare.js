@@ -9,6 +9,7 @@ export function setUpComparison(cards) {
   const clear = (words) => {
     setText("compared", words, "quiet");
     byId("compared-metrics").replaceChildren();
+    byId("compared-note").hidden = true;
   };
   const load = async (choice) => (to.value === from.value ? new Error("Choose two different epochs.") : get(`cards/${choice}`).catch((error) => error));
   function show(card) {
@@ -17,6 +18,7 @@ export function setUpComparison(cards) {
     const { tone, title, detail } = card.headline;
     const words = `${SYMBOLS[tone]} ${title}${detail && `: ${detail}`} (${changeText(against, card.result)})`;
     setText("compared", `${words} ${card.result.verdict.detail}`.trim(), `toned ${tone}`);
+    byId("compared-note").hidden = false;
     byId("compared-metrics").replaceChildren(...metricTiles(card.result, against));
   }
   const refresh = followChoice(() => `${to.value}/against/${from.value}`, () => clear("Waiting for the ledger…"), load, show);

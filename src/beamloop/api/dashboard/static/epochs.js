@@ -25,7 +25,7 @@ export function showEpochs(cards, knobs, best) {
     }
     if (!rows.has(epoch)) addEpoch(card.result);
     const row = rows.get(epoch);
-    const signature = `${version} ${epoch === best} ${knobs.length} ${JSON.stringify(userMetricCells(epoch))}`;
+    const signature = `${version} ${card.headline.title} ${epoch === best} ${knobs.length} ${JSON.stringify(userMetricCells(epoch))}`;
     if (row.dataset.signature === signature) continue;
     row.dataset.signature = signature;
     while (row.children.length > 1) row.firstChild.remove();
@@ -73,7 +73,7 @@ function newRow(result) {
 }
 
 function cells({ result, headline, ended_unix_s, news }, knobs, isBest) {
-  const notes = [headline.detail, result.verdict.detail, ...news.map(newsText)].filter(Boolean);
+  const notes = [headline.detail, !headline.of_trial && result.verdict.detail, ...news.map(newsText)].filter(Boolean);
   const cell = (...content) => element("td", {}, ...content);
   return [
     cell(`${isBest ? "★ best " : ""}${result.epoch}`),
@@ -98,13 +98,16 @@ function indexingText({ indexing: { version, next_version, next_hits_refined }, 
 }
 
 // The star moves a second or two after a verdict. Until then, nobody is sent back to a setting that was just beaten.
-export function showBest(starred, current) {
+export function showBest(starred, { result: current, headline }) {
   const { against, yield: more, resolution } = current.verdict;
-  const best = against === starred?.epoch && more === "better" && resolution !== "worse" ? null : starred;
+  const beaten = !headline.of_trial && against === starred?.epoch && more === "better" && resolution !== "worse";
+  const { sample } = current.setting;
+  const best = beaten || starred?.setting.sample !== sample || (headline.of_trial && headline.tone === "moving") ? null : starred;
+  const among = sample === undefined ? "" : ` for ${sample}`;
   // While motors move, they are at no setting at all.
   const elsewhere = best && (current.kind !== "steady" || settingText(best.setting) !== settingText(current.setting));
   const figures = METRICS.slice(0, 2).filter(({ of }) => best && of(best)).map(({ of, text }) => text(of(best).value));
-  const there = () => `★ Best: ${figures.join(" at ")}, in epoch ${best.epoch} (${settingText(best.setting)})`;
-  setText("best", elsewhere ? there() : best ? "★ This is the best setting so far." : "");
+  const there = () => `★ Best${among}: ${figures.join(" at ")}, in epoch ${best.epoch} (${settingText(best.setting)})`;
+  setText("best", elsewhere ? there() : best ? `★ This is the best setting so far${among}.` : "");
   Object.assign(byId("use-best"), { hidden: !elsewhere, onclick: () => propose(best) });
 }

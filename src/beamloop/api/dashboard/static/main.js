@@ -10,59 +10,74 @@ import { setUpEnough } from "./enough.js";
 import { showBest, showEpochs } from "./epochs.js";
 import { showNodes } from "./nodes.js";
 import { byId, inView } from "./page.js";
-import { events, every, get, now } from "./server.js";
+import { every, get, now } from "./server.js";
 import { setUpSteering, showSetting } from "./steering.js";
+import { connection, followStream } from "./stream.js";
 import { showTags } from "./tags.js";
 import { setUpTimeline } from "./timeline.js";
 import { refreshUserMetrics, showUserMetrics } from "./user-metrics.js";
 
 const REDRAW_MS = 200;
+const BEHIND_AFTER_S = 3;
 const TARGET_INDEXED = +new URLSearchParams(location.search).get("target") || 100000;
 
 const cards = new Map();
 let held = null;
-let connected = false;
-let trouble = "connecting";
 let drawn = null;
 let cardsVersion = 0;
 let instrument = null;
-let best = null;
+let summary = null;
+let stretches = [];
+let steadyEpoch; // The newest.
+let leaving = false;
+const refreshedAt = new Map(); // By the selector of a part that has a source of its own.
 
 function redraw() {
-  showFreshness(held, held && now() - held.sentAt, connected, trouble);
-  if (!held || held === drawn) return;
-  showAnswer(held, cards.get(held.result.verdict.against)?.result, cards.get(held.result.epoch)?.news ?? []);
-  showTags(held.result, cards);
-  showUserMetrics(held.result);
-  showSetting(held.result);
-  showAdvice(held.result);
-  showBest(cards.get(best)?.result, held.result);
-  drawn = held;
+  showFreshness(held, held && now() - held.sentAt, connection());
+  for (const [selector, at] of refreshedAt) {
+    for (const part of document.querySelectorAll(selector)) part.classList.toggle("behind", now() - at > BEHIND_AFTER_S);
+  }
+  if (!held) return;
+  showSetting(held);
+  if (held === drawn) return;
+  const { result } = (drawn = held);
+  showAnswer(held, cards.get(result.verdict.against)?.result, cards.get(result.epoch)?.news ?? []);
+  showTags(result, cards);
+  showUserMetrics(result);
+  showAdvice(result);
+  showBest(cards.get(summary?.best_epoch)?.result, held);
+  showSummary(summary, result);
+  showStrips(stretches, result.epoch);
+  byId("detector").classList.toggle("earlier", result.kind !== "steady" && !byId("detector-epoch").value);
+  if (result.kind === "steady" && steadyEpoch !== result.epoch) {
+    steadyEpoch = result.epoch;
+    if (instrument && inView(byId("detector"))) refreshDiffraction().catch(console.warn);
+  }
+}
+
+function take(event) {
+  if (leaving) return;
+  if (held && event.result.experiment !== held.result.experiment) beginAnew();
+  else if (!held || event.result.version > held.result.version) held = event;
 }
 
 // Versions, epochs and knobs all start again with a new cluster, and what was typed was meant for the old one.
 function beginAnew() {
-  sessionStorage.newExperiment = "yes";
+  leaving = sessionStorage.newExperiment = "yes";
   location.reload();
-  return new Promise(() => {});
 }
 
-async function follow() {
-  try {
-    for await (const event of events()) {
-      connected = true;
-      if (held && event.result.experiment !== held.result.experiment) return beginAnew();
-      if (!held || event.result.version > held.result.version) held = event;
-    }
-  } catch (error) {
-    trouble = error.name === "Error" ? error.message : "the API does not answer";
-  } finally {
-    connected = false;
-  }
+// A part turns grey while `refresh` fails, hangs or gives false.
+function dated(selector, refresh) {
+  refreshedAt.set(selector, now());
+  return async () => {
+    const askedAt = now();
+    if (!document.hidden && (await refresh()) !== false) refreshedAt.set(selector, askedAt);
+  };
 }
 
 async function refreshEpochs() {
-  if (!instrument) setUpSteering((instrument = await get("instrument")).knobs);
+  if (!instrument) setUpSteering((instrument = await get("instrument")));
   for (const card of await get(`cards?since=${cardsVersion}`)) {
     cards.set(card.result.epoch, card);
     cardsVersion = Math.max(cardsVersion, card.result.version);
@@ -71,7 +86,7 @@ async function refreshEpochs() {
   // Masks and thresholds join the setting once somebody has changed them.
   const settings = [instrument.knobs, ...[...cards.values()].map(({ result }) => result.setting)];
   const knobs = [...new Set(settings.flatMap(Object.keys))];
-  showEpochs([...cards.values()], knobs, best);
+  showEpochs([...cards.values()], knobs, summary?.best_epoch);
   if (held && inView(byId("knob-charts"))) drawKnobs([...cards.values()].filter(({ passing }) => !passing), knobs, held.result);
 }
 
@@ -82,11 +97,17 @@ function newestFrameS() {
   return Math.max([...cards.values()].at(-1)?.ended_unix_s ?? 0, unixS + laterS);
 }
 
+const newestEpoch = () => (cards.size || steadyEpoch !== undefined ? Math.max(steadyEpoch ?? 0, [...cards.keys()].at(-1) ?? 0) : undefined);
+
 async function refreshSummary() {
-  if (!cards.size) return;
-  const summary = await get(`epochs/${[...cards.keys()].at(-1)}/summary?target_indexed=${TARGET_INDEXED}`);
-  best = summary.best_epoch;
-  showSummary(summary);
+  if (newestEpoch() === undefined) return;
+  summary = await get(`epochs/${newestEpoch()}/summary?target_indexed=${TARGET_INDEXED}`);
+  drawn = null;
+}
+
+async function refreshStrips() {
+  if (!held || !inView(byId("coverage"))) return false;
+  stretches = await get(`timeline?seconds=${STRIP_CELLS}`);
 }
 
 async function refreshNodes() {
@@ -97,22 +118,24 @@ async function refreshNodes() {
 
 // A slow answer does not hold up the next look, which may find that another epoch is wanted.
 function whileInView(id, refresh) {
-  setInterval(() => held && instrument && inView(byId(id)) && refresh().catch(console.warn), 1000);
+  const look = dated(`#${id}`, refresh);
+  setInterval(() => held && instrument && inView(byId(id)) && look().catch(console.warn), 1000);
 }
 
 if (sessionStorage.newExperiment) say("mixed", "Another experiment has begun at this address. The page now shows that one.");
 sessionStorage.removeItem("newExperiment");
 
+const refreshDiffraction = setUpDiffraction(newestEpoch);
+const refreshTimeline = setUpTimeline(cards, newestFrameS);
 setInterval(redraw, REDRAW_MS);
 document.addEventListener("visibilitychange", redraw);
-every(0.3, follow);
-every(1, refreshEpochs);
-every(1, refreshSummary);
-every(1, refreshUserMetrics);
+followStream(take);
+every(1, dated("#epochs, #knob-charts, #timeline", refreshEpochs));
+every(1, dated("#best, #use-best, #insight", refreshSummary));
+every(1, dated("#user-metrics", refreshUserMetrics));
+every(1, dated(".strip", refreshStrips));
 every(2, refreshNodes);
-every(1, async () => held && inView(byId("coverage")) && showStrips(await get(`timeline?seconds=${STRIP_CELLS}`)));
-const refreshTimeline = setUpTimeline(cards, newestFrameS);
 every(1, async () => held && instrument && inView(byId("timeline")) && refreshTimeline());
 whileInView("comparison", setUpComparison(cards));
 whileInView("enough", setUpEnough(() => [...cards.keys()].at(-1), cards));
-whileInView("detector", setUpDiffraction(() => [...cards.keys()].at(-1)));
+whileInView("detector", refreshDiffraction);

@@ -70,11 +70,15 @@ export function positionText({ kind, setting, readback }, knob) {
   return kind === "steady" ? knobValue(setting[knob]) : knob in readback ? knobValue(readback[knob]) : "?";
 }
 
+// Of the commands, only that which has epochs indexed again leads from one steady epoch straight to the next.
+export const isCorrection = (before, after) => after.epoch === before.epoch + 1 && !["start", "hand", "", ...WITHOUT_A_MOVE].includes(after.cause);
+
 export function changeText(before, after) {
   const changes = Object.entries(after.setting)
     .map(([knob, value]) => [knob, knobValue(before.setting[knob]), knobValue(value)])
     .filter(([, from, to]) => from !== to)
     .map(([knob, from, to]) => `${knob} ${from} → ${to}`);
+  if (!changes.length && isCorrection(before, after)) return `the geometry or the cell was corrected, at the knobs of epoch ${before.epoch}`;
   return changes.join(" · ") || `the same knobs as in epoch ${before.epoch}`;
 }
 

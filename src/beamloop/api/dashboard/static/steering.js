@@ -1,34 +1,41 @@
 // The steering form. A move is issued against the epoch that was on show when the person began to edit it, so that it
 // is rejected if somebody else has changed anything since. Only a deliberate press sends one.
 
-import { isOwn, say, submit } from "./commands.js";
+import { isSending, noteShown, say, sequelOf, stop, submit } from "./commands.js";
 import { targetOf } from "./entry.js";
-import { WITHOUT_A_MOVE, byId, element, knobValue, positionText, settingText } from "./page.js";
-import { get, pause } from "./server.js";
+import { byId, element, knobValue, positionText, setText } from "./page.js";
+import { now, pause } from "./server.js";
 import { beginTrial } from "./trial.js";
 
-const READ_REJECTION_S = 2;
+const READ_S = 2; // A button rests for so long after a colleague has changed what it would do.
+const REQUEST = /^manual: Set (.*), then confirm\.$/s;
 
 const rows = new Map();
+let manual = [];
 let shown = null;
+let runningTrial = "";
 let stops = 0;
+let stopsAtPress = 0;
 let seenEpoch = null; // The newest that the person knew of when they filled in the form. Null while it is empty.
+let askedAgainst = null; // The epoch that this page's own request for a manual knob ended, until that is confirmed.
+let request = { words: "", readAt: 0 };
 
 const filled = () => [...rows].filter(([, { input }]) => input.value.trim());
-const send = (fields) => submit(fields, () => shown);
 const against = (epoch) => ({ epoch, ...(shown.experiment && { experiment: shown.experiment }) });
 
 // Stop works before anything else has loaded.
-byId("stop").addEventListener("click", () => {
+byId("stop").addEventListener("click", (event) => {
   stops += 1;
-  send({ epoch: shown?.epoch ?? 0, stop: true });
+  if (event.detail <= 1) stop();
 });
-byId("confirm").addEventListener("click", () => send({ ...against(shown.epoch), confirm: true }));
+byId("confirm").addEventListener("click", confirm);
 byId("steer").addEventListener("submit", (event) => {
   event.preventDefault();
   move();
 });
 byId("try").addEventListener("click", tryIt);
+// The limits of a trial stand in the form, which Enter would send as a move.
+byId("trying").addEventListener("keydown", (event) => event.key === "Enter" && event.target.matches("input") && ignore(event));
 byId("reindex").addEventListener("submit", async (event) => {
   event.preventDefault();
   const [geometry, cell] = await Promise.all(["geometry", "cell"].map((name) => byId(`reindex-${name}`).files[0]?.text()));
@@ -45,12 +52,21 @@ function ignore(event) {
 
 // `correction` may have the text of a `geometry` or a `cell`.
 export function reindex(correction) {
-  if (!shown) return say("worse", "✕ Nothing was sent. There is no result yet.");
-  return send({ ...against(shown.epoch), reindex: correction });
+  if (maySend()) return submit({ ...against(shown.epoch), reindex: correction });
 }
 
-export function setUpSteering(knobs) {
-  for (const [knob, limits] of Object.entries(knobs).filter(([, limits]) => limits)) {
+// Any command would end a trial at whichever setting it has just then.
+function maySend() {
+  if (!shown) say("worse", "✕ Nothing was sent. There is no result yet, so the setting is not known.");
+  else if (isSending()) say("worse", "✕ Nothing was sent. An earlier command has no answer yet.");
+  else if (runningTrial) say("worse", `✕ Nothing was sent. A trial is running (${runningTrial}). Wait for it, or press Cancel or Stop.`);
+  else return true;
+  return false;
+}
+
+export function setUpSteering(instrument) {
+  manual = instrument.manual;
+  for (const [knob, limits] of Object.entries(instrument.knobs).filter(([, limits]) => limits)) {
     const readback = element("b", {});
     // A field of type "number" drops the characters that it dislikes, and changes under the mouse wheel.
     const input = element("input", { type: "text", name: knob, placeholder: limits.join(" to "), autocomplete: "off", spellcheck: false });
@@ -64,66 +80,88 @@ export function setUpSteering(knobs) {
   byId("steer").hidden = !rows.size;
 }
 
-export function showSetting(result) {
-  shown = result;
+export function showSetting({ result, headline }) {
+  noteShown((shown = result));
+  runningTrial = headline.of_trial && headline.tone === "moving" ? `${headline.title.replace(/^T/, "t")} ${headline.detail}` : "";
   if (filled().length) seenEpoch ??= result.epoch;
-  byId("confirm").hidden = !result.warnings.some((warning) => warning.startsWith("manual:"));
+  const words = result.warnings.map((warning) => REQUEST.exec(warning)?.[1]).find(Boolean);
+  if (words && words !== request.words) request = { words, readAt: request.words && askedAgainst === null ? now() + READ_S : request.readAt };
+  setText("confirm", `I have set ${request.words}`);
+  Object.assign(byId("confirm"), { hidden: !words, disabled: now() < request.readAt });
   for (const [knob, { readback }] of rows) readback.textContent = positionText(result, knob);
 }
 
 // Fills in every knob, so that Move leads to that setting whatever is changed meanwhile. Nothing moves until then.
 export function propose({ epoch, setting }) {
   const differs = (knob) => setting[knob] !== shown.setting[knob];
-  const elsewhere = shown.kind !== "steady" || [...rows.keys()].some((knob) => knob in setting && differs(knob));
-  for (const [knob, { input }] of rows) Object.assign(input, { value: elsewhere ? (setting[knob] ?? "") : "", ariaInvalid: null });
+  const motors = [...rows.keys()].filter((knob) => knob in setting && !manual.includes(knob));
+  // A knob that a person sets needs a command of its own, so it has its turn once the motors are there.
+  const knobs = shown.kind !== "steady" || motors.some(differs) ? motors : manual.filter((knob) => rows.has(knob) && differs(knob));
+  const elsewhere = knobs.length > 0;
+  for (const [knob, { input }] of rows) Object.assign(input, { value: knobs.includes(knob) ? setting[knob] : "", ariaInvalid: null });
   seenEpoch = elsewhere ? shown.epoch : null;
   const others = Object.keys({ ...shown.setting, ...setting })
-    .filter((knob) => !rows.has(knob) && differs(knob))
+    .filter((knob) => !knobs.includes(knob) && differs(knob))
     .map((knob) => `${knob} ${knobValue(setting[knob])}`);
   const form = elsewhere ? `The form has the knobs of epoch ${epoch}. Press Move to go there.` : `The form's knobs are already as in epoch ${epoch}.`;
-  say("same", others.length ? `${form} It also had ${others.join(", ")}: set that with beamloop steer.` : form);
+  say("same", others.length ? `${form} It also had ${others.join(", ")}: set that in a move of its own, here or with beamloop steer.` : form);
   // The form itself takes the focus, since a further Enter on Move or in a field would send it.
   byId("steer").focus();
 }
 
 async function move() {
-  if (!filled().length) return say("same", "Enter a new value for at least one knob.");
-  if (!shown) return say("worse", "✕ Nothing was sent. There is no result yet, so the setting is not known.");
-  const result = shown;
   const typed = filled().map(([, { input }]) => [input, input.value]);
-  const targets = readTargets(result.setting);
-  if (!targets) return;
-  // A knob that is there already is left alone: it may be one that a person sets, or one with a long lag.
-  const changes = targets.filter(([knob, value]) => value !== result.setting[knob]);
   byId("move").disabled = true;
-  const [stopsBefore, seen] = [stops, seenEpoch];
-  const epoch = (await holdsNoNews(result)) ? result.epoch : seen;
-  // A Stop that was pressed during that wait has the last word.
-  const reply = stops > stopsBefore ? null : await send({ ...against(epoch), set: Object.fromEntries(changes.length ? changes : targets) });
+  const fields = await formFields("Enter a new value for at least one knob.");
+  const reply = fields && (await submit(fields));
   if (reply?.status === "accepted") {
     for (const [input, sent] of typed) if (input.value === sent) input.value = "";
-    seenEpoch = filled().length ? epoch : null;
-  } else if (reply?.epoch > epoch) {
+    seenEpoch = filled().length ? fields.epoch : null;
+    askedAgainst = manual.some((knob) => knob in fields.set) ? fields.epoch : null;
+  } else if (reply?.epoch > fields?.epoch && stops === stopsAtPress) {
     seenEpoch = filled().length ? reply.epoch : null;
-    await pause(READ_REJECTION_S);
+    await pause(READ_S);
   }
   byId("move").disabled = false;
 }
 
 async function tryIt() {
-  if (!filled().length) return say("same", "Enter the value to try for at least one knob.");
-  if (!shown) return say("worse", "✕ Nothing was sent. There is no result yet, so the setting is not known.");
-  const [result, stopsBefore, seen] = [shown, stops, seenEpoch];
-  const targets = readTargets(result.setting);
-  if (!targets) return;
-  const epoch = (await holdsNoNews(result)) ? result.epoch : seen;
+  const newest = shown?.epoch;
+  byId("try").disabled = true;
+  const fields = await formFields("Enter the value to try for at least one knob.");
+  const outcome = fields && (await beginTrial(fields));
+  if (outcome === "begun") {
+    for (const [, { input }] of rows) input.value = "";
+    seenEpoch = null;
+  } else if (outcome === "outdated" && filled().length) {
+    seenEpoch = newest;
+    await pause(READ_S);
+  }
+  byId("try").disabled = false;
+}
+
+async function confirm() {
+  if (!maySend()) return;
+  const [asked, stopsBefore] = [askedAgainst, stops];
+  const epoch = asked === null ? shown.epoch : await sequelOf(asked, shown);
   if (stops > stopsBefore) return;
+  askedAgainst = null;
+  const reply = await submit({ ...against(epoch), confirm: true });
+  request = reply.status === "accepted" ? { words: "", readAt: 0 } : { ...request, readAt: now() + READ_S };
+}
+
+// What the form asks for, and against which epoch. Nothing if it is not to be sent.
+async function formFields(ifEmpty) {
+  if (!filled().length) return say("same", ifEmpty);
+  const [result, targets] = [shown, maySend() && readTargets(shown.setting)];
+  if (!targets) return;
+  // A knob that is there already is left alone: it may be one that a person sets, or one with a long lag.
   const changes = targets.filter(([knob, value]) => value !== result.setting[knob]);
-  const begun = await beginTrial({ ...against(epoch), set: Object.fromEntries(changes.length ? changes : targets) });
-  if (begun) for (const [, { input }] of rows) input.value = "";
-  seenEpoch = filled().length ? result.epoch : null;
-  // A Stop that overtook the request found no trial to end.
-  if (begun && stops > stopsBefore) send({ epoch: shown.epoch, stop: true });
+  stopsAtPress = stops;
+  say("undecided", "Sending…");
+  const epoch = await sequelOf(seenEpoch ?? result.epoch, result);
+  // A Stop that was pressed during that wait has the last word.
+  if (stops === stopsAtPress) return { ...against(epoch), set: Object.fromEntries(changes.length ? changes : targets) };
 }
 
 // If any field cannot be read, nothing is sent.
@@ -139,13 +177,4 @@ function readTargets(setting) {
   });
   if (problems.length) return say("worse", `✕ Nothing was sent. ${problems.join(" ")}`);
   return targets;
-}
-
-// Whether the person knows all that has led to this result: their own command, or a setting that they have seen.
-async function holdsNoNews(result) {
-  if (seenEpoch === null || seenEpoch >= result.epoch) return true;
-  if (isOwn(result.cause)) return true;
-  const seen = await get(`epochs/${seenEpoch}`).catch(() => null);
-  if (!seen || settingText(seen.setting) !== settingText(result.setting)) return false;
-  return seen.kind === "transition" || WITHOUT_A_MOVE.includes(result.cause);
 }

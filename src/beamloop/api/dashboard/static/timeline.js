@@ -1,7 +1,7 @@
 // Hit rate and yield by the clock, over any part of the shift, with each change and each step of the jet named.
 
 import { BLUE, axis, draw, plain, rem, showEmpty } from "./charts.js";
-import { SYMBOLS, byId, changeText, clockTime, figures, knobValue, newsText } from "./page.js";
+import { SYMBOLS, byId, changeText, clockTime, figures, isCorrection, knobValue, newsText } from "./page.js";
 import { get, now } from "./server.js";
 
 const SERIES = [
@@ -125,13 +125,13 @@ function eventsOf({ result, headline, news }, before) {
   const moved = before ? Object.entries(result.setting).filter(([knob, value]) => value !== before.result.setting[knob]) : [];
   const symbol = before ? SYMBOLS[headline.tone] : "●";
   const knobs = moved.map(([knob, value]) => `${knob} ${knobValue(value)}`);
-  const what = knobs.length ? `${shortened(knobs[0])}${knobs.length > 1 ? ` (+${knobs.length - 1})` : ""}` : "no knob moved";
+  const what = knobs.length ? `${shortened(knobs[0])}${knobs.length > 1 ? ` (+${knobs.length - 1})` : ""}` : before && isCorrection(before.result, result) ? "corrected" : "no knob moved";
   const verdict = headline.title.length <= VERDICT_CHARS ? headline.title.toLowerCase() : headline.tone;
   const change = {
     atS: result.began_unix_s,
     colour: TONES[headline.tone],
     symbol,
-    label: before ? `${what}: ${verdict}` : "first setting",
+    label: before ? `${what}: ${headline.of_trial ? "trial" : verdict}` : "first setting",
     words: `${clockTime(result.began_unix_s)}, epoch ${result.epoch}: ${headline.title}${before ? ` (${changeText(before.result, result)})` : ""}`,
   };
   const steps = news.map((step) => ({ atS: step.unix_s, colour: TONES.mixed, symbol: "⚡", label: step.words, words: newsText(step) }));

@@ -1,11 +1,12 @@
 // Trials. An API process runs one, and puts it in words. The tab that began it keeps saying that it is still there, so
 // closing the tab leads back to the old setting.
 
-import { say, sender } from "./commands.js";
+import { say, sender, withdrawable } from "./commands.js";
 import { byId, element } from "./page.js";
 import { askForToken, every, get, pause, post } from "./server.js";
 
 const ATTEMPTS = 20;
+const LIMITS = { max_seconds: ["trial-seconds", 5, 3600, "seconds"], max_moves: ["trial-moves", 4, 500, "moves"] };
 
 let shown = null;
 let attending = false;
@@ -16,14 +17,23 @@ every(1, async () => {
   if (newest && !attending) show(newest);
 });
 
-// Returns whether the trial has begun. It goes on after that.
+// Returns "begun", "outdated" or nothing. A trial that has begun goes on after that.
 export async function beginTrial(fields) {
-  const limits = { max_seconds: +byId("trial-seconds").value, max_moves: +byId("trial-moves").value };
-  attending = byId("try").disabled = true;
-  const trial = await ask("trials", { id: crypto.randomUUID(), by: sender(), ...limits, ...fields }).catch(refused);
-  if (trial) say("undecided", "");
-  attend(trial).catch(refused).finally(() => (attending = byId("try").disabled = false));
-  return Boolean(trial);
+  const request = { id: crypto.randomUUID(), by: sender(), ...fields };
+  for (const [name, [id, least, most, unit]] of Object.entries(LIMITS)) {
+    const limit = (request[name] = +byId(id).value);
+    if (!(Number.isInteger(limit) && least <= limit && limit <= most)) return say("worse", `✕ Nothing was sent. Allow a trial a whole number of ${unit}, from ${least} to ${most}.`);
+  }
+  try {
+    const trial = await withdrawable(`try-${request.id}-begin`, ask("trials", request));
+    say("undecided", "");
+    attending = true;
+    attend(trial).catch(refused).finally(() => (attending = false));
+    return "begun";
+  } catch (error) {
+    refused(error);
+    if (error.message.includes("is not the current one")) return "outdated";
+  }
 }
 
 async function attend(trial) {
@@ -33,11 +43,10 @@ async function attend(trial) {
 // Every request about a trial may be repeated.
 async function ask(path, body) {
   for (let attempt = 0; attempt < ATTEMPTS; attempt++) {
-    const response = await post(path, body).catch(() => null);
-    const answer = await response?.json().catch(() => null);
-    if (answer && response.ok) return answer;
-    if (answer && response.status === 403) askForToken(answer.detail);
-    if (answer && response.status < 500) throw new Error(`The trial was refused. ${answer.detail}`);
+    const [status, answer] = await post(path, body);
+    if (status === 200) return answer;
+    if (status === 403) askForToken(answer.detail);
+    if (status < 500) throw new Error(`The trial was refused. ${answer.detail}`);
     await pause(0.25);
   }
   throw new Error("The API does not answer. A trial that hears nothing from its page goes back to the old setting.");
