@@ -21,13 +21,12 @@ class Client:
         return Instrument(100.0, {}, [])
 
     def watch(self, timeout_s):
-        yield FRESH
+        while True:
+            yield FRESH
 
     def wait_for_verdict(self, *_, **__):
-        return STALE
-
-    def follow(self, epoch, timeout_s):
-        yield from self.later
+        self.later, latest = self.later[1:] or self.later, self.later[0]
+        return latest
 
 
 def test_a_reading_waits_for_a_fresh_result():
@@ -38,4 +37,4 @@ def test_a_reading_waits_for_a_fresh_result():
 
 def test_a_reading_fails_if_none_comes():
     with pytest.raises(Unreachable, match="went stale"):
-        raise Verdicts(Client([STALE]), least_s=0).trigger().exception(30)
+        raise Verdicts(Client([STALE]), least_s=0, most_s=0.5).trigger().exception(30)

@@ -23,7 +23,7 @@ def test_the_yield_ages_and_an_alarm_is_raised_until_hits_are_indexed_again():
         await asyncio.sleep(8)
         fresh = hutch.seen.current
         assert fresh.remote.age_s < 1 and not fresh.remote.stale and not await indexing_alarms(hutch)
-        assert aged(fresh, 6).remote == fresh.remote
+        assert aged(fresh, 6).remote.stale
         hutch.indexing = False
         await asyncio.sleep(8)
         frozen = hutch.seen.current

@@ -10,7 +10,7 @@ from contextlib import contextmanager
 from typing import Any
 
 from beamloop.api.client import Client
-from beamloop.api.wording import METRIC_NAMES, headline, intervals
+from beamloop.api.wording import METRIC_NAMES, headline, intervals, yield_is_stale
 from beamloop.errors import InputError, require
 from beamloop.model.results import Interval, Result
 
@@ -43,21 +43,23 @@ def fields_of(result: Result) -> dict[str, Any]:
     """Every field, each time. A number that is not known is NaN, and `against` is then -1."""
     edge, remote, verdict, words = result.edge, result.remote, result.verdict, headline(result)
     knobs = {knob: value for knob, value in result.setting.items() if not isinstance(value, str)}
-    severity = _INVALID if edge.stale else _MINOR if result.warnings else 0
+    stale = "stale" if edge.stale else "yield is stale: no hit is being indexed" * yield_is_stale(result)
+    severity = _INVALID if stale else _MINOR if result.warnings else 0
     seconds, nanoseconds = divmod(time.time_ns(), 10**9)
     return {
         "value": result.figures.yield_.value if result.figures.yield_ else math.nan,
-        "alarm": {"severity": severity, "message": "stale" if edge.stale else "; ".join(result.warnings)},
+        "alarm": {"severity": severity, "message": stale or "; ".join(result.warnings)},
         "timeStamp": {"secondsPastEpoch": seconds, "nanoseconds": nanoseconds},
         **{name: result[name] for name in ("version", "epoch", "run", "kind", "state")},
-        **{name: edge[name] for name in ("missing", "hits", "age_s", "stale")},
+        **{name: edge[name] for name in ("missing", "hits", "age_s")},
+        "stale": bool(stale),
         **{name: remote[name] for name in ("hits_refined", "hits_pending", "hits_shed", "indexed")},
         "captured": edge.coverage.captured,
         "included": edge.coverage.included,
         "refined_frames": remote.coverage.included,
         "against": -1 if verdict.against is None else verdict.against,
         "indexer": result.indexer,
-        "headline": verdict.headline or words.title,
+        "headline": words.title if words.of_trial else verdict.headline or words.title,
         **{name: _metric(interval, verdict[name]) for name, interval in intervals(result).items()},
         "knob_names": list(knobs),
         "knob_values": list(knobs.values()),

@@ -16,7 +16,7 @@ from beamloop.api.schema import Routes, problem
 from beamloop.api.services import Services
 from beamloop.api.trials import Trials, add_trial_routes
 from beamloop.api.user_metrics import add_user_metric_routes
-from beamloop.errors import BeamloopError, InputError, Refused
+from beamloop.errors import BeamloopError, InputError, WrongRequest
 
 
 def make_app(services: Services, trials: Trials) -> FastAPI:
@@ -35,7 +35,7 @@ def make_app(services: Services, trials: Trials) -> FastAPI:
 
     @app.exception_handler(BeamloopError)
     async def failed(_: Request, error: BeamloopError) -> Response:
-        return problem(400 if isinstance(error, InputError | Refused) else 503, str(error))
+        return problem(400 if isinstance(error, InputError | WrongRequest) else 503, str(error))
 
     @app.exception_handler(404)
     async def absent(request: Request, error: HTTPException) -> Response:

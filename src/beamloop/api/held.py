@@ -5,10 +5,13 @@ compared, only their rates.
 """
 
 import math
+from typing import TypeVar
 
 from msgspec.structs import replace
 
-from beamloop.model.results import STALE_AFTER_S, Result
+from beamloop.model.results import REMOTE_STALE_AFTER_S, STALE_AFTER_S, EdgeResult, RemoteResult, Result
+
+Tier = TypeVar("Tier", EdgeResult, RemoteResult)
 
 MAX_CLOCK_DRIFT = 0.001  # Seconds a second between two machines: twice what NTP may slew.
 SLOW_OPENING_S = 0.25
@@ -16,10 +19,16 @@ FIRST_REOPENING_S, LONGEST_REOPENING_S = 0.25, 30.0  # The wait doubles while op
 
 
 def aged(result: Result, by_s: float) -> Result:
-    """The remote part is the same for all who hold this version. A result that is stale is so as a whole."""
-    age_s = math.ceil((result.edge.age_s + by_s) * 1000) / 1000
-    stale = result.edge.stale or age_s > STALE_AFTER_S
-    return replace(result, edge=replace(result.edge, age_s=age_s, stale=stale))
+    return replace(
+        result,
+        edge=_aged_tier(result.edge, by_s, STALE_AFTER_S),
+        remote=_aged_tier(result.remote, by_s, REMOTE_STALE_AFTER_S),
+    )
+
+
+def _aged_tier(tier: Tier, by_s: float, stale_after_s: float) -> Tier:
+    age_s = math.ceil((tier.age_s + by_s) * 1000) / 1000
+    return replace(tier, age_s=age_s, stale=tier.stale or age_s > stale_after_s)
 
 
 class Held:

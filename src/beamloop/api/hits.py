@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 from beamloop.api.documents import HitPicture
 from beamloop.api.services import Services
 from beamloop.config.cluster import Cluster
-from beamloop.errors import Refused, Unreachable
+from beamloop.errors import InputError, Unreachable
 from beamloop.ledger.queries import LatestHitAnswer, LatestHitQuery
 from beamloop.model.records import BatchId
 from beamloop.storage.client import LogClient
@@ -25,7 +25,7 @@ class Hits:
         host, cluster = self._services.host, self._services.cluster
         hit = (await self._services.ask_ledger(LatestHitQuery(epoch), LatestHitAnswer)).hit
         if hit is None:
-            raise Refused(f"Epoch {epoch} has no hit to show.")
+            raise InputError(f"Epoch {epoch} has no hit to show.")
         with closing(LogClient(host, cluster.nodes("edge") + cluster.nodes("archive"))) as log:
             try:
                 records = await log.fetch(BatchId(*hit.batch), [hit.row], pixels=True)

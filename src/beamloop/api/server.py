@@ -6,10 +6,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any, Protocol, cast
 
+import httptools
 import uvicorn
 from starlette.types import ASGIApp
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
+from beamloop.api.schema import problem
 from beamloop.net.credentials import Credentials
 
 MAX_UNSENT_BYTES = 16 << 10  # In the kernel, for one connection. uvicorn adds at most 64 KiB.
@@ -57,17 +59,46 @@ class _Protocol(HttpToolsProtocol):
             self._await_head()
             room = MAX_HEAD_BYTES - self._head_bytes
             self._head_bytes += len(data)
-            super().data_received(data[:room])
+            self._parse(data[:room])
             data = data[room:]
         if data and self._head_timer:
             self.send_400_response(f"A request's head may have {MAX_HEAD_BYTES:,} bytes at most.")
         elif data:
-            super().data_received(data)
+            self._parse(data)
+
+    def _parse(self, data: bytes | memoryview) -> None:
+        """The parser skips the body of a request that offers another protocol, so it gets that without the offer."""
+        self._unset_keepalive_if_required()
+        try:
+            self.parser.feed_data(data)
+        except httptools.HttpParserError:
+            self.send_400_response("This is not an HTTP request.")
+        except httptools.HttpParserUpgrade as offer:
+            method, version = self.parser.get_method(), self.parser.get_http_version().encode()
+            if method == b"CONNECT":
+                self.send_400_response("This is no proxy.")
+                return
+            fields = b"".join(b"%b: %b\r\n" % field for field in self.headers if field[0] != b"upgrade")
+            head = b"%b %b HTTP/%b\r\n%b\r\n" % (method, self.url, version, fields)
+            self.parser = httptools.HttpRequestParser(self)
+            self._parse(head + data[offer.args[0] :])
+
+    def on_message_complete(self) -> None:
+        if not self.parser.should_upgrade():
+            super().on_message_complete()
 
     def on_headers_complete(self) -> None:
+        if self.parser.should_upgrade():
+            return
         self._end_head()
         cast(Any, self.scope)[OUTLET] = self
         super().on_headers_complete()
+
+    def send_400_response(self, msg: str) -> None:
+        body = bytes(problem(400, msg).body)
+        head = b"content-type: application/json\r\ncontent-length: %d\r\nconnection: close" % len(body)
+        self.transport.write(b"HTTP/1.1 400 Bad Request\r\n%b\r\n\r\n%b" % (head, body))
+        self.transport.close()
 
     def offer(self, chunk: bytes) -> bool:
         if self.flow.write_paused or self.transport.is_closing():

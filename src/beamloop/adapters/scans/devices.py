@@ -15,11 +15,12 @@ from typing import Any
 from beamloop.adapters.scans.moves import Moves
 from beamloop.api.client import Client
 from beamloop.api.documents import Instrument
-from beamloop.api.wording import intervals
+from beamloop.api.wording import intervals, yield_is_stale
 from beamloop.errors import InputError, Refused, Unreachable
-from beamloop.model.results import Result
+from beamloop.model.results import Interval, Result
 
 NO_EPOCH = -1
+LOOK_AGAIN_S = 0.05
 
 Reading = dict[str, dict[str, Any]]
 
@@ -48,7 +49,7 @@ class Status:
 
 
 class Verdicts:
-    """A detector. A trigger counts for `least_s`, and then until `metric` has a verdict, but for `most_s` at most.
+    """A detector. A trigger counts for `least_s`, and then until `metric` has a verdict. It ends by `most_s`.
 
     The verdict is against the epoch `against`, or by default the previous steady one. With `NO_EPOCH` it is not waited
     for. `knobs` holds a motor for each knob.
@@ -87,30 +88,61 @@ class Verdicts:
     def describe(self) -> Reading:
         return _description(self._values(self.result or self.client.current()))
 
+    def metric_of(self, result: Result) -> str:
+        """Without a cell there is no yield, and verdicts are on hit rate."""
+        return "hit_rate" if self.metric == "yield" and not result.indexing.has_cell else self.metric
+
     def _measure(self) -> None:
         self.result, deadline_s = None, time.monotonic() + self.most_s
-        with closing(self.client.watch(self.most_s)) as results:
-            start = next((it for it in results if it.kind == "steady" and not it.edge.stale), None)
-        if start is None:
-            raise Unreachable(f"No fresh frames came at a steady setting within {self.most_s:g} s.")
-        time.sleep(self.least_s)
+
+        def left_s() -> float:
+            return max(deadline_s - time.monotonic(), 0)
+
+        start, counted_s = self._await_frames()
+        time.sleep(min(max(self.least_s - counted_s, 0), left_s()))
         nothing_to_judge = self.against in (NO_EPOCH, start.epoch) or start.verdict.against is None
-        result = self.client.wait_for_verdict(
-            start.epoch,
-            metric=self.metric,
-            against=None if nothing_to_judge else self.against,
-            timeout_s=0 if nothing_to_judge else deadline_s - time.monotonic(),
-        )
-        if nothing_to_judge and result.edge.stale:  # A stale moment costs time, and not the scan.
-            with closing(self.client.follow(start.epoch, max(deadline_s - time.monotonic(), 0))) as results:
-                result = next((it for it in results if it.state != "open" or not it.edge.stale), result)
+        while True:  # A stale moment costs time, and not the scan.
+            result = self.client.wait_for_verdict(
+                start.epoch,
+                metric=self.metric,
+                against=None if nothing_to_judge else self.against,
+                timeout_s=0 if nothing_to_judge else left_s(),
+            )
+            is_awaited = self._is_stale(result) or self._is_being_indexed(result)
+            if result.state != "open" or not is_awaited or not left_s():
+                break
+            time.sleep(min(LOOK_AGAIN_S, left_s()))
         if result.state != "open":
             raise Refused(
                 f"Something else changed the setting while epoch {result.epoch} was being measured."
             )
-        if result.edge.stale:
-            raise Unreachable(f"The result of epoch {result.epoch} went stale while it was being measured.")
+        if self._is_stale(result):
+            what = "result" if result.edge.stale else "yield"
+            raise Unreachable(f"The {what} of epoch {result.epoch} went stale while it was being measured.")
         self.result = result
+
+    def _await_frames(self) -> tuple[Result, float]:
+        """A steady result with frames from after this call, and for how long its epoch has been watched.
+
+        An earlier one may be from before the move of a motor that Bluesky drives itself.
+        """
+        began_s = time.monotonic()
+        first_seen_s: dict[int, float] = {}
+        with closing(self.client.watch(self.most_s)) as results:
+            for result in results:
+                waited_s = time.monotonic() - began_s
+                seen_s = first_seen_s.setdefault(result.epoch, waited_s)
+                is_live = (result.kind, result.state) == ("steady", "open") and not result.edge.stale
+                if is_live and result.edge.age_s <= waited_s:
+                    return result, waited_s - seen_s
+        raise Unreachable(f"No fresh frames came at a steady setting within {self.most_s:g} s.")
+
+    def _is_stale(self, result: Result) -> bool:
+        return result.edge.stale or (self.metric_of(result) != "hit_rate" and yield_is_stale(result))
+
+    def _is_being_indexed(self, result: Result) -> bool:
+        has_hits = result.indexing.has_cell and result.edge.hits > 0
+        return has_hits and intervals(result)["index_rate"] is None and self.metric != "hit_rate"
 
     def _values(self, result: Result) -> dict[str, float | str]:
         edge, remote, verdict = result.edge, result.remote, result.verdict
@@ -122,7 +154,7 @@ class Verdicts:
             "indexed": remote.indexed,
             "age_s": float(edge.age_s),
         }
-        for metric, interval in intervals(result).items():
+        for metric, interval in _fresh_intervals(result).items():
             for suffix, end in (("", "value"), ("_low", "low"), ("_high", "high")):
                 values[metric + suffix] = float(interval[end]) if interval else math.nan
             values[f"{metric}_verdict"] = verdict[metric]
@@ -163,6 +195,11 @@ class Knob:
 
     def describe(self) -> Reading:
         return _description({self.name: 0.0})
+
+
+def _fresh_intervals(result: Result) -> dict[str, Interval | None]:
+    stale = yield_is_stale(result)
+    return {name: None if stale and name != "hit_rate" else it for name, it in intervals(result).items()}
 
 
 def _reading(values: dict[str, float | str]) -> Reading:

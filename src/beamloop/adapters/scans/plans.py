@@ -5,7 +5,7 @@ from typing import Any
 
 from beamloop.adapters.scans.devices import NO_EPOCH, Knob, Verdicts
 from beamloop.api.wording import intervals
-from beamloop.errors import InputError, require
+from beamloop.errors import InputError, Refused, require
 
 
 def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Generator[Any, Any, float]:
@@ -13,6 +13,7 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
 
     A clearly worse position is left as soon as its verdict is in, so the beam time goes to the close calls.
     A position takes the lead only with the verdict `better`: a tie stays with the earlier one.
+    If nothing could be measured anywhere, the plan fails and the knob stays at the last position.
     """
     stubs, wrappers = (require(f"bluesky.{name}", "bluesky") for name in ("plan_stubs", "preprocessors"))
     places = [float(position) for position in positions]
@@ -31,10 +32,14 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
                 yield from stubs.mv(knob, place)
                 yield from stubs.trigger_and_read([verdicts, knob])
                 result = verdicts.result
-                if result is None or intervals(result)[verdicts.metric] is None:
+                if result is None or intervals(result)[metric := verdicts.metric_of(result)] is None:
                     continue  # Nothing was measured here, such as with the jet out of the beam.
-                if verdicts.against == NO_EPOCH or result.verdict[verdicts.metric] == "better":
+                if verdicts.against == NO_EPOCH or result.verdict[metric] == "better":
                     best, verdicts.against = place, result.epoch
+            if verdicts.against == NO_EPOCH:
+                raise Refused(
+                    f"There is no {verdicts.metric} at any position of {knob.name}, so none is best."
+                )
         finally:
             verdicts.against = earlier
         yield from stubs.mv(knob, best)

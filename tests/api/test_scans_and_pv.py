@@ -1,0 +1,76 @@
+"""Bluesky and the result PV against the real agent: a reading is of its own position, and is fresh or fails."""
+
+import time
+
+import pytest
+from bluesky import RunEngine
+from msgspec.structs import replace
+
+import beamloop
+from beamloop.adapters.result_pv import fields_of
+from beamloop.adapters.scans import Verdicts, find_best
+from beamloop.errors import Refused
+from beamloop.model.results import IndexingState
+from tests.api.support import make_result, wait_until
+
+
+def without_yield(result, *, has_cell):
+    remote = replace(result.remote, yield_=None, index_rate=None)
+    verdict = replace(result.verdict, yield_="undecided")
+    return replace(result, remote=remote, verdict=verdict, indexing=IndexingState(has_cell=has_cell))
+
+
+def with_stale_yield(result):
+    return replace(result, remote=replace(result.remote, stale=True, age_s=9.0))
+
+
+def search(hutch, most_s):
+    verdicts = Verdicts(beamloop.connect(hutch.urls), least_s=0, most_s=most_s)
+    engine = RunEngine(context_managers=[], call_returns_result=True)
+    return engine(find_best(verdicts, verdicts.knobs["jet_um"], [1, 3, 2])).plan_result
+
+
+def test_without_a_cell_the_best_position_is_found_by_hit_rate(hutch):
+    hutch.shown = lambda result: without_yield(result, has_cell=False)
+    assert (search(hutch, 20), hutch.instrument.values["jet_um"]) == (3, 3)
+
+
+def test_a_search_that_measured_nothing_fails_and_names_no_best(hutch):
+    hutch.shown = lambda it: replace(
+        without_yield(it, has_cell=True), edge=replace(it.edge, hits=0), verdict=make_result().verdict
+    )
+    with pytest.raises(Refused, match="no yield at any position"):
+        search(hutch, 20)
+    assert [order["jet_um"] for order in hutch.instrument.orders] == [1, 3, 2]
+
+
+def test_a_trigger_right_after_an_outside_move_reads_the_new_position(hutch):
+    verdicts = Verdicts(beamloop.connect(hutch.urls), least_s=0, most_s=20)
+    hutch.shown = lambda result: replace(result, edge=replace(result.edge, age_s=0.4))
+    wait_until(lambda: verdicts.client.current().edge.age_s >= 0.4)
+    hutch.publishing = False
+    hutch.instrument.turn({"jet_um": 5.0})
+    status = verdicts.trigger()
+    hutch.settled(verdicts.client.current().epoch)
+    hutch.publishing = True
+    assert status.exception(30) is None
+    assert verdicts.result.setting["jet_um"] == 5
+
+
+def test_a_trigger_ends_by_most_s_however_long_least_s_is(hutch):
+    verdicts, began_s = Verdicts(beamloop.connect(hutch.urls), least_s=20, most_s=1), time.monotonic()
+    verdicts.trigger().exception(30)
+    assert time.monotonic() - began_s < 10
+
+
+def test_a_trigger_fails_on_a_stale_yield_unless_it_is_after_hits(hutch):
+    hutch.shown, client = with_stale_yield, beamloop.connect(hutch.urls)
+    assert "stale" in str(Verdicts(client, least_s=0, most_s=2).trigger().exception(30))
+    verdicts = Verdicts(client, metric="hit_rate", least_s=0)
+    assert verdicts.trigger().exception(30) is None
+    assert str(verdicts.read()["beamloop_yield"]["value"]) == "nan"
+
+
+def test_the_pv_is_invalid_while_its_yield_is_stale():
+    fresh, stale = fields_of(make_result()), fields_of(with_stale_yield(make_result()))
+    assert [(it["alarm"]["severity"], it["stale"]) for it in (fresh, stale)] == [(0, False), (3, True)]
