@@ -6,6 +6,7 @@ import resource
 import shutil
 import subprocess
 import sys
+import tarfile
 from contextlib import closing, contextmanager
 
 import h5py
@@ -168,3 +169,13 @@ def test_reading_a_stopped_cluster_writes_neither_logs_nor_the_store(folder):
     run(folder, "export", "--no-pixels")
     assert {path: path.read_bytes() for path in folder.glob("data/store0/control.sqlite*")} == before
     assert not list(folder.glob("data/.logs/*.log"))
+
+
+def test_a_folder_takes_only_one_of_two_old_beam_times_that_share_an_identity(folder, expected):
+    run(folder, "export")
+    shutil.rmtree(folder / "data")
+    with tarfile.open(next(it for it in RELEASES if "0.2.0" in it.name)) as archive:
+        archive.extractall(folder, [it for it in archive if "data/" in it.name], filter="data")
+    with pytest.raises(AssertionError, match="another beam time"):
+        run(folder, "export")
+    assert exported_hits(folder / "export") == expected["hits"]

@@ -1,5 +1,6 @@
 """`beamloop experiment`, and what keeps the folders of two experiments apart."""
 
+import asyncio
 import fcntl
 import json
 import os
@@ -122,6 +123,18 @@ def test_a_link_to_an_experiment_is_no_way_to_delete_it(run, tmp_path):
     (tmp_path / "data/experiments/latest").symlink_to("team-b")
     assert run("experiment", "delete", "latest", "--yes")[0] == 1
     assert (tmp_path / "data/experiments/team-b/edge0/0-1.segment").exists()
+
+
+def test_an_earlier_experiment_is_not_started_without_its_nodes(run, tmp_path, monkeypatch):
+    collect(tmp_path)
+    run("experiment", "new", "team-b")
+    file, kept = tmp_path / "cluster.toml", tmp_path / "data/.cluster.toml"
+    before = kept.read_bytes()
+    file.write_text(file.read_text().replace('"team-b"', '"default"').replace('"edge0"', '"edge7"'))
+    monkeypatch.setattr("beamloop.deploy.process.run_process", lambda *_: None)
+    monkeypatch.setattr("beamloop.deploy.members.discover", lambda *_: asyncio.sleep(0))
+    assert "keeps its records on edge0" in run("up")[1]
+    assert kept.read_bytes() == before
 
 
 def test_the_lines_that_init_prints_can_be_pasted(run, tmp_path):

@@ -26,7 +26,7 @@ def up(
     import sys
 
     from beamloop.config.cluster import machine_of
-    from beamloop.deploy.experiments import check_one_experiment, keep_cluster_file
+    from beamloop.deploy.experiments import check_one_experiment, keep_cluster_file, require_its_nodes
     from beamloop.deploy.machine import is_here, nodes_on
     from beamloop.deploy.members import present_members, to_run
     from beamloop.deploy.process import run_process
@@ -42,6 +42,11 @@ def up(
         members.learn(asyncio.run(present_members(cluster)))
         nodes = nodes_on(to_run(cluster, members.known), machine)
     check_one_experiment(supervisor.cluster)
+    try:
+        require_its_nodes(cluster, members.known)
+    except InputError:  # They may have been retired while this machine was off.
+        members.learn(asyncio.run(present_members(cluster)))
+        require_its_nodes(cluster, members.known)
 
     async def supervise() -> None:
         async with supervisor, asyncio.TaskGroup() as tasks:

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import DEFAULT_EXPERIMENT, EXPERIMENTS_FOLDER, Cluster
 from beamloop.config.file import read_cluster, write_cluster, write_nodes
+from beamloop.config.members import MemberList
 from beamloop.deploy.members import nodes_in_service
 from beamloop.errors import InputError
 from beamloop.net.access import experiments_here, members_here
@@ -48,6 +49,18 @@ def keep_cluster_file(cluster: Cluster) -> None:
     with suppress(OSError):  # Without it, today's file stands in.
         write_cluster(cluster, draft := cluster.experiment_folder / f"{KEPT_FILE}.new")
         draft.replace(draft.with_name(KEPT_FILE))
+
+
+def require_its_nodes(cluster: Cluster, known: MemberList) -> None:
+    """On nodes that came after it, an earlier experiment would call all its frames lost."""
+    ran_with = _as_it_ran(cluster, cluster.experiment)
+    listed = {node.name for node in known.with_all(cluster).node}
+    keepers = (node for node in nodes_in_service(ran_with, known) if node.role in ("edge", "archive"))
+    if lacking := [node.name for node in keepers if node.name not in listed]:
+        raise InputError(
+            f"The experiment {cluster.experiment} keeps its records on {', '.join(lacking)}, which the cluster file "
+            f"lacks. Copy their lines from {cluster.experiment_folder / KEPT_FILE}. To do without a node, retire it."
+        )
 
 
 def check_one_experiment(cluster: Cluster) -> None:

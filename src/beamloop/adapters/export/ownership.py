@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+from beamloop.adapters.export.receipts import Receipts
+from beamloop.adapters.export.source import Source
 from beamloop.errors import InputError
 from beamloop.net.stamps import STAMP_SUFFIX, files_in, is_upgraded, stamp_among
 
@@ -17,3 +19,13 @@ def claim_folder(folder: Path, experiment: str) -> None:
         )
     folder.mkdir(parents=True, exist_ok=True)
     (folder / f"{experiment}{STAMP_SUFFIX}").touch()
+
+
+async def require_same_origin(folder: Path, experiment: str, source: Source) -> None:
+    """Beam times from before 0.3 that shared a data folder's name and credentials share their identity too."""
+    if is_upgraded(experiment) and (exported := Receipts(folder).streams()):
+        stored = await source.streams()
+        if stored and not stored & exported:
+            raise InputError(
+                f"{folder} belongs to another beam time from before 0.3. Choose another folder with --out."
+            )

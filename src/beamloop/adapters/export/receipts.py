@@ -58,6 +58,14 @@ class Receipts:
                 return receipt
         return None
 
+    def streams(self) -> set[int]:
+        """Those that the folder's files came from."""
+        found = set[int]()
+        for path in (self._folder / FOLDER).glob("*_*.json"):
+            with suppress(FileNotFoundError, msgspec.DecodeError):
+                found.update(msgspec.json.decode(path.read_bytes(), type=Receipt).basis.batches.bounds)
+        return found
+
     def keep(self, part: Part, receipt: Receipt) -> None:
         put(self._path(part, "json"), msgspec.json.encode(receipt))
 

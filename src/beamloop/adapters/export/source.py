@@ -128,6 +128,13 @@ class Source:
         _, _, self.map, self.results, _ = self._snapshot = await caught_up(self._snapshot, passed)
         return [it for it in await look() if (it.run, it.first_frame) < newest]
 
+    async def streams(self) -> set[int]:
+        """All that the nodes hold batches of. Their ids are random."""
+        with closing(LogClient(self._host, self._nodes)) as log:
+            return {
+                stream for held in (await log.holdings()).values() if held for stream in held.batches.bounds
+            }
+
     async def locate(self, part: Part) -> dict[str, BatchSet]:
         if self.silent and self._host.now() > self._asked_all_at + _ASK_SILENT_EVERY_S:
             await self.ask_all_nodes()

@@ -16,9 +16,14 @@ def geometry_known(epoch: Epoch, known: EpochMap, config: InstrumentConfig) -> b
     steady = (
         next((known.epochs[n] for n in side if known.epochs[n].kind == "steady"), None) for side in sides
     )
-    for other in filter(None, steady):
-        if known.geometries.get(geometry_name(other)) != known.geometries.get(geometry_name(epoch)):
+    others = list(
+        filter(None, steady)
+    )  # They, and not the cluster file, show whether the distance was a knob.
+    for other in others:
+        # A correction may have reached one of them and not yet the other, and moves nothing.
+        ours, theirs = (known.geometries.get(geometry_name(it.at_version(0))) for it in (epoch, other))
+        if ours != theirs or "distance_mm" in differing(config, other.setting, epoch.setting):
             return False
-        if "distance_mm" in differing(config, other.setting, epoch.setting):
-            return False
-    return "distance_mm" in epoch.setting or "distance_mm" not in config.knobs
+    if "distance_mm" in epoch.setting:
+        return True
+    return bool(others) or "distance_mm" not in config.knobs
