@@ -176,7 +176,7 @@ def test_every_image_counts_once_however_the_messages_come(messages, counts):
         assert [pair for pair in await beamline.counts_when_final() if pair[1]] == counts
 
     beamline.run(story)
-    assert set(beamline.photon_evs.values()) == {9500}
+    assert np.isnan([*beamline.photon_evs.values()]).all()
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -244,7 +244,7 @@ def test_a_further_gateway_shares_the_series_and_its_metadata():
         assert 30 < health.gauges["frames_saved_total"] < 270
 
     beamline.run(story)
-    assert set(beamline.photon_evs.values()) == {9500}
+    assert np.isnan([*beamline.photon_evs.values()]).all()
 
 
 @pytest.mark.parametrize("encoding", [None, "bslz4", "lz4"])
@@ -288,7 +288,7 @@ def test_a_restarted_gateway_carries_on_the_run_and_what_it_held_is_missing():
         assert await beamline.counts_when_final() == [[650, 670]]
 
     beamline.run(story)
-    assert set(beamline.photon_evs.values()) == {9500}
+    assert np.isnan([*beamline.photon_evs.values()]).all()
 
 
 def harm(world, fault, name):
@@ -513,6 +513,13 @@ def test_any_damage_to_a_message_gives_a_message_or_an_input_error(place, junk):
         assert parse_message(whole[:place] + junk + whole[place + len(junk) :]).key
     except InputError as error:
         assert "not Stream V2" in str(error)
+
+
+def test_a_start_with_no_photon_energy_is_read_and_a_chunk_of_another_element_size_is_not():
+    assert parse_message(start(incident_energy=0, saturation_value=9)).saturation_value == 9
+    assert parse_message(start()).header.photon_ev == 9500
+    other_size = image(1, np.zeros((8, 8), "u2"), encoding="bslz4").replace(b"bslz4\x02", b"bslz4\x04")
+    assert "elements of 4 bytes" in str(parse_message(other_size).pixels)
 
 
 def test_a_large_chunk_is_not_copied_and_bytes_that_only_look_like_one_are_left_alone():

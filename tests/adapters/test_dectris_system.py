@@ -63,7 +63,6 @@ def run_with_gateway(folder, geometry, addresses, stream, feed, expected, indexe
             supervisor.start_all()
             supervisor.start("gateway", [sys.executable, "-m", "beamloop", "gateway", stream, str(path)])
             await asyncio.to_thread(feed)
-            # While the edge nodes are compiling, an epoch can turn final with its frames missing. They are added later.
             while (seen := await asyncio.to_thread(counts)) != expected:
                 assert not supervisor.crashes
                 print(seen)
@@ -74,8 +73,8 @@ def run_with_gateway(folder, geometry, addresses, stream, feed, expected, indexe
 
 @pytest.mark.parametrize("indexer", ["builtin", pytest.param("indexamajig", marks=needs_indexamajig)])
 def test_series_of_three_pixel_types_and_the_recorded_images_need_no_restart(tmp_path, shared, indexer):
-    # The file's photon energy is wrong on purpose: the crystals are indexed only with the one in `start`.
-    geometry, random = tiled_geometry((514, 1030), 0.2, 100.0, 12000.0), np.random.default_rng(0)
+    # The photon energy in `start` is wrong on purpose: the crystals are indexed only with the file's.
+    geometry, random = tiled_geometry((514, 1030), 0.2, 100.0, PHOTON_EV), np.random.default_rng(0)
     rows, columns = np.indices(geometry.shape)
 
     def crystal(dtype):
@@ -89,7 +88,7 @@ def test_series_of_three_pixel_types_and_the_recorded_images_need_no_restart(tmp
 
     messages = []
     for series, (dtype, encoding) in enumerate([("u2", "bslz4"), ("u4", "bslz4"), ("u1", None)], 5):
-        messages.append(start(series, incident_energy=PHOTON_EV))
+        messages.append(start(series, incident_energy=12000.0))
         messages += [image(number, crystal(dtype), series=series, encoding=encoding) for number in range(2)]
         messages.append(end(series))
     # These are of series 1, as after a reboot of the detector.

@@ -52,11 +52,11 @@ class _Message(msgspec.Struct, tag_field="type"):
 
 
 class Start(_Message, tag="start"):
-    incident_energy: Annotated[float, msgspec.Meta(gt=0, lt=1e9)] = math.nan
     pixel_mask_enabled: bool = True
     number_of_images: float = math.inf
     saturation_value: float = math.inf  # The highest count that is no overload.
     # These only check the epoch's geometry, so no value of theirs makes the message unreadable.
+    incident_energy: Any = None
     detector_translation: Any = None
     beam_center_x: Any = None
     beam_center_y: Any = None
@@ -73,7 +73,7 @@ class Start(_Message, tag="start"):
                 distance_mm = math.nan
         centre_px = _number(self.beam_center_x), _number(self.beam_center_y)
         pixel_mm = 1000 * _number(self.pixel_size_x), 1000 * _number(self.pixel_size_y)
-        return DetectorHeader(distance_mm, centre_px, pixel_mm).plausible()
+        return DetectorHeader(distance_mm, centre_px, pixel_mm, _number(self.incident_energy)).plausible()
 
 
 class End(_Message, tag="end"):
@@ -158,9 +158,11 @@ def _pixels(channels: object, channel: str | None, chunks: list[memoryview]) -> 
         raise ValueError("its pixels are not little-endian integers in the shape of a frame")
     if getattr(typed.value, "tag", None) != _COMPRESSED:
         return np.frombuffer(typed.value, dtype).reshape(shape)
-    encoding, _, chunk = typed.value.value
+    encoding, element_bytes, chunk = typed.value.value
     if getattr(chunk, "tag", None) == _CUT_OUT and chunks:
         chunk = chunks[chunk.value]
     if encoding not in ("bslz4", "lz4") or not isinstance(chunk, bytes | memoryview):
         raise ValueError("its compression is neither bslz4 nor lz4")
+    if encoding == "bslz4" and element_bytes != np.dtype(dtype).itemsize:
+        raise ValueError(f"its pixels are {dtype}, but were compressed as elements of {element_bytes} bytes")
     return CompressedFrame(encoding, shape, dtype, chunk)

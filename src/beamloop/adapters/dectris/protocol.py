@@ -17,7 +17,6 @@ class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
         str, msgspec.Meta(pattern=r"/-?[0-9]{1,20}\Z")
     ]  # Ends in the detector's own series number.
     start: int = 0  # For a `start`: a random number, which tells a repeated report from a new arming.
-    photon_ev: float = math.nan
     unmasked: bool = False
     end: bool = False
     images: int = 0
@@ -41,11 +40,9 @@ class ReportSightings(Message, frozen=True):
 class SeriesKnown(Message, frozen=True):
     book: int  # Another number means that another book answers, which may know other series.
     ids: list[str]  # For each sighting, the series that it belongs to.
-    ready: dict[
-        str, tuple[int, float]
-    ]  # Of those sighted or held, each that may be sent: run and photon energy.
+    # Those of the sighted and held series whose frames may be sent: their run and saturation.
+    ready: dict[str, tuple[int, float]]
     waiting: list[str]  # Those whose frames must be held a little longer.
-    saturation: dict[str, float] = {}  # Of those that are ready.
 
 
 class Arming(msgspec.Struct):
@@ -55,7 +52,6 @@ class Arming(msgspec.Struct):
     id: str  # Among gateways. The key, unless an earlier arming had that too.
     first_frame: int = 0
     start: int = 0
-    photon_ev: float = math.nan
     saturation: float = math.inf
     announced: float = math.inf  # The most images that it can have.
     header: DetectorHeader | None = None

@@ -63,7 +63,6 @@ class _Held:
 class _Offered(NamedTuple):
     series_id: str
     images: list[Image]
-    photon_ev: float
     saturation: float
 
 
@@ -172,9 +171,9 @@ class Receiver:
             if it.book != known.book:
                 self._held.append(_Held(it.sighting, it.images))
             elif it.series_id in known.ready:
-                run, photon_ev = known.ready[it.series_id]
+                run, saturation = known.ready[it.series_id]
                 for block in _blocks(it.images):
-                    self._offer(run, _Offered(it.series_id, block, photon_ev, known.saturation[it.series_id]))
+                    self._offer(run, _Offered(it.series_id, block, saturation))
             elif it.series_id in known.waiting:
                 self._held.append(it)
             elif it.images:
@@ -200,7 +199,6 @@ class Receiver:
             return Sighting(
                 first.key,
                 start,
-                first.incident_energy,
                 not first.pixel_mask_enabled,
                 saturation=saturation,
                 announced=first.number_of_images,
@@ -238,9 +236,9 @@ class Receiver:
         return images
 
     def _offer(self, run: int, block: _Offered) -> None:
-        _, images, photon_ev, saturation = block
+        _, images, saturation = block
         info = np.array(
-            [(it.number, it.time_s, np.nan, photon_ev, 0, self._number) for it in images], FRAME_INFO
+            [(it.number, it.time_s, np.nan, np.nan, 0, self._number) for it in images], FRAME_INFO
         )
         frames: list[Any] = [_limited(image.pixels, saturation) for image in images]
         self._offered[id(info)] = block

@@ -23,7 +23,7 @@ from beamloop.control.instrument import MAX_SERIES, Series, series_id
 
 LEAST_LAG_S = 0.1
 _UNSEEN_LAG_S = 0.03  # What the promptest image is taken to need from its exposure to here.
-_AWAIT_START_S = 0.5  # Then frames go on with the geometry's photon energy.
+_AWAIT_START_S = 0.5  # Then frames go on with the geometry's `max_adu`.
 _AWAIT_STRAGGLERS_S = 1.0  # After `end`.
 _IN_FLIGHT_S = 0.03  # A socket that is still empty after this holds nothing older.
 _RECEIVER_SILENCE_S = 5.0  # Then nothing waits for it.
@@ -126,14 +126,13 @@ class SeriesBook:
         self._catch_up(now)
         asked = [*sighted, *(entry for name in report.held if (entry := self._by_id.get(name)))]
         ready = {
-            it.arming.id: (it.run, it.arming.photon_ev)
+            it.arming.id: (it.run, it.arming.saturation)
             for it in asked
             if it.run is not None and (it.arming.start or now > it.known_at + _AWAIT_START_S)
         }
         to_come = {*self._entries, *self._overdue}
         waiting = [it.arming.id for it in asked if it.arming.id not in ready and (it.run or it in to_come)]
-        saturation = {it.arming.id: it.arming.saturation for it in asked if it.arming.id in ready}
-        return SeriesKnown(self._id, [it.arming.id for it in sighted], ready, waiting, saturation)
+        return SeriesKnown(self._id, [it.arming.id for it in sighted], ready, waiting)
 
     def assign(self, listed_as: str, run: int) -> None:
         for entry in self._entries[: self._listed]:
@@ -224,9 +223,8 @@ class SeriesBook:
         self._place(entry, progress.reached, bool(sighting.start))
         progress.reached = entry
         if sighting.start:
-            entry.arming.start, entry.arming.photon_ev = sighting.start, sighting.photon_ev
+            entry.arming.start, entry.arming.header = sighting.start, sighting.header
             entry.arming.saturation, entry.arming.announced = sighting.saturation, sighting.announced
-            entry.arming.header = sighting.header
             if sighting.unmasked:
                 entry.warnings["mask"] = _UNMASKED
         if sighting.end and not entry.ended:
