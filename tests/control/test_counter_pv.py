@@ -32,7 +32,11 @@ def test_a_pv_that_counts_only_what_its_ioc_receives_is_named(pv_at, warns):
 
 def test_a_series_that_the_gateway_joined_midway_is_not_counted_twice_over():
     book, count = SeriesBook(0.1, Random(0), None, 0.0), ImageCount(lag_s=0.1)
-    book.note(ReportSightings(0, [Sighting("a/1", images=10, numbers=(5000, 5009))], drained=True), 0.0)
-    assert count.join(5010, tuple(book.read(0.0)), Span(0.0, 0.0)) is None
-    [series] = count.join(5012, tuple(book.read(0.2)), Span(0.2, 0.2))
-    assert (series.first_frame, series.captured) == (0, 5012)
+    for tick in range(100):
+        now, first = tick / 50, 5000 + 10 * tick
+        sighting = Sighting(
+            "a/1", images=10, numbers=(first, first + 9), times_s=(10 + now - 0.018, 10 + now)
+        )
+        book.note(ReportSightings(0, [sighting], drained=True), now)
+        joined = count.join(first + 12, tuple(book.read(now)), Span(now, now))
+    assert (joined[0].first_frame, joined[0].captured) == (0, 6002)
