@@ -105,10 +105,30 @@ def test_an_offer_holds_only_for_what_it_was_measured_on(change):
     shift.open()
     offer = {"shift_mm": (0.0, 1.0, 0.0), "basis": basis_of(shift.catalogue.epochs[0])}
     shift.open()
-    assert plan(Reindex(**offer), shift.cluster, shift.catalogue, "").revisions[0].epochs == (0, 1)
+    assert plan(Reindex(**offer, epochs=(0,)), shift.cluster, shift.catalogue, "").revisions[0].epochs == (
+        0,
+        1,
+    )
     change(shift, offer)
     with pytest.raises(InputError, match="applied already"):
         shift.reindex(**offer)
+
+
+@pytest.mark.parametrize("offered", [{"shift_mm": (0.0, 1.0, 0.0)}, {"cell": OTHER_CELL}])
+@pytest.mark.parametrize(("known", "reached"), [(None, [3]), ((2,), [2, 3]), ((0, 2), [0, 2, 3])])
+def test_an_offer_reaches_only_the_epochs_that_it_names_and_those_since(offered, known, reached):
+    shift = Shift()
+    for distance_mm in 100, 100, 130, 130:
+        shift.open(GEOMETRY.supplied(distance_mm))
+    assert shift.reindex(**offered, epochs=known, basis=basis_of(shift.catalogue.epochs[2])) == reached
+    assert [distance_mm for _, distance_mm in shift.places()] == [100, 100, 130, 130]
+
+
+def test_an_offered_cell_also_reaches_the_samples_epochs_that_have_none():
+    shift = Shift()
+    for sample, cell in ("a", NO_CELL), ("b", NO_CELL), ("a", None), ("a", NO_CELL):
+        shift.open(sample=sample, cell=cell)
+    assert shift.reindex(cell=OTHER_CELL, basis=basis_of(shift.catalogue.epochs[3])) == [0, 3]
 
 
 def test_a_sample_without_a_cell_takes_none_away_from_its_earlier_epochs():
@@ -162,22 +182,25 @@ def test_a_correction_tried_on_the_current_epoch_is_carried_on_with_its_distance
     assert shift.differences(0, 2) == []
 
 
-@pytest.mark.parametrize("epochs", [None, (0,), (0, 1)])
-def test_a_file_that_was_steered_first_still_corrects_the_distance(epochs):
+def test_a_file_that_was_steered_first_corrects_the_distance_of_the_epochs_that_are_named():
     shift, refined = Shift(), shifted(8, GEOMETRY.supplied(102))
     shift.open()
     shift.open(parse_geometry(refined))
-    assert shift.reindex(geometry=refined, epochs=epochs) == list(epochs or [0])
+    assert shift.reindex(geometry=refined, epochs=(0,)) == [0]
     assert shift.places() == [(8, 102)] * 2
 
 
-def test_a_steered_file_that_also_moved_the_detector_is_not_taken_for_a_correction_of_the_distance():
-    shift, moved = Shift(), shifted(8, GEOMETRY.supplied(150))
+@pytest.mark.parametrize("epochs", [None, (0, 1)])
+@pytest.mark.parametrize("distance_mm", [100.5, 104, 150])
+def test_a_steered_file_that_also_moved_the_detector_is_not_taken_for_a_correction_of_the_distance(
+    distance_mm, epochs
+):
+    shift, moved = Shift(), shifted(8, GEOMETRY.supplied(distance_mm))
     shift.open()
     shift.open(parse_geometry(moved))
     with pytest.raises(InputError, match="If that was a move"):
-        shift.reindex(geometry=moved)
-    assert (shift.reindex(), shift.places()) == ([0], [(8, 100), (8, 150)])
+        shift.reindex(geometry=moved, epochs=epochs)
+    assert (shift.reindex(), shift.places()) == ([0], [(8, 100), (8, distance_mm)])
 
 
 def test_hit_rates_are_compared_across_a_move_and_not_across_a_correction():

@@ -1,11 +1,13 @@
 """etcd's watches have repeated and lost events. Neither may reach a store node's table."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
-from beamloop.control.store.etcd.database import EtcdDatabase
+from beamloop.control.store.etcd.database import DOUBT_S, EtcdDatabase
 from beamloop.control.store.etcd.gateway import Event, Header, Pair, Range, Status
+from beamloop.errors import Unreachable
 from beamloop.sim.virtual import World
 
 COMMITS = [(b"p/a", b"1"), (b"p/a", b"2"), (b"p/b", b"3"), (b"p/a", b"4")]
@@ -33,6 +35,31 @@ class FlawedEtcd:
         for number in delivered:
             yield [Event(pair) for pair in commit(number)]
         await asyncio.Future()
+
+
+def test_a_member_that_applies_no_write_has_no_quorum_even_if_no_peer_vouches_for_it():
+    class Deaf(FlawedEtcd):
+        async def call(self, path, request, *_):
+            if path == "kv/txn":
+                raise Unreachable("It timed out.")
+            return await super().call(path, request)
+
+    async def nobody():
+        return False
+
+    world = World()
+    host = world.host("store")
+    database = EtcdDatabase(host, Deaf([3, 4]), "p", nobody)
+
+    async def story():
+        host.spawn(database.run())
+        await database.confirm()
+        with suppress(Unreachable):
+            await database.vouched_for()
+        await asyncio.sleep(2 * DOUBT_S)
+        assert database.without_quorum_s > DOUBT_S
+
+    world.run(story())
 
 
 @pytest.mark.parametrize("delivered", [[3, 4], [4], [1, 2, 3, 4], [3, 3, 4]])

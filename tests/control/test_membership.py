@@ -31,6 +31,21 @@ def test_disks_are_used_at_once_if_all_three_nodes_say_that_they_doubt_them(doub
     assert step is Step.RESUME and (time == 0 if doubted else time > DOUBT_S)
 
 
+@pytest.mark.parametrize("third_answers", [False, True])
+def test_a_voter_that_is_left_with_a_member_without_a_vote_soon_founds_anew(third_answers):
+    voter = Standing("a", running=True, has_disk=True, revision=9)
+    others = [Standing("b", running=True, has_disk=True, joining=True), *[Standing("c")] * third_answers]
+    step, time = first_step(voter, *others)
+    assert step is Step.FOUND and (time > 10 if third_answers else DOUBT_S < time < 3)
+
+
+def test_a_member_that_was_left_without_a_vote_joins_the_new_founder_at_once():
+    membership, own = Membership(0.0), Standing("b", running=True, has_disk=True, joining=True)
+    membership.took(Step.JOIN, 0.0)
+    assert membership.next_step(own, [Standing("a", running=True, has_disk=True, revision=9)], 2.4) is None
+    assert membership.next_step(own, [Standing("a", running=True, voters=1)], 3.0) is Step.JOIN
+
+
 def test_exactly_one_of_three_blank_nodes_founds_the_cluster_at_once():
     a, b, c = map(Standing, "abc")
     assert [first_step(a, b, c), first_step(b, a, c), first_step(c, a, b)] == [

@@ -67,7 +67,9 @@ class _Analysis:
             geometry=self._geometry(estimate),
             cell=None if cell is given else _form(cell, estimate.indexed_after),
             other_forms=self._other_forms(corrected, cell, others),
-            offer=offer if offer.cell or offer.shift_mm else None,
+            offer=offer
+            if (offer.cell or offer.shift_mm) and estimate.indexed_after > advice.indexed
+            else None,
         )
 
     def _estimate(self, cell: Cell) -> GeometryEstimate | None:

@@ -57,7 +57,7 @@ def _warnings(advice: Advice, *, has_cell: bool) -> Iterator[str]:
         gain = (
             f"With the correction {advice.indexed_after} {of_sample} index, and without it {advice.indexed}."
         )
-        yield f"geometry: {faults}. {gain} {APPLY}"
+        yield f"geometry: {faults}. {gain} {APPLY if advice.offer else 'So it is not on offer.'}"
     elif not has_cell:
         yield f"{NO_CELL} No lattice has been found yet, in {advice.hits:,} hits without ice or salt."
     if found and not advice.cell:

@@ -68,6 +68,9 @@ class Cluster(Section, frozen=True):
     credentials: str | None = None  # A folder from `beamloop init`. Needed for any address but loopback.
     data: str = "data"  # Each node keeps its files in a folder of its name below this one.
     experiment: str = DEFAULT_EXPERIMENT  # Any other has those folders below DATA/experiments/NAME.
+    earlier_experiments: tuple[
+        str, ...
+    ] = ()  # Names that `experiment new` has left behind, and will not use again.
     folder: str = "."  # What relative paths start from: where the cluster file lies.
 
     def __post_init__(self) -> None:

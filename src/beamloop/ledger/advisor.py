@@ -6,13 +6,14 @@ Only the ledger that publishes does so. Nothing waits for it, and it needs neith
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple, NoReturn
 
 import numpy as np
 
 from beamloop.advice.question import Answer, Question
+from beamloop.advice.reach import Earlier, with_reach
 from beamloop.advice.wording import with_words
 from beamloop.control.epoch_map import basis_of
 from beamloop.errors import BeamloopError
@@ -73,6 +74,7 @@ class Advisor:
         self._backlog = backlog
         self._analyse = analyse
         self._watches: dict[tuple[int, int], _Watch] = {}
+        self._measured: dict[int, Advice] = {}  # By epoch.
         self._search: _Search | None = None
         self._paid_at = -math.inf  # When the budget will have made up for the CPU time used so far.
 
@@ -85,11 +87,21 @@ class Advisor:
             book, watch = due
             try:
                 hits = book.totals["hits"]
-                give(await self._advice(book, hits))
+                advice = self._measured[book.epoch.number] = await self._advice(book, hits)
+                # What an earlier epoch has shown changes the reach of the newest offer too.
+                for number in sorted({advice.epoch, max(self._measured)}):
+                    give(with_reach(self._measured[number], self._before(number)))
                 watch.asked_hits, watch.asked_at = hits, now
             except BeamloopError as error:
                 log.warning("no advice on epoch %d for now: %s", book.epoch.number, error)
                 watch.not_before = self._host.now() + RETRY_AFTER_S
+
+    def _before(self, number: int) -> Iterator[Earlier]:
+        for book in reversed(self._tally.books[:number]):
+            if (epoch := book.epoch).kind == "steady":
+                own, basis, totals = self._measured.get(epoch.number), basis_of(epoch), book.totals
+                own = own if own and own.basis == basis else None
+                yield Earlier(epoch.number, basis, own, totals["refined"], totals["indexed"])
 
     def _due(self, now: float) -> tuple[Book, _Watch] | None:
         """The newest epoch that has enough new hits."""

@@ -75,6 +75,7 @@ class CommandLog:
                 raise InputError(f"The id {command.id!r} was used for another command. Choose a new id.")
             if command.withdraw:
                 raise InputError("Its sender withdrew it before it was decided.")
+            self._head.permit.check(command)
             targets = self._targets(command, rules.check_turn(command, turn))
             cell = rules.cell_of(command, targets)
             reindexed = plan(command.reindex) if command.reindex else {}

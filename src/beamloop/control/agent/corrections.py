@@ -3,11 +3,13 @@
 A correction replaces one old value: that of the current epoch or, if that has been put right by other means, the one
 before it. It applies to all epochs with that geometry or indexer, and to those of the current sample with that cell.
 A command that names its epochs changes only those, and only by what it gives. Either way they get the indexer in force.
+An offer names those that are known to have its fault, and the later ones join them that were taken alike.
 A camera length or photon energy replaces one old value too, and epochs that had another keep theirs.
 """
 
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -26,7 +28,6 @@ from beamloop.science.geometry import Geometry, parse_geometry
 from beamloop.science.geometry.shifting import shifted
 
 MAX_GEOMETRIES = 48  # With the limit on their bytes, this keeps a correction within one commit.
-MOST_DOUBTFUL = 0.05  # A value in force that differs by more from that before it may well be a move.
 NOTHING_TO_DO = (
     "That would change nothing: the epochs have this indexer, geometry and cell already. To index some again all the "
     "same, name them. Where the distance is a knob or stands under [detector], correct it by `coffset`, not `clen`."
@@ -57,8 +58,10 @@ def plan(request: Reindex, cluster: Cluster, catalogue: Catalogue, cell_on_file:
     current, in_force = epochs[-1], request == Reindex()
     if request.basis not in ("", basis_of(current)):
         raise InputError(OUTDATED_OFFER)
+    if request.basis:
+        named = _reached(named or [current], catalogue, shifts=bool(request.shift_mm))
     if request.shift_mm:
-        if request.geometry is not None or named:
+        if request.geometry is not None or (named and not request.basis):
             raise InputError(
                 "A shift moves the current geometry, so it goes with neither `geometry` nor `epochs`."
             )
@@ -77,11 +80,15 @@ def plan(request: Reindex, cluster: Cluster, catalogue: Catalogue, cell_on_file:
     def indexer_of(epoch: Epoch) -> Hashable:
         return epoch.indexing.indexer if epoch.indexing.indexer.name else current.indexing.indexer
 
+    alike = [it for it in epochs if it.setting.get("sample") == current.setting.get("sample")]
     if named:
-        new_geometry, new_cell, chosen = named, named * (request.cell is not None), named
+        new_geometry, new_cell = named, named * (request.cell is not None)
+        if request.basis and new_cell:  # An epoch without a cell has nothing to lose.
+            known = {it.number for it in named}
+            new_cell = [it for it in alike if it.number in known or not it.has_cell]
+        chosen = new_geometry + new_cell
     else:
         new_geometry = _with_old(epochs, catalogue.layout_of, target.layout) if target else []
-        alike = [it for it in epochs if it.setting.get("sample") == current.setting.get("sample")]
         wanted = cell_of(replace(current, cell=cell))
         gives_cell = (in_force or request.cell is not None) and wanted != NO_CELL
         new_cell = _with_old(alike, cell_of, wanted) if gives_cell else []
@@ -121,6 +128,24 @@ def _named(numbers: Sequence[int], epochs: Sequence[Epoch]) -> list[Epoch]:
     if unknown := [number for number in numbers if not 0 <= number < len(epochs)]:
         raise InputError(f"There is no epoch {unknown[0]}. The newest is {len(epochs) - 1}.")
     return [epochs[number] for number in sorted(set(numbers))]
+
+
+def _reached(known: Sequence[Epoch], catalogue: Catalogue, *, shifts: bool) -> list[Epoch]:
+    """For an offer that holds for the current epoch. A transition goes with the steady epochs on both sides of it."""
+    epochs, current = catalogue.epochs, catalogue.epochs[-1]
+    numbers = {it.number for it in known}
+    numbers |= {it.number for it in epochs[max(numbers) :] if basis_of(it) == basis_of(current)}
+    steady = [-1, *(it.number for it in epochs if it.kind == "steady")]
+    for before, after in pairwise(steady):
+        if after in numbers and (before < 0 or before in numbers):
+            numbers.update(range(before + 1, after))
+    layout, sample = catalogue.layout_of(current), current.setting.get("sample")
+    reached = (epochs[number] for number in sorted(numbers))
+    return [
+        it
+        for it in reached
+        if (catalogue.layout_of(it) == layout if shifts else it.setting.get("sample") == sample)
+    ]
 
 
 def _with_old(epochs: Sequence[Epoch], value_of: Callable[[Epoch], Hashable], new: Hashable) -> list[Epoch]:
@@ -165,17 +190,16 @@ def _replacements(
 ) -> Replacements:
     """Those made under the target's layout so far, and its own values for all that `newest` has had.
 
-    If the edge nodes loaded the target for `newest`, it corrects the last of `chosen` that has another layout.
+    If the edge nodes loaded the target for `newest`, nothing says whether its values came by a move or a correction.
     """
     earlier = catalogue.corrected_under(target.layout)
     was_loaded = catalogue.layout_of(newest) == target.layout and not (earlier or newest.indexing.geometry)
     if unlike := [it for it in chosen if was_loaded and catalogue.layout_of(it) != target.layout]:
-        newest = unlike[-1]
         for name in target.gives:
-            old, new = getattr(_stored(newest, catalogue), name), getattr(target.geometry, name)
-            if old and abs(new / old - 1) > MOST_DOUBTFUL:
+            old, new = getattr(_stored(unlike[-1], catalogue), name), getattr(target.geometry, name)
+            if old != new:
                 raise InputError(
-                    f"Epoch {newest.number} has `{name}` = {old:g}, and this geometry {new:g}. If that was a move, "
+                    f"Epoch {unlike[-1].number} has `{name}` = {old:g}, and this geometry {new:g}. If that was a move, "
                     "leave out the file, and each epoch keeps its own. If it is a correction, name only the epochs "
                     "that need it."
                 )

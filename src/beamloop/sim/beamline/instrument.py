@@ -65,7 +65,10 @@ class SimulatedInstrument:
 
     def read(self) -> KnobReading:
         reading = self.motors.read(self._lagged(self._scenario.instrument.readback_lag_s, 7))
-        return replace(reading, stamp=f"{self._boot}-{reading.stamp}")
+        waits_for_time = len(self.motors.moves) > 1 and self.now_s() < 0
+        return replace(
+            reading, moving=reading.moving or waits_for_time, stamp=f"{self._boot}-{reading.stamp}"
+        )
 
     def move(self, command: str, targets: Knobs) -> None:
         self.on_order(command, targets)

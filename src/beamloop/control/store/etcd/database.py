@@ -69,9 +69,9 @@ class EtcdDatabase:
         return self._doubted or self._stepped_back or self.without_quorum_s > DOUBT_S
 
     async def vouched_for(self) -> bool:
-        if self._stepped_back or not await self._vouched_for():
-            return False
-        return await self._prove_hearing() and not self._stepped_back
+        """A member that applies nothing could not apply a seal either, so that is found out in any case."""
+        vouched = not self._stepped_back and await self._vouched_for()
+        return await self._prove_hearing() and vouched and not self._stepped_back
 
     def trust(self) -> None:
         self._doubted = self._stepped_back = False

@@ -68,6 +68,7 @@ class OwnMember:
         self._founded_from_disk = False
         self._stalls_s = deque([0.0], maxlen=2)
         self._others: list[Standing] = []
+        self._membership = Membership(host.now())
         database.usable = False
 
     def standing(self) -> Standing:
@@ -83,10 +84,11 @@ class OwnMember:
             database.revision,
             process.has_snapshot,
             min(self._stalls_s),
+            self._membership.joining,
         )
 
     async def keep_running(self) -> NoReturn:
-        membership = Membership(self._host.now())
+        membership = self._membership
         while True:
             if self._database.damage:
                 await self._discard_disk()

@@ -5,7 +5,8 @@
 - Members start from their disks only when every node will doubt the result: all say so, or there has been no quorum
   for longer than `DOUBT_S`. So the store is then sealed and compared with the witness.
 - If those disks make no quorum, one node founds an empty cluster, which the others join and the witness fills. Only
-  where there is no witness is the best disk used.
+  where there is no witness is the best disk used. It does not wait for a quorum that cannot come: that of one voter
+  and one member that has yet to get its vote.
 
 A node runs one member, and clients are served only by a cluster with at least two voters. So of three nodes, two
 clusters never serve at once.
@@ -37,6 +38,7 @@ class Standing(Message, frozen=True):
     revision: int = 0  # The newest that this process has seen.
     has_snapshot: bool = False
     stall_s: float = 0.0  # What its disk and its process have lately taken for one small synced write.
+    joining: bool = False  # Its member is new, and has had no vote yet.
 
 
 class Step(Enum):
@@ -64,12 +66,12 @@ class Membership:
     def __init__(self, now: float) -> None:
         self._no_quorum_since = self._own_quorum_at = now
         self._stepped_at = float("-inf")
-        self._resumed = self._joining = False
+        self._resumed = self.joining = self._stranded = False
 
     def took(self, step: Step, now: float) -> None:
         self._stepped_at = now
         self._resumed = step is Step.RESUME
-        self._joining = step is Step.JOIN
+        self.joining, self._stranded = step is Step.JOIN, False
 
     def next_step(self, own: Standing, others: list[Standing], now: float) -> Step | None:
         """`others` are those that answered."""
@@ -77,17 +79,17 @@ class Membership:
         if sponsor or not others:
             self._no_quorum_since, self._resumed = now, False
         if own.voters:
-            self._own_quorum_at, self._joining = now, False
+            self._own_quorum_at, self.joining, self._stranded = now, False, False
         if now - self._stepped_at < LEAST_PAUSE_S:
             return None
         if own.voters:
             return Step.JOIN if own.voters < 2 and sponsor is not own else None
-        if self._joining and own.running and own.has_snapshot:
+        if self.joining and own.running and own.has_snapshot:
             # A member whose announcement came back inside a snapshot misses it, and takes no clients for over 5 s.
             return Step.RESTART
         if sponsor:
             stuck = now - max(self._stepped_at, self._own_quorum_at) > JOIN_PATIENCE_S
-            return Step.JOIN if stuck or not own.running else None
+            return Step.JOIN if stuck or not own.running or (self._stranded and sponsor.voters < 2) else None
         waited_s, everyone = now - self._no_quorum_since, [own, *others]
         blank = not any(it.has_disk or it.running for it in everyone)
         if blank and (len(everyone) == MEMBERS or waited_s > RESUME_AFTER_S):
@@ -95,7 +97,10 @@ class Membership:
         all_doubt = waited_s > RESUME_AFTER_S or sum(it.doubted for it in everyone) == MEMBERS
         if own.has_disk and not own.running and not self._resumed and all_doubt:
             return Step.RESUME
-        if min(waited_s, now - self._stepped_at) > FOUND_AFTER_S and _founder(everyone) is own:
+        hopeless = len(everyone) < MEMBERS and any(it.joining for it in everyone)
+        self._stranded |= self.joining and waited_s > DOUBT_S
+        patience_s = RESUME_AFTER_S if hopeless and not self._resumed else FOUND_AFTER_S
+        if min(waited_s, now - self._stepped_at) > patience_s and _founder(everyone) is own:
             return Step.FOUND
         return None
 

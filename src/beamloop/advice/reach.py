@@ -1,0 +1,63 @@
+"""Which earlier epochs are known to have the fault that an offer corrects. Pure.
+
+A detector's rail is not parallel to the beam, the beam wanders and samples are changed. So a correction that one epoch
+needs may spoil another. An epoch's own advice decides. One that has none goes with the measured epochs after it, as
+long as nothing that the advice depends on has changed, and it does not index well as it is.
+"""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from beamloop.model.results import Advice
+from beamloop.science.cell import parse_cell
+
+FEWEST_HITS = 10  # That say anything.
+SAME_CELL = 0.02
+NO_SHIFT = 0.0, 0.0, 0.0
+
+
+class Earlier(NamedTuple):
+    """A steady epoch, under its present geometry and cell."""
+
+    number: int
+    basis: str
+    advice: Advice | None  # Its own.
+    refined: int
+    indexed: int
+
+
+def with_reach(advice: Advice, earlier: Iterable[Earlier]) -> Advice:
+    """Its offer names the epochs. `earlier` are those before its own, newest first."""
+    if advice.offer is None:
+        return advice
+    numbers, unbroken = [advice.epoch], True
+    halfway = (advice.indexed + advice.indexed_after) / 2 / max(advice.hits, 1)
+    for epoch in earlier:
+        unbroken &= epoch.basis == advice.basis
+        if epoch.advice and epoch.advice.hits >= FEWEST_HITS:
+            has_fault = _same_fault(epoch.advice, advice)
+        else:
+            has_fault = unbroken and (epoch.refined < FEWEST_HITS or epoch.indexed <= halfway * epoch.refined)
+        numbers += [epoch.number] * has_fault
+        unbroken &= has_fault
+    return replace(advice, offer=replace(advice.offer, epochs=tuple(reversed(numbers))))
+
+
+def _same_fault(own: Advice, other: Advice) -> bool:
+    """Whether the other's offer would do away with at least half of what its own corrects."""
+    if own.offer is None or other.offer is None or (own.offer.cell is None) != (other.offer.cell is None):
+        return False
+    if own.offer.cell and other.offer.cell and not _same_cell(own.offer.cell, other.offer.cell):
+        return False
+    needed, offered = own.offer.shift_mm or NO_SHIFT, other.offer.shift_mm or NO_SHIFT
+    return offered == NO_SHIFT or math.dist(needed, offered) <= math.hypot(*needed) / 2
+
+
+def _same_cell(first: str, second: str) -> bool:
+    one, other = parse_cell(first), parse_cell(second)
+    return one.centering == other.centering and all(
+        math.isclose(a, b, rel_tol=SAME_CELL) for a, b in zip(one.parameters, other.parameters, strict=True)
+    )
