@@ -15,7 +15,7 @@ from beamloop.net.access import host_in
 from beamloop.net.calls import Caller, Done
 from beamloop.sim.link import LinkState
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.drain import held_twice
+from beamloop.storage.copies import held_twice
 from beamloop.storage.protocol import Probe
 
 

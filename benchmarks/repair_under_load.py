@@ -15,7 +15,7 @@ import shutil
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import numpy as np
@@ -24,12 +24,13 @@ from storage_rig import fill, in_ms, parse_options
 
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.deploy.supervisor import Supervisor
+from beamloop.errors import BeamloopError
 from beamloop.net.access import folder_of, host_in
 from beamloop.net.calls import Caller
 from beamloop.sim.site import Secrets, write_site
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
-from beamloop.storage.drain import held_twice
+from beamloop.storage.copies import held_twice
 from beamloop.storage.protocol import AskHoldings, Holdings
 
 BATCH_BYTES = 150_000
@@ -39,9 +40,15 @@ WIPE_AFTER_S = 4.0
 async def wipe_and_wait(supervisor, shared, archived):
     cluster = supervisor.cluster
     host, edges = host_in(cluster, "benchmark"), cluster.nodes("edge")
-    for node in edges:
+
+    async def speak_for_the_archive(node):
         with closing(Caller(host, node.address)) as caller:
-            await caller.call(AskHoldings(archived), Holdings, timeout_s=5)
+            while True:
+                with suppress(BeamloopError):
+                    await caller.call(AskHoldings(archived, time.monotonic()), Holdings, timeout_s=5)
+                await asyncio.sleep(1)
+
+    speaking = asyncio.gather(*map(speak_for_the_archive, edges))
     await asyncio.sleep(WIPE_AFTER_S)
     began, client, back_s = time.monotonic(), LogClient(host, edges), None
     await supervisor.stop("edge0", kill=True)
@@ -51,6 +58,7 @@ async def wipe_and_wait(supervisor, shared, archived):
         holdings = await client.holdings(timeout_s=5)
         back_s = back_s or (holdings["edge0"] and time.monotonic() - began)
         if shared <= held_twice(one.batches for one in holdings.values() if one):
+            speaking.cancel()
             return back_s or math.nan, time.monotonic() - began
         await asyncio.sleep(0.1)
 

@@ -30,7 +30,7 @@ from beamloop.sim.scenario import parse_scenario
 from beamloop.sim.site import Secrets, write_site
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import follow
-from beamloop.storage.drain import held_twice
+from beamloop.storage.copies import held_twice
 from beamloop.storage.service import Storage
 
 PERIOD_S = 0.015

@@ -16,7 +16,7 @@ from beamloop.control.members.client import begin, finish
 from beamloop.control.members.protocol import RetireNode
 from beamloop.net.access import host_in
 from beamloop.storage.client import LogClient
-from beamloop.storage.drain import held_twice
+from beamloop.storage.copies import held_twice
 
 
 async def main(options):

@@ -187,7 +187,7 @@ async def measure(options, n_batches):
     async def ask():
         nonlocal held
         while True:
-            question = AskHoldings(held if options.role == "edge" else None)
+            question = AskHoldings(held if options.role == "edge" else None, time.monotonic())
             held = (await caller.call(question, Holdings, timeout_s=30)).batches
             held = BatchSet({stream: [0, 1 << 40] for stream in held.bounds})
             began, wanted = time.monotonic(), id_of(random.randrange(n_batches))

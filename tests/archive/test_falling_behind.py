@@ -15,7 +15,7 @@ from beamloop.storage import batchset
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.census import Census
-from beamloop.storage.drain import held_twice
+from beamloop.storage.copies import held_twice
 from beamloop.storage.protocol import CopyBatches
 from beamloop.storage.streams import new_stream
 from tests.storage.site import Site, records_for

@@ -55,7 +55,7 @@ def test_each_site_works_with_its_own_secrets_and_a_standby_gateway_carries_on_t
         with suppress(BeamloopError), beamloop.connect(cluster.nodes("api")[0].address) as client:
             results = client.epochs()
             archives = [it["gauges"] for it in client.get("nodes") if it["role"] == "archive"]
-            if all(it.get("stored_batches") and not it["backlog_batches"] for it in archives):
+            if all(it.get("stored_batches") and it.get("backlog_batches") == 0 for it in archives):
                 refined = sum(it.remote.hits_refined for it in results)
                 return {it.run for it in results}, sum(it.edge.coverage.captured for it in results), refined
         return None

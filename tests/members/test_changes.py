@@ -216,7 +216,7 @@ def test_nodes_that_were_only_cut_off_hand_over_what_they_saved_after_their_reti
         await site.start()
         site.world.partition(["edge0", "edge1", "detector"], ["edge2", "edge3", "agent0", "agent1"])
         async with site.under_load():
-            await asyncio.gather(*(site.change(RetireNode(f"edge{n}", dead=True)) for n in range(2)))
+            await asyncio.gather(*(site.change(RetireNode(f"edge{n}", powered_off=True)) for n in range(2)))
         assert site.copies_on("edge2", "edge3") == 0
         site.world.heal()
         await asyncio.sleep(10)

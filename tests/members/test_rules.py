@@ -9,7 +9,7 @@ from beamloop.config.cluster import Node
 from beamloop.config.file import read_cluster, write_cluster, write_nodes
 from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control.members import rules
-from beamloop.control.members.protocol import MembersTold, Room
+from beamloop.control.members.protocol import MembersTold, RetireNode, Room
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.deploy.members import to_run
 from beamloop.deploy.starter import Machines, starter_file
@@ -55,7 +55,7 @@ def test_a_slip_in_adding_is_named(node, words):
 def test_a_mistyped_address_is_taken_back_at_once_and_corrected():
     known = NONE.merged([rules.added(CLUSTER, NONE, replace(NEW, address="egde3:1"))])
     assert known.read(EDGES) == EDGES
-    known = known.merged([rules.retired(CLUSTER, known, "edge3", False, {})])
+    known = known.merged([rules.retired(CLUSTER, known, RetireNode("edge3"), {})])
     assert known.merged([rules.added(CLUSTER, known, NEW)]).entries == (Member(NEW, Stage.INVITED, 2),)
 
 
@@ -72,14 +72,14 @@ def test_a_mistyped_address_is_taken_back_at_once_and_corrected():
 )
 def test_a_retirement_is_refused(name, dead, heard, words):
     with pytest.raises((InputError, Refused), match=words):
-        rules.retired(CLUSTER, NONE, name, dead, heard)
+        rules.retired(CLUSTER, NONE, RetireNode(name, dead), heard)
 
 
 def test_a_node_that_is_leaving_is_not_counted_among_those_that_stay():
-    known = NONE.merged([first := rules.retired(CLUSTER, NONE, "edge0", False, answers())])
-    assert rules.retired(CLUSTER, known, "edge0", False, answers()) == first
+    known = NONE.merged([first := rules.retired(CLUSTER, NONE, RetireNode("edge0", False), answers())])
+    assert rules.retired(CLUSTER, known, RetireNode("edge0", False), answers()) == first
     with pytest.raises(Refused, match="would leave edge2"):
-        rules.retired(CLUSTER, known, "edge1", False, answers())
+        rules.retired(CLUSTER, known, RetireNode("edge1", False), answers())
 
 
 def test_a_node_waits_until_all_that_answer_know_it_and_most_have_saved_that():

@@ -37,7 +37,8 @@ def test_a_repair_goes_before_new_frames_only_while_frames_are_being_lost_anyway
         await site.flush()
 
     site.world.run(story())
-    repairing = [one.ready for one in answers if one.gauges["single_copy_batches"] > 30]
+    compared = [one for one in answers if any("until repair" in alarm for alarm in one.alarms)]
+    repairing = [one.ready for one in compared if one.gauges["single_copy_batches"] > 30]
     assert len(repairing) > 3 and set(repairing) == {not overloaded}
     assert answers[-1].ready
     assert site.saved_at.keys() == site.offered_at.keys()

@@ -6,6 +6,8 @@ from random import Random
 
 import pytest
 
+from beamloop.archive.node import Archive
+from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 from beamloop.storage.log import Log
 from beamloop.storage.segment import INDEX_SUFFIX, SEGMENT_SUFFIX
@@ -93,7 +95,9 @@ def test_a_busy_node_repairs_what_the_archive_lacks_first_and_the_rest_in_a_smal
         await site.start()
         await site.beam(4)
         await asyncio.sleep(3)
-        site.world.set_link_down(True)
+        monkeypatch.setattr(
+            Archive, "_wanted_from", lambda *_: BatchSet()
+        )  # It goes on saying what it holds.
         await site.beam(2)
         await site.flush()
         monkeypatch.setattr(Log, "read", read_while_busy)

@@ -1,11 +1,12 @@
 """The archive node: it dials the edge, pulls its share of what the archive lacks, and saves it on two archive nodes.
 
 It keeps no cursor. What is left to do is always what the edge holds minus what the archive holds, so it resumes after
-any break. The edge is told only of batches that two archive nodes have both reported as synced.
+any break. The edge is told only of batches that archive nodes in two racks have just reported as synced.
 """
 
 import asyncio
 import itertools
+import math
 from collections.abc import ValuesView
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass, field
@@ -25,8 +26,9 @@ from beamloop.net.members import ByNode
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.census import Census
-from beamloop.storage.copies import ask_holdings
-from beamloop.storage.peers import poll_period_s
+from beamloop.storage.copies import ask_holdings, by_rack
+from beamloop.storage.peers import TRANSFER_TIMEOUT_S, poll_period_s
+from beamloop.storage.placement import racks_of
 from beamloop.storage.protocol import (
     AskHoldings,
     AskSizes,
@@ -40,11 +42,13 @@ from beamloop.storage.protocol import (
 from beamloop.storage.service import Storage
 
 ASK_TIMEOUT_S = 2.0
-FETCH_TIMEOUT_S = 10.0
 BUSY_PROBE_S = 0.01
 IDLE_PROBE_S = 0.25
-BUSY_EDGE_REST_S = 0.5  # After each fetch from an edge node whose frames come first.
+# After each fetch from an edge node whose frames come first: at least so long, and so many times what the fetch took.
+BUSY_EDGE_REST_S, BUSY_EDGE_REST_FACTOR = 0.5, 8
+LONGEST_REST_S = 5.0
 RESTORE_BYTES = 1 << 20
+RESTORE_WITHOUT_ALL_S = 10.0
 MAX_UNSAVED_BYTES = 256 << 20  # Pulled and not yet synced twice. Beyond it, nothing more is asked for.
 
 
@@ -71,13 +75,14 @@ class Archive:
             lambda one: _Source(one, Caller(host, one.address), Caller(host, one.address, bulk=True)),
         )
         self._window = Window()
-        self._whole, self._elsewhere = Census(), Census()
+        self._whole, self._elsewhere = Census(), Census()  # By rack, and by node.
         self._claimed = BatchSet()  # About to be fetched, crossing, or being saved.
         self._turn = asyncio.Lock()
         self._room = asyncio.Event()
         self._unsaved_bytes = 0
         self._pulled_bytes = 0
         self._pull_after = 0.0
+        self._away_since = math.inf  # Since when some edge nodes have answered, and others have not.
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -101,21 +106,32 @@ class Archive:
     def health(self) -> Health:
         at_edge = BatchSet.union(source.holdings.whole for source in self._sources if source.holdings)
         gauges = {
-            "backlog_batches": len(at_edge - self._held_twice()),
             "pulled_bytes_total": self._pulled_bytes,
             "window_bytes": self._window.size_bytes,
             "round_trip_s": self._window.round_trip_s,
         }
+        silent = [source.node.name for source in self._sources if not source.holdings]
+        if (backlog := at_edge - self._held_twice()) or not silent:  # Or it is not known.
+            gauges["backlog_batches"] = len(backlog)
         alarms = self.storage.alarms()
+        if len(racks := {*racks_of(self.storage.peers.tier).values()}) == 1 and self.storage.peers.by_name:
+            alarms.append(
+                f"racks: Every archive node is in the rack {racks.pop()}, so the edge trims nothing and its disks "
+                "fill. Add an archive node in another rack, or give these no rack."
+            )
         if not self.storage.pulling:
             alarms.append("link: No edge node answers. Their disks fill until it is back.")
+        elif silent:
+            alarms.append(
+                f"link: There is no answer from {', '.join(silent)}. The archive may lack batches of theirs."
+            )
         return Health(not self.storage.trouble, gauges=self.storage.gauges() | gauges, alarms=tuple(alarms))
 
     def _held_twice(self) -> BatchSet:
         holdings = {node.name: one.whole for node, one in self.storage.peers.answering()}
-        if self._members.known.stage(self._name).is_read:
+        if self._members.known.stage(self._name).is_read and not self.storage.log.hung:
             holdings[self._name] = self.storage.log.whole.copy()
-        return self._whole.take(holdings).twice
+        return self._whole.take(by_rack(holdings, self.storage.peers.tier)).twice
 
     def _wanted_from(self, source: _Source) -> BatchSet:
         storage = self.storage
@@ -127,12 +143,13 @@ class Archive:
             or self._host.now() < self._pull_after
         ):
             return BatchSet()
-        share = self._my_share(source.holdings.whole)
+        share = self._my_share(source.node, source.holdings.whole)
         return share and share - self._elsewhere.take(elsewhere).once - storage.log.whole - self._claimed
 
-    def _my_share(self, batches: BatchSet) -> BatchSet:
+    def _my_share(self, edge: Node, batches: BatchSet) -> BatchSet:
         name, peers = self._name, self.storage.peers
-        others = (node.name for node, one in peers.answering() if one.accepting and one.pulling)
+        pullers = ((node, one) for node, one in peers.answering() if one.accepting and one.pulling)
+        others = (node.name for node, one in pullers if edge.name not in one.unreached)
         return share_of(name, sorted([name, *peers.by_name]), sorted([name, *others]), batches)
 
     async def _restore(self) -> None:
@@ -142,18 +159,30 @@ class Archive:
         await asyncio.sleep(ASK_TIMEOUT_S + 2 * poll_period_s(len(self._sources)))
         answers = [source.holdings for source in self._sources if source.holdings]
         takers = [source for source in self._sources if source.holdings and source.holdings.accepting]
-        if len(answers) < len(self._sources) or not takers:
+        if not takers:
+            self._away_since = math.inf
             return
         gone = known - BatchSet.union(one.batches for one in answers)
+        if silent := {source.node.name for source in self._sources if not source.holdings}:
+            # They may have it, or may never come back. A copy too many costs only its rows.
+            self._away_since = min(self._away_since, self._host.now())
+            reached = any(
+                one.pulling and silent - {*one.unreached} for _, one in self.storage.peers.answering()
+            )
+            if reached or self._host.now() < self._away_since + RESTORE_WITHOUT_ALL_S:
+                return
+        else:
+            self._away_since = math.inf
         while batches := await self.storage.log.read(gone, pixels=False, max_bytes=RESTORE_BYTES):
             parts = [part for batch in batches for part in batch.trimmed().parts()]
-            await takers[0].pixels.call(CopyFromArchive(), Done, *parts, timeout_s=FETCH_TIMEOUT_S)
+            await takers[0].pixels.call(CopyFromArchive(), Done, *parts, timeout_s=TRANSFER_TIMEOUT_S)
             gone -= BatchSet.of(batch.header.id for batch in batches)
 
     async def _poll(self, source: _Source) -> NoReturn:
         while True:
             try:
-                question = AskHoldings(archived=self._held_twice())
+                last = source.holdings
+                question = AskHoldings(self._held_twice(), last.clock_s) if last else AskHoldings()
                 source.holdings = await ask_holdings(source.questions, source.node, ASK_TIMEOUT_S, question)
                 self._members.learn(source.holdings.members)
                 source.answered.set()
@@ -164,6 +193,7 @@ class Archive:
                 # The link comes back for all at once. Each waits to hear of the others before it takes its share.
                 self._pull_after = self._host.now() + 2 * poll_period_s(len(self.storage.peers.by_name))
             self.storage.pulling = any(one.holdings for one in self._sources)
+            self.storage.unreached = tuple(one.node.name for one in self._sources if not one.holdings)
             await asyncio.sleep(poll_period_s(len(self._sources)) * self._host.random.uniform(0.8, 1.2))
 
     async def _pull(self, source: _Source) -> None:
@@ -192,7 +222,12 @@ class Archive:
                         unsent -= BatchSet.of(batches)
                 finally:
                     self._claimed -= unsent
-                await asyncio.sleep(BUSY_EDGE_REST_S if busy else 0)
+                if busy and planned:
+                    began = self._host.now()
+                    await asyncio.wait([fetch])
+                    rest_s = BUSY_EDGE_REST_FACTOR * (self._host.now() - began)
+                    await asyncio.sleep(min(max(BUSY_EDGE_REST_S, rest_s), LONGEST_REST_S))
+                await asyncio.sleep(0)
 
     def _release(self, batches: list[BatchId], crossing: ExitStack, _: object) -> None:
         crossing.close()
@@ -213,7 +248,7 @@ class Archive:
 
     async def _fetch(self, source: _Source, batches: list[BatchId], crossing: ExitStack) -> None:
         with crossing:
-            packet = await source.pixels.exchange(PullBatches(batches), timeout_s=FETCH_TIMEOUT_S)
+            packet = await source.pixels.exchange(PullBatches(batches), timeout_s=TRANSFER_TIMEOUT_S)
         expect(packet, Pulled)
         found = list(parse_all(packet.payload))
         if not all(batch.header.whole for batch in found):

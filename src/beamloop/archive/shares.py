@@ -17,7 +17,8 @@ WINDOWS_CLAIMED = (
 def share_of(name: str, nodes: Sequence[str], pullers: Sequence[str], batches: BatchSet) -> BatchSet:
     """Whole streams, dealt out by their writers among `nodes`. Those of a node that does not pull are dealt again.
 
-    So no other stream moves when a node drops out. Nodes that disagree on `pullers` only pull twice, or late.
+    `pullers` are those that reach the edge node with these batches. No other stream moves when one drops out.
+    Nodes that disagree on `pullers` only pull twice, or late.
     """
 
     def puller(stream: int) -> str:

@@ -51,14 +51,27 @@ def add(
 def retire(
     name: str,
     cluster_file: ClusterFile = _USUAL,
-    dead: Annotated[bool, typer.Option("--dead", help="It is gone for good, with its records.")] = False,
+    dead: Annotated[bool, typer.Option("--dead", help="It does not answer, and is not waited for.")] = False,
+    powered_off: Annotated[
+        bool, typer.Option("--powered-off", help="As --dead, with your word that it is switched off.")
+    ] = False,
+    one_rack: Annotated[
+        bool, typer.Option("--one-rack", help="Accept that the nodes that stay are all in one rack.")
+    ] = False,
     wait: Wait = True,
 ) -> None:
     """Give a node nothing new, and copy all that it holds until two other nodes have it."""
     from beamloop.control.members.protocol import RetireNode
 
-    begun = _change(cluster_file, RetireNode(name, dead), wait)
-    if wait:
+    begun = _change(cluster_file, RetireNode(name, dead, powered_off, one_rack), wait)
+    if wait and (dead or powered_off or begun.entry.may_run):
+        print(
+            f"{name} is retired. Keep its disk: it did not answer, so it may hold frames that no other node has. "
+            "If it can be started again, it hands those over."
+        )
+    elif wait and begun.earlier_experiments:
+        print(f"{name} is retired from this experiment.")
+    elif wait:
         print(f"{name} is retired, and safe to switch off.")
     else:
         print(f"Leave {name} as it is until `beamloop status` says that it is retired.")

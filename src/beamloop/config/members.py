@@ -37,11 +37,13 @@ class Member(msgspec.Struct, frozen=True):
     earlier_experiments: tuple[
         str, ...
     ] = ()  # Whose records lay on it too when it began to leave. They stay.
+    # It was silent when it began to leave, and nobody has said that its power is off. It may not know that it has left.
+    may_run: bool = False
 
     @property
     def rank(self) -> tuple[int, int, bytes]:
         """Of two entries for one name, the greater counts."""
-        return self.turn, self.stage, msgspec.json.encode((self.node, self.earlier_experiments))
+        return self.turn, self.stage, msgspec.json.encode((self.node, self.earlier_experiments, self.may_run))
 
 
 class MemberList(msgspec.Struct, frozen=True):

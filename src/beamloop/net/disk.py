@@ -103,6 +103,9 @@ class FolderDisk:
     def free_bytes(self) -> int:
         return disk_usage(self.folder).free
 
+    def device(self) -> str:
+        return str(self.folder.stat().st_dev)
+
     def _path(self, name: str) -> str:
         return f"{self.folder}/{name}"
 

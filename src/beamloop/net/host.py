@@ -69,6 +69,9 @@ class Disk(Protocol):
 
     def free_bytes(self) -> int: ...
 
+    def device(self) -> str:
+        """The same for the folders of one machine that share a file system. Empty if it is not known."""
+
 
 Handler = Callable[[Connection], Awaitable[None]]
 Digest = Callable[[Packet], Packet]
@@ -76,6 +79,7 @@ Digest = Callable[[Packet], Packet]
 
 class Host(Protocol):
     name: str
+    cores: int  # That this process may run on.
     random: Random
     membership: Membership  # No connection is made or taken with a process of another experiment.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import socket
 import time
 from collections.abc import AsyncIterator, Callable, Container
@@ -14,7 +15,7 @@ from random import Random
 from typing import Any, TypeVar, cast
 
 from beamloop.errors import BeamloopError, InputError, NotListening, Unreachable
-from beamloop.model.addresses import split_address
+from beamloop.model.addresses import is_host, split_address
 from beamloop.net import handshake
 from beamloop.net.bulk import Attach, open_bulk
 from beamloop.net.computing import compute
@@ -51,6 +52,7 @@ class RealHost:
         self.name = name
         self.folder = folder
         self.credentials = credentials
+        self.cores = len(os.sched_getaffinity(0))
         self.random = Random()
         self.membership = membership or Membership()
         self._far = far
@@ -86,6 +88,8 @@ class RealHost:
 
     async def connect(self, address: str, *, threaded: bool = False, bulk: bool = False) -> Connection:
         loop, target = asyncio.get_running_loop(), split_address(self.route(address))
+        if not is_host(target[0]):
+            raise Unreachable(f"Cannot reach {address}: that is no host name.")
         tls = self.credentials.dialling_tls if self.credentials and address in self._far else None
         transport = handshake.Transport(tls is not None, bulk)
         # Only lanes need it, and it takes a while to import.

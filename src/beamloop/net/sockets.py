@@ -7,7 +7,7 @@ import socket
 
 from beamloop.config.api import names_loopback
 from beamloop.errors import InputError
-from beamloop.model.addresses import split_address
+from beamloop.model.addresses import is_host, split_address
 
 log = logging.getLogger(__name__)
 
@@ -21,6 +21,8 @@ def is_loopback(sock: socket.socket) -> bool:
 
 def is_own(host: str) -> bool:
     """Only this machine's addresses can be bound. Looking up the name may block."""
+    if not is_host(host):
+        return False
     try:
         with socket.socket() as sock:
             sock.bind((host, 0))
@@ -49,6 +51,8 @@ def interface_for(host: str) -> str:
 
 def listening_socket(address: str) -> socket.socket:
     host, port = split_address(address)
+    if not is_host(host):
+        raise InputError(f"Cannot listen on {address}: that is no host name.")
     try:
         sock = socket.create_server((interface_for(host), port), backlog=2048)
     except OSError as error:

@@ -49,6 +49,11 @@ class Header(NamedTuple):
         return BatchId(self.stream, self.sequence)
 
     @property
+    def urgent(self) -> bool:
+        """Commands and results wait for it, and it is small. So it never waits behind pixels."""
+        return self.kind != Kind.FRAMES and not self.pixel_bytes
+
+    @property
     def table_end(self) -> int:
         return HEADER_BYTES + self.row_bytes + self.detail_bytes
 

@@ -1,12 +1,26 @@
 """What two copies are: copies on two different nodes, each of which has named itself.
 
 An address proves nothing, since two may lead to one node. So an answer counts only under the name that it gives.
+
+| For | The two must also |
+|---|---|
+| Counting | Nothing more, or a node that acknowledges and then dies would hide frames |
+| Saving and repair | Lie as far apart as the nodes in reach allow: see `peers` |
+| Trimming and retiring | Lie in different racks, and have said so within `WORD_LASTS_S` |
 """
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 
 from beamloop.config.cluster import Node
 from beamloop.errors import Unreachable
 from beamloop.net.calls import Caller
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.census import Census
+from beamloop.storage.placement import racks_of
 from beamloop.storage.protocol import AskHoldings, Holdings
+
+WORD_LASTS_S = 5.0  # What a node has said of its holdings is believed for so long after it was asked.
 
 
 class OtherNode(Unreachable):
@@ -27,3 +41,21 @@ async def ask_holdings(
     holdings = await caller.call(question or AskHoldings(), Holdings, timeout_s=timeout_s)
     require_name(node, holdings.name)
     return holdings
+
+
+def by_rack(holdings: Mapping[str, BatchSet], nodes: Sequence[Node]) -> dict[str, BatchSet]:
+    """What each rack holds, from what some of `nodes` do. A `Census` of that tells what survives the loss of one."""
+    racks, sets = racks_of(nodes), defaultdict[str, list[BatchSet]](list)
+    for name, held in holdings.items():
+        sets[racks[name]].append(held)
+    return {rack: held[0] if len(held) == 1 else BatchSet.union(held) for rack, held in sets.items()}
+
+
+def held_twice(holdings: Iterable[BatchSet]) -> BatchSet:
+    return Census().take({str(place): held for place, held in enumerate(holdings)}).twice
+
+
+def held_apart(holdings: Mapping[str, BatchSet], nodes: Sequence[Node]) -> BatchSet:
+    """In two racks of `nodes`, or on two of them if they all share one."""
+    several = len({*racks_of(nodes).values()}) > 1
+    return held_twice((by_rack(holdings, nodes) if several else holdings).values())

@@ -14,13 +14,10 @@ async def first_success(
     attempt: Callable[[str], Coroutine[Any, Any, T]],
     patience_s: float,
     failure: str,
-    *,
-    at_once: int = 1,
 ) -> tuple[str, T]:
     """Try each name in turn: the next starts when one fails or `patience_s` has passed, and slow ones keep running.
 
     The patience doubles for each that is still running, since the delay is then more likely to be the caller's own.
-    The first `at_once` start together.
 
     Raises `Unreachable` with `failure` and every node's reason once all have failed.
     """
@@ -29,10 +26,9 @@ async def first_success(
     reasons = []
     try:
         while untried or running:
-            for _ in range(min(at_once, len(untried))):
+            if untried:
                 name = untried.pop()
                 running[asyncio.create_task(attempt(name))] = name
-            at_once = 1
             wait_s = patience_s * 2 ** (len(running) - 1)
             await asyncio.wait(
                 running, timeout=wait_s if untried else None, return_when=asyncio.FIRST_COMPLETED

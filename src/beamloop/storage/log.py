@@ -8,10 +8,11 @@ dropped.
 
 import asyncio
 import logging
+import math
 from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from typing import NoReturn
+from typing import Any, NoReturn, TypeVar
 
 import numpy as np
 
@@ -28,12 +29,14 @@ from beamloop.storage.space import Space
 from beamloop.storage.volumes import Volumes
 
 log = logging.getLogger(__name__)
+T = TypeVar("T")
 
 MAX_WAITING_BYTES = 512 << 20  # Beyond it, appends are refused.
 MAX_READ_BATCHES = 256
 MAX_LISTED_BATCHES = 512
 CACHED_INDEXES = 32
 PROBE_NAME = "probe"
+HUNG_AFTER_S = 10.0  # A disk that leaves a write or a read unanswered for so long has failed.
 
 _Append = tuple[Sequence[Batch], asyncio.Future[str]]
 
@@ -48,12 +51,15 @@ class Log:
         self.space = Space(quota_bytes, self.segments)
         self.precedence = Precedence(host, self.space)
         self.listeners: list[Callable[[list[Batch]], None]] = []  # Told of new batches, without their pixels.
-        self.disk_error = ""  # While it is set, appends are refused. `upkeep` clears it.
+        self.disk_error = ""  # `upkeep` clears it.
         self.mended_batches = 0
         self.damaged_batches = 0  # Beyond mending.
         self.times = CommitTimes()
         self._waiting: list[_Append] = []
         self._waiting_bytes = 0
+        # Both oldest first, with the time at which each began.
+        self._appends: dict[asyncio.Future[str], float] = {}
+        self._disk_calls: dict[object, float] = {}
         self._arrived = asyncio.Event()
         self._indexes: OrderedDict[str, Table] = OrderedDict()
 
@@ -72,7 +78,25 @@ class Log:
     @property
     def trouble(self) -> str:
         """Why frames should go elsewhere for now. Empty if nothing is wrong."""
-        return self.closed or self.disk_error or self.space.trouble
+        return self.refusal or self.space.trouble
+
+    @property
+    def refusal(self) -> str:
+        """Why it takes no batch of any size. Empty if it does."""
+        return self.closed or self.hung or self.disk_error
+
+    @property
+    def hung(self) -> str:
+        """Empty unless the disk has stopped answering. The node then vouches for nothing."""
+        if self.host.now() < next(iter(self._disk_calls.values()), math.inf) + HUNG_AFTER_S:
+            return ""
+        return f"The disk has not answered for over {HUNG_AFTER_S:.0f} s. Check or replace it."
+
+    @property
+    def waited_s(self) -> float:
+        """How long the oldest append that is not settled has taken so far."""
+        now = self.host.now()
+        return now - next(iter(self._appends.values()), now)
 
     @property
     def closed(self) -> str:
@@ -85,27 +109,27 @@ class Log:
 
     async def open(self) -> None:
         self.space.free_bytes = await self.host.offload(self.host.disk.free_bytes)
+        self.space.device = await self.host.offload(self.host.disk.device)
         await self.volumes.open()
 
     async def append(self, batches: Sequence[Batch]) -> None:
         """Returns once they are durable. Raises `Refused` if that is not known. Those already held are
         skipped.
         """
+        if self.hung:
+            raise Refused(self.hung)
         new = [batch for batch in batches if not self._holds(batch)]
         if not new:
             return
         size_bytes = sum(batch.header.size_bytes for batch in new)
         frames = any(batch.header.kind == Kind.FRAMES for batch in new)
-        if (
-            reason := self.closed
-            or self.disk_error
-            or self.space.refusal(self._waiting_bytes + size_bytes, frames=frames)
-        ):
+        if reason := self.refusal or self.space.refusal(self._waiting_bytes + size_bytes, frames=frames):
             raise Refused(reason)
         if self._waiting_bytes > MAX_WAITING_BYTES:
             raise Refused("The disk is too slow for what it is given.")
         self._waiting.append((new, failure := asyncio.get_running_loop().create_future()))
         self._waiting_bytes += size_bytes
+        self._appends[failure] = self.host.now()
         self._arrived.set()
         if reason := await asyncio.shield(failure):
             raise Refused(reason)
@@ -124,11 +148,20 @@ class Log:
             self._waiting_bytes -= sum(batch.header.size_bytes for batch in batches)
             for _, failure in group:
                 failure.set_result(reason)
+                del self._appends[failure]
             del group, batches
             if not reason and self.times.begin_probe(self.host.now()):
                 with suppress(OSError):  # The next commit meets the same fault.
-                    await self.host.offload(self._probe)
+                    await self.on_disk(self._probe)
                 self.times.end_probe(self.host.now())
+
+    async def on_disk(self, function: Callable[..., T], *arguments: Any) -> T:
+        """Offload work that a sound disk does in a moment. The disk counts as `hung` while it takes far longer."""
+        self._disk_calls[call := object()] = self.host.now()
+        try:
+            return await self.host.offload(function, *arguments)
+        finally:
+            del self._disk_calls[call]
 
     async def read(
         self, wanted: BatchSet, *, pixels: bool, max_bytes: int, oldest_first: bool = False
@@ -170,7 +203,7 @@ class Log:
         if not len(entries):
             return []
         try:
-            batches, n_mended, certain = await self.host.offload(
+            batches, n_mended, certain = await self.on_disk(
                 files.read_entries, self.host.disk, segment, entries, pixels
             )
         except (OSError, Corrupt) as error:
@@ -198,7 +231,7 @@ class Log:
         """None, if its index cannot be read. It is then set aside."""
         if segment.unindexed is None and segment.name not in self._indexes:
             try:
-                entries = await self.host.offload(files.read_index, self.host.disk, segment.name)
+                entries = await self.on_disk(files.read_index, self.host.disk, segment.name)
             except (OSError, Corrupt) as error:
                 self._set_aside(segment, error)
                 return np.empty(0, ENTRY)
@@ -221,7 +254,11 @@ class Log:
         return batch.header.id in (self.whole if batch.header.whole else self.batches)
 
     def _next_group(self) -> list[_Append]:
-        """A saturated disk leaves half for the next, so that it has work while the answers bring more."""
+        """A saturated disk leaves half for the next, so that it has work while the answers bring more.
+
+        What is urgent goes first.
+        """
+        self._waiting.sort(key=lambda append: not all(batch.header.urgent for batch in append[0]))
         count = (len(self._waiting) + 1) // 2 if self.times.saturated else len(self._waiting)
         group, self._waiting = self._waiting[:count], self._waiting[count:]
         if self._waiting:
@@ -240,7 +277,7 @@ class Log:
             volumes.next_place += 1
         began, stored_bytes = self.host.now(), segment.stored_bytes
         try:
-            await self.host.offload(self._write, segment, batches)
+            await self.on_disk(self._write, segment, batches)
         except OSError as error:
             self.disk_error = f"The disk failed a write ({error.strerror or error}). Check or replace it."
             log.warning("%s: %s", self.host.name, self.disk_error)

@@ -1,19 +1,20 @@
 """What a node knows of the others that keep a log of the same tier, and whom it would give a second copy."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
-from contextlib import closing
-from dataclasses import dataclass
+import math
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import closing, contextmanager
 from typing import NoReturn
 
 from beamloop.config.cluster import Node
 from beamloop.config.members import MemberList, Stage
-from beamloop.errors import BeamloopError
-from beamloop.net.calls import Caller
+from beamloop.errors import BeamloopError, NotListening, Refused
+from beamloop.net.calls import Caller, Done
 from beamloop.net.host import Host
-from beamloop.net.members import ByNode, Members
+from beamloop.net.members import ByNode
+from beamloop.net.wire import Buffer
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.copies import OtherNode, ask_holdings
+from beamloop.storage.copies import WORD_LASTS_S, OtherNode, ask_holdings
 from beamloop.storage.placement import in_order_of_preference, separation
 from beamloop.storage.protocol import CopyBatches, CopyFromArchive, Holdings
 
@@ -21,67 +22,110 @@ POLL_S = 0.25
 POLLS_PER_S = 50  # Over all peers, so that large clusters ask less often.
 POLL_TIMEOUT_S = 1.0
 SHUN_S = 3.0
-GRACE_S = 5.0  # A peer that has been silent for less than this is taken to hold what it last reported.
+# For batches that no lane waits for. To send them again would be no quicker, so they are given up far sooner only if
+# the node stops answering.
+TRANSFER_TIMEOUT_S = 120.0
 
 
 def poll_period_s(n_nodes: int) -> float:
     return max(POLL_S, n_nodes / POLLS_PER_S)
 
 
-@dataclass(eq=False, slots=True)
 class Peer:
-    node: Node
-    copies: Caller  # Carries only second copies that a lane is waiting for.
-    members: Members
-    holdings: Holdings | None = None  # Its last answer.
-    asked_at: float = 0.0  # When that was asked for.
-    reachable: bool = False
-    shunned_until: float = 0.0
-    copied_at: float = 0.0  # When it last confirmed a second copy.
-    wrong_address: str = ""  # Set while another node answers there.
+    def __init__(self, host: Host, node: Node) -> None:
+        self.node, self._host = node, host
+        self.copies = Caller(host, node.address)  # Carries only second copies that have just been taken in.
+        self.prompt = Caller(host, node.address)  # Carries what is small and must not wait behind pixels.
+        self.holdings: Holdings | None = None  # Its last answer.
+        self.asked_at = host.now()  # When that was asked for.
+        self.reachable = False
+        self.gone = False  # Known not to be serving its log, which silence does not prove.
+        self.shunned_until = 0.0
+        self.stopped_at = -math.inf  # When it was last found to take no copies.
+        self.copied_at = 0.0  # When it last confirmed a second copy.
+        self.wrong_address = ""  # Set while another node answers there.
+        self._transfers: list[Caller] = []
 
     @property
-    def copy_request(self) -> CopyBatches | CopyFromArchive:
-        return (CopyFromArchive if self.node.role == "archive" else CopyBatches)(to=self.node.name)
+    def answering(self) -> bool:
+        """The clock matters when this process has been paused."""
+        return self.reachable and self._host.now() < self.asked_at + WORD_LASTS_S
+
+    @property
+    def believed(self) -> bool:
+        """Whether it is taken to hold what it last reported."""
+        return not self.gone and (self.reachable or self._host.now() < self.asked_at + WORD_LASTS_S)
 
     @property
     def accepting(self) -> bool:
         willing = self.reachable and self.holdings is not None and self.holdings.accepting
-        return willing and self.members.known.stage(self.node.name) == Stage.ACTIVE
+        return willing and self._host.membership.members.known.stage(self.node.name) == Stage.ACTIVE
+
+    @property
+    def stopped(self) -> bool:
+        """It has failed to take a copy, and has answered no question since."""
+        return self.asked_at <= self.stopped_at
+
+    async def take(
+        self, caller: Caller, parts: Sequence[Buffer], timeout_s: float = TRANSFER_TIMEOUT_S
+    ) -> None:
+        """Returns once this very node has synced these batches."""
+        request = (CopyFromArchive if self.node.role == "archive" else CopyBatches)(to=self.node.name)
+        await caller.call(request, Done, *parts, timeout_s=timeout_s)
+
+    @contextmanager
+    def transfer(self) -> Iterator[Caller]:
+        """A connection for old batches. Its calls fail once the node has stopped answering."""
+        with closing(Caller(self._host, self.node.address)) as caller:
+            self._transfers.append(caller)
+            try:
+                yield caller
+            finally:
+                self._transfers.remove(caller)
+
+    def hang_up(self) -> None:
+        for caller in (self.copies, self.prompt, *self._transfers):
+            caller.close()
 
 
 class Peers:
     def __init__(self, host: Host, node: Node, nodes: Sequence[Node]) -> None:
-        self._host, self._node = host, node
-        members = host.membership.members
-        self.by_name = ByNode(
-            members,
-            nodes,
-            lambda other: Peer(other, Caller(host, other.address), members, asked_at=host.now()),
-            self._in_order,
-        )
+        self._host, self._node, self._members = host, node, host.membership.members
+        self.by_name = ByNode(self._members, nodes, lambda other: Peer(host, other), self._in_order)
+
+    @property
+    def tier(self) -> list[Node]:
+        """This node and its peers."""
+        return [*(peer.node for peer in self.by_name.values()), self._node]
 
     def alarms(self) -> list[str]:
         return [f"address: {peer.wrong_address}" for peer in self.by_name.values() if peer.wrong_address]
 
     def partners(self) -> list[str]:
-        """Best first. The order changes only when a peer fails, which keeps what each holds in few ranges."""
+        """Best first. The order changes only when a peer fails, which keeps what each holds in few ranges.
+
+        One that is merely slow gives way only to another that is as far away.
+        """
         now = self._host.now()
-        peers = sorted(self.by_name.values(), key=lambda peer: (not peer.accepting, now < peer.shunned_until))
-        return [peer.node.name for peer in peers]
+
+        def merit(peer: Peer) -> tuple[bool, bool, tuple[bool, bool], bool]:
+            return peer.accepting, not peer.stopped, self.separation(peer), now >= peer.shunned_until
+
+        return [peer.node.name for peer in sorted(self.by_name.values(), key=merit, reverse=True)]
+
+    def separation(self, peer: Peer) -> tuple[bool, bool]:
+        return separation(self._node, peer.node)
 
     def answering(self) -> list[tuple[Node, Holdings]]:
         return [
-            (peer.node, peer.holdings) for peer in self.by_name.values() if peer.reachable and peer.holdings
+            (peer.node, peer.holdings) for peer in self.by_name.values() if peer.answering and peer.holdings
         ]
 
     def keepers(self) -> list[Peer]:
         """Those whose copies count as second ones, best first."""
         peers = self.by_name.values()
-        best = max(
-            (separation(self._node, peer.node) for peer in peers if peer.accepting), default=(False, False)
-        )
-        return [peer for peer in peers if separation(self._node, peer.node) >= best]
+        best = max((self.separation(peer) for peer in peers if peer.accepting), default=(False, False))
+        return [peer for peer in peers if self.separation(peer) >= best]
 
     async def asked_again(self) -> None:
         """Wait until every peer has answered a question put from now on, or has stopped answering."""
@@ -91,12 +135,9 @@ class Peers:
 
     def vouched_for(self, peers: Iterable[Peer]) -> dict[str, BatchSet] | None:
         """What each of these holds. None while one that has never answered may yet do so."""
-        recent = list(filter(self.is_believed, peers))
+        recent = [peer for peer in peers if peer.believed]
         known = {peer.node.name: peer.holdings.batches for peer in recent if peer.holdings}
         return known if len(known) == len(recent) else None
-
-    def is_believed(self, peer: Peer) -> bool:
-        return peer.reachable or self._host.now() < peer.asked_at + GRACE_S
 
     def shun(self, name: str) -> None:
         self.by_name[name].shunned_until = self._host.now() + SHUN_S
@@ -112,25 +153,36 @@ class Peers:
         return preferred + [other for other in known.read(nodes) if other not in active and other != own]
 
     async def _poll(self, peer: Peer) -> NoReturn:
-        peer.holdings, peer.reachable, peer.asked_at = (
-            None,
-            False,
-            self._host.now(),
-        )  # It may be back from retirement.
-        with closing(Caller(self._host, peer.node.address)) as caller, closing(peer.copies):
-            while True:
-                asked_at = self._host.now()
-                try:
-                    holdings = await ask_holdings(caller, peer.node, POLL_TIMEOUT_S)
-                    if peer.node.role == "edge":
-                        peer.members.learn(holdings.members)
-                    if peer.holdings and not peer.reachable:
-                        self.shun(peer.node.name)  # It is busy starting, or with what piled up meanwhile.
-                    peer.holdings, peer.asked_at, peer.reachable = holdings, asked_at, True
-                    peer.wrong_address = ""
-                except BeamloopError as error:
-                    peer.wrong_address = str(error) if isinstance(error, OtherNode) else ""
-                    if peer.reachable:
-                        peer.copies.close()
-                    peer.reachable = False
-                await asyncio.sleep(poll_period_s(len(self.by_name)) * self._host.random.uniform(0.8, 1.2))
+        # It may be back from retirement.
+        peer.holdings, peer.reachable, peer.gone, peer.asked_at = None, False, False, self._host.now()
+        try:
+            with closing(Caller(self._host, peer.node.address)) as caller:
+                while True:
+                    await self._ask(peer, caller)
+                    await asyncio.sleep(
+                        poll_period_s(len(self.by_name)) * self._host.random.uniform(0.8, 1.2)
+                    )
+        finally:
+            peer.hang_up()
+
+    async def _ask(self, peer: Peer, caller: Caller) -> None:
+        asked_at = self._host.now()
+        try:
+            holdings = await ask_holdings(caller, peer.node, POLL_TIMEOUT_S)
+        except BeamloopError as error:
+            peer.wrong_address = str(error) if isinstance(error, OtherNode) else ""
+            # One that has never answered may be starting together with this node.
+            peer.gone = bool(peer.holdings) and isinstance(error, NotListening | Refused | OtherNode)
+            if peer.reachable:
+                peer.copies.close()
+                peer.prompt.close()
+            peer.reachable = False
+            if not peer.believed:
+                peer.hang_up()
+            return
+        if peer.node.role == "edge":
+            self._members.learn(holdings.members)
+        if peer.holdings and not peer.reachable:
+            self.shun(peer.node.name)  # It is busy starting, or with what piled up meanwhile.
+        peer.holdings, peer.asked_at, peer.wrong_address = holdings, asked_at, ""
+        peer.reachable, peer.gone = True, False

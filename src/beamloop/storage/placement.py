@@ -8,7 +8,16 @@ from beamloop.config.cluster import Node, machine_of
 
 def separation(one: Node, other: Node) -> tuple[bool, bool]:
     """The greater it is, the less likely the two are to fail together."""
-    return _rack_of(one) != _rack_of(other), machine_of(one) != machine_of(other)
+    machines_differ = machine_of(one) != machine_of(other)
+    return one.rack != other.rack if one.rack and other.rack else machines_differ, machines_differ
+
+
+def racks_of(nodes: Sequence[Node]) -> dict[str, str]:
+    """What each node may be lost together with, by name. Nodes that share one machine and have no rack stand alone."""
+    declared = {machine_of(node): node.rack for node in nodes if node.rack}
+    if not declared and len({*map(machine_of, nodes)}) == 1:
+        return {node.name: node.name for node in nodes}
+    return {node.name: node.rack or declared.get(machine_of(node), machine_of(node)) for node in nodes}
 
 
 def in_order_of_preference(node: Node, nodes: Sequence[Node]) -> list[Node]:

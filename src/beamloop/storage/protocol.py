@@ -4,6 +4,7 @@ Batches travel as the payload, back to back, in their stored form. A node only e
 never says that a batch does not exist, because a disk that was rolled back looks healthy.
 """
 
+import math
 from typing import Annotated
 
 import msgspec
@@ -122,8 +123,18 @@ class Probe(Message, frozen=True):
     """Measures the round trip. The answer is `Done`."""
 
 
+class AskPulse(Message, frozen=True):
+    """From a node whose second copy is late: is the partner to blame, or the network?"""
+
+
+class Pulse(Message, frozen=True):
+    waited_s: float  # By the batch that has waited longest for this node's disk.
+
+
 class AskHoldings(Message, frozen=True):
     archived: BatchSet | None = None  # From an archive node: what the archive now holds twice.
+    # The `clock_s` of this node's last answer. It dates `archived`, however long this question was under way.
+    after_s: float = -math.inf
 
 
 class Holdings(Message, frozen=True):
@@ -132,10 +143,12 @@ class Holdings(Message, frozen=True):
     name: str  # Of the node that answers.
     batches: BatchSet
     whole: BatchSet  # Those of `batches` that it holds with their pixels, or that have none.
-    # Batches of any node that, as far as this one has heard, the archive holds twice. Empty for one who just said so.
+    # Batches of any node that the archive has lately said it holds twice. Empty for one who just said so.
     archived: BatchSet
     accepting: bool  # Whether it can store more.
     pulling: bool = False  # It is an archive node that reaches the edge.
     busy: bool = False  # Fresh frames need its processor or its disk, so the archive should ask for little.
     sync_s: float = 0.0  # What a commit takes however small it is, if that is long enough to matter.
     members: MemberList | None = None
+    clock_s: float = 0.0  # The node's own.
+    unreached: tuple[str, ...] = ()  # Of an archive node: the edge nodes that do not answer it.

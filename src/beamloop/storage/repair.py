@@ -4,15 +4,15 @@ The node that has the data pushes it, so it does not matter whether the other wa
 for good, or whether it knows. A copy in the same rack or machine counts only while no other has room.
 
 What the archive lacks is copied first, newest first, and as fast as it can be: copying never stops for the next
-comparison. What the archive holds twice comes after live frames.
+comparison. What the archive has lately said it holds twice comes after live frames.
 """
 
 import asyncio
 import math
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 
 from beamloop.errors import BeamloopError
-from beamloop.net.calls import Caller, Done, keep_trying
+from beamloop.net.calls import Caller, keep_trying
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.census import Census
@@ -26,7 +26,6 @@ SETTLE_S = 0.25  # Longer than a second copy is normally under way.
 # On a node that is short of CPU, each step of a copy waits its turn. Large ones, several at once, get a larger share.
 COPIES_AT_ONCE = 4
 CHUNK_BYTES = 8 << 20  # Frames that share a sync with these wait until they are written.
-COPY_TIMEOUT_S = 5.0
 FEW_BATCHES = 16
 # Archived batches are read for only this share of the time. Reads are slow when the processor or the disk is busy.
 ARCHIVED_SHARE = 0.15
@@ -40,7 +39,11 @@ class Repair:
         self._host = log.host
         self.alone = BatchSet()  # Known to have no second copy.
         self.repaired_batches = 0
-        self._census = Census()
+        self._census, self._answered, self._tier = Census(), Census(), Census()
+        self._settled: BatchSet | None = None  # What it held when the last comparison began.
+        self._inherited: BatchSet | None = (
+            None  # Of what the others held then, at the first: all not yet seen twice.
+        )
         self._under_way = BatchSet()
         self._copied = BatchSet()  # Since the comparison began, so the peers' answers may not show them yet.
         self._failed_at: dict[Peer, float] = {}
@@ -51,6 +54,18 @@ class Repair:
     def pressing(self) -> bool:
         """Whether confirmed batches that have one copy anywhere are being copied, and more than a few are left."""
         return bool(self._under_way) and len(self._urgent()) > FEW_BATCHES
+
+    def single_copies(self) -> int | None:
+        """How many batches are not known to have a second copy now. None until the nodes have been compared.
+
+        A node that has just started counts those of the others too. They may not know yet that it has lost them.
+        """
+        if self._settled is None:
+            return None
+        keepers = (peer for peer in self._peers.keepers() if peer.answering)
+        elsewhere = self._answered.take({it.node.name: it.holdings.batches for it in keepers if it.holdings})
+        doubtful = (self._settled & self._log.batches) - elsewhere.once
+        return len(doubtful | (self._inherited or BatchSet()))
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -69,6 +84,17 @@ class Repair:
             if self.alone:
                 self._compared.set()
                 self._compared.clear()
+            if self._count_inherited():
+                self._settled = held
+
+    def _count_inherited(self) -> bool:
+        """False while a peer may yet answer for the first time."""
+        if self._inherited is None or self._inherited:
+            if (held := self._peers.vouched_for(self._peers.by_name.values())) is None:
+                return False
+            tier = self._tier.take(held | {"": self._log.batches.copy()})
+            self._inherited = (tier.once & (self._inherited or tier.once)) - tier.twice
+        return True
 
     async def _copy_quickly(self) -> None:
         await self._compared.wait()
@@ -85,7 +111,7 @@ class Repair:
                     )
                     self._under_way.update(chosen := ids_of(entries))
                 if peer not in callers:
-                    callers[peer] = stack.enter_context(closing(Caller(self._host, peer.node.address)))
+                    callers[peer] = stack.enter_context(peer.transfer())
                 try:
                     batches = await self._log.read_entries(segment, entries, pixels=pixels)
                     await self._send(batches, peer, callers[peer])
@@ -95,7 +121,7 @@ class Repair:
     async def _copy_gently(self) -> None:
         await self._compared.wait()
         if peer := self._taker():
-            with closing(Caller(self._host, peer.node.address)) as caller:
+            with peer.transfer() as caller:
                 while (
                     peer is self._taker()
                     and not self._urgent()
@@ -104,7 +130,10 @@ class Repair:
                     began = self._host.now()
                     batches = await self._log.read(wanted, pixels=False, max_bytes=ARCHIVED_CHUNK_BYTES)
                     read_s = self._host.now() - began
-                    await self._send([batch.trimmed() for batch in batches], peer, caller)
+                    archived = self._upkeep.archived  # The word may have lapsed meanwhile.
+                    await self._send(
+                        [it.trimmed() for it in batches if it.header.id in archived], peer, caller
+                    )
                     next_at = began + min(read_s / ARCHIVED_SHARE, read_s + LONGEST_REST_S)
                     await asyncio.sleep(max(next_at - self._host.now(), 0))
 
@@ -119,7 +148,7 @@ class Repair:
     async def _send(self, batches: list[Batch], peer: Peer, caller: Caller) -> None:
         payload = [piece for batch in batches for piece in batch.parts()]
         try:
-            await caller.call(peer.copy_request, Done, *payload, timeout_s=COPY_TIMEOUT_S)
+            await peer.take(caller, payload)
         except BeamloopError:
             self._failed_at[peer] = self._host.now()
             raise

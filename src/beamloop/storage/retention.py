@@ -45,15 +45,17 @@ def to_merge(segments: Iterable[Segment]) -> list[Segment]:
 
 
 def pinned_bytes(root: Group, unarchived: BatchSet) -> float:
-    """About how much trimming could not free. Where it stops looking closer, batches are taken to be of one size."""
+    """About how much trimming could not free. One batch that the archive lacks keeps its whole segment.
+
+    Where it stops looking closer, a group counts in full.
+    """
     total, parts, left = float(root.size_bytes - root.pixel_bytes), list[Part]([root]), MOST_LOOKED_AT
     while parts:
         if not (one := parts.pop()).pixel_bytes or not one.whole.overlaps(unarchived):
             continue
-        share = len(one.whole & unarchived) / len(one.whole)
-        if share < 1 and isinstance(one, Group) and one.children and left > 0:
+        if isinstance(one, Group) and one.children and left > 0 and not one.whole <= unarchived:
             parts += one.children
             left -= len(one.children)
         else:
-            total += share * one.pixel_bytes
+            total += one.pixel_bytes
     return total

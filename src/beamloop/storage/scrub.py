@@ -58,7 +58,7 @@ class Scrub:
             if not len(entries := await self._log.entries(segment)):
                 return
             with suppress(OSError):
-                segment.parity = await self._host.offload(
+                segment.parity = await self._log.on_disk(
                     files.renew_parity, self._host.disk, segment, entries
                 )
             if segment.parity and segment in self._log.segments:

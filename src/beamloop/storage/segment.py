@@ -224,6 +224,7 @@ def load(disk: Disk, name: str, size_bytes: int) -> Segment:
     segment = Segment(name, size_bytes)
     try:
         entries = read_index(disk, name)
+        disk.read(name, 0, 1)
     except OtherVersion:
         raise
     except (Corrupt, OSError):
@@ -236,6 +237,22 @@ def load(disk: Disk, name: str, size_bytes: int) -> Segment:
         segment.recovered = True
         entries = np.frombuffer(bytes(segment.unindexed), ENTRY)
     segment.hold(entries[entries["offset"] + entries["table_end"] + entries["pixel_bytes"] <= size_bytes])
+    return segment
+
+
+def load_again(disk: Disk, name: str, size_bytes: int) -> Segment:
+    """For a segment that could not be read. Its index may well be, so the file itself is tried."""
+    segment = load(disk, name, size_bytes)
+    entries = (
+        read_index(disk, name)
+        if segment.unindexed is None
+        else np.frombuffer(bytes(segment.unindexed), ENTRY)
+    )
+    entries = entries[among(entries, segment.batches)]
+    batches, n_mended, _ = read_entries(disk, segment, entries, pixels=True)
+    unread = np.array([batch is None for batch in batches], bool)
+    segment.damaged, segment.withheld = bool(n_mended or unread.any()), ids_of(entries[unread])
+    segment.hold(entries[~unread])
     return segment
 
 

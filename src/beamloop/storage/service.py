@@ -19,6 +19,7 @@ from beamloop.storage.log import Log
 from beamloop.storage.peers import Peers
 from beamloop.storage.protocol import (
     AskHoldings,
+    AskPulse,
     AskRange,
     AskSizes,
     BatchSaved,
@@ -32,6 +33,7 @@ from beamloop.storage.protocol import (
     Probe,
     PullBatches,
     Pulled,
+    Pulse,
     SaveBatch,
 )
 from beamloop.storage.repair import Repair
@@ -64,10 +66,12 @@ class Storage:
         self._endorser = None if node.role == "archive" else Endorser(self.log, self.writer)
         self._frame_index = FrameIndex(self.log)
         self.pulling = False
+        self.unreached: tuple[str, ...] = ()
         self.opened = asyncio.Event()
         self.router = Router()
         self.router.call(AskRange, self._frame_index.answer)
         self.router.call(AskSizes, self._sizes)
+        self.router.call(AskPulse, self._pulse)
         self.router.call(Probe, self._probe)
         self.router.call(SaveBatch, self._save)
         self.router.call(CopyBatches, self._copy)
@@ -78,8 +82,15 @@ class Storage:
         self.router.call(AskHoldings, self._holdings)
         self.router.session(FollowLog, self._follow)
 
-    async def run(self) -> None:
-        """Nothing is answered until the disk has been read."""
+    async def run(self, *, tend: bool = True) -> None:
+        """Nothing is answered until the disk has been read. Without `tend`, it copies and rewrites nothing."""
+        try:
+            await self._serve(tend)
+        except asyncio.CancelledError:
+            await self._upkeep.close()
+            raise
+
+    async def _serve(self, tend: bool) -> None:
         await self.log.open()
         if len(self.log.segments.volumes) > LOADED_VOLUMES:
             gc.freeze()  # Or each full collection would walk the whole catalog, and stall the loop.
@@ -87,27 +98,26 @@ class Storage:
         async with self._host.listen(self._node.address, self.router), asyncio.TaskGroup() as tasks:
             tasks.create_task(self.log.commit_forever())
             tasks.create_task(self.peers.run())
-            tasks.create_task(self._upkeep.run())
-            tasks.create_task(self.repair.run())
-            tasks.create_task(self._drain.run())
             tasks.create_task(self._frame_index.run())
             if self._endorser:
                 tasks.create_task(self._endorser.endorse())
-            share = ARCHIVE_SHARE if self._node.role == "archive" else EDGE_SHARE
-            tasks.create_task(Scrub(self.log, share).run())
+            if tend:
+                scrub = Scrub(self.log, ARCHIVE_SHARE if self._node.role == "archive" else EDGE_SHARE)
+                for chore in (self._upkeep, self.repair, self._drain, scrub):
+                    tasks.create_task(chore.run())
 
     @property
     def trouble(self) -> str:
         """What is wrong, if nothing can be saved. That a node is joining or leaving is no trouble."""
-        return self.log.disk_error if self.log.closed else self.writer.trouble
+        return self.log.hung or self.log.disk_error if self.log.closed else self.writer.trouble
 
     def gauges(self) -> dict[str, float]:
-        return {
+        single = self.repair.single_copies()
+        return ({} if single is None else {"single_copy_batches": single}) | {
             "stored_batches": len(self.log.batches),
             "stored_bytes": self.log.space.used_bytes,
             "disk_room_bytes": self.log.space.room_bytes,
             "disk_time_left_s": self.log.space.time_left_s,
-            "single_copy_batches": len(self.repair.alone),
             "repaired_batches_total": self.repair.repaired_batches,
             "trimmed_bytes_total": self._upkeep.trimmed_bytes,
             "frames_first": int(self.log.precedence.short),
@@ -117,7 +127,7 @@ class Storage:
         }
 
     def alarms(self) -> list[str]:
-        alarms = [f"disk: {self.trouble}"] if self.trouble else []
+        alarms = [f"{'disk' if self.log.trouble else 'copies'}: {self.trouble}"] if self.trouble else []
         alarms += self.peers.alarms() + self._upkeep.alarms() + self._drain.alarms()
         if self.log.volumes.unreadable:
             alarms.append(
@@ -178,12 +188,17 @@ class Storage:
     async def _sizes(self, request: AskSizes, _: memoryview) -> Answer:
         return BatchSizes(await self.log.sizes(request.batches))
 
+    async def _pulse(self, _: AskPulse, __: memoryview) -> Answer:
+        return Pulse(self.log.waited_s)
+
     async def _probe(self, _: Probe, __: memoryview) -> Answer:
         return Done()
 
     async def _holdings(self, request: AskHoldings, _: memoryview) -> Answer:
         if request.archived is not None:
-            self._upkeep.archived = request.archived
+            self._upkeep.hear_archive(request.archived, request.after_s)
+        if self.log.hung:
+            raise Refused(self.log.hung)
         return Holdings(
             self._node.name,
             self.log.batches,
@@ -194,6 +209,8 @@ class Storage:
             self.log.precedence.archive_should_wait,
             self.log.times.sync_alone_s(self._host.now()),
             members=self._members.known,
+            clock_s=self._host.now(),
+            unreached=self.unreached,
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:

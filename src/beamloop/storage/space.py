@@ -20,6 +20,7 @@ class Space:
         self.quota_bytes = quota_bytes
         self._catalog = catalog
         self.free_bytes = 0  # Of the file system, less what was written since it was asked.
+        self.device = ""  # Names that file system.
         self.segment_bytes = min(MAX_SEGMENT_BYTES, (quota_bytes or 1 << 62) // 32)
         self._pinned: deque[tuple[float, float]] = deque()  # (time, bytes that trimming cannot free)
 
@@ -61,6 +62,10 @@ class Space:
         if pinned <= before:
             return 0.0 if self.trouble else MOST_TIME_LEFT_S
         return min(left_bytes * (now - began) / (pinned - before), MOST_TIME_LEFT_S)
+
+    def forget_trend(self) -> None:
+        """What cannot be trimmed is about to leap, and that is no growth."""
+        self._pinned.clear()
 
     def observe(self, pinned_bytes: float, now: float) -> None:
         self._pinned.append((now, pinned_bytes))

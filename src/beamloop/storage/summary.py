@@ -123,13 +123,13 @@ def read_volume(disk: Disk, number: int) -> Group | None:
     return head.volume(number, groups)
 
 
-def still_true(disk: Disk, number: int) -> bool:
-    """The stamp does not show a file that was cut short where it lies. This does."""
+def true_head(disk: Disk, number: int) -> Head | None:
+    """None unless the files have the sizes that it knows. The stamp does not show one that was cut short in place."""
     try:
         head = read_head(disk, number)
-        return head is not None and head.listing == _checksum_of(segment_sizes(disk, number))
+        return head if head and head.listing == _checksum_of(segment_sizes(disk, number)) else None
     except OSError:
-        return False
+        return None
 
 
 def _name(number: int) -> str:

@@ -1,13 +1,15 @@
 """A log's chores, off the path that saves: indexes and parity, trimming, and coming back from damage and disk errors.
 
 A segment is removed only after what is kept of it is durable in another. Pixels are left out only if the archive
-holds them twice. Rows, peaks and outcomes are never left out, so results can be rebuilt, and shed hits indexed,
-without the link.
+has just said that it holds them twice. Rows, peaks and outcomes are never left out, so results can be rebuilt,
+and shed hits indexed, without the link.
 """
 
 import asyncio
 import logging
+import math
 from collections.abc import Sequence
+from contextlib import suppress
 from itertools import chain
 from typing import NoReturn
 
@@ -17,7 +19,9 @@ from beamloop.errors import Corrupt
 from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch, parse_all
 from beamloop.storage.batchset import BatchSet
+from beamloop.storage.copies import WORD_LASTS_S
 from beamloop.storage.log import PROBE_NAME, Log
+from beamloop.storage.parity import PAGE_BYTES
 from beamloop.storage.retention import pinned_bytes, to_merge, to_trim
 from beamloop.storage.segment import Segment
 
@@ -35,11 +39,22 @@ class Upkeep:
         self._log = log
         self._host, self._volumes = log.host, log.volumes
         self._trim_from = 0  # A place.
-        self.archived = BatchSet()  # The newest word from the archive. Forgetting it only delays trimming.
+        self._word, self._word_at = BatchSet(), -math.inf  # The newest from the archive.
+        self._had_word = False
         self.trimmed_bytes = 0
         self._failures: dict[str, tuple[int, str]] = {}  # By chore: how many in a row, and the newest reason.
         self._retry_at, self._retry_s = 0.0, PERIOD_S  # For segments that withhold batches.
         self._open_parity = ("", 0, 0.0)  # The segment, its size when last written down, and when.
+
+    @property
+    def archived(self) -> BatchSet:
+        """What the archive holds twice. Nothing, unless it has said so lately."""
+        return self._word if self._host.now() < self._word_at + WORD_LASTS_S else BatchSet()
+
+    def hear_archive(self, archived: BatchSet, after_s: float) -> None:
+        """The archive said this at some time after `after_s`, by this node's clock."""
+        if 0 <= self._host.now() - after_s < WORD_LASTS_S:
+            self._word, self._word_at = archived, after_s
 
     def alarms(self) -> list[str]:
         return [
@@ -74,10 +89,23 @@ class Upkeep:
                     self._failures.pop(name, None)
             await asyncio.sleep(PERIOD_S)
 
+    async def close(self) -> None:
+        """At an orderly stop, write down the parity that is still in memory."""
+        for segment in list(self._volumes.unsettled):
+            if segment.parity and segment.size_bytes and not self._log.hung:
+                with suppress(OSError):
+                    await self._host.offload(
+                        files.write_parity, self._host.disk, segment.name, segment.parity
+                    )
+
     async def _check_disk(self) -> None:
         log, disk = self._log, self._host.disk
         log.space.free_bytes = await self._host.offload(disk.free_bytes)
-        log.space.observe(pinned_bytes(log.segments.root, log.whole - self.archived), self._host.now())
+        archived = self.archived
+        if self._had_word != bool(archived):
+            self._had_word = bool(archived)
+            log.space.forget_trend()
+        log.space.observe(pinned_bytes(log.segments.root, log.whole - archived), self._host.now())
         if self._volumes.unreadable:
             await self._volumes.retry()
         if log.disk_error:
@@ -125,6 +153,11 @@ class Upkeep:
             group = [part for part in parts if isinstance(part, Segment)]
             if parts and not group:
                 await self._volumes.load(self._trim_from // files.VOLUME_PLACES)
+            if log.space.free_bytes < sum(one.size_bytes - one.pixel_bytes for one in group) + PAGE_BYTES:
+                for (
+                    segment
+                ) in group:  # Something else has filled the disk. The archive can stand in for parity.
+                    await self._host.offload(self._host.disk.remove, files.parity_name(segment.name))
             if not group or not await self._rewrite(group, pixels=False):
                 return
             self.trimmed_bytes += sum(segment.pixel_bytes for segment in group)

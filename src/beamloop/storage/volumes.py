@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 from itertools import islice
 
-from beamloop.net.host import Host
+from beamloop.net.host import Disk, Host
 from beamloop.storage import segment as files
 from beamloop.storage import summary
 from beamloop.storage.catalog import Catalog, Group, Part, volume_holding
@@ -25,6 +25,7 @@ QUIET_S = 3.0
 CHECK_EVERY_S = 2.0
 READERS_AT_START = 16  # They wait for the disk together.
 VOLUMES_A_ROUND = 4
+RETRIED_A_ROUND = 16  # Segments. Each is read in full.
 
 
 class Volumes:
@@ -136,11 +137,14 @@ class Volumes:
         names = [first, *(name for name in islice(self.unreadable, files.VOLUME_PLACES) if name != first)]
         names = [name for name in names if name.rpartition("/")[0] == folder]
         names = [name for name in names if not files.is_volume(name) and files.volume_of(name) == number]
+        del names[RETRIED_A_ROUND:]
         async with self.using(number) as known:
             sizes = await host.offload(host.disk.sizes, folder)
             for segment in known:
                 sizes.pop(segment.name, None)
-            loaded = await host.offload(self._load, {name: sizes[name] for name in names if name in sizes})
+            loaded = await host.offload(
+                self._load, {name: sizes[name] for name in names if name in sizes}, files.load_again
+            )
             for name in names:
                 del self.unreadable[name]
             self._take(*loaded)
@@ -159,7 +163,7 @@ class Volumes:
             number = number % max(self.next_place // files.VOLUME_PLACES, 1) + 1
             self._checked = number, self._host.now()
             if self._summarised(number) and not await self._host.offload(
-                summary.still_true, self._host.disk, number
+                summary.true_head, self._host.disk, number
             ):
                 async with self.using(number):
                     self._note_changed(number)
@@ -252,7 +256,7 @@ class Volumes:
                 del self._unloadable[number]
 
     def _read_heads(self, numbers: Sequence[int]) -> dict[int, summary.Head]:
-        return {number: head for number in numbers if (head := summary.read_head(self._host.disk, number))}
+        return {number: head for number in numbers if (head := summary.true_head(self._host.disk, number))}
 
     def _list(self, folder: str) -> dict[str, int]:
         sizes = self._host.disk.sizes(folder)
@@ -261,11 +265,13 @@ class Volumes:
                 self._host.disk.remove(name)
         return {name: size for name, size in sizes.items() if name.endswith(SEGMENT_SUFFIX)}
 
-    def _load(self, sizes: dict[str, int]) -> tuple[list[Segment], list[str]]:
+    def _load(
+        self, sizes: dict[str, int], load: Callable[[Disk, str, int], Segment] = files.load
+    ) -> tuple[list[Segment], list[str]]:
         loaded, failed = [], []
         for name, size_bytes in sizes.items():
             try:
-                loaded.append(files.load(self._host.disk, name, size_bytes))
+                loaded.append(load(self._host.disk, name, size_bytes))
             except OSError as error:
                 log.warning("%s: cannot vouch for %s: %s", self._host.name, name, error)
                 failed.append(name)

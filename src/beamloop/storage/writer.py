@@ -2,21 +2,27 @@
 
 There is no falling back to one copy. A batch that fails may still lie on one or more disks, which does no
 harm.
+
+A late copy goes to another node as well only if the partner is to blame. One that is still on its way shows that the
+network is full, and more copies would only make that last.
 """
 
 import asyncio
 import itertools
+import math
 from collections.abc import Sequence
+from contextlib import suppress
+from enum import Enum, auto
 
-from beamloop.errors import BeamloopError, Refused
+from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.records import BatchId, Kind, Records
-from beamloop.net.calls import Done
 from beamloop.net.wire import Buffer
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.hedge import abandon, first_success
+from beamloop.storage.hedge import abandon
 from beamloop.storage.log import Log
-from beamloop.storage.peers import Peer, Peers
+from beamloop.storage.peers import TRANSFER_TIMEOUT_S, Peer, Peers
+from beamloop.storage.protocol import AskPulse, Pulse
 from beamloop.storage.signatures import signed
 from beamloop.storage.streams import new_stream
 
@@ -26,20 +32,37 @@ LEAST_PATIENCE_S = 0.1
 MOST_PATIENCE_S = 2.0
 # While its own disk is saturated, its partner's probably is too. Another has its own partner's copies to write.
 SATURATED_PATIENCE_S = 0.5
-# A full network makes copies late, but they keep coming. A partner that confirms none for this long has stopped.
-SILENCE_S = 0.25
+SILENCE_S = 0.25  # A partner whose disk confirms nothing for this long has stopped.
+ASK_EVERY_S = 0.04  # While a copy is late.
+# A partner that answers nothing for this long has stopped too. A full network drops packets, and TCP sends them again
+# after 0.2 s.
+PULSE_WITHIN_S, NARROW_PULSE_WITHIN_S = 0.08, 0.7
+NARROW_LASTS_S = 1.0
 COPY_TIMEOUT_S = 5.0
 MAX_PARTNERS_TRIED = 12
 HASH_IN_PLACE_BYTES = 1 << 20
+
+_Copies = dict[Peer, asyncio.Task[None]]
+
+
+class _Delay(Enum):
+    """What holds up a second copy."""
+
+    NONE = auto()  # Nothing out of the ordinary.
+    NETWORK = auto()
+    DISK = auto()
+    STOPPED = auto()
 
 
 class Writer:
     def __init__(self, log: Log, peers: Peers, place: int) -> None:
         """`place` is the node's, among those of its tier."""
-        self._log = log
+        self._log, self._host = log, log.host
         self._peers = peers
         self.under_way = BatchSet()
+        self.crossing_at = -math.inf  # When a late copy was last found to be still on its way.
         self._copy_s = 0.0  # How much longer than this node's own sync a second copy has lately taken.
+        self._pulses: dict[Peer, asyncio.Task[Pulse | None]] = {}
         self._streams = {kind: new_stream(log.host.random, kind, place) for kind in Kind}
         self._sequences = {kind: itertools.count() for kind in Kind}
 
@@ -51,22 +74,27 @@ class Writer:
         return "No other node can take a second copy. At least two must be running, with room on their disks."
 
     @property
+    def narrow(self) -> bool:
+        """Whether second copies have lately had to wait for the network."""
+        return self._host.now() < self.crossing_at + NARROW_LASTS_S
+
+    @property
     def sync_s(self) -> float:
         """What the slower of a batch's two syncs takes, however small the batch is."""
         first = [self._peers.by_name[name].holdings for name in self._peers.partners()[:1]]
-        own_s = self._log.times.sync_alone_s(self._log.host.now())
+        own_s = self._log.times.sync_alone_s(self._host.now())
         return max([own_s, *(holdings.sync_s for holdings in first if holdings)])
 
     async def save(self, pieces: Sequence[Records]) -> BatchId:
         """Join pieces of one kind and run into a new batch, and store it."""
-        if reason := self._log.closed or self._log.disk_error:
-            raise Refused(reason)
+        if self._log.refusal:
+            raise Refused(self._log.refusal)
         name = BatchId(self._streams[pieces[0].kind], next(self._sequences[pieces[0].kind]))
         if pieces[0].kind == Kind.WITNESS:
             (whole,) = pieces
-            pieces = [signed(self._log.host.membership, name, whole)]
+            pieces = [signed(self._host.membership, name, whole)]
         if sum(len(piece.bulk) for piece in pieces) > HASH_IN_PLACE_BYTES:
-            await self.store([await self._log.host.offload(Batch.of, name, pieces)])
+            await self.store([await self._host.offload(Batch.of, name, pieces)])
         else:
             await self.store([Batch.of(name, pieces)])
         return name
@@ -77,54 +105,105 @@ class Writer:
         With `patient`, a partner that is merely slow is not passed over. That is for batches that nobody waits for.
         """
         parts = [part for batch in batches for part in batch.parts()]
-        partners = self._peers.partners()[:MAX_PARTNERS_TRIED]
-        if not partners:
+        prompt = all(batch.header.urgent for batch in batches)
+        copies: _Copies = {}
+
+        def copy_to(partner: Peer) -> None:
+            copies[partner] = asyncio.create_task(self._copy_to(partner, parts, prompt, patient))
+
+        if not (partner := self._next_partner(copies)):
             raise Refused(self.trouble)
-
-        async def next_partner(name: str) -> None:
-            if name == partners[0]:
-                await first_copy
-            else:
-                self._peers.shun(partners[partners.index(name) - 1])
-                await self._copy_to(name, parts)
-
-        first_copy = asyncio.create_task(self._copy_to(partners[0], parts))
+        copy_to(partner)
         for batch in batches:
             self.under_way.add(batch.header.id)
         try:
             await self._log.append(batches)
-            # When every copy is slow, the network is full, and more copies would only make that last.
-            saturated = self._log.times.saturated_lately(self._log.host.now())
-            least_s = SATURATED_PATIENCE_S if saturated else LEAST_PATIENCE_S
-            patience_s = min(max(3 * self._copy_s, least_s), MOST_PATIENCE_S)
-            if patient:
-                patience_s = COPY_TIMEOUT_S
-                await asyncio.wait([first_copy])
-            else:
-                await self._wait_for(first_copy, self._peers.by_name[partners[0]], patience_s)
-            if not first_copy.done() or first_copy.exception():
-                failure, at_once = "No node took a second copy", 1 if first_copy.done() else 2
-                await first_success(partners, next_partner, patience_s, failure, at_once=at_once)
+            while partner := await self._successor(copies, patient):
+                copy_to(partner)
         finally:
-            abandon(first_copy)
+            for copy in copies.values():
+                abandon(copy)
             for batch in batches:
                 self.under_way.discard(batch.header.id)
 
-    async def _wait_for(self, copy: asyncio.Task[None], partner: Peer, patience_s: float) -> None:
-        began = now = self._log.host.now()
-        silence_s = SILENCE_S + self._log.sync_s
-        while not copy.done():
-            if now >= (until := min(began + patience_s, max(began, partner.copied_at) + silence_s)):
-                return
-            await asyncio.wait([copy], timeout=until - now)
-            now = max(self._log.host.now(), until)
+    def _next_partner(self, copies: _Copies) -> Peer | None:
+        untried = (
+            peer for name in self._peers.partners() if (peer := self._peers.by_name[name]) not in copies
+        )
+        return next(untried, None) if len(copies) < MAX_PARTNERS_TRIED else None
 
-    async def _copy_to(self, name: str, parts: Sequence[Buffer]) -> None:
-        partner, began = self._peers.by_name[name], self._log.host.now()
+    async def _successor(self, copies: _Copies, patient: bool) -> Peer | None:
+        """Wait until a copy is confirmed, and return None, or until another partner should be asked."""
+        (partner, newest), began = next(reversed(copies.items())), self._host.now()
+        delay = _Delay.NONE
+        while not any(copy.done() and not copy.exception() for copy in copies.values()):
+            running, failed = [copy for copy in copies.values() if not copy.done()], newest.done()
+            if (failed or delay in (_Delay.STOPPED, _Delay.DISK)) and (other := self._next_partner(copies)):
+                # A partner that is only slow is better than a second copy that would be lost with the first.
+                as_far = other.accepting and self._peers.separation(other) >= self._peers.separation(partner)
+                if failed or delay == _Delay.STOPPED or as_far:
+                    return other
+            if not running:
+                reasons = (f"{peer.node.name}: {copy.exception()}" for peer, copy in copies.items())
+                raise Unreachable(f"No node took a second copy. {'; '.join(reasons)}")
+            timeout_s = None if patient or failed else ASK_EVERY_S
+            if (await asyncio.wait(running, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED))[0]:
+                continue
+            await asyncio.wait([*running, pulse := self._pulse(partner)], return_when=asyncio.FIRST_COMPLETED)
+            if pulse.done() and not newest.done():
+                before, delay = delay, self._judge(partner, pulse.result(), began)
+                if (
+                    before == delay == _Delay.NETWORK
+                ):  # One such answer may only have overtaken the confirmation.
+                    self.crossing_at = self._host.now()
+        return None
+
+    def _judge(self, partner: Peer, pulse: Pulse | None, began: float) -> _Delay:
+        """For a copy that has been late since `began`. Later batches avoid a partner that is to blame."""
+        now = self._host.now()
+        late_s, silent_s = now - began, now - max(began, partner.copied_at)
+        least_s = SATURATED_PATIENCE_S if self._log.times.saturated_lately(now) else LEAST_PATIENCE_S
+        overdue = late_s > min(max(3 * self._copy_s, least_s), MOST_PATIENCE_S)
+        if pulse is None:
+            delay = _Delay.STOPPED if silent_s > self._pulse_within_s else _Delay.NONE
+        elif min(pulse.waited_s, silent_s) > SILENCE_S + self._log.sync_s:
+            delay = _Delay.STOPPED
+        elif pulse.waited_s > late_s / 2:
+            delay = _Delay.DISK if overdue else _Delay.NONE
+        else:
+            delay = _Delay.NETWORK
+        if delay == _Delay.STOPPED:
+            partner.stopped_at = now
+        if overdue or delay == _Delay.STOPPED:  # Even the way to another may be wider.
+            self._peers.shun(partner.node.name)
+        return delay
+
+    @property
+    def _pulse_within_s(self) -> float:
+        return NARROW_PULSE_WITHIN_S if self.narrow else PULSE_WITHIN_S
+
+    def _pulse(self, partner: Peer) -> asyncio.Task[Pulse | None]:
+        """All the copies that wait for a partner share one question."""
+
+        async def ask() -> Pulse | None:
+            # The call's own time limit would close the connection, with other calls on it.
+            with suppress(BeamloopError, TimeoutError):
+                async with asyncio.timeout(self._pulse_within_s):
+                    return await partner.prompt.call(AskPulse(), Pulse, timeout_s=COPY_TIMEOUT_S)
+            return None
+
+        if partner not in self._pulses or self._pulses[partner].done():
+            self._pulses[partner] = asyncio.create_task(ask())
+        return self._pulses[partner]
+
+    async def _copy_to(self, partner: Peer, parts: Sequence[Buffer], prompt: bool, patient: bool) -> None:
+        began, caller = self._host.now(), partner.prompt if prompt else partner.copies
         try:
-            await partner.copies.call(partner.copy_request, Done, *parts, timeout_s=COPY_TIMEOUT_S)
+            await partner.take(caller, parts, TRANSFER_TIMEOUT_S if patient else COPY_TIMEOUT_S)
         except BeamloopError:
-            self._peers.shun(name)
+            partner.stopped_at = self._host.now()
+            self._peers.shun(partner.node.name)
             raise
-        partner.copied_at = self._log.host.now()
-        self._copy_s += 0.2 * (partner.copied_at - began - self._log.sync_s - self._copy_s)
+        partner.copied_at = self._host.now()
+        if not prompt:
+            self._copy_s += 0.2 * (partner.copied_at - began - self._log.sync_s - self._copy_s)

@@ -1,5 +1,7 @@
 """What the operator asks of an agent, and what an agent tells the nodes. Only the hutch can change the list."""
 
+from collections.abc import Callable
+
 import msgspec
 
 from beamloop.config.cluster import Node
@@ -17,6 +19,8 @@ class AddNode(Message, frozen=True):
 class RetireNode(Message, frozen=True):
     name: str
     dead: bool = False
+    powered_off: bool = False  # The operator's word.
+    one_rack: bool = False  # The operator accepts that all that stay are in one.
 
 
 class ChangeBegun(Message, frozen=True):
@@ -40,6 +44,9 @@ class AskMembers(Message, frozen=True):
 class Room(msgspec.Struct, frozen=True):
     capacity_bytes: int  # For batches, used or not.
     pinned_bytes: int  # What trimming could not free.
+    used_bytes: int = 0
+    free_bytes: int = 0  # Of the file system, less its reserve.
+    device: str = ""  # Nodes of one machine that give the same share their free space.
 
 
 class MembersTold(Message, frozen=True):
@@ -49,9 +56,12 @@ class MembersTold(Message, frozen=True):
     room: Room | None = None  # Of a node with a log.
     writing: bool = False  # It has taken batches that it does not report yet.
     earlier_experiments: tuple[str, ...] = ()
+    listening: bool = True  # On every port that it needs.
 
 
-def hear_members(router: Router, host: Host, log: Log | None = None) -> None:
+def hear_members(
+    router: Router, host: Host, log: Log | None = None, listening: Callable[[], bool] = lambda: True
+) -> None:
     members = host.membership.members
 
     async def answer(request: TellMembers | AskMembers, _: memoryview) -> MembersTold:
@@ -59,7 +69,7 @@ def hear_members(router: Router, host: Host, log: Log | None = None) -> None:
             members.learn(request.members)
         room, writing = (_room_of(log), log.writing) if log else (None, False)
         return MembersTold(
-            host.name, members.known, members.saved, room, writing, members.earlier_experiments
+            host.name, members.known, members.saved, room, writing, members.earlier_experiments, listening()
         )
 
     router.call(TellMembers, answer)
@@ -68,4 +78,10 @@ def hear_members(router: Router, host: Host, log: Log | None = None) -> None:
 
 def _room_of(log: Log) -> Room:
     whole_bytes = log.space.used_bytes + log.space.room_bytes
-    return Room(whole_bytes - log.space.reserve_bytes, int(log.space.pinned_share * whole_bytes))
+    return Room(
+        whole_bytes - log.space.reserve_bytes,
+        int(log.space.pinned_share * whole_bytes),
+        log.space.used_bytes,
+        log.space.free_bytes - log.space.reserve_bytes,
+        log.space.device,
+    )

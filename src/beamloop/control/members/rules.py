@@ -1,15 +1,18 @@
 """Which changes are allowed, and when a node may go on to its next stage. No I/O."""
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from beamloop.config.cluster import Cluster, Node
+from beamloop.config.cluster import Cluster, Node, machine_of
 from beamloop.config.members import Member, MemberList, Stage
-from beamloop.control.members.protocol import MembersTold
+from beamloop.control.members.protocol import MembersTold, RetireNode, Room
 from beamloop.errors import InputError, Refused
+from beamloop.model.addresses import is_host, split_address
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.drain import held_twice
+from beamloop.storage.copies import held_apart
+from beamloop.storage.placement import racks_of
 from beamloop.storage.protocol import Holdings
 
 ROLES = ("edge", "archive")
@@ -23,6 +26,8 @@ def added(cluster: Cluster, known: MemberList, node: Node) -> Member:
     """The entry that adds this node, which is the present one if that was done before."""
     if node.role not in ROLES:
         raise InputError(f"Only edge and archive nodes can be added this way, and no {node.role}.")
+    if not is_host(host := split_address(node.address)[0]):
+        raise InputError(f"{host!r} is neither a host name nor an IPv4 address. Check --address.")
     everyone, entry = known.with_all(cluster), known.entry(node.name)
     namesake = next((other for other in everyone.node if other.name == node.name), None)
     stage = known.stage(node.name)
@@ -32,9 +37,16 @@ def added(cluster: Cluster, known: MemberList, node: Node) -> Member:
         raise InputError(
             f"The name {node.name} belongs to the {namesake.role} node at {namesake.address}. Choose another."
         )
+    wanted = {_port(node.address), _port(node.second_address)}
+    for address in filter(None, (*cluster.instrument.counters, cluster.instrument.motors)):
+        if _port(address) in wanted:
+            raise InputError(
+                f"{node.address} is too close to {address}, where the instrument answers. Each node takes its own "
+                "port and the next one."
+            )
     for other in everyone.node:
-        ports = {other.address, other.second_address} if other.address else set()
-        if other.name != node.name and ports & {node.address, node.second_address}:
+        ports = {_port(other.address), _port(other.second_address)} if other.address else set()
+        if other.name != node.name and ports & wanted:
             raise InputError(
                 f"{node.address} is too close to {other.address}, the address of {other.name}. Each node takes "
                 "its own port and the next one, and a retired node keeps them."
@@ -56,9 +68,14 @@ def added(cluster: Cluster, known: MemberList, node: Node) -> Member:
     return Member(node if may_move or namesake is None else namesake, Stage.INVITED, turn)
 
 
-def retired(cluster: Cluster, known: MemberList, name: str, dead: bool, answers: Answers) -> Member:
+def _port(address: str) -> tuple[str, int]:
+    host, port = split_address(address)
+    return "127.0.0.1" if host.lower() == "localhost" else host.lower(), port
+
+
+def retired(cluster: Cluster, known: MemberList, request: RetireNode, answers: Answers) -> Member:
     """The entry that begins to retire this node, which is the present one if that was done before."""
-    everyone = known.with_all(cluster)
+    everyone, name, dead = known.with_all(cluster), request.name, request.dead or request.powered_off
     node = everyone.named(name)
     if node.role not in ROLES:
         raise InputError(f"Only edge and archive nodes can be retired this way, and {name} is a {node.role}.")
@@ -81,9 +98,27 @@ def retired(cluster: Cluster, known: MemberList, name: str, dead: bool, answers:
             f"Two copies need two {node.role} nodes, and that would leave {', '.join(staying) or 'none'}. "
             "Add another first."
         )
-    if not dead:
-        _check_room(tier, staying, answers)
-    return replace(entry, stage=Stage.DEAD if dead else Stage.DRAINING)
+    if dead:
+        may_run = node.role == "edge" and not request.powered_off
+        if may_run and (silent := [it.node.name for it in known.entries if it.may_run]):
+            raise Refused(
+                f"{silent[0]} was retired in silence too. If the two are only cut off, they go on acknowledging frames "
+                f"that nobody would read. Switch {name} off, and then give --powered-off in place of --dead."
+            )
+        return replace(entry, stage=Stage.DEAD, may_run=may_run)
+    _check_room(tier, staying, answers)
+    racks = racks_of(tier)
+    if (
+        node.rack
+        and not request.one_rack
+        and len(left := {racks[it] for it in staying}) == 1
+        and left != {node.rack}
+    ):
+        raise Refused(
+            f"That would leave every {node.role} node in {left.pop()}, whose loss would take both copies. Add a node "
+            "in another rack first, or accept that with --one-rack."
+        )
+    return replace(entry, stage=Stage.DRAINING)
 
 
 def _check_room(tier: Sequence[Node], staying: Sequence[str], answers: Answers) -> None:
@@ -93,13 +128,24 @@ def _check_room(tier: Sequence[Node], staying: Sequence[str], answers: Answers) 
             f"There is no word from {', '.join(silent)}. Start that first, or retire it with --dead."
         )
     needed = SPARE_ROOM * sum(room.pinned_bytes for room in rooms.values())
-    # No node is of use for more than one copy of everything.
-    usable = sum(min(rooms[name].capacity_bytes, needed / COPIES) for name in staying)
+    disks = defaultdict[tuple[str, str], list[Room]](list)
+    for node in tier:
+        if node.name in staying:
+            disks[machine_of(node), rooms[node.name].device or node.name].append(rooms[node.name])
+    usable = sum(_usable_bytes(sharing, needed / COPIES) for sharing in disks.values())
     if usable < needed:
         raise Refused(
             f"Two copies of everything need {needed / 2**30:.3g} GiB, with some to spare, and "
             f"{', '.join(staying)} can take only {usable / 2**30:.3g} GiB of that. Add a node first."
         )
+
+
+def _usable_bytes(sharing: Sequence[Room], everything_bytes: float) -> float:
+    """Of the nodes on one file system. None is of use for more than one copy of everything."""
+    usable = sum(min(room.capacity_bytes, everything_bytes) for room in sharing)
+    if len(sharing) == 1:
+        return usable
+    return min(usable, sum(room.used_bytes for room in sharing) + min(room.free_bytes for room in sharing))
 
 
 def unaware_of(entry: Member, edges: Sequence[Node], answers: Answers) -> list[str]:
@@ -116,16 +162,17 @@ def unaware_of(entry: Member, edges: Sequence[Node], answers: Answers) -> list[s
 
 
 def short_of_copies(
-    leaving: Holdings | None, earlier: BatchSet, staying: Sequence[Holdings], others: Sequence[Holdings]
+    name: str, earlier: BatchSet, answers: Mapping[str, Holdings], staying: Sequence[Node]
 ) -> BatchSet:
-    """What is not yet on two of the nodes that stay. `others` are of nodes that do not stay.
+    """What is not yet in two racks of the nodes that stay, when the one of this name leaves.
 
     `earlier` is what the tier held once the node had stopped taking batches. Later ones do not depend on it.
     """
-    existing = BatchSet.union(held.batches for held in (*staying, *others))
-    twice = held_twice(held.batches for held in staying)
-    if leaving is None:
-        return (earlier & existing) - twice
-    archived = BatchSet.union(held.archived for held in staying)
-    pixels = leaving.whole - archived - held_twice(held.whole for held in staying)
-    return (((earlier & existing) | leaving.batches) - twice) | pixels
+    kept = {node.name: answers[node.name] for node in staying if node.name in answers}
+    existing = earlier & BatchSet.union(held.batches for held in answers.values())
+    twice = held_apart({holder: held.batches for holder, held in kept.items()}, staying)
+    if (leaving := answers.get(name)) is None:
+        return existing - twice
+    archived = BatchSet.union(held.archived for held in kept.values())
+    whole_twice = held_apart({holder: held.whole for holder, held in kept.items()}, staying)
+    return ((existing | leaving.batches) - twice) | (leaving.whole - archived - whole_twice)

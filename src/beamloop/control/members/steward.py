@@ -81,8 +81,8 @@ class Steward:
         return ChangeBegun(await self._decide(lambda known: rules.added(self._cluster, known, request.node)))
 
     async def _retire(self, request: RetireNode, _: memoryview) -> ChangeBegun:
-        name, answers = request.name, await self._tell_all()
-        entry = await self._decide(lambda it: rules.retired(self._cluster, it, name, request.dead, answers))
+        answers = await self._tell_all()
+        entry = await self._decide(lambda it: rules.retired(self._cluster, it, request, answers))
         return ChangeBegun(entry)
 
     async def _decide(self, choose: Callable[[MemberList], Member]) -> Member:
@@ -134,7 +134,9 @@ class Steward:
         if entry.stage != Stage.DEAD and node.name not in answers:
             return Progress(f"{node.name} to answer at {node.address}")
         if entry.stage == Stage.INVITED:
-            return Progress()
+            return Progress(
+                "" if answers[node.name].listening else f"{node.name} to listen at {node.second_address}"
+            )
         edges = [it for it in known.read(self._cluster.nodes("edge")) if known.stage(it.name) != Stage.DEAD]
         if unaware := rules.unaware_of(entry, edges, answers):
             return Progress(f"{', '.join(unaware)} to hear of the change")
@@ -152,12 +154,8 @@ class Steward:
         if silent := [it for it in (staying if entry.stage == Stage.DEAD else [name]) if it not in held]:
             return Progress(f"{', '.join(silent)} to answer")
         everything = BatchSet.union(it.batches for it in held.values())
-        left = rules.short_of_copies(
-            held.get(name),
-            self._earlier.setdefault(entry, everything),
-            [held[it] for it in staying if it in held],
-            [it for holder, it in held.items() if holder not in staying],
-        )
+        earlier = self._earlier.setdefault(entry, everything)
+        left = rules.short_of_copies(name, earlier, held, known.active(tier))
         if left:
             return Progress(f"{len(left):,} batches to have two copies on other nodes", len(left))
         if entry.node.role == "edge" and not await self._watermark_moved(list(held)):

@@ -88,7 +88,7 @@ class Changes:
         if dead := node in self._dead:
             async with faults.stopped(node):
                 self._off.add(node.name)
-        await self._insist(RetireNode(node.name, dead), 0)
+        await self._insist(RetireNode(node.name, dead, one_rack=True), 0)
         self._retired.add(node.name)
         self._check_copies(node, faults)
         async with faults.stopped(node):

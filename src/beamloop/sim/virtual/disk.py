@@ -71,6 +71,9 @@ class VirtualDisk:
     def free_bytes(self) -> int:
         return max(0, self.capacity_bytes - sum(map(len, self.files.values())))
 
+    def device(self) -> str:
+        return ""
+
     def defer_syncs(self) -> list[tuple[str, int, bytearray]]:
         """Take back the syncs of the call that has just run. They hold only once `finish_syncs` has them."""
         deferred = []
