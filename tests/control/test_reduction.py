@@ -33,6 +33,7 @@ p/corner_y = -64
 p/fs = +1.0x
 p/ss = +1.0y
 """
+LATER = 10**9  # A frame that is captured after every change.
 
 
 class Hutch(Bench):
@@ -40,7 +41,7 @@ class Hutch(Bench):
 
     def __init__(self, folder, **instrument):
         super().__init__(**instrument)
-        self.folder, self.frames, self.edits = folder, 0, {}
+        self.folder, self.frames, self.edits = folder, LATER, {}
         for node in self.cluster.nodes("edge"):
             (folder / node.name).mkdir()
             (folder / node.name / "g").write_text(GEOMETRY)

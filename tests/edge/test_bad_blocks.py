@@ -63,4 +63,5 @@ def test_rows_that_name_no_lane_get_the_number_of_the_one_that_sent_them():
             await lane.flush()
 
     site.world.run(story())
-    assert {lane for batch in site.batches_on("edge0") for lane in batch.records().rows["lane"]} == {3}
+    batches = [batch for node in site.edges for batch in site.batches_on(node.name)]
+    assert {lane for batch in batches for lane in batch.records().rows["lane"]} == {3}

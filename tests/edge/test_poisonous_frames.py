@@ -8,6 +8,7 @@ import threading
 import pytest
 
 from beamloop.edge import intake
+from tests.control.test_reduction import LATER
 from tests.edge.test_reducing_lanes import Detector, spotted
 from tests.storage.site import EveryThirdHits, Site
 
@@ -103,7 +104,7 @@ def test_a_lane_goes_on_reducing_after_all_its_threads_have_hung(tmp_path, monke
         await asyncio.sleep(11)
         it.host.compute = compute
         assert await it.reduced() == (True, 16)
-        assert any("from frame 0 of run 1" in alarm for alarm in it.lane._reducer.alarms())
+        assert any(f"from frame {LATER} of run 1" in alarm for alarm in it.lane._reducer.alarms())
 
     it.hutch.run(story)
     assert (it.raw, it.saved, list(it.lost)) == ([], [1], [0])

@@ -19,7 +19,7 @@ from beamloop.net.wire import Packet
 from beamloop.science.calibration import Calibration
 from beamloop.science.reducer import Reducer
 from beamloop.storage.segment import SEGMENT_SUFFIX, intact_batches
-from tests.control.test_reduction import Hutch
+from tests.control.test_reduction import LATER, Hutch
 from tests.science.frames import add_spots, detector, numbered, scattered, water
 from tests.storage.site import SHAPE, EveryThirdHits, info_for, records_for
 
@@ -43,7 +43,9 @@ class Detector:
         monkeypatch.setattr(
             LiveReducer,
             "reduce",
-            lambda live, run, frames, info: self.raw.extend(info["frame"]) or reduce(live, run, frames, info),
+            lambda live, run, frames, info: (
+                self.raw.extend(info["frame"] - LATER) or reduce(live, run, frames, info)
+            ),
         )
 
     async def start(self, **options):
@@ -51,15 +53,15 @@ class Detector:
         self.lane = Lane(
             self.host,
             self.hutch.cluster.nodes("edge"),
-            on_saved=lambda _, info: self.saved.extend(info["frame"]),
-            on_lost=lambda _, info, reason: self.lost.update({info["frame"][0]: reason}),
+            on_saved=lambda _, info: self.saved.extend(info["frame"] - LATER),
+            on_lost=lambda _, info, reason: self.lost.update({info["frame"][0] - LATER: reason}),
             **options,
         )
         self.host.spawn(self.lane.run())
         await self.lane.ready()
 
     def offer(self, pixels):
-        self.lane.offer(1, numbered(1, self.offered), pixels)
+        self.lane.offer(1, numbered(1, LATER + self.offered), pixels)
         self.offered += 1
 
     def rows(self):
@@ -68,7 +70,7 @@ class Detector:
             it for name, data in files if name.endswith(SEGMENT_SUFFIX) for _, it in intact_batches(data)
         )
         tables = (batch.records().rows for batch in batches if batch.header.kind == Kind.FRAMES)
-        return {row["frame"]: row for table in tables for row in table}
+        return {row["frame"] - LATER: row for table in tables for row in table}
 
     async def reduced(self):
         """Whether the next frame gets the epoch's version, and its peaks."""

@@ -33,7 +33,7 @@ OPENING_S = 0.8 * SLICE_S
 FRESH_STRETCH_S, NEARLY_SHARE = 0.56 * SLICE_S, 0.5
 LIVE_S = 0.3  # A lane that is less behind than this takes blocks as they came.
 URGENT_SHARE, LAST_MOMENT_SHARE = 0.5, 0.8  # Of the resend window.
-# While blocks are being lost, none is begun this close to the end of its window, since the work would be in vain.
+# While blocks are being lost, one this close to the end of its window goes last, since the work may be in vain.
 TOO_LATE_S, TOO_LATE_SHARE = 0.25, 0.1
 ENOUGH_S = 0.05  # Of work at hand, so that the next stage never waits for the one before.
 OVERLOADED_AFTER_S = 1.0
@@ -55,18 +55,24 @@ def period_for(rate_hz: float, pattern_frames: int) -> float:
     return min((PERIOD_S, *OTHER_PERIODS_S), key=longest_gap_s)
 
 
+def _work_of(block: Block) -> int:
+    """A record with a hit costs a network or a disk as much as thousands without."""
+    return max(block.size_bytes, 1)
+
+
 class Backlog:
     """Blocks that wait for one kind of work, each for at most `window_s`. `rate_hz` is the detector's."""
 
     def __init__(self, window_s: float, rate_hz: float, period_s: float = PERIOD_S) -> None:
-        self._window_s = window_s
+        self.window_s = window_s
         self._period_frames, self._opening_frames = period_s * rate_hz, OPENING_S * rate_hz
         self._enough_frames = FRESH_STRETCH_S * rate_hz
         self._periods: list[Period] = []  # Those that have a block, in order.
         self._blocks: dict[Period, OrderedDict[int, Block]] = {}
         # By ticket: the period, and how many frames into it the block ends.
         self._places: dict[int, tuple[Period, float]] = {}
-        self._added = Pace()
+        self._added, self._added_work, self._taken_work = Pace(), Pace(), Pace()
+        self._work = 0  # Of all that wait.
         self._arriving: Period = (0, 0)  # Of the block that was added last.
         self._taken: deque[tuple[float, int]] = deque()  # When lately, and how many blocks were left.
         self._done_at = self._lost_at = self._losing_since = -math.inf
@@ -94,12 +100,14 @@ class Backlog:
             self._blocks[period] = OrderedDict()
         self._blocks[period][block.ticket] = block
         self._places[block.ticket] = period, int(block.info["frame"][-1]) - period[1] * self._period_frames
-        self._added.note(max(block.queued_at, block.offered_at))
+        self._added.note(at := max(block.queued_at, block.offered_at))
+        self._added_work.note(at, _work_of(block))
+        self._work += _work_of(block)
 
     def discard(self, ticket: int) -> None:
         if ticket in self._places:
             period, _ = self._places.pop(ticket)
-            del self._blocks[period][ticket]
+            self._work -= _work_of(self._blocks[period].pop(ticket))
             if not self._blocks[period]:
                 del self._blocks[period]
                 self._periods.remove(period)
@@ -113,32 +121,27 @@ class Backlog:
         if now - (block := self._last_of(self._periods[-1])).queued_at < RECENT_S:
             first = self._first_of(self._periods[-1])
             return self._take(first if now - first.queued_at < RECENT_S else block, now)
-        urgent = now - self.oldest.offered_at > LAST_MOMENT_SHARE * self._window_s
+        urgent = now - self.oldest.offered_at > LAST_MOMENT_SHARE * self.window_s
         return self._take(self.oldest, now) if urgent else None
 
     def next(self, now: float, *, overloaded: bool = False) -> Block:
-        overloaded = overloaded or self.overloaded(now)
+        overloaded = overloaded or self.overloaded(now) or self._beyond_saving(now)
         if not self.gaining(now):
             if block := self._nearly_enough():
                 return block
             if overloaded:
-                return self._shallowest()
+                return self._shallowest(now)
         if not (overloaded or self._newest_first(now)):
-            return self.oldest
+            return self._oldest_in_time(now)
         if (newest := self._periods[-1]) >= self._arriving:
             return self._first_of(newest)
         # There is capacity to spare, and this is the freshest that is left.
         block = self._last_of(newest)
-        return block if overloaded or now - block.offered_at < RECENT_S else self.oldest
+        return block if overloaded or now - block.offered_at < RECENT_S else self._oldest_in_time(now)
 
     def gaining(self, now: float) -> bool:
-        """Whether blocks have lately been taken as fast as they came."""
-        return self._taken_per_s(now) >= self._added.per_s(now)
-
-    def too_late(self, now: float) -> Block | None:
-        """A block that is not worth beginning."""
-        latest_s = self._window_s - min(TOO_LATE_S, TOO_LATE_SHARE * self._window_s)
-        return self.oldest if self and self.losing(now) and now - self.oldest.offered_at > latest_s else None
+        """Whether work has lately been taken as fast as it came."""
+        return self._taken_work.per_s(now) >= self._added_work.per_s(now)
 
     def has_enough_before(self, earlier_stage: "Backlog", now: float) -> bool:
         """Whether what that stage would pass on next could only wait here."""
@@ -173,16 +176,20 @@ class Backlog:
     def overloaded(self, now: float) -> bool:
         return self.losing(now) and self._lost_at > self._losing_since + OVERLOADED_AFTER_S
 
+    def _beyond_saving(self, now: float) -> bool:
+        """Whether a surge has left more than a whole window could clear. New blocks would be lost behind it too."""
+        return self.gaining(now) and self._work > self.window_s * self._taken_work.per_s(now) > 0
+
     def _newest_first(self, now: float) -> bool:
         oldest_s = now - self.oldest.offered_at
         if oldest_s < LIVE_S:
             return False
         since, left_then = self._taken[0] if self._taken else (now, len(self))
         to_clear_s = len(self) * (now - since) / max(len(self._taken), 1)
-        if oldest_s + to_clear_s < URGENT_SHARE * self._window_s:
+        if oldest_s + to_clear_s < URGENT_SHARE * self.window_s:
             return True
         gaining = len(self) <= left_then + 1 and not self.losing(now)
-        if gaining and oldest_s > LAST_MOMENT_SHARE * self._window_s:
+        if gaining and oldest_s > LAST_MOMENT_SHARE * self.window_s:
             return False
         opening_end = self._periods[-1][1] * self._period_frames + self._opening_frames
         return bool(self._first_of(self._periods[-1]).info["frame"][0] < opening_end)
@@ -190,6 +197,7 @@ class Backlog:
     def _take(self, block: Block, now: float) -> Block:
         self.discard(block.ticket)
         self._taken.append((now, len(self)))
+        self._taken_work.note(now, _work_of(block))
         return block
 
     def _nearly_enough(self) -> Block | None:
@@ -200,9 +208,18 @@ class Backlog:
         block = self._first_of((run, number - 1))
         return block if NEARLY_SHARE < self._depth(block) / self._enough_frames < 1 else None
 
-    def _shallowest(self) -> Block:
+    def _in_time(self, block: Block, now: float) -> bool:
+        latest_s = self.window_s - min(TOO_LATE_S, TOO_LATE_SHARE * self.window_s)
+        return now - block.offered_at <= latest_s or not self.losing(now)
+
+    def _oldest_in_time(self, now: float) -> Block:
+        return next((block for block in self if self._in_time(block, now)), self.oldest)
+
+    def _shallowest(self, now: float) -> Block:
         """The newest period may be two blocks ahead, so that a steady lane does not keep going back for one."""
         newest, *older = map(self._first_of, reversed(self._periods))
+        while older and not self._in_time(older[-1], now):
+            older.pop()
         other = min(older, key=self._depth, default=newest)
         return newest if self._depth(newest) <= self._depth(other) + 2 * len(newest.info) else other
 

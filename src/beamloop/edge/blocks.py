@@ -11,12 +11,13 @@ import numpy.typing as npt
 from beamloop.edge.packing import Pixels
 from beamloop.edge.protocol import CompressedFrame
 from beamloop.model.records import Records, Table
-from beamloop.net.wire import as_bytes
+from beamloop.net.wire import as_bytes, checksum_of
 
 HUNG_AFTER_S = 10.0  # A block takes the reducer under half a second.
 
 _LARGE_FRAME_BYTES = 1 << 20  # Smaller frames are stacked, which costs less than finding each.
 _SAMPLES = 31
+_LEAST_CHANGES = 20  # From one sampled value to the next. Two frames with so many do not agree by chance.
 
 _thread = threading.local()
 
@@ -36,19 +37,30 @@ def reduce_block(reducer: Reduces, run: int, info: Table, pixels: Pixels) -> lis
 
 
 def fingerprint(pixels: Pixels) -> bytes:
-    """The first values of each frame and a few from all over it. They show that its buffer has been written to."""
+    """It shows that a frame's buffer has been used again.
+
+    It is the first values of each frame and a few from all over it. Sparse frames often agree in all of those, so they
+    are hashed in full.
+    """
+    frames: Sequence[Any] = pixels  # type: ignore[assignment]
     if isinstance(pixels, np.ndarray):
-        rows, columns = pixels.shape[1:]
-        spread = pixels[:, :: rows // 4 + 1, :: columns // 4 + 1]
-        return pixels[:, 0, :_SAMPLES].tobytes() + spread.tobytes()
-    parts: list[bytes] = []
-    for frame in pixels:
-        if isinstance(frame, CompressedFrame):
-            values = as_bytes(frame.data)
-            parts += values[:_SAMPLES].tobytes(), values[:: len(values) // _SAMPLES + 1].tobytes()
-        else:
-            parts.append(frame.flat[_sampled(*frame.shape)].tobytes())
-    return b"".join(parts)
+        rows, columns = np.divmod(_sampled(*pixels.shape[1:]), pixels.shape[2])
+        samples = pixels[:, rows, columns]
+    elif isinstance(frames[0], CompressedFrame):
+        frames = [np.frombuffer(as_bytes(frame.data), np.uint8) for frame in frames]
+        samples = np.array([_spread(frame) for frame in frames])
+    else:
+        samples = np.array([frame.flat[_sampled(*frame.shape)] for frame in frames])
+    plain = (samples[:, 1:] != samples[:, :-1]).sum(axis=1) < _LEAST_CHANGES
+    hashes = (
+        checksum_of([as_bytes(np.ascontiguousarray(frames[at]))]) for at in np.flatnonzero(plain).tolist()
+    )
+    return samples.tobytes() + b"".join(it.to_bytes(8) for it in hashes)
+
+
+def _spread(values: npt.NDArray[np.uint8]) -> npt.NDArray[np.uint8]:
+    places = np.arange(2 * _SAMPLES) * len(values) // (2 * _SAMPLES)
+    return values[places] if len(values) else np.zeros(len(places), np.uint8)
 
 
 @cache

@@ -44,7 +44,7 @@ class InFlightLimit:
     """A round ends with the first answer to a block that was sent after the round began."""
 
     def __init__(self) -> None:
-        self.answered_at = -math.inf
+        self.answered_at = self.crossing_at = -math.inf
         self.saturated = False  # As the node last told it.
         self._delay_s = self._trial_s = 0.0
         self._delay_rose_at = self._queued_at = -math.inf
@@ -84,6 +84,10 @@ class InFlightLimit:
             self._behind_since = now
         self._reached_at = now
         return True
+
+    def narrow(self, now: float) -> bool:
+        """Whether the node has lately said that its second copies wait for the network."""
+        return now < self.crossing_at + FORGET_AFTER_S
 
     def reached_lately(self, now: float) -> bool:
         return now < self._reached_at + 2 * self.target_s + self._answer_s

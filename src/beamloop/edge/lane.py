@@ -28,7 +28,7 @@ from beamloop.edge.blocks import HUNG_AFTER_S, fingerprint, reduce_block
 from beamloop.edge.dialling import Dialling
 from beamloop.edge.lane_reducer import Build, LaneReducer
 from beamloop.edge.outbox import Channel, Outbox
-from beamloop.edge.packing import Packed, Pixels, pack, pack_records, pack_tags
+from beamloop.edge.packing import Packed, Pixels, pack, pack_records, pack_tags, sealed
 from beamloop.edge.protocol import BEHIND_TOLD_EVERY_S, MAX_FRAMES_A_BLOCK, BlockAnswers, LaneState
 from beamloop.edge.ranking import ranked
 from beamloop.errors import InputError
@@ -47,6 +47,7 @@ _DEADLY = (
     "Three edge nodes in a row died while they had these frames, which may have crashed the reducer. "
     "If the nodes' logs show a crash, please report this as a bug."
 )
+_CLOSED = "The lane was closed first."
 _OVERWRITTEN = (
     "Their pixels were changed while the lane was using them. Leave them alone until they are settled."
 )
@@ -79,8 +80,9 @@ class Lane:
         build: Build = setup_transfer.build,
     ) -> None:
         """Lane `number` prefers the edge node at that place. It keeps pixels for `window_s`, and pixels and
-        records up to `max_bytes`. It reduces on `threads`, by default as many as that node has; with 0 it sends raw
-        frames. `build` stands in for what makes the real reducer.
+        records up to `max_bytes`. It reduces on `threads`, by default as many as that node has, and never more than
+        it has cores; with 0 it sends raw frames.
+        `build` stands in for what makes the real reducer.
         """
         if not edge_nodes:
             raise InputError("A lane needs edge nodes to send to. Add at least two to the cluster file.")
@@ -92,7 +94,7 @@ class Lane:
         self._number = number % (1 << 16)
         self._on_saved, self._on_lost = on_saved, on_lost
         self._outbox = Outbox(window_s, max_bytes)
-        self._threads = home.threads if threads is None else threads
+        self._threads = min(home.threads if threads is None else threads, host.cores)
         self._reducer = LaneReducer(host, self._nodes, build, self._follow)
         self._offered = asyncio.Event()
         self._connections: dict[Channel, Connection] = {}
@@ -104,7 +106,7 @@ class Lane:
         self._tickets = itertools.count()
         self._idle: dict[Channel, asyncio.Future[Block]] = {}
         self._settled = asyncio.Event()
-        self._trouble = ""
+        self._trouble, self._closed = "", False
         self._stack = AsyncExitStack()
 
     @property
@@ -144,6 +146,10 @@ class Lane:
                 fingerprint(pixels),
             )
             self._outbox.frame_bytes = block.size_bytes // len(info)
+        if self._closed:
+            self._lose(block, _CLOSED)
+            return
+        self._reducer.note_offer(block)
         self._outbox.add(block)
         self._age_out()
         self._offered.set()
@@ -176,6 +182,7 @@ class Lane:
 
     async def run(self) -> None:
         """Send until cancelled. `async with` does this in the background."""
+        self._closed = False
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._reducer.run())
@@ -195,10 +202,11 @@ class Lane:
                     if self._outbox.has_unreduced:
                         self._offered.set()
         finally:
-            for block in self._outbox.close():
-                self._lose(block, "The lane was closed first.")
+            self._close()
 
     async def __aenter__(self) -> Self:
+        self._closed = False
+        self._stack.callback(self._close)  # `run` may be cancelled before it has begun.
         tasks = await self._stack.enter_async_context(asyncio.TaskGroup())
         self._stack.callback(tasks.create_task(self.run()).cancel)
         return self
@@ -206,14 +214,23 @@ class Lane:
     async def __aexit__(self, *_: Any) -> None:
         await self._stack.aclose()
 
+    def _close(self) -> None:
+        self._closed = True
+        for block in self._outbox.close():
+            self._lose(block, _CLOSED)
+
     async def _reduce_forever(self) -> NoReturn:
         while True:
             while not (block := self._outbox.take_to_reduce(self._host.now())):
                 self._offered.clear()
                 await self._offered.wait()
+            if (reducer := self._reducer.reducer_for(block)) is None:
+                self._outbox.reduced(block, None, self._host.now())
+                self._hand_out()
+                continue
             try:
                 async with asyncio.timeout(HUNG_AFTER_S) as patience:
-                    records, raw_bytes = await self._host.compute(_reduced, self._reducer.reducer, block)
+                    records, raw_bytes = await self._host.compute(_reduced, reducer, block)
                 self._outbox.frame_bytes = raw_bytes // len(block.info)
             except _Overwritten:
                 self._give_up(block, _OVERWRITTEN)
@@ -322,20 +339,24 @@ class Lane:
                 connection.send(message, *packed.payload)
 
     async def _packed(self, channel: Channel, block: Block) -> Packed | None:
-        """None if it must not be sent. Once raw pixels are sent, a change to them fails the packet's checksum."""
+        """None if it must not be sent. Raw pixels are read first, and only then known to have been read in time."""
         if isinstance(content := block.content, Packed):
             return content
-        pixels = await self._host.offload(content) if callable(content) else content
-        self._age_out()
+        try:
+            async with asyncio.timeout(HUNG_AFTER_S):
+                pixels = await self._host.compute(content) if callable(content) else content
+            packed = sealed(pack(block.ticket, block.run, block.info, pixels))
+        except Exception as error:  # The sender's function may raise anything, or return anything.
+            reason = (
+                str(error) if isinstance(error, InputError) else f"Their pixels could not be read: {error!r}"
+            )
+            self._reject(channel, block.ticket, reason)
+            return None
         if block.fingerprint and fingerprint(pixels) != block.fingerprint:
             self._give_up(block, _OVERWRITTEN)
+        self._age_out()
         if block.ticket not in self._outbox.blocks:
             channel.forget(block.ticket)
-            return None
-        try:
-            packed = pack(block.ticket, block.run, block.info, pixels)
-        except InputError as error:
-            self._reject(channel, block.ticket, str(error))
             return None
         self._outbox.frame_bytes = packed.size_bytes // len(block.info)
         return packed
@@ -349,10 +370,12 @@ class Lane:
     def _hear(self, channel: Channel, answers: BlockAnswers) -> None:
         now = self._host.now()
         channel.credit_bytes, channel.troubled = answers.credit_bytes, bool(answers.trouble)
-        channel.crowded = answers.crowded
+        channel.crowded, channel.heard_at = answers.crowded, now
         self._members.learn(answers.members)
         self._outbox.set_rate(answers.rate_hz, answers.pattern_frames, now)
         self._outbox.set_disks(channel.node, answers.sync_s, now, saturated=answers.saturated)
+        if answers.crossing:
+            self._outbox.note_crossing(channel.node, now)
         self._trouble = answers.trouble or ("" if answers.saved else self._trouble)
         if self._threads and answers.news.serial != channel.news_serial:
             channel.news_serial = answers.news.serial

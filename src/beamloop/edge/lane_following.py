@@ -10,6 +10,7 @@ from collections.abc import Callable, Hashable
 from contextlib import suppress
 
 from beamloop.edge.protocol import LaneState, SetupNews
+from beamloop.edge.succession import Position
 from beamloop.net.host import Host
 
 LOAD_WITHIN_S = 10.0
@@ -27,11 +28,11 @@ class Followers:
         self._patient_until = 0.0
         self._heard = asyncio.Event()
 
-    def announce(self, order: int, digest: int, next_digest: int) -> None:
+    def announce(self, order: int, digest: int, next_digest: int, since: Position, *, sure: bool) -> None:
         old = self.news
-        if (order, digest, next_digest) == (old.order, old.digest, old.next):
+        if old == SetupNews(old.serial, order, digest, next_digest, since, sure):
             return
-        self.news = SetupNews(old.serial + 1, order, digest, next_digest)
+        self.news = SetupNews(old.serial + 1, order, digest, next_digest, since, sure)
         to_load = {digest, next_digest} - {0, old.digest, old.next}
         self._patient_until = self._host.now() + (LOAD_WITHIN_S if to_load else SWITCH_WITHIN_S)
         self.tell()

@@ -1,7 +1,8 @@
 """The reducer of a lane, which follows that of the edge nodes.
 
 Each node says what it uses and what it has loaded for later. The lane builds the same from what the node sends it, and
-uses it only if the digests agree. Without the right reducer it sends raw frames, so it never knowingly uses an old one.
+uses it only if the digests agree. Without the right reducer it sends raw frames, so it never knowingly uses a wrong
+one. The right one is that of the frame's capture, so it keeps a few earlier ones.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ from beamloop.edge.block import Block
 from beamloop.edge.blocks import HUNG_AFTER_S
 from beamloop.edge.protocol import SetupNews
 from beamloop.edge.setup_transfer import Described, fetch_setup
+from beamloop.edge.succession import Position, Succession
 from beamloop.errors import Corrupt, InputError, Refused, Unreachable
 from beamloop.net.host import Host
 
@@ -33,6 +35,9 @@ class LaneReducer:
         self._host, self._nodes, self._build, self._changed = host, nodes, build, changed
         self._news: dict[int, SetupNews] = {}
         self._using = self._next = 0  # Digests. They stay as they are while no node answers.
+        self._followed = SetupNews()
+        self._succession = Succession[int]()
+        self._unoffered: Position = (0, 0)  # No frame from here on has been offered.
         self._reducers: dict[int, Any] = {}
         self._failures: dict[int, str] = {}  # Why a reducer could not be built. It is not tried again.
         self._unfetched: set[int] = set()  # No node gave these at the last try.
@@ -44,6 +49,15 @@ class LaneReducer:
     def reducer(self) -> Any:
         """None while frames must be sent raw."""
         return self._reducers.get(self._using)
+
+    def reducer_for(self, block: Block) -> Any:
+        """None if it lacks the one for these frames, or if they need two."""
+        frames = block.info["frame"].tolist()
+        first, last = (self._succession.at((block.run, end(frames))) for end in (min, max))
+        return self._reducers.get(first or 0) if first == last else None
+
+    def note_offer(self, block: Block) -> None:
+        self._unoffered = max(self._unoffered, (block.run, int(block.info["frame"][-1]) + 1))
 
     @property
     def loading(self) -> bool:
@@ -73,7 +87,7 @@ class LaneReducer:
         else:
             self._news[place] = news
         if heard := [news for _, news in sorted(self._news.items())]:
-            self._using = max(heard, key=lambda news: news.order).digest
+            self._follow(max(heard, key=lambda news: news.order))
             self._next = next((it.next for it in heard if it.next not in (0, self._using)), 0)
             self._forget()
             self._wanted.set()
@@ -90,13 +104,24 @@ class LaneReducer:
                 self._forget()
                 self._changed()
 
+    def _follow(self, news: SetupNews) -> None:
+        """A node that has started without the store may not know what was steered."""
+        before = self._followed
+        if news.order < before.order and not news.sure:
+            return
+        if news.digest != before.digest:
+            # Nobody says from which frame on edited files apply. Those offered so far were captured before.
+            placed = not before.digest or (news.order > before.order and news.since != (0, 0))
+            self._succession.begin(news.since if placed else self._unoffered, news.digest)
+        self._followed, self._using = news, news.digest
+
     def _missing(self) -> list[int]:
         wanted = filter(None, (self._using, self._next))
         return [digest for digest in wanted if digest not in self._reducers and digest not in self._failures]
 
     def _forget(self) -> None:
         """A reducer that some node still uses is kept, since the lane may have to follow that node."""
-        kept = {self._using, self._next, *(news.digest for news in self._news.values())}
+        kept = {*self._succession, self._next, *(news.digest for news in self._news.values())}
         self._reducers = {digest: it for digest, it in self._reducers.items() if digest in kept}
         self._failures = {digest: it for digest, it in self._failures.items() if digest in kept}
         self._unfetched &= kept

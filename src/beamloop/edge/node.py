@@ -31,6 +31,7 @@ from beamloop.edge.protocol import (
 from beamloop.edge.reduction import LiveReducer, Load
 from beamloop.edge.setup_transfer import SetupServer
 from beamloop.edge.setups import SetupSaver, require_storable
+from beamloop.edge.trial_read import try_reading
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.net.calls import expect
 from beamloop.net.health import Health, answer_health
@@ -48,6 +49,8 @@ MAX_UNSAVED_BYTES = 1 << 30
 ALARM_S = 30.0
 # While lanes lose frames anyway, a repair costs as many whether it is done at once or slowly. So it goes first.
 OVERLOAD_LASTS_S = 2.0
+BEAT_S = HEARTBEAT_S / 5
+NARROW_ALARM_AFTER_S = 3.0
 
 
 @dataclass(eq=False, slots=True)
@@ -75,15 +78,20 @@ class Edge:
         self._counts = {"frames_saved_total": 0, "frames_refused_total": 0, "blocks_rejected_total": 0}
         self._rejection = ("", -ALARM_S)
         self._overloaded_until = self._crowded_until = self._sync_s = 0.0
+        self._wide_at = host.now()  # When second copies last did not have to wait for the network.
         self.listening = False
 
     @property
     def trouble(self) -> str:
         if self._unsaved_bytes > MAX_UNSAVED_BYTES:
-            return "The disks are slower than the frames arrive."
+            return f"The {'network is' if self._storage.writer.narrow else 'disks are'} slower than the frames arrive."
         if self._host.now() < self._overloaded_until and self._storage.repair.pressing:
             return "The edge is overloaded, and saved frames that have one copy left come first."
         return self._storage.writer.trouble
+
+    @property
+    def _crossing(self) -> bool:
+        return self._host.now() < self._storage.writer.crossing_at + 2 * BEAT_S
 
     async def serve(self, connection: Connection) -> None:
         self._senders.append(sender := _Sender(connection))
@@ -128,10 +136,12 @@ class Edge:
     async def beat_forever(self) -> NoReturn:
         told, told_at = "", 0.0
         while True:
-            await asyncio.sleep(HEARTBEAT_S / 5)
+            await asyncio.sleep(BEAT_S)
             before_s, self._sync_s = self._sync_s, self._storage.writer.sync_s
             slower = self._sync_s > before_s + QUICK_S
-            if slower or self.trouble != told or self._host.now() >= told_at + HEARTBEAT_S:
+            if not self._storage.writer.narrow:
+                self._wide_at = self._host.now()
+            if slower or self._crossing or self.trouble != told or self._host.now() >= told_at + HEARTBEAT_S:
                 told, told_at = self.trouble, self._host.now()
                 self._answer_all()
 
@@ -140,6 +150,11 @@ class Edge:
         alarms = self._storage.alarms() + reducer_alarms
         if reason and self._host.now() < rejected_at + ALARM_S:
             alarms.append(f"frames: {reason}")
+        if self._storage.writer.narrow and self._host.now() > self._wide_at + NARROW_ALARM_AFTER_S:
+            alarms.append(
+                "network: Second copies are slow to reach the partner, whose disk keeps up. The network between the "
+                "edge nodes is too narrow for these pixels, unless their machines are short of processor time."
+            )
         return Health(
             ready=self.listening and (bool(self._storage.log.closed) or not self.trouble),
             gauges={**self._storage.gauges(), **self._counts, "unsaved_bytes": self._unsaved_bytes},
@@ -202,7 +217,8 @@ class Edge:
                 self._followers.news,
                 self._rate_hz,
                 self._sync_s,
-                saturated=self._storage.log.times.saturated_lately(now),
+                saturated=self._storage.log.times.saturated_lately(now) or self._storage.writer.narrow,
+                crossing=self._crossing,
                 crowded=now < self._crowded_until,
                 members=members,
                 pattern_frames=self._pattern_frames,
@@ -231,8 +247,14 @@ async def run(
     if len(nodes) < 2:
         raise InputError("Every frame is saved on two edge nodes, but the cluster file has one. Add another.")
     storage = Storage(host, node, nodes)
-    load = load or _load_reducer
-    live = LiveReducer(host, cluster, load if reducer is None else lambda _: reducer)
+    if reducer is not None:
+        live = LiveReducer(host, cluster, lambda _: reducer)
+    else:
+        live = (
+            LiveReducer(host, cluster, load)
+            if load
+            else LiveReducer(host, cluster, _load_reducer, try_reading)
+        )
     edge = Edge(host, storage, live.followers, cluster)
     answer_health(storage.router, lambda: edge.health(live.alarms()))
     storage.router.call(LoadReduction, live.answer)
@@ -242,7 +264,7 @@ async def run(
     storage.router.call(AskSetupFile, setups.answer_file)
     digest = partial(reduce_packet, live, threading.Semaphore(node.threads))
     Keeper(host, storage.router)
-    hear_members(storage.router, host, storage.log)
+    hear_members(storage.router, host, storage.log, lambda: edge.listening)
     async with asyncio.TaskGroup() as tasks:
         # It serves its log, and takes second copies, while the reducer is still being prepared.
         tasks.create_task(storage.run())

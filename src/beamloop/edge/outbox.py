@@ -26,6 +26,7 @@ from beamloop.edge.protocol import LaneState
 HOME = 0  # The first in the lane's order of preference.
 LEAST_PATIENCE_S = 0.2
 MOST_PATIENCE_S = 1.0
+SATURATED_PATIENCE_S = 5.0  # With a node that is getting on, as fast as its disk or network allows.
 SPILL_AFTER_S = 0.05  # A block that has waited this long for the first choice may go to any healthy node.
 RAW_AFTER_S = 0.1  # Once a block has waited this long for the lane's reducer, blocks may go raw.
 SMALL_BLOCK_BYTES = 640 << 10  # Up to this size, a raw block costs no more CPU in all than a reduced one.
@@ -62,6 +63,7 @@ class Channel:
     unanswered: dict[int, float] = field(default_factory=dict)  # Ticket to the time of sending, oldest first.
     overdue: dict[int, float] = field(default_factory=dict)  # Unanswered too, and already queued again.
     sizes: dict[int, int] = field(default_factory=dict)  # Of the blocks of both kinds.
+    heard_at: float = math.inf  # When the node last said anything.
     news_serial: int = 0  # Of the latest news from the node.
     state: LaneState = field(default_factory=lambda: LaneState(0))  # As the node was last told.
 
@@ -145,6 +147,10 @@ class Outbox:
         self._limits[node].saturated = saturated
         self._limits[node].set_delay(sync_s + self._lateness_s, now)
 
+    def note_crossing(self, node: int, now: float) -> None:
+        """The node's second copies are on their way, over a network that is full."""
+        self._limits[node].crossing_at = now
+
     def take_to_reduce(self, now: float) -> Block | None:
         """Hand it back with `reduced`. Once records are being dropped unsent, only as many are made as can go."""
         if not self._to_reduce or self._raw_only(now):
@@ -162,6 +168,8 @@ class Outbox:
         self._lateness_s += 0.2 * (min(late_s, MOST_PATIENCE_S) - self._lateness_s)
         if late_s > LATE_TICK_S:
             self._short_of_cpu_at = now
+        if self._fresh.window_s != self._fresh_window_s:
+            self._queue_anew(now)
 
     def sends_raw(self, now: float) -> bool:
         """Whether the lane has no reducer, or has lately been too slow for some blocks."""
@@ -287,8 +295,10 @@ class Outbox:
         """A node that is still answering is only busy, and a second copy of its work would not help."""
         self._release_a_suspect(now)
         for channel in self.channels:
-            silent = self._limits[channel.node].answered_at < now - self.patience_s
-            deadline = now - (self.patience_s if silent else MOST_PATIENCE_S)
+            limit = self._limits[channel.node]
+            silent = max(limit.answered_at, limit.crossing_at) < now - self.patience_s
+            busy_s = SATURATED_PATIENCE_S if limit.saturated else MOST_PATIENCE_S
+            deadline = now - (self.patience_s if silent else busy_s)
             for ticket in [ticket for ticket, sent_at in channel.unanswered.items() if sent_at < deadline]:
                 channel.overdue[ticket] = channel.unanswered.pop(ticket)
                 self._enqueue(ticket)
@@ -342,21 +352,26 @@ class Outbox:
         return block
 
     def _release_a_suspect(self, now: float) -> None:
-        """One at a time, so that the others are cleared."""
+        """One at a time, so that the others are cleared. It waits for nodes that may be about to die anyway."""
         while self._suspects and self._suspects[0] not in self.blocks:
             self._suspects.popleft()
         if self._suspects and self.healthy_nodes(now):
             block = self.blocks[self._suspects[0]]
-            if now >= min(self._calm_at, block.offered_at + SUSPECT_HELD_SHARE * self._window_s):
+            calm = now >= self._calm_at and all(it.heard_at > self._lost_at for it in self.channels)
+            if calm or now >= block.offered_at + SUSPECT_HELD_SHARE * self._window_s:
                 block.on_last_try = True
                 self._enqueue(self._suspects.popleft())
 
     def _has_room(self, node: int, best: int, held: dict[int, Load], now: float) -> bool:
         """What the best node has no room for goes only to one that is much quicker. Any other shares its trouble."""
         limit, best_limit = self._limits[node], self._limits[best]
-        if limit.reached(held[node], self._offers.per_s(now), now):
+        if limit.reached(held[node], self._offers.since_start_per_s(now), now):
             return False
-        if node in (best, HOME) or not best_limit.reached_lately(now):
+        if node in (best, HOME):
+            return True
+        if best_limit.narrow(now) and any(it.same_machine for it in self.channels if it.node == best):
+            return False  # The block would leave this machine by the same full network.
+        if not best_limit.reached_lately(now):
             return True
         if held[node].blocks:
             return 0 < 2 * limit.answer_s(now) <= best_limit.answer_s(now)
@@ -414,11 +429,16 @@ class Outbox:
         reducible = self._reducing and block.ticket in self._raw and not block.irreducible
         (self._to_reduce if reducible else self._fresh).add(block)
 
+    @property
+    def _fresh_window_s(self) -> float:
+        """Records keep their time when the lane has lost its reducer."""
+        return self._records_kept_s if self._reducing or len(self.blocks) > len(self._raw) else self._window_s
+
     def _queue_anew(self, now: float) -> None:
         waiting = sorted([*self._to_reduce, *self._fresh], key=attrgetter("ticket"))
         pace = self._rate_hz, period_for(self._rate_hz, self._pattern_frames)
         self._to_reduce = Backlog(self._window_s, *pace)
-        self._fresh = Backlog(self._records_kept_s if self._reducing else self._window_s, *pace)
+        self._fresh = Backlog(self._fresh_window_s, *pace)
         for block in waiting:
             self._queue(block, now)
 
@@ -447,7 +467,7 @@ class Outbox:
                 return oldest
             if crowded:
                 return backlog.least_useful(now) if backlog and backlog.moving(now) else oldest
-        return self._to_reduce.too_late(now) or self._fresh.too_late(now)
+        return None
 
     def _take_fresh(self, channel: Channel, least_wait_s: float, now: float) -> Block | None:
         if not self._fresh or now - self._fresh.oldest.queued_at < least_wait_s:

@@ -1,22 +1,30 @@
-"""How often something has lately happened. No I/O."""
+"""How often, or how much of, something has lately happened. No I/O."""
 
 from collections import deque
 
 PACE_OVER_S = 1.0
+LEAST_SPAN_S = 0.1
 
 
 class Pace:
     def __init__(self) -> None:
-        self._times: deque[float] = deque()
+        self._notes: deque[tuple[float, int]] = deque()
+        self._total = 0
 
-    def note(self, now: float) -> None:
-        self._times.append(now)
+    def note(self, now: float, amount: int = 1) -> None:
+        self._notes.append((now, amount))
+        self._total += amount
         self._forget(now)
 
     def per_s(self, now: float) -> float:
         self._forget(now)
-        return len(self._times) / PACE_OVER_S
+        return self._total / PACE_OVER_S
+
+    def since_start_per_s(self, now: float) -> float:
+        """The same, but already right in the first second after a rest."""
+        self._forget(now)
+        return self._total / max(now - self._notes[0][0], LEAST_SPAN_S) if self._notes else 0.0
 
     def _forget(self, now: float) -> None:
-        while self._times and self._times[0] < now - PACE_OVER_S:
-            self._times.popleft()
+        while self._notes and self._notes[0][0] < now - PACE_OVER_S:
+            self._total -= self._notes.popleft()[1]

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple, TypeAlias, cast, get_args
 
 import numpy as np
 import numpy.typing as npt
+from msgspec.structs import asdict
 
 from beamloop.edge.protocol import (
     MAX_BLOCK_BYTES,
@@ -18,6 +19,7 @@ from beamloop.edge.protocol import (
     FrameBlock,
     PixelType,
     RecordBlock,
+    SealedFrameBlock,
 )
 from beamloop.errors import InputError
 from beamloop.model.records import (
@@ -31,7 +33,7 @@ from beamloop.model.records import (
     reduction_version,
     set_sent_tags,
 )
-from beamloop.net.wire import Buffer, as_bytes
+from beamloop.net.wire import Buffer, as_bytes, checksum_of
 
 Pixels: TypeAlias = npt.NDArray[Any] | Sequence[npt.NDArray[Any]] | Sequence[CompressedFrame]
 """Frames as one (n, rows, columns) array, as n arrays of (rows, columns), or as n compressed frames."""
@@ -51,10 +53,10 @@ def pack(ticket: int, run: int, info: Table, pixels: Pixels) -> Packed:
     if len(pixels) != len(info) or len(pixels[0].shape) != 2:
         raise InputError(f"There must be {len(info)} frames of rows x columns, one for each row of `info`.")
     frames: Sequence[Any] = [pixels] if isinstance(pixels, np.ndarray) else pixels
-    if len({(frame.shape, frame.dtype, getattr(frame, "encoding", None)) for frame in frames}) > 1:
+    if len({(tuple(frame.shape), frame.dtype, getattr(frame, "encoding", None)) for frame in frames}) > 1:
         raise InputError("The frames of one block must have the same shape and type.")
     first = pixels[0]
-    dtype, (rows, columns) = np.dtype(first.dtype), first.shape
+    dtype, (rows, columns) = np.dtype(first.dtype), map(operator.index, first.shape)
     encoding, chunk_bytes, saturation = None, [], math.inf
     if isinstance(first, CompressedFrame):
         if first.encoding not in get_args(Encoding):
@@ -77,6 +79,12 @@ def pack(ticket: int, run: int, info: Table, pixels: Pixels) -> Packed:
     )
     _check(block)
     return Packed(block, [*parts, np.ascontiguousarray(info)])
+
+
+def sealed(packed: Packed) -> Packed:
+    """This is the last reading of the pixels that counts. Bytes that change afterwards fail the checksum."""
+    checksum = checksum_of(map(as_bytes, packed.payload))
+    return Packed(SealedFrameBlock(**asdict(packed.message), checksum=checksum), packed.payload)
 
 
 def unpack(block: FrameBlock, payload: memoryview) -> tuple[npt.NDArray[Any], Table]:

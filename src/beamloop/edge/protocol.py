@@ -7,8 +7,9 @@ import msgspec
 import numpy.typing as npt
 
 from beamloop.config.members import MemberList
+from beamloop.errors import Corrupt
 from beamloop.model.setups import Setup
-from beamloop.net.wire import Buffer, Message
+from beamloop.net.wire import Buffer, Message, SelfChecking, checksum_of
 
 HEARTBEAT_S = 0.25
 BEHIND_TOLD_EVERY_S = 0.1
@@ -49,6 +50,16 @@ class FrameBlock(Message, frozen=True, omit_defaults=True):
     tags: bytes = b""  # None, or one for each frame.
 
 
+class SealedFrameBlock(FrameBlock, SelfChecking, frozen=True, omit_defaults=True):
+    """Its checksum is taken before it is sent. So the lane can first make sure that the pixels were read in time."""
+
+    checksum: int = 0
+
+    def check(self, payload: memoryview) -> None:
+        if checksum_of([payload]) != self.checksum:
+            raise Corrupt("A block of frames failed its checksum.")
+
+
 class RecordBlock(Message, frozen=True, omit_defaults=True):
     """Frames that the lane has reduced. The payload is their rows, then their peaks, then their stored pixels."""
 
@@ -68,6 +79,8 @@ class SetupNews(msgspec.Struct, frozen=True, array_like=True):
     order: int = 0  # Of the command behind the one in use.
     digest: int = 0  # In use.
     next: int = 0  # Loaded, and may come into use at any moment.
+    since: tuple[int, int] = (0, 0)  # The run and frame from which the one in use applies, if that is known.
+    sure: bool = False  # The store or an agent has said that `order` is the latest.
 
 
 class LaneState(Message, frozen=True):
@@ -93,7 +106,12 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     rate_hz: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     # What the slower of a block's two disks takes to sync, however little is written. 0: too little to matter.
     sync_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
-    saturated: bool = False  # Its disk has lately been short of bandwidth, so more blocks would only wait.
+    saturated: bool = (
+        False  # Its disk or network has lately been short of bandwidth, so more blocks would only wait.
+    )
+    crossing: bool = (
+        False  # Its second copies are late but on their way, so it would not help to send blocks again.
+    )
     crowded: bool = False  # A lane on its machine is behind with reducing, so old records should wait.
     members: MemberList | None = None  # The nodes that were added or retired, whenever that is news here.
     pattern_frames: Count = 0  # After so many frames the pattern of tags repeats. 0: there is none.

@@ -1,31 +1,47 @@
-"""The reducer of an edge node, replaced while frames flow. Each block is reduced by one reducer throughout.
+"""The reducer of an edge node, replaced while frames flow. A frame is reduced with the settings of its capture.
 
 A row's version comes from the settings and files that its reducer really loaded, so it is true whatever this node has
 or has not heard. Saving therefore never waits for the control store or the agent: a node that differs from its epoch
-goes on, and its rows are counted but stay out of verdicts.
+goes on, and its rows are counted but stay out of verdicts. What was steered is kept in the node's folder too, for a
+start without the store.
 """
 
 import asyncio
 import logging
 from collections.abc import Callable
 from contextlib import closing, suppress
+from itertools import groupby
 from typing import Any, NamedTuple
 
 import msgspec
+import numpy as np
 import numpy.typing as npt
+import xxhash
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
-from beamloop.control.reduction import KEY, LoadReduction, Reduction, ReductionLoading, changed_detector
+from beamloop.control.reduction import (
+    FILES,
+    KEY,
+    LoadReduction,
+    Reduction,
+    ReductionLoading,
+    changed_detector,
+)
 from beamloop.control.store import open_store
 from beamloop.edge.blocks import Reduces
 from beamloop.edge.lane_following import Followers
-from beamloop.errors import InputError, Unreachable
+from beamloop.edge.succession import Position, Succession
+from beamloop.edge.trial_read import unreadable
+from beamloop.errors import BeamloopError, InputError
 from beamloop.model.records import Records, Table, reduction_version
 from beamloop.net.host import Host
 
 log = logging.getLogger(__name__)
 
+FILE = "reduction"
+FORMAT_VERSION = 1
+KEEP_AGAIN_S = 0.5
 FIRST_LOOK_S = 0.5
 ANSWER_WITHIN_S = 0.2
 _DIFFERS = (
@@ -40,26 +56,48 @@ class _Loaded(NamedTuple):
     order: int
     digest: int
     reducer: Reduces
+    since: Position = (0, 0)
 
 
 class LiveReducer:
-    def __init__(self, host: Host, cluster: Cluster, load: Load) -> None:
+    def __init__(
+        self,
+        host: Host,
+        cluster: Cluster,
+        load: Load,
+        try_reading: Callable[[Cluster], None] = lambda _: None,
+    ) -> None:
+        """`try_reading` is given files that differ from those in use, before `load` is."""
         self.started = asyncio.Event()
         self.followers = Followers(host)
         self._trouble = ""
         self._host = host
         self._cluster = cluster
-        self._load = load
+        self._load, self._try_reading = load, try_reading
+        self._files_read: object = None  # Their names and stamps, at the last load that succeeded.
+        self._succession = Succession[_Loaded]()
         self._using: _Loaded | None = None
         self._told = Reduction()  # The newest that it has heard of.
+        self._confirmed = False  # It has that from the store or an agent.
+        self._told_changed = asyncio.Event()
         # The latest load, and what it was begun for.
         self._loading: tuple[object, asyncio.Future[_Loaded | InputError]] | None = None
 
     def reduce(self, run: int, frames: npt.NDArray[Any], info: Table) -> Records:
-        if (using := self._using) is None:
+        if (oldest := next(iter(self._succession), None)) is None:
             raise RuntimeError("Frames were taken before the reducer had started.")
-        self.give_version(records := using.reducer.reduce(run, frames, info), using.digest)
-        return records
+        pieces, first = [], 0
+        for using, same in groupby(self._succession.at((run, it)) or oldest for it in info["frame"].tolist()):
+            part = slice(first, first := first + len(list(same)))
+            pieces.append(using.reducer.reduce(run, frames[part], info[part]))
+            self.give_version(pieces[-1], using.digest)
+        if len(pieces) == 1:
+            return pieces[0]
+        rows, details = (
+            np.concatenate([it.rows for it in pieces]),
+            np.concatenate([it.details for it in pieces]),
+        )
+        return Records(pieces[0].kind, run, rows, details, b"".join(it.bulk for it in pieces))
 
     def give_version(self, records: Records, digest: int) -> None:
         """Give rows of the reducer with this digest, here or in a lane, the version that epochs know it by."""
@@ -74,13 +112,24 @@ class LiveReducer:
 
     async def run(self) -> None:
         """Start with what was last steered, or failing that with the cluster file. The agent tells it the rest."""
-        told = await self._stored()
+        stored, kept = await self._stored(), await self._host.offload(self._read_kept)
+        told, self._confirmed = stored or kept, stored is not None
+        thresholds = {name: value for name, value in told.changes.items() if name not in FILES}
         try:
             using = await self._loaded(told)
         except InputError:
-            using = await self._loaded(Reduction())
+            using = await self._loaded(Reduction(thresholds))
         self._adopt(told, using)
         self.started.set()
+        while True:
+            if self._told != kept:
+                with suppress(OSError):  # The log says what is wrong with the disk.
+                    await self._host.offload(self._keep, told := self._told)
+                    kept = told
+            with suppress(TimeoutError):
+                async with asyncio.timeout(None if self._told == kept else KEEP_AGAIN_S):
+                    await self._told_changed.wait()
+            self._told_changed.clear()
 
     async def answer(self, request: LoadReduction, _: memoryview) -> ReductionLoading:
         with suppress(TimeoutError):
@@ -98,12 +147,27 @@ class LiveReducer:
         known = (it for it in (self._using, latest) if isinstance(it, _Loaded))
         return next((it.reducer for it in known if it.digest == digest), None)
 
-    async def _stored(self) -> Reduction:
+    async def _stored(self) -> Reduction | None:
+        """None if the store does not say."""
         if self._cluster.nodes("store"):
-            with suppress(Unreachable, TimeoutError), closing(open_store(self._host, self._cluster)) as store:
+            with (
+                suppress(BeamloopError, TimeoutError),
+                closing(open_store(self._host, self._cluster)) as store,
+            ):
                 async with asyncio.timeout(FIRST_LOOK_S):
                     return msgspec.json.decode(await store.get(KEY) or b"{}", type=Reduction)
+        return None
+
+    def _read_kept(self) -> Reduction:
+        with suppress(OSError):
+            checksum, _, text = self._host.disk.read(FILE).partition(b" ")
+            if checksum == _checksum(text):
+                return msgspec.json.decode(text, type=Reduction)
         return Reduction()
+
+    def _keep(self, told: Reduction) -> None:
+        text = msgspec.json.encode(told)
+        self._host.disk.replace(FILE, b"%s %s" % (_checksum(text), text))
 
     async def _switch(self, wanted: Reduction) -> _Loaded:
         """It goes on if the caller gives up, so a node that is behind switches as soon as it has loaded."""
@@ -115,6 +179,7 @@ class LiveReducer:
     async def _follow(self, wanted: Reduction) -> _Loaded:
         """Returns what is in use afterwards. A replaced agent's older order changes nothing."""
         if wanted.order >= self._told.order:
+            self._confirmed = True
             self._adopt(wanted, self._using)
         using = self._using
         if using is None or (wanted.order >= using.order and not _is(using, wanted)):
@@ -131,6 +196,10 @@ class LiveReducer:
         return using
 
     def _adopt(self, told: Reduction, using: _Loaded | None) -> None:
+        if using and using is not self._using:
+            self._succession.begin(using.since, using)
+        if told != self._told:
+            self._told_changed.set()
         self._told, self._using = told, using
         self._announce()
 
@@ -139,7 +208,10 @@ class LiveReducer:
         if using := self._using:
             coming = loaded or self.followers.news.next
             usable = coming != using.digest and self.with_digest(coming) is not None
-            self.followers.announce(using.order, using.digest, coming if usable else 0)
+            sure = self._confirmed and using.order == self._told.order
+            self.followers.announce(
+                using.order, using.digest, coming if usable else 0, using.since, sure=sure
+            )
 
     def _note(self, cause: str) -> None:
         trouble = cause and f"reduction: This node's frames stay out of verdicts. {cause}"
@@ -150,22 +222,33 @@ class LiveReducer:
     async def _loaded(self, wanted: Reduction) -> _Loaded:
         """One load is kept, until another is wanted or its files change. It goes on if the caller gives up."""
         cluster = replace(self._cluster, detector=changed_detector(self._cluster.detector, wanted.changes))
-        purpose = wanted.order, await self._host.offload(_file_stamps, cluster)
+        names = [getattr(cluster.detector, name) for name in FILES]
+        files = names, await self._host.offload(_file_stamps, cluster)
+        purpose = wanted.order, files
         if self._loading is None or self._loading[0] != purpose:
-            reading = self._host.offload(self._read, cluster, wanted.order)
+            reading = self._host.offload(self._read, cluster, wanted.order, files)
             self._loading = purpose, asyncio.ensure_future(reading)
         if isinstance(loaded := await asyncio.shield(self._loading[1]), InputError):
             raise InputError(str(loaded))
-        return loaded
+        return loaded._replace(since=wanted.since)
 
-    def _read(self, cluster: Cluster, order: int) -> _Loaded | InputError:
+    def _read(self, cluster: Cluster, order: int, files: object) -> _Loaded | InputError:
         try:
+            if self._using and files != self._files_read:
+                self._try_reading(cluster)
             reducer = self._load(cluster)
             if self._using:
                 _require_same_frames(self._using.reducer, reducer)
         except InputError as error:
             return error
+        except Exception as error:  # A damaged file can make a library raise anything.
+            return unreadable(cluster, error)
+        self._files_read = files
         return _Loaded(order, getattr(reducer, "digest", 0), reducer)
+
+
+def _checksum(text: bytes) -> bytes:
+    return xxhash.xxh3_64_hexdigest(text, seed=FORMAT_VERSION).encode()
 
 
 def _is(loaded: _Loaded, wanted: Reduction) -> bool:

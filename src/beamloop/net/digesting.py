@@ -77,10 +77,12 @@ class DigestingConnection:
             self._fill(header)
             with _buffer(wire.bytes_after(header)) as buffer:
                 rest, checksum = buffer.data, xxhash.xxh3_64(header[: wire.FIELD_BYTES])
+                whole = wire.covers_payload(header)
                 for start in range(0, len(rest), CHUNK_BYTES):
                     self._fill(chunk := rest[start : start + CHUNK_BYTES])
-                    checksum.update(chunk)
-                digested = self._digest(wire.decode(header, rest, checksum.intdigest()))
+                    if whole:
+                        checksum.update(chunk)
+                digested = self._digest(wire.decode(header, rest, checksum.intdigest() if whole else None))
             self._loop.call_soon_threadsafe(self._inbox.put, digested)
 
     def _fill(self, left: memoryview) -> None:

@@ -1,0 +1,92 @@
+"""More pixels than the edge machines' network can carry, in virtual time. Each lane shares its node's machine."""
+
+import asyncio
+from functools import partial
+
+import numpy as np
+import pytest
+
+from beamloop.model.records import DETAIL_TYPE, PEAK, ROW, ROW_TYPE, Author, Kind, Records, RowFlag
+from beamloop.sim.virtual.network import VirtualConnection
+from beamloop.storage.client import LogClient
+from beamloop.storage.protocol import CopyBatches
+from tests.archive.test_trimming import health_of
+from tests.edge.overload import RATE_HZ, Overload
+from tests.storage.test_two_copies import narrow_way
+
+HIT_BYTES, SURGE_S, END_S = 10_000, 18, 22
+OUTCOME = Records(
+    Kind.WITNESS, Author.AGENT, np.zeros(8, ROW_TYPE[Kind.WITNESS]), np.empty(0, DETAIL_TYPE[Kind.WITNESS])
+)
+
+
+class Surge(Overload):
+    """60% hits for `SURGE_S`, which is `times` what the network carries, and then 0.5%."""
+
+    def __init__(self, times, monkeypatch):
+        self.times, self.small_saves_s, self.copied_bytes = times, [], 0
+        send = VirtualConnection.send
+
+        def counted(connection, message, *payload, **call):
+            if isinstance(message, CopyBatches) and self.world.now() - self._began < SURGE_S:
+                self.copied_bytes += sum(map(len, payload))
+            send(connection, message, *payload, **call)
+
+        monkeypatch.setattr(VirtualConnection, "send", counted)
+        super().__init__("network", None, END_S, block_frames=16)
+
+    def _reducer(self, reducer, disk=None):
+        def reduce(run, _, info):
+            rows = np.zeros(len(info), ROW)
+            rows["frame"] = info["frame"]
+            hit = self.hit[info["frame"]]
+            rows["flags"], rows["pixel_bytes"] = hit * RowFlag.HIT.value, hit * HIT_BYTES
+            return Records(Kind.FRAMES, run, rows, np.zeros(0, PEAK), bytes(HIT_BYTES * hit.sum()))
+
+        reducer.reduce = reduce
+        return reducer
+
+    def _prepare(self, node):
+        async def is_local(address):
+            return address == node.second_address
+
+        self.world.host(node.name.replace("edge", "lane")).is_local = is_local
+
+    def _at_first_frame(self):
+        share = np.where(self.frames < SURGE_S * RATE_HZ, 0.6, 0.005)
+        self.hit = np.random.default_rng(0).random(len(share)) < share
+        self.bytes_per_s = RATE_HZ / 3 * 0.6 * HIT_BYTES / self.times
+        for number, node in enumerate(self.nodes):
+            narrow_way(self.world, [node.name, f"lane{number}"], self.bytes_per_s)
+        for lane in self.lanes:
+            lane.flush = partial(asyncio.sleep, 0.4)  # What is left of the surge would take a minute.
+        self.world.host("agent").spawn(self._steer())
+
+    async def _steer(self):
+        client = LogClient(self.world.host("agent"), self.nodes)
+        for _ in range(SURGE_S):
+            await asyncio.sleep(1)
+            began = self.world.now()
+            await client.save(OUTCOME)
+            self.small_saves_s.append(self.world.now() - began)
+            self.alarms = (await health_of(self, self.nodes[0])).alarms
+
+
+@pytest.mark.parametrize("times", [6, 20])
+def test_a_surge_costs_frames_and_delays_neither_commands_nor_what_comes_after(times, monkeypatch):
+    run = Surge(times, monkeypatch)
+    assert max(run.small_saves_s) < 0.05
+    assert run.saved_share(1, SURGE_S) * times > 0.9
+    assert run.copied_bytes < 1.1 * 3 * run.bytes_per_s * SURGE_S
+    assert (run.delays_s(SURGE_S + 2) < 1).mean() >= 0.99
+    assert [alarm.partition(":")[0] for alarm in run.alarms] == ["network"]
+
+
+TOO_SHORT = pytest.mark.xfail(
+    strict=True, reason="What the network carries in 1 s is too little to count as fresh."
+)
+
+
+@pytest.mark.parametrize("times", [6, pytest.param(20, marks=TOO_SHORT)])
+def test_results_stay_fresh_in_a_surge(times, monkeypatch):
+    assert (Surge(times, monkeypatch).ages_s() < 1).mean() >= 0.99

@@ -1,0 +1,107 @@
+"""A frame is reduced with the settings under which it was captured, whatever has happened since."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from beamloop.edge import trial_read
+from beamloop.model.records import RowFlag
+from beamloop.science import reducer
+from tests.control.test_reduction import LATER, Hutch
+from tests.edge.test_reducing_lanes import EDGES, Detector, spotted
+from tests.science.frames import numbered
+
+
+@pytest.fixture
+def it(tmp_path, monkeypatch):
+    return Detector(tmp_path, monkeypatch)
+
+
+@pytest.mark.parametrize("threads", [0, 1])
+def test_frames_that_come_late_keep_the_threshold_of_their_epoch(it, threads):
+    async def story():
+        await it.start(threads=threads)
+        new = await it.hutch.change(set={"min_peaks": 20})
+        old = it.hutch.map.epochs[0]
+        last, first = old.end_frame - 1, new.first_frame
+        for frames in [last - 1], [first + 1], [last, first]:
+            (info := numbered(len(frames)))["frame"] = frames
+            it.lane.offer(old.run, info, np.concatenate([spotted()] * len(frames)))
+        await it.lane.flush()
+        rows = it.rows()
+        for frame, epoch in (last - 1, old), (last, old), (first, new), (first + 1, new):
+            row = rows[frame - LATER]
+            assert (row["reduction"], bool(row["flags"] & RowFlag.HIT)) == (epoch.reduction, epoch is old)
+
+    it.hutch.run(story)
+    assert len(it.raw) == (2 if threads else 4)
+
+
+def test_records_outlast_an_outage_from_which_the_nodes_return_with_other_settings(it, monkeypatch):
+    async def story():
+        await it.start(window_s=1.0)
+        monkeypatch.setattr("beamloop.edge.lane_reducer.fetch_setup", lambda *_: asyncio.Event().wait())
+        for name in EDGES:
+            it.hutch.world.kill(name)
+            it.hutch.world.disks[name].sync_s = 0.01
+        it.hutch.edits = {"min_peaks": 6}
+        for step in range(400):
+            if step == 300:
+                for name in EDGES:
+                    it.hutch.world.start(name)
+            it.offer(spotted())
+            await asyncio.sleep(0.02)
+        await it.lane.flush()
+
+    it.hutch.run(story)
+    assert not [frame for frame in it.lost if frame < 300]
+
+
+@pytest.mark.parametrize(("threads", "wiped"), [(0, False), (1, True)])
+def test_nodes_that_start_without_the_store_do_not_undo_what_was_steered(it, threads, wiped):
+    it.hutch.edits = {"min_peaks": 20}
+
+    async def story():
+        world = it.hutch.world
+        await it.start(threads=threads)
+        await it.hutch.change(set={"min_peaks": 6})
+        await asyncio.sleep(0.5)
+        for name in "store0", "agent0", "agent1", *EDGES:
+            (world.wipe if wiped else world.kill)(name)
+        for name in EDGES:
+            world.start(name)
+        await asyncio.sleep(3)
+        assert await it.reduced() == (True, 16)
+
+    it.hutch.run(story)
+
+
+@pytest.mark.parametrize("damage", ["calibration", "mask", "huge mask", "crash", "error"])
+def test_a_steered_file_that_cannot_be_read_fails_the_command_and_ends_no_node(tmp_path, monkeypatch, damage):
+    hutch, folders = Hutch(tmp_path), [tmp_path / name for name in EDGES]
+    hutch.write_mask(8)
+    knob, name = ("calibration", "c.npz") if damage == "calibration" else ("mask", "mask.npy")
+    for folder in folders:
+        ones = np.ones((1, 128, 128), "f4")
+        np.savez_compressed(folder / "c.npz", pedestal=0 * ones, gain=ones, photon_energy_ev=9000.0)
+        data = bytearray((folder / name).read_bytes())
+        if damage == "huge mask":
+            data = data.replace(b"(128, 128), }" + b" " * 12, b"(128000000, 128000000), }")
+        elif damage in ("calibration", "mask"):
+            at, bit = (62, 2) if damage == "calibration" else (8, 64)
+            data[at] ^= bit
+        (folder / name).write_bytes(data)
+
+    async def story():
+        if damage == "crash":
+            (python := tmp_path / "python").write_text("#!/bin/sh\nkill -KILL $$\n")
+            python.chmod(0o755)
+            monkeypatch.setattr(trial_read.sys, "executable", str(python))
+        elif damage == "error":
+            monkeypatch.setattr(reducer, "read_mask", lambda *_: 1 / 0)
+        epoch = await hutch.change(id="bad", set={knob: name})
+        assert (await hutch.decision("bad")).state == "failed" and name in epoch.warnings[0]
+        assert await hutch.reduced_by(0) == (True, 16)
+
+    hutch.run(story)
