@@ -125,6 +125,8 @@ def unpack_records(block: RecordBlock, payload: memoryview) -> Records:
         raise InputError("These rows were not made by the reducer that their block names.")
     _check_numbers(rows)
     details = np.frombuffer(data[peaks_start:pixels_start], PEAK)
+    if not (np.isfinite(details["fs"]).all() and np.isfinite(details["ss"]).all()):
+        raise InputError("The position of a peak is not a number.")
     return Records(Kind.FRAMES, block.run, rows, details, data[pixels_start:].data)
 
 

@@ -1,8 +1,11 @@
-"""Which witness batches an edge node takes back from the archive: only those that the hutch has signed or endorsed.
+"""Which batches an edge node takes back from the archive: only sound ones that the hutch has signed or endorsed.
 
 So all that lies in an edge log came from the hutch, and its readers check nothing. Batches from before 0.3 have no
 signature, and those from before a change of secret have a void one. An edge node that starts with such batches saves
 their digests in an endorsement, which is a signed witness batch like any other.
+
+Frames and outcomes are too many to sign, so their streams are marked instead, and unmarked ones are endorsed alike.
+That keeps another experiment's out. It does not keep the centre from making up batches in a stream that it knows.
 """
 
 import asyncio
@@ -17,7 +20,8 @@ from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, BatchId, Kind,
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.log import Log
-from beamloop.storage.signatures import DIGEST_BYTES, digest_of, is_signed
+from beamloop.storage.signatures import DIGEST_BYTES, digest_of, digest_of_stream, is_signed, marked
+from beamloop.storage.soundness import is_sound
 from beamloop.storage.streams import of_streams, stream_kind
 from beamloop.storage.writer import Writer
 
@@ -46,10 +50,12 @@ class Endorser:
 
     async def endorse(self) -> None:
         """Once, when the log has been opened."""
-        if await self._all_signed():
+        streams = (it for it in self._log.batches.bounds if stream_kind(it) != Kind.WITNESS)
+        unmarked = [digest_of_stream(it) for it in streams if it != marked(self._membership, it)]
+        if not unmarked and await self._all_signed():
             return
         await self._catch_up()
-        await self._save_endorsements([digest for digest in self._unsigned if digest not in self._endorsed])
+        await self._save_endorsements([it for it in (*self._unsigned, *unmarked) if it not in self._endorsed])
 
     async def _save_endorsements(self, due: list[bytes]) -> None:
         while due:
@@ -63,28 +69,39 @@ class Endorser:
                 await asyncio.sleep(RETRY_S)
 
     async def admitted(self, batches: Sequence[Batch]) -> list[Batch]:
-        doubtful = {id(it): it for it in batches if _of_witness(it) and not self._is_signed(it)}
+        sound = list(filter(is_sound, batches))
+        doubtful = {id(it): digest for it in sound if (digest := self._to_be_endorsed(it))}
         if doubtful:
             await self._catch_up()
-        digests = {key: digest_of(it.header.id, it.records()) for key, it in doubtful.items()}
-        refused = {key: digest for key, digest in digests.items() if digest not in self._endorsed}
+        refused = {key: digest for key, digest in doubtful.items() if digest not in self._endorsed}
         if refused and await self._operator_vouches():
-            await self._save_endorsements(list(refused.values()))
-            return list(batches)
-        if refused:
+            await self._save_endorsements(list(dict.fromkeys(refused.values())))
+            refused = {}
+        taken = [batch for batch in sound if id(batch) not in refused]
+        if len(taken) < len(batches):
             now = self._host.now()
             if now > self._refused_at + ALARM_FOR_S:
                 self._refusing_since = now
-                log.warning("turned away %d witness batches that the hutch has not signed", len(refused))
+                log.warning(
+                    "turned away %d batches that are malformed or not the hutch's", len(batches) - len(taken)
+                )
             self._refused_at = now
-        return [batch for batch in batches if id(batch) not in refused]
+        return taken
+
+    def _to_be_endorsed(self, batch: Batch) -> bytes | None:
+        """The digest that an endorsement must list, if the batch needs one."""
+        stream = batch.header.stream
+        if batch.header.kind == Kind.WITNESS:
+            return None if self._is_signed(batch) else digest_of(batch.header.id, batch.records())
+        is_ours = stream == marked(self._membership, stream) or stream in self._log.batches.bounds
+        return None if is_ours else digest_of_stream(stream)
 
     def alarms(self) -> list[str]:
         lasting = self._refused_at > self._refusing_since + ALARM_AFTER_S
         if lasting and self._host.now() < self._refused_at + ALARM_FOR_S:
             return [
-                "witness: The compute centre keeps sending witness entries that the hutch has not signed. They are "
-                "turned away. docs/control-store.md says when they may be trusted."
+                "witness: The compute centre keeps sending batches that are malformed, or that the hutch has not "
+                "signed. They are turned away. docs/control-store.md says when they may be trusted."
             ]
         return []
 
@@ -130,8 +147,3 @@ class Endorser:
             self._endorsed.update(
                 listed[at : at + DIGEST_BYTES] for at in range(0, len(listed), DIGEST_BYTES)
             )
-
-
-def _of_witness(batch: Batch) -> bool:
-    """By its id too, or a batch of another kind could take the place of a witness batch that is still to come."""
-    return Kind.WITNESS in (batch.header.kind, stream_kind(batch.header.stream))

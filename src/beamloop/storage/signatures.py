@@ -13,11 +13,22 @@ from beamloop.model.records import DETAIL_TYPE, BatchId, Kind, Records
 from beamloop.net.experiment import Membership
 
 DIGEST_BYTES = 32
+_MARK_SHIFT = 47  # The 16 bits of a stream from here up are its mark.
 
 
 def digest_of(batch: BatchId, records: Records) -> bytes:
     head = struct.pack("<qqqB", *batch, records.run, records.kind)
     return hashlib.sha256(head + records.rows.tobytes()).digest()
+
+
+def digest_of_stream(stream: int) -> bytes:
+    return hashlib.sha256(b"stream %d" % stream).digest()
+
+
+def marked(membership: Membership, stream: int) -> int:
+    """This stream, with its highest bits replaced by a signature of the others."""
+    rest = stream % (1 << _MARK_SHIFT)
+    return int.from_bytes(membership.signature(digest_of_stream(rest))[:2]) << _MARK_SHIFT | rest
 
 
 def signed(membership: Membership, batch: BatchId, records: Records) -> Records:

@@ -1,7 +1,8 @@
 """Stream numbers. A writer draws one for each kind at every start, so no two batches ever share an id.
 
-A stream is random but for its lowest bits, which give the kind and the writer's place among its tier. So a set of
-batches can be split by kind, or dealt out evenly, without reading any of them and without breaking its ranges.
+A stream is random but for its mark (see `signatures`) and its lowest bits, which give the kind and the writer's place
+among its tier. So a set of batches can be split by kind, or dealt out evenly, without reading any of them and without
+breaking its ranges.
 """
 
 from collections.abc import Callable

@@ -23,7 +23,7 @@ from beamloop.storage.hedge import abandon
 from beamloop.storage.log import Log
 from beamloop.storage.peers import TRANSFER_TIMEOUT_S, Peer, Peers
 from beamloop.storage.protocol import AskPulse, Pulse
-from beamloop.storage.signatures import signed
+from beamloop.storage.signatures import marked, signed
 from beamloop.storage.streams import new_stream
 
 # Counted from this node's own sync, so that a stall of storage that all nodes share does not multiply the
@@ -63,7 +63,9 @@ class Writer:
         self.crossing_at = -math.inf  # When a late copy was last found to be still on its way.
         self._copy_s = 0.0  # How much longer than this node's own sync a second copy has lately taken.
         self._pulses: dict[Peer, asyncio.Task[Pulse | None]] = {}
-        self._streams = {kind: new_stream(log.host.random, kind, place) for kind in Kind}
+        self._streams = {
+            kind: marked(log.host.membership, new_stream(log.host.random, kind, place)) for kind in Kind
+        }
         self._sequences = {kind: itertools.count() for kind in Kind}
 
     @property

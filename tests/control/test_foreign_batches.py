@@ -1,0 +1,83 @@
+"""An edge node takes frames and outcomes back from the archive only if they are sound, and of this experiment."""
+
+import asyncio
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from beamloop.model.records import CRYSTAL, OUTCOME, PEAK, ROW, BatchId, Kind, Records
+from beamloop.net.calls import Caller, Done
+from beamloop.net.experiment import Membership
+from beamloop.storage import writer
+from beamloop.storage.batch import Batch
+from beamloop.storage.protocol import CopyFromArchive
+from beamloop.storage.signatures import marked
+from tests.control.test_signed_witness import EDGES, HUTCH, SigningBench
+
+
+def hit(fs=50.0, n_peaks=1, cut=None):
+    rows, peaks = np.zeros(1, ROW), np.zeros(1, PEAK)
+    rows["n_peaks"], rows["flags"], peaks["fs"] = n_peaks, 1, fs
+    return Records(Kind.FRAMES, 1, rows.view("u1")[:cut], peaks)
+
+
+def outcome(status=2, reason=1):
+    rows = np.zeros(1, OUTCOME)
+    rows["status"], rows["reason"] = status, reason
+    return Records(Kind.OUTCOMES, 1, rows, np.zeros(0, CRYSTAL))
+
+
+CASES = {
+    "a hit": (hit(), HUTCH, True),
+    "an outcome": (outcome(), HUTCH, True),
+    "a peak at NaN": (hit(fs=np.nan), HUTCH, False),
+    "too few peaks": (hit(n_peaks=2), HUTCH, False),
+    "a row that is cut short": (hit(cut=-1), HUTCH, False),
+    "an unknown status": (outcome(status=9), HUTCH, False),
+    "an unknown reason": (outcome(reason=7), HUTCH, False),
+    "another experiment's hit": (hit(), Membership("", "last night's", b"the hutch's secret"), False),
+    "the centre's hit": (hit(), Membership("", "ours", b"the centre's secret"), False),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_what_the_archive_gives_back_is_checked(case):
+    bench, (records, opener, taken) = SigningBench(), CASES[case]
+    batch = Batch.of(BatchId(marked(opener, records.kind), 0), [records])
+
+    async def story():
+        with closing(Caller(bench.world.host("centre"), "edge0:1")) as caller:
+            await caller.call(CopyFromArchive(), Done, *batch.parts(), timeout_s=1)
+        assert (batch.header.id in bench.storages["edge0"].log.batches) == taken
+
+    bench.run(story)
+
+
+def test_frames_of_an_earlier_release_still_come_back(monkeypatch):
+    bench = SigningBench(archives=2)
+    monkeypatch.setattr(writer, "marked", lambda _, stream: stream)
+
+    async def story():
+        batch = await bench.storages["edge0"].writer.save([hit()])
+        await asyncio.sleep(2)
+        monkeypatch.undo()
+        await bench.restart(EDGES)
+        await bench.restart(EDGES, wiped=True)
+        assert sum(batch in it.log.batches for it in bench.storages.values()) == 2
+
+    bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="The centre can add batches to a stream that the hutch has opened.")
+def test_the_centre_cannot_add_frames_to_a_stream_that_it_knows():
+    bench = SigningBench()
+
+    async def story():
+        known = await bench.storages["edge0"].writer.save([hit()])
+        batch = Batch.of(BatchId(known.stream, 10**6), [hit()])
+        with closing(Caller(bench.world.host("centre"), "edge0:1")) as caller:
+            await caller.call(CopyFromArchive(), Done, *batch.parts(), timeout_s=1)
+        assert batch.header.id not in bench.storages["edge0"].log.batches
+
+    bench.run(story)
