@@ -88,7 +88,8 @@ def test_a_busy_node_repairs_what_the_archive_lacks_first_and_the_rest_in_a_smal
         began = log.host.now()
         batches = (await read(log, wanted, pixels=pixels, max_bytes=max_bytes))[:20]
         await asyncio.sleep(0.003 * len(batches))
-        reads.append((pixels, began, log.host.now()))
+        if log.host.name not in ("archive0", "archive1"):
+            reads.append((pixels, began, log.host.now()))
         return batches
 
     async def story():
