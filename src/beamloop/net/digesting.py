@@ -77,7 +77,7 @@ class DigestingConnection:
             self._fill(header)
             with _buffer(wire.bytes_after(header)) as buffer:
                 rest, checksum = buffer.data, xxhash.xxh3_64(header[: wire.FIELD_BYTES])
-                whole = wire.covers_payload(header)
+                whole = int.from_bytes(header[2:4], "little") != wire.SELF_CHECKED  # Its version.
                 for start in range(0, len(rest), CHUNK_BYTES):
                     self._fill(chunk := rest[start : start + CHUNK_BYTES])
                     if whole:

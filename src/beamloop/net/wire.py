@@ -102,11 +102,6 @@ def bytes_after(header: Buffer) -> int:
     return int(body_bytes + -body_bytes % 8 + payload_bytes)
 
 
-def covers_payload(header: Buffer) -> bool:
-    """Whether the packet's checksum does. Otherwise its message checks it."""
-    return bool(_FIELDS.unpack_from(header)[1] == VERSION)
-
-
 def decode(header: Buffer, rest: memoryview, checksum: int | None = None) -> Packet:
     """The payload points into `rest`. `checksum` is of what came, if it was taken on the way in."""
     _, version, call, body_bytes, _ = _FIELDS.unpack_from(header)
