@@ -205,6 +205,26 @@ def test_the_motion_of_a_record_hides_no_nudge_of_a_gateways_knob(beamline):
     beamline.run(story)
 
 
+def test_channels_that_caproto_has_given_up_are_found_again_with_their_monitors(beamline, monkeypatch):
+    monkeypatch.setattr("beamloop.control.epics.channels.AFRESH_AFTER_S", 1.0)
+
+    async def story():
+        channels, heard = Channels(), []
+        await channels.open(["test:images"])
+        channels.monitor("test:images", heard.append, lambda: None)
+        await patiently(lambda: channels.read("test:images"))
+        await channels._channels[
+            "test:images"
+        ].circuit_manager.disconnect()  # As for a server that is silent.
+        async with asyncio.timeout(30):
+            [images] = await patiently(lambda: channels.read("test:images"))
+            while not heard or heard[-1] <= images:
+                await asyncio.sleep(0.05)
+        await channels.close()
+
+    beamline.run(story)
+
+
 def test_the_agent_outlives_a_restart_of_the_ioc(beamline):
     async def story():
         epoch = await beamline.steady_after(await beamline.send(set={"distance_mm": 1.0}))

@@ -3,6 +3,7 @@
 import time
 from contextlib import suppress
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from beamloop.control.readable import storable_cell
 from beamloop.errors import InputError
+from beamloop.model.commands import Command
 from beamloop.science.cell import Cell, parse_cell
 from beamloop.science.geometry import geometry_for, parse_geometry, tiled_geometry
 from tests.control.bench import Bench
@@ -79,3 +81,8 @@ def test_no_error_quotes_the_file_that_a_command_names(tmp_path, text):
     with pytest.raises(InputError, match="Geometry") as refusal:
         geometry_for(replace(Bench().cluster, folder=str(tmp_path)))
     assert "not-for-viewers" not in str(refusal.value)
+
+
+def test_an_epoch_that_the_wire_cannot_carry_is_refused_as_the_command_is_decoded():
+    with pytest.raises(msgspec.ValidationError):
+        msgspec.json.decode(b'{"id": "a", "epoch": 0, "reindex": {"epochs": [%d]}}' % 2**70, type=Command)

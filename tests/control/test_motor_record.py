@@ -181,6 +181,21 @@ def test_a_record_disabled_by_its_link_does_not_move_when_it_is_enabled_again(af
     with_motor(story)
 
 
+def test_a_stop_that_is_lost_with_its_connection_is_written_again_while_the_motor_moves(monkeypatch):
+    async def lost(*_):
+        raise Refused("The connection was reset.")
+
+    async def story(ioc, motors):
+        ioc.fields["DMOV"] = 0
+        with monkeypatch.context() as patch, pytest.raises(Unreachable):
+            patch.setattr(ioc, "write", lost)
+            await motors.stop(1, permitted)
+        await motors.stop(1, permitted)
+        assert ioc.fields["DMOV"] == 1
+
+    with_motor(story)
+
+
 @pytest.mark.parametrize("after_a_fault", [False, True])
 def test_a_target_that_somebody_left_in_a_disabled_record_is_not_started(after_a_fault):
     async def story(ioc, motors):

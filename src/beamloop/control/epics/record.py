@@ -121,16 +121,16 @@ class Record:
             raise Refused(f"The record did not confirm the move. {error}") from None
 
     async def stop(self) -> None:
-        await self._write("STOP", 1)
+        try:
+            await self._write("STOP", 1)
+        except Refused as error:  # Its connection has just broken.
+            raise Unreachable(str(error)) from None
 
     async def confirm_stop(self) -> None:
-        """Raises only `Refused`."""
-        try:
-            done, locked = await self._read("DMOV", "DISP")
-            if not done and (locked or await self._disabled()):
-                raise Refused(f"{self.name} is disabled, so it ignored the stop. Stop it at its controller.")
-        except Unreachable as error:
-            raise Refused(f"The record did not confirm the stop. {error}") from None
+        """`Unreachable` means that the stop may not have arrived."""
+        done, locked = await self._read("DMOV", "DISP")
+        if not done and (locked or await self._disabled()):
+            raise Refused(f"{self.name} is disabled, so it ignored the stop. Stop it at its controller.")
 
     @property
     def _disabled_notice(self) -> str:

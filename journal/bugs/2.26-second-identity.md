@@ -1,0 +1,17 @@
+# 2.26: a folder became another experiment
+
+**Found by.** A model that tested 0.3.0 on real processes and had not written the code.
+
+**How it showed.** A folder that was emptied while its node ran passed for one of 0.2. A founder that was wiped half-way
+drew a second identity.
+
+**Cause.** The stamp was written only at a start. And a store node took the identity from the founder alone, which asks
+only most store nodes before it draws.
+
+**Fix.** A node looks for its stamp four times a second. Only edge nodes take the founder's word alone, and it asks all
+of those. The founder's case waits for a stamp that is now never written, so it was rerun without that wait.
+
+**Test.** `tests/deploy/test_joining.py`.
+
+**Cost.** A node that is killed within 0.25 s of being emptied, or whose stamp is deleted while it is down, is still
+refused with an alarm.

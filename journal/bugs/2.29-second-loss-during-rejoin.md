@@ -1,0 +1,13 @@
+# 2.29: a second loss during a rejoin stopped the store for long
+
+**Found by.** A model that tested 0.3.0 on real processes and had not written the code.
+
+**How it showed.** Results were stale for 14 to 16 s.
+
+**Cause.** One voter and one member without a vote waited 12 s for a quorum that could not come.
+
+**Fix.** They found a new cluster after 2.5 s, which is as soon as every node must doubt the old one.
+
+**Test.** `tests/control/test_membership.py`.
+
+**Cost.** A voter that is only paused for that long during a rejoin also costs a rebuild from the witness.
