@@ -16,7 +16,9 @@ from tests.control.bench import Bench
 
 @pytest.fixture
 def bench(monkeypatch):
-    bench = Bench(more_knobs={"x_mm": KnobConfig((-9.0, 9.0), pv="m")}, readback_lag_s=0.001)
+    bench = Bench(
+        more_knobs={"x_mm": KnobConfig((-9.0, 9.0), pv="m")}, readback_lag_s=0.001, move_timeout_s=20.0
+    )
     fields = {"m.RBV": 0.0, "m.VAL": 0.0, "m.DMOV": 1.0, "m.SET": 0, "m.LLM": -5.0, "m.HLM": 5.0}
     fields |= {"m.SEVR": 0, "m.SPMG": 3, "m.DISV": 1}
     fields |= {f"m.{name}": 0 for name in ("STAT", "MSTA", "DISP", "DISA", "STUP", "LVAL")}

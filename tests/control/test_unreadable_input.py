@@ -7,6 +7,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from beamloop.config.cluster import Node
 from beamloop.config.instrument import KnobConfig
 from beamloop.control import agent_node
 from beamloop.control.agent import command_log, settling
@@ -253,5 +254,10 @@ def test_the_rate_is_stored_with_the_first_epoch_and_another_is_refused():
         with pytest.raises(InputError, match=r"rate_hz = 10000.*beamloop experiment new"):
             (edited := EpochMap(5000.0)).apply(entries, None)
         assert not edited.epochs
+        standby = Node("standby", "agent", "standby:1")
+        cluster = replace(bench.cluster, detector=replace(bench.cluster.detector, rate_hz=5000.0))
+        with pytest.raises(ExceptionGroup) as ended:
+            await asyncio.wait_for(agent_node.run(bench.world.host("standby"), cluster, standby), 5)
+        assert ended.group_contains(InputError, match="rate_hz")
 
     bench.run(story)

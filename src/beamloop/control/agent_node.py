@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from typing import NoReturn
 
 from beamloop.config.cluster import Cluster, Node
@@ -13,6 +13,7 @@ from beamloop.control.agent.readings import require_numeric_distance
 from beamloop.control.agent.restoring import Restorer
 from beamloop.control.agent.tenure import Tenure, resume
 from beamloop.control.agent.witness import Witness
+from beamloop.control.epoch_map import RATE_KEY, require_rate
 from beamloop.control.lease import Lease, lead
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.members.steward import Steward
@@ -20,7 +21,7 @@ from beamloop.control.readable import storable_cell
 from beamloop.control.steering import CommandDecided, SubmitCommand
 from beamloop.control.store import open_store
 from beamloop.control.store.protocol import SEAL_KEY
-from beamloop.errors import BeamloopError, Refused
+from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.indexing import NO_CELL, Indexer
 from beamloop.net.calls import Router, keep_trying
 from beamloop.net.health import Health, answer_health
@@ -31,6 +32,7 @@ log = logging.getLogger(__name__)
 
 LEASE = "agent"
 SEAL_POLL_S = 0.1
+RATE_POLL_S = 1.0
 READ_AHEAD_EVERY_S = 10.0
 OTHER_PAST = (
     "witness: {} changes to the epoch map are of another past, as when the hutch was put back from a backup. They "
@@ -75,6 +77,7 @@ class Agent:
         ):
             tasks.create_task(self._keep_restoring())
             tasks.create_task(self._steward.run())
+            tasks.create_task(self._check_rate())
             tasks.create_task(keep_trying(self._read_ahead, READ_AHEAD_EVERY_S))
             await lead(self._host, self._store, LEASE, self._serve, self._cluster.nodes("agent"))
 
@@ -96,6 +99,14 @@ class Agent:
         """So that a restore has little of the witness left to read, and another past is noticed."""
         testimony, _ = await self._witness.gather()
         self._set_apart = testimony.set_apart
+
+    async def _check_rate(self) -> None:
+        """A standby that could not take over must say so now."""
+        while True:
+            with suppress(Unreachable):
+                if stored := await self._store.get(RATE_KEY):
+                    return require_rate(stored, self._cluster.detector.rate_hz)
+            await asyncio.sleep(RATE_POLL_S)
 
     async def _keep_restoring(self) -> NoReturn:
         restorer = None
