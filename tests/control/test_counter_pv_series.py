@@ -1,0 +1,52 @@
+"""When a `counter_pv` is believed to count the newest series."""
+
+import pytest
+
+from beamloop.control.agent.evidence import Span
+from beamloop.control.epics.counter import ImageCount
+from beamloop.control.instrument import Series
+
+
+def readings(story, seconds, lag_s=0.3):
+    """`story(t)` gives the PV's value and the gateway's list, or None while the gateway is silent."""
+    count = ImageCount(lag_s)
+    told = ((tick / 20, story(tick / 20)) for tick in range(20 * seconds))
+    return [joined for t, it in told if it and (joined := count.join(*it, Span(t, t)))]
+
+
+def test_series_that_follow_each_other_within_the_lag_are_all_listed():
+    listed = readings(lambda t: (0, tuple(Series(str(n), 0, 20) for n in range(int(t / 0.25) + 1))), 5)
+    assert {joined[-1].id for joined in listed} == {str(n) for n in range(1, 20)}
+
+
+def test_frames_that_never_reach_the_gateway_are_counted_until_the_pv_is_reset():
+    listed = readings(lambda t: (round(100 * t) % 400, (Series("a", 0, min(round(100 * t), 100)),)), 9)
+    assert listed[-1][-1].captured == 395
+
+
+@pytest.mark.parametrize("stalls", [False, True])
+def test_the_pv_of_a_later_series_does_not_hide_a_backlog(stalls):
+    def story(t):
+        arrived = min(round(30 * t), 60 if stalls else 1000) + 1
+        behind_s = 0.0 if stalls and t > 2 else 16.0
+        return 600 + round(100 * t), (
+            Series("a", 0, arrived, late_below=arrived, late_s=16.0, behind_s=behind_s),
+        )
+
+    assert all(series.captured == series.late_below for [series] in readings(story, 5))
+
+
+def test_a_reset_that_falls_into_a_gap_in_the_readings_adds_nothing_to_the_last_series():
+    def story(t):
+        if not 1 < t < 4:
+            return (min(round(100 * t), 50) if t <= 1 else round(100 * t) - 100), (
+                Series("a", 0, min(round(100 * t), 50)),
+            )
+        return None
+
+    assert readings(story, 5)[-1][-1].captured == 50
+
+
+def test_series_are_listed_but_not_vouched_for_while_the_pv_is_silent():
+    [series] = readings(lambda t: (None, (Series("a", 0, 7),)), 1)[0]
+    assert series.captured == 7 and series.behind_s > 1
