@@ -153,8 +153,9 @@ class Session:
             and all(result["state"] == "final" for result in results[:-1])
             and (results[-1]["state"] == "final" or not results[-1]["edge"]["coverage"]["captured"])
             and all(
-                node["gauges"].get("backlog_batches", 0) == 0
+                node["gauges"].get("backlog_batches") == 0
                 for node in await self.clients.get("/nodes", 3) or []
+                if node["role"] == "archive" and node["state"] != "retired"
             )
             and await self.faults.repaired()
         )

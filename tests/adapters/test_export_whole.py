@@ -2,11 +2,13 @@
 
 import asyncio
 import csv
+import json
 import resource
 import shutil
 import subprocess
 import sys
 import tarfile
+import time
 from contextlib import closing, contextmanager
 
 import h5py
@@ -23,6 +25,7 @@ from beamloop.model.epochs import Epoch
 from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
 from beamloop.net.access import host_in
 from beamloop.storage.client import LogClient
+from beamloop.storage.offline import read_folder
 from tests.adapters.test_deflate import blob_of
 from tests.releases.test_opening import RELEASES, expected, exported_hits, folder, run  # noqa: F401
 
@@ -179,3 +182,23 @@ def test_a_folder_takes_only_one_of_two_old_beam_times_that_share_an_identity(fo
     with pytest.raises(AssertionError, match="another beam time"):
         run(folder, "export")
     assert exported_hits(folder / "export") == expected["hits"]
+
+
+def test_a_slow_task_does_not_replace_the_files_of_a_later_indexing_version(folder):
+    run(folder, "export")
+    for path in folder.glob("export/.progress/0*.json"):
+        receipt = json.loads(path.read_text())
+        receipt["basis"] |= {"version": 1, "meaning": "under a corrected cell"}
+        path.write_text(json.dumps(receipt))
+    before = {path: path.stat().st_mtime_ns for path in folder.glob("export/epoch_*")}
+    run(folder, "export")
+    assert {path: path.stat().st_mtime_ns for path in folder.glob("export/epoch_*")} == before
+
+
+def test_served_nodes_make_no_copies(folder):
+    for path in folder.glob("data/edge1/*"):
+        path.unlink()
+    with served(folder):
+        run(folder, "export", "--no-pixels")
+        time.sleep(1)
+    assert not list(read_folder(folder / "data/edge1", [Kind.FRAMES]))

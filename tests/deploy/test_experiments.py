@@ -137,6 +137,14 @@ def test_an_earlier_experiment_is_not_started_without_its_nodes(run, tmp_path, m
     assert kept.read_bytes() == before
 
 
+def test_a_name_is_not_used_again_although_this_machine_has_deleted_its_data(run, tmp_path):
+    for name in "lyso", "other":
+        collect(tmp_path)
+        run("experiment", "new", name)
+    assert run("experiment", "delete", "lyso", "--yes")[0] == 0
+    assert "Choose a new name" in run("experiment", "new", "lyso")[1]
+
+
 def test_the_lines_that_init_prints_can_be_pasted(run, tmp_path):
     words = shlex.split(
         run("init", "beam time", "--edge", "127.0.24.2", "--edge", "127.0.24.3")[1].partition("steer:")[2]

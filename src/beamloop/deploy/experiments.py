@@ -5,6 +5,7 @@ Each function sees only this machine's part of an experiment.
 
 import datetime
 import fcntl
+import json
 import os
 import re
 import shutil
@@ -23,7 +24,7 @@ from beamloop.net.access import experiments_here, members_here
 from beamloop.net.stamps import files_in, prevailing
 
 KEPT_FILE = ".cluster.toml"  # The cluster file that the experiment last ran with.
-_KEY = re.compile(r"""^[ \t]*(["']?)experiment\1[ \t]*=[ \t]*("[^"]*"|'[^']*')""", re.MULTILINE)
+_KEY = r"""^[ \t]*(["']?){}\1[ \t]*=[ \t]*("[^"]*"|'[^']*'|\[[^\]]*\])"""
 
 
 class Experiment(msgspec.Struct, frozen=True):
@@ -79,6 +80,10 @@ def start_next(cluster_file: Path, name: str) -> Cluster:
         raise InputError(
             f"The experiment {name} has data in {following.experiment_folder}. Choose a new name."
         )
+    if name in current.earlier_experiments:
+        raise InputError(
+            f"There has been an experiment {name}, whose data other machines may hold. Choose a new name."
+        )
     with ExitStack() as locks:
         if not _lock_folders(current, locks):
             raise InputError(
@@ -87,10 +92,16 @@ def start_next(cluster_file: Path, name: str) -> Cluster:
         if not (current.experiment_folder / KEPT_FILE).exists():
             keep_cluster_file(current)
         write_nodes(nodes_in_service(current, members_here(current)), cluster_file)
-        text, line = cluster_file.read_bytes().decode("utf-8-sig"), f'experiment = "{name}"'
-        edited, count = _KEY.subn(line, text, count=1)
+        text = cluster_file.read_bytes().decode("utf-8-sig")
+        earlier = [
+            it for it in dict.fromkeys([*current.earlier_experiments, current.experiment]) if it != name
+        ]
+        for key, value in ("earlier_experiments", earlier), ("experiment", name):
+            line = f"{key} = {json.dumps(value)}"
+            edited, count = re.subn(_KEY.format(key), line, text, count=1, flags=re.MULTILINE)
+            text = edited if count else f"{line}\n{text}"
         try:
-            cluster_file.write_bytes((edited if count else f"{line}\n{text}").encode())
+            cluster_file.write_bytes(text.encode())
         except OSError as error:
             raise InputError(f"Cannot write {cluster_file}: {error.strerror}.") from None
     return read_cluster(cluster_file)

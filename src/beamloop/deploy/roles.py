@@ -30,7 +30,10 @@ _MODULE_OF: dict[Role, str] = {
 
 
 async def _serve_log(host: Host, cluster: Cluster, node: Node) -> None:
-    """An edge or archive node that only answers for what it has stored, and so has no kernels to load or compile."""
+    """An edge or archive node that only answers for what it has stored.
+
+    It repairs nothing, since a peer that is served later is not lost, and the disk may be the next experiment's too.
+    """
     from beamloop.control.keeping import Keeper
     from beamloop.storage.service import Storage
 
@@ -38,7 +41,7 @@ async def _serve_log(host: Host, cluster: Cluster, node: Node) -> None:
     if node.role == "edge":
         Keeper(host, storage.router)
     answer_health(storage.router, lambda: Health(members=host.membership.members.known))
-    await storage.run()
+    await storage.run(tend=False)
 
 
 async def _serve_sqlite(host: Host, cluster: Cluster, node: Node) -> None:

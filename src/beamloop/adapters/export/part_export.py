@@ -48,8 +48,18 @@ class PartExporter:
             if not taken:
                 return None
             held = await self._source.locate(part)
-            basis = Basis(self._meaning(subject), self._pixels, part.end_frame, BatchSet.union(held.values()))
+            basis = Basis(
+                self._meaning(subject),
+                part.epoch.indexing.version,
+                self._pixels,
+                part.end_frame,
+                BatchSet.union(held.values()),
+            )
             older = self._receipts.of(part)
+            if older and older.basis.version > basis.version:
+                if older.basis.end_frame >= basis.end_frame and older.basis.pixels >= basis.pixels:
+                    return older
+                raise BeamloopError("Its files are of a later indexing version. Export again.")
             if older and part.number == 0 and not part.divided and older.basis.end_frame > part.end_frame:
                 # The epoch has grown since this process read the map, and may have several parts by now.
                 basis = replace(basis, meaning=older.basis.meaning)

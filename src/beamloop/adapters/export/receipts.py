@@ -16,6 +16,7 @@ class Basis(msgspec.Struct, frozen=True):
     """What was known when a part's hits were looked for."""
 
     meaning: str  # A digest of the geometry, the cell, the names of the files and the release.
+    version: int  # Of the indexing.
     pixels: bool
     end_frame: int
     batches: BatchSet  # All that may have had rows of it. An id never names other content.

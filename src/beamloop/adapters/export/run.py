@@ -113,7 +113,11 @@ async def _export_parts(
                 continue
             if receipt := await exporter.export(part):
                 done[number].append(receipt)
-                if receipt.found and number != NO_EPOCH:
+                if (
+                    receipt.found
+                    and number != NO_EPOCH
+                    and receipt.basis.version == part.epoch.indexing.version
+                ):
                     await exporter.setups.write(exporter.subject_of(part))
             else:
                 waiting.append(part)
@@ -164,7 +168,11 @@ def _lacks(number: int, its: list[Receipt], result: Result | None) -> Iterator[s
     # Published hits leave out those that were screened, so they alone could not show every lack.
     elif result and (frames := sum(it.frames for it in its)) < result.edge.coverage.included:
         yield f"epoch {number} has the hits of {frames:,} of {result.edge.coverage.included:,} frames"
-    if result and indexed < result.remote.indexed:
+    if (
+        result
+        and indexed < result.remote.indexed
+        and all(it.basis.version == result.indexing.version for it in its)
+    ):
         yield f"epoch {number} has the lattices of {indexed:,} of {result.remote.indexed:,}"
 
 

@@ -79,6 +79,7 @@ def strain_size(bases: Floats, reference: Floats) -> Floats:
 
 def near_symmetries(reduced: Floats, strain: float) -> Floats:
     """Whole-number changes of basis that keep the hand, and the shape to within `strain`."""
+    strain += 1e-9  # Without strain, rounding alone must not rule out the identity.
     steps = np.array(list(itertools.product((0, 1, -1), repeat=3)), float)
     lengths = np.linalg.norm(steps @ reduced, axis=1)
     alike = [steps[abs(lengths / np.linalg.norm(vector) - 1) <= strain] for vector in reduced]
