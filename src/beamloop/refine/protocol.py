@@ -204,6 +204,9 @@ def unpack_outcomes(done: WorkDone, payload: Buffer) -> Records:
     row_bytes = len(done.held_s) * OUTCOME.itemsize
     if len(payload) >= row_bytes:
         rows = np.frombuffer(payload[:row_bytes], OUTCOME)
+        known = rows["status"] == np.where(rows["n_crystals"], Status.INDEXED.value, Status.FAILED.value)
+        if not known.all() or (rows["reason"] & REASON_BITS).max(initial=0) > max(Reason):
+            raise Corrupt("An outcome has an unknown status or reason.")
         if int(rows["n_crystals"].sum()) * CRYSTAL.itemsize == len(payload) - row_bytes:
             return Records(Kind.OUTCOMES, done.run, rows, np.frombuffer(payload[row_bytes:], CRYSTAL))
     raise Corrupt("The crystal counts of some outcomes do not match their crystals.")
@@ -212,8 +215,6 @@ def unpack_outcomes(done: WorkDone, payload: Buffer) -> Records:
 def unpack_answers(done: WorkDone, payload: Buffer) -> list[Answer]:
     records = unpack_outcomes(done, payload)
     frames, reasons, counts = (records.rows[name].tolist() for name in ("frame", "reason", "n_crystals"))
-    if unknown := {reason & REASON_BITS for reason in reasons} - set(Reason):
-        raise Corrupt(f"An outcome has the unknown reason {max(unknown)}.")
     return [
         Answer(
             frame,
