@@ -10,6 +10,8 @@
 
 Three attempts failed, each on a test that is kept. Taking the last image before a quiet stream for punctual trusted a whole series that a stall had held back. Judging the pace by the sum over all series let the end of a burst cancel the drain after it. Dividing the window by the number of images hid a single old one.
 
+A fourth failed on the case itself. After a restart the backlog was of unknown age, so it opened a transition in which nobody could steer. The agent bounds it by the last frame that it has counted, unless the gateway has misjudged that one.
+
 **Test.** `tests/adapters/test_dectris_lateness.py`.
 
 **Cost.** A series' first counts come after 0.8 s. After a backlog of unknown depth, results are stale for 3 s more. `Series` has a new field. A drain of under 2.5% of the frame rate (1% after a backlog that was seen) still passes for punctual: see 3.18.

@@ -78,6 +78,7 @@ def test_a_backlog_that_drains_slowly_never_counts_under_the_next_setting(cause,
             await asyncio.sleep(2)
             beamline.world.start("gateway")
         await asyncio.sleep(4)
+        assert cause == "burst" or beamline.seen.current.kind == "steady"  # So it can still be steered.
         beamline.jet_um = 1.0
         await taking
         await beamline.counts_when_final()

@@ -84,6 +84,10 @@ class Count:
         self._next, self._next_came = self._newest, False
         return True
 
+    @property
+    def misjudged(self) -> bool:
+        return bool(self._newest.origin and self._newest.origin.refuted)
+
     def waiting_s(self, now: float) -> float:
         """How late the images that have come, and are not counted, are by now."""
         return max(self._next.delay_s(now) - self._allowed_s, 0.0) if self.captured < self.seen else 0.0

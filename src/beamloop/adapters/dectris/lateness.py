@@ -38,6 +38,7 @@ class Origin:
     surely_after: float  # Rests on no belief about these images.
     time_s: float  # Of the newest image.
     seen_at: float
+    refuted: bool = False  # Its images were taken for punctual, and later ones showed that they were not.
 
     @property
     def doubt_s(self) -> float:
@@ -92,6 +93,7 @@ class Lateness:
         elif origin.doubt_s >= -_SURPRISE_S:
             origin.earliest = max(origin.earliest - drift_s, origin.latest)
         else:
+            origin.refuted = True
             origin.earliest = origin.surely_after if origin.surely_after <= origin.latest else -math.inf
             if origin is self._origin and origin.doubt_s > QUIET_S:
                 self._doubt(now, wary=True)

@@ -189,6 +189,7 @@ class SeriesBook:
             late_below=count.late_below,
             late_s=count.worst_s,
             behind_s=min(behind_s, UNKNOWN_DELAY_S),
+            misjudged=count.misjudged,
             warnings=tuple(entry.warnings.values()),
             may_grow=may_grow,
             header=entry.arming.header,

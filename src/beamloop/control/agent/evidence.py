@@ -8,9 +8,13 @@ import math
 from collections import deque
 from typing import NamedTuple
 
-from beamloop.config.instrument import InstrumentConfig
-from beamloop.control.instrument import KnobReading, Setting
+from msgspec.structs import replace
 
+from beamloop.config.instrument import InstrumentConfig
+from beamloop.control.instrument import KnobReading, Series, Setting
+from beamloop.model.epochs import Watermark
+
+INHERITED_LAG_S = 3600.0  # Nobody knows how old the count is that a predecessor left.
 MAX_COUNTS = 4096  # When full, the newest is replaced: boundaries get coarser, never wrong.
 
 
@@ -61,6 +65,48 @@ class Counts:
         while self._readings and self._readings[0][0].sent - self._lag_s < time:
             self._readings.popleft()
         return self._readings[0][1] if self._readings else None
+
+
+class CaptureTimes:
+    """The earliest that frames can have been captured, by a counter that may report them late."""
+
+    def __init__(self, lag_s: float, now: float) -> None:
+        self.behind_s = 0.0  # Beyond its lag, in the latest reading.
+        self.uncounted_after = now - INHERITED_LAG_S  # Of the frames beyond the count.
+        self._lag_s = lag_s
+        self._newest_after = -math.inf  # Of the newest counted frame, and so of every later one.
+        self._late_below, self._late_after = (0, 0), now  # Of the latest late frames, with their run.
+
+    def note(self, series: Series, run: int, counted: int, read_at: float, *, lately: bool) -> float | None:
+        """If the frames that it has beyond `counted` are late, the earliest that they were captured.
+
+        The reading before was asked for at `read_at`. `lately`: no lateness can have passed unseen since.
+        """
+        self.behind_s = series.behind_s
+        if series.captured <= counted:
+            return None
+        if series.late_below <= counted:
+            self._newest_after = max(self._newest_after, self.uncounted_after)
+            return None
+        if not (self.behind_s and lately):
+            self.behind_s = max(self.behind_s, series.late_s)
+        earliest = read_at - self._lag_s - self.behind_s
+        self._newest_after = self._late_after = (
+            earliest if series.misjudged else max(earliest, self._newest_after)
+        )
+        self._late_below = run, series.late_below
+        return self._late_after
+
+    def renew(self, read_at: float) -> None:
+        """All that this reading has listed is counted."""
+        self.uncounted_after = read_at - self._lag_s - self.behind_s
+
+    def added_to(self, mark: Watermark) -> Watermark:
+        if self._late_below[0] != mark.run:
+            return mark
+        return replace(
+            mark, late_below=self._late_below[1], late_s=max(self.uncounted_after - self._late_after, 0.0)
+        )
 
 
 def differing(config: InstrumentConfig, wanted: Setting, readback: Setting) -> list[str]:

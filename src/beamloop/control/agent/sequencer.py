@@ -23,7 +23,7 @@ from beamloop.control import reduction
 from beamloop.control.agent import corrections
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import CommandLog
-from beamloop.control.agent.evidence import Span, differing, unmoved
+from beamloop.control.agent.evidence import CaptureTimes, Span, differing, unmoved
 from beamloop.control.agent.leaps import BEYOND_RANGE, FALLEN, MAX_FRAME, Leaps
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
 from beamloop.control.agent.rests import Rests
@@ -40,7 +40,6 @@ from beamloop.model.indexing import Indexer, Reindex
 from beamloop.model.tags import Tagging
 
 SERIES_WAITS_S = 1.0  # At most, from the beginning of a rest that is being confirmed.
-INHERITED_LAG_S = 3600.0  # Nobody knows how old the count is that a predecessor left.
 BLIND_S = 2.0  # After so long without a readback, frames are counted in a transition.
 STILL_WITHIN_S = 0.2  # Only so recent a readback proves that a stop is not needed.
 CAUGHT_UP_S = 0.06  # Two beats. What the watermark trails by beyond the lags goes to the next transition.
@@ -72,9 +71,7 @@ class Sequencer:
         self._trusted_from = now + config.readback_lag_s
         self._series_ended = self._counted = False
         self._inherited_count_at = now - timeline.count_age_s()
-        # The frames beyond the count were captured after this, and so were the counter's latest late frames.
-        self._uncounted_after = now - INHERITED_LAG_S
-        self._late_below, self._late_after, self._behind_s = (0, 0), now, 0.0
+        self._times = CaptureTimes(config.counter_lag_s, now)
         self._unsaved_from: tuple[int, int] | None = None
         self._series_waits_until = now
         self._vouched_at = -math.inf
@@ -96,13 +93,9 @@ class Sequencer:
         return self.timeline.epoch is not None and self.timeline.epoch.kind == "steady"
 
     def watermark(self, now: float) -> Watermark | None:
-        mark = self.timeline.next_watermark(
-            now - self._uncounted_after, {} if self.steady else self._readback
-        )
-        if mark and self._late_below[0] == mark.run:
-            late_s = max(self._uncounted_after - self._late_after, 0.0)
-            mark = replace(mark, late_below=self._late_below[1], late_s=late_s)
-        return mark and replace(mark, unsaved_from=self._unsaved_from)
+        readback = {} if self.steady else self._readback
+        mark = self.timeline.next_watermark(now - self._times.uncounted_after, readback)
+        return mark and replace(self._times.added_to(mark), unsaved_from=self._unsaved_from)
 
     def on_counter(self, listed: tuple[Series, ...], span: Span) -> None:
         timeline = self.timeline
@@ -125,10 +118,10 @@ class Sequencer:
                     return
                 still_listed, self._series_ended, may_grow = True, series.ended, series.may_grow
         self._counted_at, self._counted = span.sent, True
-        if still_listed:
-            self._uncounted_after = span.sent - self._config.counter_lag_s - self._behind_s
         self._unsaved_from = _oldest_unsaved(listed, self.head.runs)
-        if not still_listed:
+        if still_listed:
+            self._times.renew(span.sent)
+        else:
             timeline.counts.add(span, timeline.counts.captured)
         if timeline.epoch and not timeline.open and timeline.counts.captured > timeline.frame:
             self._interrupt("restart")
@@ -353,22 +346,22 @@ class Sequencer:
 
     def _count(self, series: Series, span: Span) -> None:
         counts = self.timeline.counts
-        captured_before, late_s, lag_s = counts.captured, series.behind_s, self._config.counter_lag_s
-        if series.late_below > counts.captured and series.captured > counts.captured:
-            if not late_s or not self._counted or span.received > self._counted_at + BEHIND_KEPT_S:
-                late_s = max(late_s, series.late_s)
-            self._late_below = self.timeline.run, series.late_below
-            self._late_after = self._counted_at - lag_s - late_s
-            if self.steady and self._late_after < self._steady_since:
+        captured_before, lately = (
+            counts.captured,
+            self._counted and span.received <= self._counted_at + BEHIND_KEPT_S,
+        )
+        earliest = self._times.note(
+            series, self.timeline.run, captured_before, self._counted_at, lately=lately
+        )
+        late_s = self._times.behind_s and self._times.behind_s + LATE_MARGIN_S
+        if earliest is not None:
+            if self.steady and earliest < self._steady_since:
                 self._interrupt("late")
                 self._write(span.received)
-            counts.add_late(Span(self._counted_at, span.received), captured_before, late_s + LATE_MARGIN_S)
-            counts.add(Span(span.sent - late_s - LATE_MARGIN_S, span.received), series.captured)
+            counts.add_late(Span(self._counted_at, span.received), captured_before, late_s)
         elif late_s:
-            counts.add_late(span, series.captured, late_s + LATE_MARGIN_S)
-        else:
-            counts.add(span, series.captured)
-        self._behind_s = late_s
+            counts.retract()
+        counts.add(Span(span.sent - late_s, span.received), series.captured)
         redated = self.timeline.date(captured_before)
         checked = self.timeline.note_header(series.header)
         if (series.warnings and self.timeline.warn(series.warnings)) or redated or checked:
