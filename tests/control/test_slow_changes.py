@@ -1,0 +1,80 @@
+"""Settled frames stay out of transitions while a change is slow to come."""
+
+import asyncio
+
+import pytest
+
+from beamloop.control.agent.devices import Devices
+from tests.control.bench import RATE_HZ, Bench
+from tests.control.test_reduction import Hutch, slow_down_loading
+
+
+def in_transitions_s(bench, since):
+    ended = [it for it in bench.map.epochs[since:] if it.kind == "transition"]
+    return sum(it.end_frame - it.first_frame for it in ended) / RATE_HZ
+
+
+@pytest.mark.parametrize("gap_s", [0.0, 0.2])
+def test_a_new_series_does_not_send_a_whole_load_to_a_transition(tmp_path, monkeypatch, gap_s):
+    hutch = Hutch(tmp_path)
+
+    async def story():
+        before = hutch.map.current.number
+        slow_down_loading(monkeypatch, 3.0)
+        await hutch.send(id="load", set={"min_peaks": 15.0})
+        await asyncio.sleep(0.5)
+        hutch.instrument.restart(gap_s)
+        await asyncio.sleep(4)
+        assert ((await hutch.decision("load")).state, hutch.map.current.setting["min_peaks"]) == (
+            "settled",
+            15,
+        )
+        assert in_transitions_s(hutch, before) < 0.3
+
+    hutch.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="With a gateway that takes over 20 ms to answer, a move costs the longest lag."
+)
+def test_a_gateway_that_answers_slowly_costs_no_settled_frames(monkeypatch):
+    bench, read = Bench(), Devices._read_gateway
+
+    async def slowly(devices, gateway, term):
+        call = gateway.call
+
+        async def late(*arguments, **keywords):
+            await asyncio.sleep(0.06)
+            return await call(*arguments, **keywords)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(gateway, "call", late)
+            return await read(devices, gateway, term)
+
+    async def story():
+        before = bench.map.current.number
+        monkeypatch.setattr(Devices, "_read_gateway", slowly)
+        await asyncio.sleep(1)
+        await bench.change(set={"jet_um": 5.0})
+        assert in_transitions_s(bench, before) < bench.instrument.move_s + 0.15
+
+    bench.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="A nudge that begins between the same two readings as a move shares its stamp."
+)
+def test_a_nudge_at_the_very_start_of_a_move_has_its_lag():
+    bench = Bench()
+    move = bench.instrument.move
+
+    def move_and_nudge(command, targets):
+        move(command, targets)
+        bench.instrument.turn("sample", "lysozyme")
+
+    async def story():
+        bench.instrument.move = move_and_nudge
+        await bench.change(set={"jet_um": 5.0})
+        await asyncio.sleep(1)
+
+    bench.run(story)
