@@ -13,7 +13,7 @@ from beamloop.storage import segment as files
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.log import Log
-from beamloop.storage.parity import covers
+from beamloop.storage.parity import PAGE_BYTES, covers
 from beamloop.storage.placement import in_order_of_preference
 from beamloop.storage.service import Storage
 from tests.archive.test_trimming import health_of
@@ -199,6 +199,28 @@ def test_a_segment_of_a_summarised_volume_that_was_cut_short_is_not_vouched_for_
         return list(log.batches)
 
     assert world.run(story()) == [BatchId(5, 1)]
+
+
+def test_damage_beyond_parity_with_no_other_copy_costs_only_the_pixels_that_it_touches():
+    site = Site(edges=2, hit_bytes=3 * PAGE_BYTES)
+
+    async def story():
+        await site.start(lanes=1)
+        await site.beam(0.2, frames=30)
+        await asyncio.sleep(7)
+        site.world.wipe("edge1")
+        (data,) = (it for name, it in site.world.disks["edge0"].files.items() if name.endswith(".segment"))
+        for page in 10, 18:  # Of one group, and among the pixels of the first batch.
+            data[page * PAGE_BYTES : (page + 1) * PAGE_BYTES] = (
+                bytes(range(256)) * 16 if page == 10 else bytes(PAGE_BYTES)
+            )
+        site.world.start("edge1")
+        await asyncio.sleep(10)
+
+    site.world.run(story())
+    assert site.fewest_copies(whole=False) == 2
+    holders = site.holders()
+    assert [frame for frame in site.saved_at if len(holders[frame]) < 2] == [9, 15, 18]
 
 
 def test_an_orderly_stop_writes_the_parity_of_the_last_batches():

@@ -58,12 +58,15 @@ def retire(
     one_rack: Annotated[
         bool, typer.Option("--one-rack", help="Accept that the nodes that stay are all in one rack.")
     ] = False,
+    keep_disk: Annotated[
+        bool, typer.Option("--keep-disk", help="Accept that earlier experiments stay on its disk.")
+    ] = False,
     wait: Wait = True,
 ) -> None:
     """Give a node nothing new, and copy all that it holds until two other nodes have it."""
     from beamloop.control.members.protocol import RetireNode
 
-    begun = _change(cluster_file, RetireNode(name, dead, powered_off, one_rack), wait)
+    begun = _change(cluster_file, RetireNode(name, dead, powered_off, one_rack, keep_disk), wait)
     if wait and (dead or powered_off or begun.entry.may_run):
         print(
             f"{name} is retired. Keep its disk: it did not answer, so it may hold frames that no other node has. "

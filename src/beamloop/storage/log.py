@@ -24,7 +24,7 @@ from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.commit_times import CommitTimes
 from beamloop.storage.precedence import Precedence
-from beamloop.storage.segment import ENTRY, Segment
+from beamloop.storage.segment import ENTRY, Remains, Segment
 from beamloop.storage.space import Space
 from beamloop.storage.volumes import Volumes
 
@@ -35,6 +35,7 @@ MAX_WAITING_BYTES = 512 << 20  # Beyond it, appends are refused.
 MAX_READ_BATCHES = 256
 MAX_LISTED_BATCHES = 512
 CACHED_INDEXES = 32
+MOST_REMAINS = 128  # Batches. Further ones are not salvaged.
 PROBE_NAME = "probe"
 HUNG_AFTER_S = 10.0  # A disk that leaves a write or a read unanswered for so long has failed.
 
@@ -54,6 +55,7 @@ class Log:
         self.disk_error = ""  # `upkeep` clears it.
         self.mended_batches = 0
         self.damaged_batches = 0  # Beyond mending.
+        self.remains: dict[BatchId, Remains] = {}  # Of those, for `salvage` to take.
         self.times = CommitTimes()
         self._waiting: list[_Append] = []
         self._waiting_bytes = 0
@@ -210,6 +212,13 @@ class Log:
             self._set_aside(segment, error)
             return []
         found = [batch for batch in batches if batch]
+        if certain and len(found) < len(batches):  # Before the file is written anew without them.
+            missing = entries[[batch is None for batch in batches]][
+                : max(MOST_REMAINS - len(self.remains), 0)
+            ]
+            with suppress(OSError, Corrupt):
+                remains = await self.on_disk(files.remains_of, self.host.disk, segment, missing)
+                self.remains.update(remains)
         if n_mended or len(found) < len(batches):
             self._note_damage(segment, n_mended)
         if len(found) < len(batches):

@@ -80,14 +80,27 @@ def covers(parity: bytes, size_bytes: int) -> bool:
     return parity.startswith(header) and xxhash.xxh3_64_digest(memoryview(parity)[:-8]) == parity[-8:]
 
 
+def sound_pages(data: bytes, parity: bytes) -> npt.NDArray[np.bool_]:
+    """For each page that the parity covers, whether it matches its checksum."""
+    size_bytes = _covered_bytes(parity) or 0
+    covered = np.frombuffer(data.ljust(size_bytes, b"\0"), np.uint8, size_bytes)
+    expected = np.frombuffer(parity[_HEADER.size :], "<u8", _n_pages(size_bytes))
+    return np.asarray(np.bitwise_count(expected ^ np.array(_checksums_of(covered), np.uint64)) <= 2)
+
+
+def _covered_bytes(parity: bytes) -> int | None:
+    """None unless it has the length that its header gives."""
+    size_bytes: int = sorted(_HEADER.unpack_from(parity.ljust(_HEADER.size))[1:])[1]
+    return size_bytes if len(parity) == parity_bytes(size_bytes) else None
+
+
 def mend(data: bytes, parity: bytes) -> bytes:
     """`data` with what the parity can put right put right. What was appended after the parity is kept as it is."""
-    size_bytes = sorted(_HEADER.unpack_from(parity.ljust(_HEADER.size))[1:])[1]
-    if len(parity) != parity_bytes(size_bytes):
+    if (size_bytes := _covered_bytes(parity)) is None:
         return data
     covered = np.frombuffer(data.ljust(size_bytes, b"\0"), np.uint8, size_bytes)
     expected = np.frombuffer(parity, "<u8", _n_pages(size_bytes), _HEADER.size)
-    wrong = np.flatnonzero(np.bitwise_count(expected ^ np.array(_checksums_of(covered), np.uint64)) > 2)
+    wrong = np.flatnonzero(~sound_pages(data, parity))
     if not len(wrong):
         return data.ljust(size_bytes, b"\0")
     pages = np.pad(covered, (0, -size_bytes % PAGE_BYTES)).reshape(-1, PAGE_BYTES)

@@ -18,11 +18,11 @@ import numpy.typing as npt
 import xxhash
 
 from beamloop.errors import Corrupt
-from beamloop.model.records import Table
+from beamloop.model.records import BatchId, Kind, Records, Table
 from beamloop.net.host import Disk
 from beamloop.storage.batch import MAGIC, VERSION, Batch, Header, OtherVersion
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.parity import PAGE_BYTES, Parity, covers, mend, parity_bytes
+from beamloop.storage.parity import PAGE_BYTES, Parity, covers, mend, parity_bytes, sound_pages
 
 SEGMENT_SUFFIX = ".segment"
 INDEX_SUFFIX = ".index"
@@ -56,6 +56,13 @@ class Reading(NamedTuple):
     batches: list[Batch | None]  # None where a batch could be neither read nor mended.
     n_mended: int = 0
     certain: bool = True  # No read failed, so what is missing is damaged for good.
+
+
+class Remains(NamedTuple):
+    """Of a batch of frames whose table is intact, and whose pixels are not."""
+
+    records: Records
+    sound: npt.NDArray[np.bool_]  # For each row, whether its own pixels are, or it has none.
 
 
 @dataclass(eq=False, slots=True)
@@ -211,7 +218,7 @@ def mended(disk: Disk, segment: Segment) -> tuple[bytes, bool]:
 
     Raises `OSError` if none of it can be read.
     """
-    parity = growing.pack() if (growing := segment.parity) else _stored_parity(disk, segment.name)
+    parity = _parity_of(disk, segment)
     try:
         data, certain = disk.read(segment.name), parity is not None
     except OSError:
@@ -277,6 +284,24 @@ def read_entries(disk: Disk, segment: Segment, entries: Table, pixels: bool) -> 
     return Reading(batches, n_damaged - batches.count(None), certain)
 
 
+def remains_of(disk: Disk, segment: Segment, entries: Table) -> dict[BatchId, Remains]:
+    """`entries` are of batches that could not be mended."""
+    parity = _parity_of(disk, segment) or b""  # First, so that it covers no more than is read.
+    data, found = mended(disk, segment)[0], {}
+    pages = sound_pages(data, parity)
+    # A page that the parity covers only in part has not been checked beyond that.
+    checked = len(pages) if covers(parity, len(data)) else max(len(pages) - 1, 0)
+    for name, start, end in _places(entries, pixels=True):
+        batch = _intact(memoryview(data[start:end].ljust(end - start, b"\0")), pixels=False)
+        if batch and batch.header.id == name and batch.header.kind == Kind.FRAMES and batch.header.whole:
+            sizes = (records := batch.records()).rows["pixel_bytes"].astype(np.int64)
+            ends = start + batch.header.table_end + np.cumsum(sizes)
+            spans = zip((ends - sizes) // PAGE_BYTES, -(-ends // PAGE_BYTES), strict=True)
+            sound = np.array([last <= checked and pages[first:last].all() for first, last in spans], bool)
+            found[batch.header.id] = Remains(records, sound | (sizes == 0))
+    return found
+
+
 def write(disk: Disk, name: str, batches: Iterable[Batch]) -> Segment:
     """A new, durable segment. If its parity and index cannot be written, they wait in it."""
     segment, data = Segment(name, unindexed=(entries := bytearray())), bytearray()
@@ -296,6 +321,10 @@ def write(disk: Disk, name: str, batches: Iterable[Batch]) -> Segment:
 def remove(disk: Disk, name: str) -> None:
     for file in (name, index_name(name), parity_name(name)):
         disk.remove(file)
+
+
+def _parity_of(disk: Disk, segment: Segment) -> bytes | None:
+    return growing.pack() if (growing := segment.parity) else _stored_parity(disk, segment.name)
 
 
 def _stored_parity(disk: Disk, name: str) -> bytes | None:

@@ -37,6 +37,7 @@ from beamloop.storage.protocol import (
     SaveBatch,
 )
 from beamloop.storage.repair import Repair
+from beamloop.storage.salvage import Salvage
 from beamloop.storage.scrub import ARCHIVE_SHARE, EDGE_SHARE, Scrub
 from beamloop.storage.streams import stream_kind
 from beamloop.storage.tables import FetchTables, pack_tables
@@ -105,6 +106,8 @@ class Storage:
                 scrub = Scrub(self.log, ARCHIVE_SHARE if self._node.role == "archive" else EDGE_SHARE)
                 for chore in (self._upkeep, self.repair, self._drain, scrub):
                     tasks.create_task(chore.run())
+            if tend and self._node.role == "edge":  # Only the hutch may make batches.
+                tasks.create_task(Salvage(self.log, self.peers, self._upkeep, self.writer).run())
 
     @property
     def trouble(self) -> str:

@@ -87,8 +87,8 @@ class Writer:
         own_s = self._log.times.sync_alone_s(self._host.now())
         return max([own_s, *(holdings.sync_s for holdings in first if holdings)])
 
-    async def save(self, pieces: Sequence[Records]) -> BatchId:
-        """Join pieces of one kind and run into a new batch, and store it."""
+    async def save(self, pieces: Sequence[Records], *, pixels: bool = True) -> BatchId:
+        """Join pieces of one kind and run into a new batch, and store it. Without `pixels`, as if it were trimmed."""
         if self._log.refusal:
             raise Refused(self._log.refusal)
         name = BatchId(self._streams[pieces[0].kind], next(self._sequences[pieces[0].kind]))
@@ -96,9 +96,10 @@ class Writer:
             (whole,) = pieces
             pieces = [signed(self._host.membership, name, whole)]
         if sum(len(piece.bulk) for piece in pieces) > HASH_IN_PLACE_BYTES:
-            await self.store([await self._host.offload(Batch.of, name, pieces)])
+            batch = await self._host.offload(Batch.of, name, pieces)
         else:
-            await self.store([Batch.of(name, pieces)])
+            batch = Batch.of(name, pieces)
+        await self.store([batch if pixels else batch.trimmed()])
         return name
 
     async def store(self, batches: Sequence[Batch], *, patient: bool = False) -> None:

@@ -21,6 +21,7 @@ class RetireNode(Message, frozen=True):
     dead: bool = False
     powered_off: bool = False  # The operator's word.
     one_rack: bool = False  # The operator accepts that all that stay are in one.
+    keep_disk: bool = False  # The operator knows that earlier experiments stay on it.
 
 
 class ChangeBegun(Message, frozen=True):

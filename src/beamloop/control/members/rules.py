@@ -107,6 +107,11 @@ def retired(cluster: Cluster, known: MemberList, request: RetireNode, answers: A
             )
         return replace(entry, stage=Stage.DEAD, may_run=may_run)
     _check_room(tier, staying, answers)
+    if entry.earlier_experiments and not request.keep_disk:
+        raise Refused(
+            f"{name} also holds a copy of {', '.join(entry.earlier_experiments)}, and only the running experiment is "
+            "drained. Move or delete those first, as docs/operating.md says, or give --keep-disk."
+        )
     racks = racks_of(tier)
     if (
         node.rack
