@@ -58,7 +58,7 @@ bottleneck and rich trains, in four seeds:
 
 For a disk, the rich quarter is 22 times its capacity, and 25 ms of it take 0.55 s. We found no order that keeps that fresh without choosing frames by their hits.
 
-At 0.6 of the rate, the end of a stretch waits 0.4 of a period, or 0.145 s. So the bound of 0.1 s that the outbox's test had under newest first cannot come back.
+At 0.6 of the rate, the end of a stretch waits 0.4 of a period, or 0.145 s. The bound of 0.1 s that the outbox's test had under newest first came back with three stretches a period (bugs/8.6-outbox-limit-was-loosened.md).
 
 ## How much a node may hold
 

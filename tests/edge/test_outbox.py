@@ -45,8 +45,7 @@ def test_an_edge_that_is_too_slow_saves_all_that_it_can_and_saves_it_fresh():
     delays_s, _ = run(lambda t: 0.6, seconds=30)
     late = [delay_s for offered_at, delay_s in delays_s.items() if offered_at >= 20]
     assert len(late) * STEP_S > 0.95 * 0.6 * 10
-    # A stretch arrives in 0.6 of a period and takes all of it to send, so its end waits 0.145 s, and then 0.03 s.
-    assert max(late) < 0.185
+    assert max(late) < 0.1
 
 
 def test_a_path_away_that_is_full_and_futile_rests_but_only_while_home_saves():

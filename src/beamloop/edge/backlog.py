@@ -11,6 +11,7 @@ each period goes ahead of the oldest blocks, and at the very last not even that.
 Once frames are lost whatever the order, it decides which are kept. A stretch that ended when its time was up would be
 short where hits are many, since they take longer. So the block that lies least deep in its period goes first, in
 whichever period that is. All stretches then end at the same depth, and each new one still goes first until it is there.
+Depth is counted within each of a few parts of a period, since the end of one long stretch would wait for all of it.
 """
 
 import math
@@ -31,6 +32,8 @@ OTHER_PERIODS_S = 0.3382, 0.3724, 0.3276, 0.3586, 0.3414, 0.3732, 0.3268
 OPENING_S = 0.8 * SLICE_S
 # A stretch shorter than this does nothing for freshness. So one that has got this share of the way is finished first.
 FRESH_STRETCH_S, NEARLY_SHARE = 0.56 * SLICE_S, 0.5
+# A lane that saves more than the openings keeps a stretch of each such part of a period, so that its frames wait less.
+PARTS, LATER_PART_SLOPE = 3, 0.25
 LIVE_S = 0.3  # A lane that is less behind than this takes blocks as they came.
 URGENT_SHARE, LAST_MOMENT_SHARE = 0.5, 0.8  # Of the resend window.
 # While blocks are being lost, one this close to the end of its window goes last, since the work may be in vain.
@@ -69,6 +72,7 @@ class Backlog:
         self._enough_frames = FRESH_STRETCH_S * rate_hz
         self._periods: list[Period] = []  # Those that have a block, in order.
         self._blocks: dict[Period, OrderedDict[int, Block]] = {}
+        self._parts: dict[tuple[Period, int], OrderedDict[int, Block]] = {}  # The same blocks.
         # By ticket: the period, and how many frames into it the block ends.
         self._places: dict[int, tuple[Period, float]] = {}
         self._added, self._added_work, self._taken_work = Pace(), Pace(), Pace()
@@ -90,7 +94,8 @@ class Backlog:
     def least_useful(self, now: float) -> Block:
         """The furthest into its period. If the backlog is shrinking, into the oldest period."""
         periods = self._periods[:1] if self.gaining(now) else self._periods
-        return max(map(self._last_of, periods), key=self._depth)
+        parts = (self._parts.get((period, part)) for period in periods for part in range(PARTS))
+        return max((next(reversed(blocks.values())) for blocks in parts if blocks), key=self._depth)
 
     def add(self, block: Block) -> None:
         period = block.run, math.floor(int(block.info["frame"][-1]) / self._period_frames)
@@ -100,12 +105,16 @@ class Backlog:
             self._blocks[period] = OrderedDict()
         self._blocks[period][block.ticket] = block
         self._places[block.ticket] = period, int(block.info["frame"][-1]) - period[1] * self._period_frames
+        self._parts.setdefault(self._part_of(block.ticket), OrderedDict())[block.ticket] = block
         self._added.note(at := max(block.queued_at, block.offered_at))
         self._added_work.note(at, _work_of(block))
         self._work += _work_of(block)
 
     def discard(self, ticket: int) -> None:
         if ticket in self._places:
+            del self._parts[part := self._part_of(ticket)][ticket]
+            if not self._parts[part]:
+                del self._parts[part]
             period, _ = self._places.pop(ticket)
             self._work -= _work_of(self._blocks[period].pop(ticket))
             if not self._blocks[period]:
@@ -151,7 +160,7 @@ class Backlog:
         depth = earlier_stage._depth(earlier_stage.next(now, overloaded=True))
         ahead = (
             takewhile(lambda block: self._depth(block) <= depth, blocks.values())
-            for blocks in self._blocks.values()
+            for blocks in self._parts.values()
         )
         return any(islice(chain.from_iterable(ahead), 1 + int(taken_per_s * ENOUGH_S), None))
 
@@ -217,14 +226,22 @@ class Backlog:
 
     def _shallowest(self, now: float) -> Block:
         """The newest period may be two blocks ahead, so that a steady lane does not keep going back for one."""
-        newest, *older = map(self._first_of, reversed(self._periods))
+        newest, *older = (
+            next(iter(self._parts[part].values())) for part in sorted(self._parts, reverse=True)
+        )
         while older and not self._in_time(older[-1], now):
             older.pop()
         other = min(older, key=self._depth, default=newest)
         return newest if self._depth(newest) <= self._depth(other) + 2 * len(newest.info) else other
 
     def _depth(self, block: Block) -> float:
-        return self._places[block.ticket][1]
+        """Into its part of its period. The later parts begin only behind the opening of the first."""
+        part, depth = divmod(self._places[block.ticket][1], self._period_frames / PARTS)
+        return max(depth, self._opening_frames + LATER_PART_SLOPE * depth) if part > 0 else depth
+
+    def _part_of(self, ticket: int) -> tuple[Period, int]:
+        period, depth = self._places[ticket]
+        return period, min(max(int(depth * PARTS / self._period_frames), 0), PARTS - 1)
 
     def _taken_per_s(self, now: float) -> float:
         while self._taken and self._taken[0][0] < now - PACE_OVER_S:
