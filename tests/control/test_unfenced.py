@@ -5,12 +5,14 @@ from contextlib import aclosing
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from beamloop.config.instrument import KnobConfig
 from beamloop.control.agent.evidence import Span
 from beamloop.control.agent.state import HEAD_KEY, Head
 from beamloop.control.epics.counter import ImageCount
 from beamloop.control.instrument import Series
+from beamloop.errors import Unreachable
 from tests.control.bench import Bench
 
 
@@ -42,6 +44,8 @@ def bench(monkeypatch):
             if "m.LLM" in names:
                 bench.checking.set()
             await asyncio.sleep(0.001)
+            if "images" in bench.away and "images" in names:
+                raise Unreachable("It is not connected.")
             return [fields[name] for name in names]
 
         async def write(self, name, value):
@@ -180,6 +184,19 @@ def test_a_stop_reaches_the_gateway_at_once_and_a_record_when_its_ioc_is_back(be
     bench.run(story)
 
 
+def test_a_series_gets_its_run_while_the_image_counter_is_away(bench):
+    instrument = replace(bench.cluster.instrument, counter_pv="images", counter_lag_s=0.01)
+    bench.cluster, bench.fields["images"] = replace(bench.cluster, instrument=instrument), 0
+
+    async def story():
+        bench.away.add("images")
+        bench.instrument.restart()
+        await asyncio.sleep(1)
+        assert bench.instrument.armings[-1].run == 2 and bench.map.watermark.lag_s > 1
+
+    bench.run(story)
+
+
 def test_a_target_past_the_records_own_limits_moves_no_knob_at_all(bench):
     async def story():
         epoch = await bench.change(set={"x_mm": 7.0, "jet_um": 1.0})
@@ -200,8 +217,8 @@ def test_the_image_counter_is_believed_only_for_the_series_that_it_counts():
     assert captured(0.2, 50, Series("a", 100, 125)) == 150
     assert captured(0.3, 2, Series("a", 100, 125)) == 150
     assert captured(0.4, 90, Series("a", 100, 125)) == 150
-    assert captured(0.5, 9000, Series("b", 0, 1)) is None
-    assert captured(0.55, 9000, Series("b", 0, 1)) is None
+    assert captured(0.5, 9000, Series("b", 0, 1)) == 1
+    assert captured(0.55, 9000, Series("b", 0, 1)) == 1
     assert captured(0.7, 8, Series("b", 0, 4)) == 8
-    assert captured(0.8, 9, Series("b", 0, 5, ended=True)) is None
+    assert count.join(9, (Series("b", 0, 5, ended=True),), Span(0.8, 0.8)) == (Series("b", 0, 9),)
     assert captured(1.0, 10, Series("b", 0, 5, ended=True)) == 10

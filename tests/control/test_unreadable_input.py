@@ -153,7 +153,9 @@ def test_a_huge_stamp_is_stored_short_and_still_tells_motions_apart():
     bench.run(story)
 
 
-@pytest.mark.parametrize("fields", [{"id": "x" * 2**20}, {"first_frame": 2**63}, {"late_s": math.nan}])
+@pytest.mark.parametrize(
+    "fields", [{"id": "x" * 2**20}, {"first_frame": 2**63}, {"late_s": math.nan}, {"behind_s": math.nan}]
+)
 def test_a_series_that_cannot_be_stored_counts_as_silence(fields):
     bench = Bench()
 

@@ -41,6 +41,7 @@ class Devices:
         self._gateway_knobs = [name for name, knob in config.knobs.items() if not knob.pv and not knob.manual]
         self._lags = GatewayLags(config, {}, "")
         self._gateway_answers = False
+        self.images_trouble: str | None = None
         self._images = ImageCount(config.counter_lag_s)
         self._channels: Channels | None = None
         self._epics: EpicsMotors | None = None
@@ -70,9 +71,9 @@ class Devices:
             return await self._list_series()
         while True:
             sent = self._host.now()
-            [images] = await self._channels.read(self._config.counter_pv)
+            images = await self._read_images(self._channels, self._config.counter_pv)
             listed = await self._list_series()
-            if (joined := self._images.join(int(images), listed, Span(sent, self._host.now()))) is not None:
+            if (joined := self._images.join(images, listed, Span(sent, self._host.now()))) is not None:
                 return joined
             await asyncio.sleep(REREAD_S)
 
@@ -126,6 +127,16 @@ class Devices:
 
     async def stop_gateway(self, term: int, order: Order) -> None:
         await self._tell_gateway(term, order)
+
+    async def _read_images(self, channels: Channels, name: str) -> int | None:
+        """Series must get their runs without it, or no frame could be saved."""
+        try:
+            [images] = await channels.read(name)
+        except BeamloopError as error:
+            self.images_trouble = f"The image counter cannot be read: {error}"
+            return None
+        self.images_trouble = None
+        return int(images)
 
     async def _read_gateway(self, gateway: Caller, term: int) -> KnobReading:
         sent = self._host.now()

@@ -13,6 +13,7 @@ from beamloop.errors import InputError, Refused
 HIGHEST_OWN_RUN = RUN_LIMIT - (1 << 24)  # That a counter may list. Later runs need room above it.
 HIGHEST_FIRST_FRAME = 1 << 61
 MAX_LAG_S = 3600.0
+MAX_LATE_S = 1e12
 ODD_RUN = (
     "detector: The counter lists this series under a run number that is out of range, so its frames are not "
     "counted. It must list the run that the agent assigned."
@@ -59,8 +60,8 @@ def checked_series(series: Series) -> Series:
         raise Refused(f"The id of a series has more than {MAX_NAME_CHARS} characters.")
     if not 0 <= series.first_frame <= HIGHEST_FIRST_FRAME:
         raise Refused(f"A series begins at frame {series.first_frame}, which no frame can be.")
-    if not math.isfinite(series.late_s):
-        raise Refused("The `late_s` of a series is not a number.")
+    if not all(abs(it) <= MAX_LATE_S for it in (series.late_s, series.behind_s)):
+        raise Refused("The `late_s` or `behind_s` of a series is no number of seconds.")
     if series.run is not None and not 0 <= series.run <= HIGHEST_OWN_RUN:
         return replace(series, run=None, warnings=(*series.warnings, ODD_RUN))
     return series

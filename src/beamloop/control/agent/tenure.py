@@ -154,6 +154,7 @@ class Tenure:
             self._note("counter", f"The frame counter cannot be read: {error}")
             return False
         self._note("counter", None)
+        self._note("images", self._devices.images_trouble)
         if listed and listed[-1].id not in sequencer.head.runs and await self._waited_for_survey(mover):
             return await self._read_counter(mover)
         sequencer.on_counter(listed, span)
