@@ -37,7 +37,7 @@ class LaneReducer:
         self._using = self._next = 0  # Digests. They stay as they are while no node answers.
         self._followed = SetupNews()
         self._succession = Succession[int]()
-        self._unoffered: Position = (0, 0)  # No frame from here on has been offered.
+        self._unoffered: Position = (0, 0)  # The frame after the latest that was offered.
         self._reducers: dict[int, Any] = {}
         self._failures: dict[int, str] = {}  # Why a reducer could not be built. It is not tried again.
         self._unfetched: set[int] = set()  # No node gave these at the last try.
@@ -57,7 +57,7 @@ class LaneReducer:
         return self._reducers.get(first or 0) if first == last else None
 
     def note_offer(self, block: Block) -> None:
-        self._unoffered = max(self._unoffered, (block.run, int(block.info["frame"][-1]) + 1))
+        self._unoffered = block.run, int(block.info["frame"][-1]) + 1
 
     @property
     def loading(self) -> bool:

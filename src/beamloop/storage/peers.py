@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from typing import NoReturn
 
-from beamloop.config.cluster import Node
+from beamloop.config.cluster import Node, machine_of
 from beamloop.config.members import MemberList, Stage
 from beamloop.errors import BeamloopError, NotListening, Refused
 from beamloop.net.calls import Caller, Done
@@ -15,7 +15,7 @@ from beamloop.net.members import ByNode
 from beamloop.net.wire import Buffer
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.copies import WORD_LASTS_S, OtherNode, ask_holdings
-from beamloop.storage.placement import in_order_of_preference, separation
+from beamloop.storage.placement import in_order_of_preference, racks_of
 from beamloop.storage.protocol import CopyBatches, CopyFromArchive, Holdings
 
 POLL_S = 0.25
@@ -91,6 +91,7 @@ class Peer:
 class Peers:
     def __init__(self, host: Host, node: Node, nodes: Sequence[Node]) -> None:
         self._host, self._node, self._members = host, node, host.membership.members
+        self._separations: dict[str, tuple[bool, bool]] = {}
         self.by_name = ByNode(self._members, nodes, lambda other: Peer(host, other), self._in_order)
 
     @property
@@ -114,7 +115,8 @@ class Peers:
         return [peer.node.name for peer in sorted(self.by_name.values(), key=merit, reverse=True)]
 
     def separation(self, peer: Peer) -> tuple[bool, bool]:
-        return separation(self._node, peer.node)
+        """The greater it is, the less likely the peer is to fail together with this node."""
+        return self._separations[peer.node.name]
 
     def answering(self) -> list[tuple[Node, Holdings]]:
         return [
@@ -148,6 +150,12 @@ class Peers:
     def _in_order(self, known: MemberList, nodes: Sequence[Node]) -> list[Node]:
         """This node is known by its name. Its entry changes if it is added again with other options."""
         self._node = own = next((it for it in known.ever(nodes) if it.name == self._node.name), self._node)
+        racks = racks_of([*known.read(nodes), own])
+        for other in known.read(nodes):
+            self._separations[other.name] = (
+                racks[other.name] != racks[own.name],
+                machine_of(other) != machine_of(own),
+            )
         active = known.active(nodes)
         preferred = in_order_of_preference(own, active if own in active else [*active, own])
         return preferred + [other for other in known.read(nodes) if other not in active and other != own]
