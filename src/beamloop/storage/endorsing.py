@@ -59,6 +59,9 @@ class Endorser:
 
     async def _save_endorsements(self, due: list[bytes]) -> None:
         while due:
+            if self._writer.trouble:  # Each try would leave one more batch with one copy.
+                await asyncio.sleep(RETRY_S)
+                continue
             rows = np.frombuffer(b"".join(due[:DIGESTS_A_BATCH]), ROW_TYPE[Kind.WITNESS])
             try:
                 await self._writer.save(
