@@ -1,10 +1,12 @@
 """The archive's word: where its copies lie, how old it is, and what it does not know. In virtual time."""
 
 import asyncio
+import tomllib
 
 import pytest
 from msgspec.structs import replace
 
+from beamloop.deploy.starter import Machines, starter_file
 from beamloop.net.calls import Caller
 from beamloop.storage.copies import ask_holdings
 from beamloop.storage.protocol import AskHoldings
@@ -34,6 +36,34 @@ def test_nothing_is_trimmed_while_both_archive_copies_lie_in_one_rack(racks):
             assert site.fewest_copies() == 0
 
     site.world.run(story())
+
+
+@pytest.mark.parametrize(("devices", "edge_copies"), [("aa", 2), ("ab", 0)])
+def test_an_archive_on_one_machine_needs_two_disks(devices, edge_copies):
+    site = small_site()
+    site.archives = [replace(node, machine="centre") for node in site.archives]
+    site.cluster = cluster_of(site.edges + site.archives)
+    for name, device in zip(ARCHIVES, devices, strict=True):
+        site.world.disks[name].device = lambda device=device: device
+
+    async def story():
+        await site.start()
+        await site.beam(4.5)
+        await asyncio.sleep(3)
+        return await health_of(site, site.archives[0])
+
+    health = site.world.run(story())
+    assert site.fewest_copies() == edge_copies and health.gauges["backlog_batches"] == 0
+    assert any("file system a of centre" in alarm for alarm in health.alarms) == bool(edge_copies)
+
+
+def test_a_starter_file_spreads_the_archive_or_says_that_it_cannot():
+    def text_for(**machines):
+        return starter_file(Machines(["h1", "h2"], **machines), "a.geom", "a.cell", 10, 4, 7400)
+
+    nodes = tomllib.loads(text_for())["node"]
+    assert [node["address"][:2] for node in nodes if node["role"] == "archive"] == ["h1", "h2"]
+    assert "Both archive nodes are on c1" in text_for(centre=["c1"])
 
 
 def test_nothing_is_trimmed_on_an_old_word():

@@ -15,7 +15,7 @@ from typing import NoReturn
 
 from beamloop.archive.shares import fetches_for, share_of
 from beamloop.archive.window import Window
-from beamloop.config.cluster import Cluster, Node
+from beamloop.config.cluster import Cluster, Node, machine_of
 from beamloop.control.members.protocol import hear_members
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.model.records import BatchId
@@ -75,7 +75,7 @@ class Archive:
             lambda one: _Source(one, Caller(host, one.address), Caller(host, one.address, bulk=True)),
         )
         self._window = Window()
-        self._whole, self._elsewhere = Census(), Census()  # By rack, and by node.
+        self._whole, self._apart, self._elsewhere = Census(), Census(), Census()
         self._claimed = BatchSet()  # About to be fetched, crossing, or being saved.
         self._turn = asyncio.Lock()
         self._room = asyncio.Event()
@@ -111,13 +111,13 @@ class Archive:
             "round_trip_s": self._window.round_trip_s,
         }
         silent = [source.node.name for source in self._sources if not source.holdings]
-        if (backlog := at_edge - self._held_twice()) or not silent:  # Or it is not known.
+        if (backlog := at_edge - self._whole.take(self._held()).twice) or not silent:  # Or it is not known.
             gauges["backlog_batches"] = len(backlog)
         alarms = self.storage.alarms()
-        if len(racks := {*racks_of(self.storage.peers.tier).values()}) == 1 and self.storage.peers.by_name:
+        if len(racks := {*self._racks().values()}) == 1 and self.storage.peers.by_name:
             alarms.append(
-                f"racks: Every archive node is in the rack {racks.pop()}, so the edge trims nothing and its disks "
-                "fill. Add an archive node in another rack, or give these no rack."
+                f"racks: Every archive node is in {racks.pop()}, so the edge trims nothing and its disks fill. Add an "
+                "archive node that would outlast the loss of that."
             )
         if not self.storage.pulling:
             alarms.append("link: No edge node answers. Their disks fill until it is back.")
@@ -127,11 +127,26 @@ class Archive:
             )
         return Health(not self.storage.trouble, gauges=self.storage.gauges() | gauges, alarms=tuple(alarms))
 
-    def _held_twice(self) -> BatchSet:
+    def _held(self) -> dict[str, BatchSet]:
         holdings = {node.name: one.whole for node, one in self.storage.peers.answering()}
         if self._members.known.stage(self._name).is_read and not self.storage.log.hung:
             holdings[self._name] = self.storage.log.whole.copy()
-        return self._whole.take(by_rack(holdings, self.storage.peers.tier)).twice
+        return holdings
+
+    def _held_apart(self) -> BatchSet:
+        return self._apart.take(by_rack(self._held(), self._racks())).twice
+
+    def _racks(self) -> dict[str, str]:
+        """On one machine, disks stand for racks. But not if the edge is there too, since it would be no safer."""
+        peers, tier = self.storage.peers, self.storage.peers.tier
+        racks, machines = racks_of(tier), {*map(machine_of, tier)}
+        if len(machines) > 1 or any(node.rack for node in tier):
+            return {name: f"the rack {rack}" for name, rack in racks.items()}
+        if machines == {machine_of(source.node) for source in self._sources}:
+            return racks
+        devices = {name: peer.holdings.device for name, peer in peers.by_name.items() if peer.holdings}
+        devices[self._name] = self.storage.log.space.device
+        return {name: f"the file system {devices.get(name) or name} of {min(machines)}" for name in racks}
 
     def _wanted_from(self, source: _Source) -> BatchSet:
         storage = self.storage
@@ -182,7 +197,7 @@ class Archive:
         while True:
             try:
                 last = source.holdings
-                question = AskHoldings(self._held_twice(), last.clock_s) if last else AskHoldings()
+                question = AskHoldings(self._held_apart(), last.clock_s) if last else AskHoldings()
                 source.holdings = await ask_holdings(source.questions, source.node, ASK_TIMEOUT_S, question)
                 self._members.learn(source.holdings.members)
                 source.answered.set()

@@ -43,6 +43,10 @@ counter = {counter}    # Where the detector's gateway or sender answers for the 
 kind = {store}
 """
 _WITHOUT_A_CELL = "Without it, the cell is sought in the first hits, and offered."
+_ONE_ARCHIVE = """
+# Both archive nodes are on {}. Link DATA/archive1 to a second disk there, or move it to another machine.
+# While they share a disk, the edge nodes keep all their pixels, and fill up.
+"""
 _STANDBY = 'standby_counters = ["{}"]    # A second DECTRIS gateway. Delete this line for another detector.\n'
 
 
@@ -63,6 +67,9 @@ def starter_file(
     controls = machines.control or edges[: 3 if len(edges) >= 3 else 1]
     centres = machines.centre or controls
     brokers = max(min(2, len(centres)), -(-len(machines.worker) // WORKERS_PER_BROKER))
+    archives = machines.centre or (
+        controls if len(controls) > 1 else list(dict.fromkeys([*controls, *edges]))[:2]
+    )
     stores = 3 if len(controls) >= 3 else 1
     places: dict[Role, tuple[Sequence[str], int]] = {
         "store": (controls, stores),
@@ -71,7 +78,7 @@ def starter_file(
         "api": (controls, len(controls)),
         "edge": (edges, max(2, len(edges))),
         "broker": (centres, brokers),
-        "archive": (centres, max(2, len(centres))),
+        "archive": (archives, max(2, len(archives))),
     }
     ports: defaultdict[str, itertools.count[int]] = defaultdict(lambda: itertools.count(first_port + 2, 2))
     api_port = DEFAULT_PORT if first_port == FIRST_PORT else first_port - 2
@@ -98,4 +105,6 @@ def starter_file(
     texts["cell"] = f"cell = {texts['cell']}" if cell else f"# cell = {texts['cell']}    # {_WITHOUT_A_CELL}"
     standby = "".join(_STANDBY.format(f"{host}:{first_port}") for host in edges[1:2])
     head = _HEAD.format(**texts, standby=standby)
+    if len(archives) == 1 and {*edges} != {*archives}:
+        head += _ONE_ARCHIVE.format(archives[0])
     return "\n".join([head, *(f"[[node]]\n{msgspec.toml.encode(node).decode()}" for node in nodes)])

@@ -43,9 +43,9 @@ async def ask_holdings(
     return holdings
 
 
-def by_rack(holdings: Mapping[str, BatchSet], nodes: Sequence[Node]) -> dict[str, BatchSet]:
-    """What each rack holds, from what some of `nodes` do. A `Census` of that tells what survives the loss of one."""
-    racks, sets = racks_of(nodes), defaultdict[str, list[BatchSet]](list)
+def by_rack(holdings: Mapping[str, BatchSet], racks: Mapping[str, str]) -> dict[str, BatchSet]:
+    """What each rack holds, from what some nodes do. A `Census` of that tells what survives the loss of one."""
+    sets = defaultdict[str, list[BatchSet]](list)
     for name, held in holdings.items():
         sets[racks[name]].append(held)
     return {rack: held[0] if len(held) == 1 else BatchSet.union(held) for rack, held in sets.items()}
@@ -57,5 +57,5 @@ def held_twice(holdings: Iterable[BatchSet]) -> BatchSet:
 
 def held_apart(holdings: Mapping[str, BatchSet], nodes: Sequence[Node]) -> BatchSet:
     """In two racks of `nodes`, or on two of them if they all share one."""
-    several = len({*racks_of(nodes).values()}) > 1
-    return held_twice((by_rack(holdings, nodes) if several else holdings).values())
+    several = len({*(racks := racks_of(nodes)).values()}) > 1
+    return held_twice((by_rack(holdings, racks) if several else holdings).values())

@@ -151,4 +151,5 @@ class Holdings(Message, frozen=True):
     sync_s: float = 0.0  # What a commit takes however small it is, if that is long enough to matter.
     members: MemberList | None = None
     clock_s: float = 0.0  # The node's own.
+    device: str = ""  # Names its file system among those of its machine.
     unreached: tuple[str, ...] = ()  # Of an archive node: the edge nodes that do not answer it.

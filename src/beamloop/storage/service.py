@@ -213,6 +213,7 @@ class Storage:
             self.log.times.sync_alone_s(self._host.now()),
             members=self._members.known,
             clock_s=self._host.now(),
+            device=self.log.space.device,
             unreached=self.unreached,
         )
 
