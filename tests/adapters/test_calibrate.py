@@ -111,3 +111,8 @@ def test_a_name_that_the_terminal_cannot_show_is_escaped(calibrate, monkeypatch)
             ]
         )
     assert b"Wrote Zo\\xeb.npz" in terminal.buffer.getvalue()
+
+
+def test_gains_and_pedestals_that_are_swapped_are_refused(calibrate):
+    gains, pedestals = write_maps("g.npy", GAINS[:3]), write_maps("p.npy", [3000.0, 14000, 15000])
+    assert "swapped" in calibrate("--pedestal", gains, "--gain", pedestals)

@@ -4,8 +4,12 @@ import asyncio
 import fcntl
 import json
 import os
+import resource
 import shlex
 import shutil
+import subprocess
+import sys
+from functools import partial
 
 import pytest
 
@@ -143,6 +147,15 @@ def test_a_name_is_not_used_again_although_this_machine_has_deleted_its_data(run
         run("experiment", "new", name)
     assert run("experiment", "delete", "lyso", "--yes")[0] == 0
     assert "Choose a new name" in run("experiment", "new", "lyso")[1]
+
+
+def test_a_new_experiment_on_a_full_disk_leaves_the_file_whole(run, tmp_path):
+    file, limits = tmp_path / "cluster.toml", resource.getrlimit(resource.RLIMIT_FSIZE)
+    before = file.read_bytes()
+    command = [sys.executable, "-m", "beamloop", "experiment", "new", "team-b"]
+    limit = partial(resource.setrlimit, resource.RLIMIT_FSIZE, (100, limits[1]))
+    assert b"Cannot write" in subprocess.run(command, capture_output=True, preexec_fn=limit).stderr
+    assert file.read_bytes() == before
 
 
 def test_the_lines_that_init_prints_can_be_pasted(run, tmp_path):

@@ -37,7 +37,13 @@ def calibrate(
     from rich.progress import track
 
     from beamloop.adapters.files import open_frames
-    from beamloop.adapters.files.jungfrau import frames_in_mode, mode_of_darks, read_stages, require_mode
+    from beamloop.adapters.files.jungfrau import (
+        frames_in_mode,
+        mode_of_darks,
+        read_stages,
+        require_gains,
+        require_mode,
+    )
     from beamloop.cli.replay import show_notes
     from beamloop.errors import InputError
     from beamloop.science.calibration import Calibration, Jungfrau
@@ -55,6 +61,8 @@ def calibrate(
     show_notes(files)
     high_gain = mode_of_darks(files, None if gain_mode is None else gain_mode == "high")
     gains = read_stages(gain, high_gain) if gain else None
+    if gain and gains is not None:
+        require_gains(gains, gain[0])
     if gain and gains is not None and high_gain is not None:
         require_mode(gains, gain[0], high_gain)
     if pedestal:

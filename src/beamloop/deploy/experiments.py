@@ -91,19 +91,17 @@ def start_next(cluster_file: Path, name: str) -> Cluster:
             )
         if not (current.experiment_folder / KEPT_FILE).exists():
             keep_cluster_file(current)
-        write_nodes(nodes_in_service(current, members_here(current)), cluster_file)
-        text = cluster_file.read_bytes().decode("utf-8-sig")
-        earlier = [
-            it for it in dict.fromkeys([*current.earlier_experiments, current.experiment]) if it != name
-        ]
-        for key, value in ("earlier_experiments", earlier), ("experiment", name):
-            line = f"{key} = {json.dumps(value)}"
-            edited, count = re.subn(_KEY.format(key), line, text, count=1, flags=re.MULTILINE)
-            text = edited if count else f"{line}\n{text}"
+        target = cluster_file.resolve()
+        draft = target.with_name(f".{target.name}.new")  # A full disk must not leave the file cut short.
         try:
-            cluster_file.write_bytes(text.encode())
+            shutil.copy(target, draft)
+            write_nodes(nodes_in_service(current, members_here(current)), draft)
+            draft.write_bytes(_naming(draft.read_bytes().decode("utf-8-sig"), current, name).encode())
+            draft.replace(target)
         except OSError as error:
             raise InputError(f"Cannot write {cluster_file}: {error.strerror}.") from None
+        finally:
+            draft.unlink(missing_ok=True)
     return read_cluster(cluster_file)
 
 
@@ -159,6 +157,16 @@ def delete(current: Cluster, name: str) -> list[Path]:
         except OSError as error:
             raise InputError(f"Cannot delete {error.filename}: {error.strerror}.") from None
     return links
+
+
+def _naming(text: str, current: Cluster, name: str) -> str:
+    """The text of a cluster file, with `name` as its experiment."""
+    earlier = [it for it in dict.fromkeys([*current.earlier_experiments, current.experiment]) if it != name]
+    for key, value in ("earlier_experiments", earlier), ("experiment", name):
+        line = f"{key} = {json.dumps(value)}"
+        edited, count = re.subn(_KEY.format(key), line, text, count=1, flags=re.MULTILINE)
+        text = edited if count else f"{line}\n{text}"
+    return text
 
 
 def _as_it_ran(current: Cluster, name: str) -> Cluster:

@@ -14,6 +14,7 @@ MODE_NAMES = {False: "normal", True: "high"}
 # Files hold G0, G1 and G2, and may go on with HG0, or with HG0, HG1 and HG2.
 _HIGH_GAIN_MAPS = {4: [3, 1, 2], 6: [3, 4, 5]}
 _LEAST_HIGH_GAIN = 70.0  # ADU/keV, half-way between the usual G0 and HG0.
+_MOST_GAIN = 500.0
 _HIGH_GAIN_BIT, _FORCED_STAGE_BITS = 1, 0b11 << 12
 _CELL_SHIFT = 8
 
@@ -33,6 +34,14 @@ def read_stages(paths: Sequence[Path], high_gain: bool | None) -> Array:
             )
     chosen = [part[_HIGH_GAIN_MAPS[len(part)]] if high_gain and len(part) > 3 else part[:3] for part in parts]
     return np.concatenate(chosen, axis=1).astype(np.float32)
+
+
+def require_gains(gains: Array, source: Path) -> None:
+    if (usual := float(np.nanmedian(abs(gains[0])))) > _MOST_GAIN:
+        raise InputError(
+            f"{source} gives {usual:.0f} for the first stage, which is a pedestal and no gain in ADU/keV. "
+            "Check that --gain and --pedestal are not swapped."
+        )
 
 
 def require_mode(gains: Array, source: Path, high_gain: bool) -> None:
