@@ -53,3 +53,20 @@ def test_a_move_that_arrives_while_its_agent_is_paused_has_not_timed_out():
         assert (await bench.decision("move")).state == "settled"
 
     bench.run(story)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="A successor cannot tell whether the gateway had the move before it restarted."
+)
+def test_a_move_outlasts_the_loss_of_both_its_agent_and_its_gateway():
+    bench = Bench()
+
+    async def story():
+        bench.world.kill("instrument")
+        await asyncio.sleep(0.1)
+        await bench.send(set={"jet_um": 5.0})
+        bench.world.kill(await bench.active_agent())
+        bench.world.start("instrument")
+        assert (await bench.settled(0)).setting["jet_um"] == 5.0
+
+    bench.run(story)

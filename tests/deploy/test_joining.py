@@ -194,3 +194,11 @@ def test_an_emptied_hutch_takes_no_identity_from_the_centres_folders_on_its_mach
 def test_a_folder_that_was_copied_over_another_is_refused():
     with pytest.raises(InputError, match="a and b"):
         stamp_among(["b.experiment", "0-1.segment", "a.experiment"], "edge0")
+
+
+@pytest.mark.xfail(strict=True, reason="Data without a stamp is taken for that of release 0.2.")
+def test_a_folder_that_was_copied_without_its_stamp_stays_in_its_experiment(tmp_path):
+    for name in "edge0/ours.experiment", "edge1/0-1.segment", "edge1/term":
+        (tmp_path / "data" / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / "data" / name).touch()
+    assert membership_of(replace(CLUSTER, folder=str(tmp_path)), "edge1").experiment == "ours"
