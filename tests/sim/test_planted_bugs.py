@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from beamloop.api.feed import Feed
-from beamloop.control import instrument, lease
+from beamloop.control import instrument, keeping, lease
 from beamloop.control.agent import rules
 from beamloop.control.store import Update
 from beamloop.ledger.publisher import Publisher
@@ -117,7 +117,7 @@ def no_fencing(patch):
     answer = instrument.Router.call
 
     def deaf_to_terms(self, kind, handler):
-        fenced = kind in (instrument.ReadKnobs, instrument.MoveKnobs)
+        fenced = kind in (instrument.ReadKnobs, instrument.MoveKnobs, keeping.KeepWatermark)
         answer(
             self,
             kind,
