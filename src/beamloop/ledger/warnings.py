@@ -10,6 +10,7 @@ from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.records import Reason
 from beamloop.refine.protocol import MISHAPS
 from beamloop.science.screening import Finding, warnings_for
+from beamloop.verdicts.likeness import Screened
 
 RECENT_WINDOWS = 4
 LEAST_LOST_S = 0.25
@@ -52,6 +53,15 @@ def _on_screening(book: Book) -> Iterator[str]:
     """A fault that began a moment ago is a small share of a long epoch, so the last seconds are judged too."""
     seen = np.flatnonzero(book.notes["marked"][:, FINDINGS_SHIFT:].any(axis=0))
     totals = book.totals
+    if (
+        knows_its_setting(book)
+        and Screened.of(book.epoch).is_superseded
+        and totals["refined"] > totals["indexed"]
+    ):
+        yield (
+            "screening: its geometry was corrected after its hits were screened, so those that do not index may "
+            "be ice or salt. The limits of its hit rate and indexing rate allow for that, and its yield is unaffected."
+        )
     rejected = book.marked(Finding.NOT_A_CRYSTAL << FINDINGS_SHIFT)
     first = max(0, len(rejected) - RECENT_WINDOWS)
     recent = book.slices[first * book.grid.window_slices :]
