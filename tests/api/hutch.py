@@ -133,7 +133,9 @@ class Hutch(Beamline):
         verdict = self._verdict(epoch, earlier[-1]) if earlier and epoch.kind == "steady" else Verdict()
         facts = {name: getattr(epoch, name) for name in ("kind", "setting", "cause", "warnings", "run")}
         state = "open" if epoch.end_frame is None else "final"
-        result = make_result(self.version, epoch.number, state=state, verdict=verdict, **facts)
+        result = make_result(
+            self.version, epoch.number, state=state, verdict=verdict, experiment="first", **facts
+        )
         coverage = Coverage(self._frames(epoch), self._frames(epoch), None)
         return self.shown(replace(result, edge=replace(result.edge, coverage=coverage)))
 

@@ -4,8 +4,10 @@ import socket
 import threading
 import time
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 import beamloop
 from beamloop.api.transport import Transport
@@ -92,6 +94,21 @@ def test_a_lone_scan_needs_no_result_of_its_own_moves_and_outlasts_an_arming(hut
         hutch.instrument.arm()
         hutch.settled(epoch)
     assert hutch.instrument.values["jet_um"] == 6
+
+
+def test_ones_own_move_does_not_lead_into_the_next_experiment(hutch, ana):
+    ana.wait_for_move(ana.steer(jet_um=1))
+    hutch.shown = lambda result: replace(result, experiment="next")
+    wait_until(lambda: ana.get("epochs/current")["experiment"] == "next")
+    assert "Another experiment" in ana.steer(step={"jet_um": 1}).reason
+
+
+def test_a_client_that_is_inherited_by_a_fork_dials_anew(ana, monkeypatch):
+    ana.current()
+    ((inherited, _),) = ana._transport._idle.values()
+    monkeypatch.setattr("beamloop.api.transport.os", SimpleNamespace(getpid=lambda: -1))
+    ana.current()
+    assert inherited.sock is None
 
 
 def test_a_turn_by_hand_during_ones_own_move_is_news(hutch, ana):

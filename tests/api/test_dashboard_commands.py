@@ -99,6 +99,17 @@ def test_stop_halts_a_move_that_was_pressed_while_the_store_was_away(hutch, open
     assert (hutch.instrument.targets, hutch.instrument.values["jet_um"]) == ({}, 0)
 
 
+def test_move_does_not_drop_a_stop_that_has_no_answer_yet(hutch, opened, ben):
+    hutch.instrument.move_s = 60
+    ben.steer(jet_um=100)
+    with hutch.without("api0"):
+        opened.click("#stop")
+        press_move(opened, jet_um="0")
+        expect(opened.locator("#reply")).to_contain_text("Nothing was sent")
+    expect(opened.locator("#reply")).to_contain_text("The motors have stopped")
+    assert hutch.instrument.orders[-1] is None
+
+
 def test_ones_own_stop_does_not_hide_a_colleagues_move(hutch, opened, ben):
     opened.fill("[name=jet_um]", "+=2")
     hutch.instrument.move_s = 60

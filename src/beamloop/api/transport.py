@@ -3,6 +3,7 @@
 It is built on `http.client`, which a short command imports in a fraction of the time of any other client.
 """
 
+import os
 import queue
 import ssl
 import threading
@@ -35,7 +36,7 @@ class Answer(NamedTuple):
 
 
 class Transport:
-    """Safe to share between threads."""
+    """Safe to share between threads, and to inherit by a fork."""
 
     def __init__(self, urls: Sequence[str], token: str | None, certificate: Path | str | None) -> None:
         if not urls:
@@ -53,6 +54,7 @@ class Transport:
                 self._tls = ssl.create_default_context(cafile=certificate)
             except OSError as error:
                 raise InputError(f"Cannot use {certificate} as a certificate: {error}") from None
+        self._process = os.getpid()
         self._lock = threading.Lock()
         self._idle: dict[str, tuple[HTTPConnection, float]] = {}
 
@@ -61,6 +63,11 @@ class Transport:
 
         With `everywhere`, all addresses are asked at once, so that one that hangs costs no time.
         """
+        if (
+            self._process != os.getpid()
+        ):  # After a fork, an inherited connection would give another's answers.
+            self._lock, self._process = threading.Lock(), os.getpid()
+            self.close()
         urls, failures, advice = self._urls, [], "Check that the cluster runs, and its address."
         in_turn = (self._attempt(url, path, body) for url in urls)
         for url, answer in self._attempts(urls, path, body) if everywhere and len(urls) > 1 else in_turn:

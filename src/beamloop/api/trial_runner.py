@@ -245,10 +245,8 @@ class TrialRunner:
             async with asyncio.timeout(RESULTS_WITHIN_S):
                 while (shown := feed.held()) and shown.epoch < here.number:
                     await feed.news(POLL_S)
-        kept, reason = (
-            self._course.kept(here),
-            self._trial.reason.replace(_UNDECIDED, "The cluster was unwell."),
-        )
+        kept = self._course.kept(here)
+        reason = trial.reason.replace(_UNDECIDED, "The cluster could not decide a move in time.")
         self._trial = replace(
             trial, state="ended", kept=kept, setting=here.setting, epoch=here.number, reason=reason
         )
@@ -260,9 +258,8 @@ class TrialRunner:
 
     async def _give_permit_back(self) -> Epoch:
         """Returns where the knobs then come to rest."""
-        while (
-            await self._submit(replace(self._command(END, {}), epoch=self._request.epoch))
-        ).status == "unknown":
+        mark = replace(self._command(END, {}), epoch=self._request.epoch)
+        while (await self._submit(mark)).status == "unknown":
             await asyncio.sleep(POLL_S)
         while not (await self._read() and (here := self._course.resting)):
             await asyncio.sleep(POLL_S)
@@ -272,9 +269,8 @@ class TrialRunner:
         alternation = self._alternation
         while True:
             await asyncio.sleep(POLL_S)
-            with suppress(
-                BeamloopError
-            ):  # The ledger is being replaced. The stay can still be read afterwards.
+            # The ledger may be being replaced. The stay can still be read afterwards.
+            with suppress(BeamloopError):
                 while self._unread and not alternation.is_sure:
                     turn, query, ended_s = self._unread[0]
                     stay = (await self._services.ask_ledger(query, StayAnswer)).stay

@@ -63,6 +63,14 @@ def headline(result: Result) -> Headline:
     return Headline(tone, title, detail)
 
 
+def mixes_versions(result: Result, against: Result) -> bool:
+    """An epoch keeps its old figures until its new ones are complete, and a verdict does not wait for that."""
+    return any(
+        it.indexing.next_version is not None or it.indexing.version < version
+        for it, version in zip((result, against), result.verdict.indexing_versions, strict=True)
+    )
+
+
 def yield_is_stale(result: Result) -> bool:
     """Frames are counted, but the figures that need indexing stand still."""
     return centre_is_silent(result) and result.figures.stale

@@ -22,6 +22,7 @@ from beamloop.api.wording import (
     indexing_text,
     knob_value,
     metrics,
+    mixes_versions,
     percent,
     position_text,
     step_news,
@@ -200,7 +201,11 @@ class _MetricTable:
         now = metrics(result)
         columns: list[tuple[Column, Sequence[RenderableType]]] = [(Column(), [it.name for it in now])]
         if against:
-            before = [it.value for it in metrics(replace(against, indexer=result.indexer))]
+            earlier, mixed = (
+                metrics(replace(against, indexer=result.indexer)),
+                mixes_versions(result, against),
+            )
+            before = ["pending" if mixed and it.name != "hit rate" else it.value for it in earlier]
             columns.append((Column(f"epoch {against.epoch}", justify="right"), before))
         columns.append(
             (Column(f"epoch {result.epoch}", justify="right", style="bold"), [it.value for it in now])

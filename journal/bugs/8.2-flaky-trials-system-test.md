@@ -1,0 +1,23 @@
+# 8.2: `tests/api/test_trials_system.py` failed now and then
+
+**Found by.** A model that read the records of earlier CI runs.
+
+**How it showed.** "No fresh frames are being counted", or a test that never saw the new setting. Both are one failure: the trial
+was refused, and a test that starts it in a terminal then waits in vain. On 0.3.0 it came in 2 of 15 tests on a busy machine.
+
+**Cause.** Neither 4.14 nor 5.9. The test kept a whole demo, with its simulator and compute centre, on two cores. On a busy machine
+that took about 185% of them, and results came every quarter of a second with ages around 1 s.
+
+1. Each result then turned stale just before the next came. A trial was admitted on one look, and so was refused by chance, with
+   words that were untrue: frames were being counted.
+2. The test that pauses the centre left its backlog to the tests after it. While that was being indexed on the same two cores,
+   results stayed stale for seconds, and a refusal was right.
+
+**Fix.** A trial begins on the next fresh result, and is refused if none comes within 2 s. The test's demo is still sized for two
+cores, but may run on all. The test that pauses the centre ends once the backlog is done. No assertion or limit has changed.
+
+**Test.** `tests/api/test_trial_client.py`, `test_a_trial_is_refused_if_results_stay_stale_and_not_if_one_is_late`.
+
+**Cost.** The refusal of a trial for stale results takes 2 s.
+
+**Attempts that failed.** The first fix alone left one refusal in 15 tests, right after the centre's return, at a load of 100 on 32 cores.
