@@ -13,6 +13,7 @@ import beamloop
 from beamloop.api.transport import Transport
 from beamloop.cli.main import main
 from beamloop.errors import InputError, Refused, Unreachable
+from beamloop.model.results import Advice
 from tests.api.support import wait_until
 
 
@@ -236,9 +237,10 @@ def test_a_name_reaches_the_instrument_as_it_was_typed(hutch, run, name):
     assert wait_until(lambda: hutch.instrument.orders) == [{"well": name}]
 
 
-def test_an_id_like_a_trials_is_refused(hutch, ana):
-    with pytest.raises(InputError, match="kept for trials"):
-        ana.steer(jet_um=1, id="try-jet-1")
+@pytest.mark.parametrize("taken", ["try-jet-1", "restart", "hand"])
+def test_an_id_that_would_pass_for_another_cause_is_refused(hutch, ana, taken):
+    with pytest.raises(InputError, match="kept for"):
+        ana.steer(jet_um=1, id=taken)
     assert ana.steer(jet_um=1, id="try-jet").status == "accepted"
 
 
@@ -252,6 +254,20 @@ def test_the_verdict_on_a_move_between_two_series_is_that_of_the_first_frames(hu
     result = ana.wait_for_verdict(timeout_s=20)
     assert (result.cause, result.verdict.yield_) == ("restart", "better")
     assert ana.wait_for_verdict(timeout_s=20).epoch == result.epoch
+
+
+def test_advice_is_on_the_current_epoch_though_a_colleague_has_opened_it(hutch, ana, ben):
+    hutch.shown = lambda result: replace(result, advice=Advice(result.epoch, "", 1, 1))
+    ana.wait_for_move(ana.steer(jet_um=1))
+    wait_until(
+        lambda: (
+            (it := ana.epochs()[-1]).kind == "steady"
+            and it.setting["jet_um"] == 1
+            and it.edge.coverage.captured
+        )
+    )
+    ben(jet_um=2)
+    assert ana.advice().epoch == hutch.settled().number
 
 
 def test_a_comparison_ages_while_the_ledger_says_to_try_again(hutch, ana):

@@ -158,7 +158,7 @@ def test_moves():
     assert parse_moves(["a+=2", "b-=2"]) == ({}, {"a": 2, "b": -2})
 
 
-@pytest.mark.parametrize("moves", [["a"], ["a="], ["=1"], ["a+=1,5"], ["a-=5mm"], ["a=1", "a=2"]])
+@pytest.mark.parametrize("moves", [["a"], ["a="], ["=1"], ["a+=1,5"], ["a-=5mm"], ["a=1", "a=2"], ["a=+5"]])
 def test_a_malformed_move_is_refused(moves):
     with pytest.raises(InputError):
         parse_moves(moves)

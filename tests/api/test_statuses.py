@@ -37,6 +37,12 @@ def test_an_offer_of_http2_is_ignored(beamline, connection):
     assert (status, reply["status"]) == (200, "accepted")
 
 
+def test_a_connection_beyond_the_limit_is_refused_in_json(beamline, monkeypatch):
+    monkeypatch.setattr("beamloop.api.server.MAX_CONNECTIONS", 0)
+    status, problem = ask(beamline, "epochs/current")
+    assert (status, "connections" in problem["detail"]) == (503, True)
+
+
 def test_an_oversized_head_is_refused_in_json(beamline):
     status, problem = ask(beamline, "epochs/current", Padding="x" * 33_000)
     assert (status, "head" in problem["detail"]) == (400, True)

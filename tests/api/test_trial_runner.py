@@ -256,6 +256,16 @@ def test_the_way_back_is_sent_again_if_an_arming_outdates_it(bench):
     bench.run(story)
 
 
+def test_a_cancellation_holds_though_it_overtakes_its_trial_and_anothers_comes_late(bench):
+    async def story():
+        await bench.cancel()
+        await bench.seen.ask_to_end(EndRequest("earlier", "cancelled", "It was cancelled."))
+        await bench.begin()
+        assert (await bench.ended(), bench.positions) == (("cancelled", "old"), [])
+
+    bench.run(story)
+
+
 def test_the_way_back_needs_no_ledger(bench):
     async def story():
         await bench.begin()

@@ -178,8 +178,8 @@ class Client:
         return self.steer(reindex=request, epoch=epoch, id=id)
 
     def advice(self, epoch: int | None = None, timeout_s: float = 60.0) -> Advice:
-        """What a sample of hits says about the geometry and the cell. It waits for the first, as `follow` would."""
-        with closing(self._follow(epoch, timeout_s)) as results:
+        """What a sample of hits says about the geometry and the cell. It waits for the epoch's first."""
+        with closing(self._follow(epoch, timeout_s, or_later=True)) as results:
             if advice := next((it.advice for it, _ in results if it.advice), None):
                 return advice
         raise Unreachable(
@@ -349,8 +349,13 @@ class Client:
         finally:
             done.set()
 
-    def _follow(self, epoch: int | None, timeout_s: float) -> Generator[tuple[Result, bool], None, None]:
-        """With each result, whether it only stands in for the epoch that will have its setting's first frames."""
+    def _follow(
+        self, epoch: int | None, timeout_s: float, *, or_later: bool = False
+    ) -> Generator[tuple[Result, bool], None, None]:
+        """With each result, whether it only stands in for the epoch that will have its setting's first frames.
+
+        With `or_later`, the default is the current epoch if that is later than the one after the last move.
+        """
         number = epoch
         with closing(self._watch(timeout_s)) as results:
             for current in results:
@@ -360,6 +365,7 @@ class Client:
                     moved_from = self._sender.moved_from
                     has_moved = moved_from is not None and self._sender.experiment in ("", current.experiment)
                     number = (moved_from or 0) + 1 if has_moved else current.epoch
+                    number = max(number, current.epoch) if or_later else number
                 with suppress(Unreachable):
                     result = self._first_steady(number, current)
                     if epoch is not None and epoch <= current.epoch and (not result or result.epoch != epoch):

@@ -32,12 +32,15 @@ NO_EPOCH = -1  # A command against it is rejected, with the number of the curren
 
 
 class CommandSender:
-    """Safe to share between threads. `newest` fetches the current result, which the caller is not shown."""
+    """Safe to share between threads, and a signal handler may send a stop.
+
+    `newest` fetches the current result, which the caller is not shown.
+    """
 
     def __init__(self, transport: Transport, newest: Callable[[], Result]) -> None:
         self._transport, self._newest = transport, newest
         self._in_turn = threading.RLock()
-        self._showing = threading.Lock()
+        self._showing = threading.RLock()
         self._shown: dict[str, int] = {}  # By kind: the newest epoch that the caller was shown, or has named.
         self._own: deque[str] = deque(maxlen=MAX_OWN_COMMANDS)  # The ids of accepted commands.
         self._undecided: dict[str, Command] = {}

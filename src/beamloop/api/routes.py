@@ -17,6 +17,7 @@ from beamloop.control.steering import read_decision
 from beamloop.errors import InputError, Unreachable
 from beamloop.ledger import queries
 from beamloop.model.commands import Command, Decision, Reply
+from beamloop.model.epochs import WITHOUT_A_MOVE
 from beamloop.model.results import FrameList, FrameStory, Result, Window
 from beamloop.model.trials import trial_behind
 
@@ -106,6 +107,16 @@ def add_result_routes(routes: Routes, services: Services) -> None:
         return as_json(reports if every_worker else summarised(reports))
 
 
+def _check_id(command_id: str) -> None:
+    """An id becomes the `cause` of its epochs, where it must not pass for another cause."""
+    if trial_behind(command_id):
+        raise InputError(
+            f"Ids such as {command_id!r:.80} are kept for trials. Begin yours with another word."
+        )
+    if command_id in ("start", "hand", *WITHOUT_A_MOVE):
+        raise InputError(f"{command_id!r} is kept for epochs that no command has opened. Choose another id.")
+
+
 def add_command_routes(routes: Routes, services: Services) -> None:
     @routes.post("/commands", Command, dict.fromkeys(STATUS_OF_REPLY.values(), Reply))
     async def steer(request: Request) -> Response:
@@ -113,10 +124,8 @@ def add_command_routes(routes: Routes, services: Services) -> None:
         example = '{"id": "c1", "epoch": 6, "set": {"distance_mm": 120}}'
         command = await decoded_body(request, Command, "command", example)
         sender = request.client.host if request.client else ""
-        if trial_behind(command.id) and not command.withdraw:
-            raise InputError(
-                f"Ids such as {command.id!r:.80} are kept for trials. Begin yours with another word."
-            )
+        if not command.withdraw:
+            _check_id(command.id)
         if command.experiment and not command.stop and command.experiment != services.feed.experiment:
             reply = Reply("rejected", command.id, reason=ANOTHER_EXPERIMENT)
         else:

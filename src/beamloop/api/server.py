@@ -8,7 +8,7 @@ from typing import Any, Protocol, cast
 
 import httptools
 import uvicorn
-from starlette.types import ASGIApp
+from starlette.types import ASGIApp, Receive, Scope, Send
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from beamloop.api.schema import problem
@@ -132,8 +132,18 @@ async def serve(app: ASGIApp, listener: socket.socket, tls: Credentials | None) 
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STALLED_FOR_S * 1000)
+
+    async def within_limit(scope: Scope, receive: Receive, send: Send) -> None:
+        if len(server.server_state.connections) <= MAX_CONNECTIONS:
+            return await app(scope, receive, send)
+        refusal = problem(
+            503, f"This API process has its limit of {MAX_CONNECTIONS:,} connections. Use another."
+        )
+        refusal.headers["connection"] = "close"
+        return await refusal(scope, receive, send)
+
     config = uvicorn.Config(
-        app,
+        within_limit,
         http=_Protocol,
         ws="none",
         lifespan="off",
@@ -143,7 +153,6 @@ async def serve(app: ASGIApp, listener: socket.socket, tls: Credentials | None) 
         proxy_headers=False,
         server_header=False,
         timeout_keep_alive=IDLE_FOR_S,
-        limit_concurrency=MAX_CONNECTIONS,
         headers=_HEADERS,
         ssl_certfile=tls.certificate if tls else None,
         ssl_keyfile=tls.key if tls else None,

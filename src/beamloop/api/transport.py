@@ -55,7 +55,7 @@ class Transport:
             except OSError as error:
                 raise InputError(f"Cannot use {certificate} as a certificate: {error}") from None
         self._process = os.getpid()
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._idle: dict[str, tuple[HTTPConnection, float]] = {}
 
     def request(self, path: str, body: bytes | None = None, *, everywhere: bool = False) -> Answer:
@@ -66,7 +66,7 @@ class Transport:
         if (
             self._process != os.getpid()
         ):  # After a fork, an inherited connection would give another's answers.
-            self._lock, self._process = threading.Lock(), os.getpid()
+            self._lock, self._process = threading.RLock(), os.getpid()
             self.close()
         urls, failures, advice = self._urls, [], "Check that the cluster runs, and its address."
         in_turn = (self._attempt(url, path, body) for url in urls)

@@ -19,7 +19,8 @@ BUSY_ROUNDING_S = 0.15
 RECALL_AGAIN_S = 5.0
 
 _NOW = "trial/now/"
-_OWNER, _NEWEST, _HELD, _END = (_NOW + name for name in ("owner", "newest", "held", "end"))
+_OWNER, _NEWEST, _HELD = (_NOW + name for name in ("owner", "newest", "held"))
+_END = _NOW + "end/"  # Followed by a trial's id, since a request may come late, or before its trial.
 
 
 class EndRequest(msgspec.Struct, frozen=True):
@@ -77,8 +78,8 @@ class TrialStore:
         return max(self._changed_s.get(key, 0.0) for key in (_NEWEST, _OWNER))
 
     def end_request(self, trial_id: str) -> EndRequest | None:
-        asked = msgspec.json.decode(entry, type=EndRequest) if (entry := self._copy.get(_END)) else None
-        return asked if asked and asked.trial_id == trial_id else None
+        entry = self._copy.get(_END + trial_id)
+        return msgspec.json.decode(entry, type=EndRequest) if entry else None
 
     async def read(self, trial_id: str) -> Trial | None:
         stored, known = _decoded(await self._store.get(_key(trial_id))), self.newest
@@ -109,7 +110,7 @@ class TrialStore:
         if (last := _decoded(entry)) and last.state == "running":
             return None
         expected = {_NEWEST: entry, _key(trial.request.id): None}
-        writes = {_OWNER: owner, _END: None, **_writes(trial)}
+        writes = {_OWNER: owner, **_writes(trial), **({_END + last.request.id: None} if last else {})}
         return owner if await self._store.commit(expected, writes) else None
 
     async def take_over(self, trial: Trial) -> bytes | None:
@@ -124,13 +125,14 @@ class TrialStore:
 
     async def save_move(self, owner: bytes, trial: Trial) -> bool:
         """False also if an end was asked for which `end_request` does not show yet."""
-        return await self._store.commit({_OWNER: owner, _END: self._copy.get(_END)}, _writes(trial))
+        end = _END + trial.request.id
+        return await self._store.commit({_OWNER: owner, end: self._copy.get(end)}, _writes(trial))
 
     async def hold(self) -> None:
         await self._store.commit({}, {_HELD: self._new_word()})
 
     async def ask_to_end(self, request: EndRequest) -> None:
-        await self._store.commit({}, {_END: msgspec.json.encode(request)})
+        await self._store.commit({}, {_END + request.trial_id: msgspec.json.encode(request)})
 
     def _new_word(self) -> bytes:
         return self._host.random.randbytes(8).hex().encode()

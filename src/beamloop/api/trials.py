@@ -221,6 +221,6 @@ def add_trial_routes(routes: Routes, services: Services, trials: Trials) -> None
     @routes.post("/trials/{id}/cancel", dict, {200: Trial})
     async def cancel(id: TrialId) -> Response:
         """Ask the trial to go back to the old setting and end."""
-        if (trial := await known(id)).state == "running":
+        if not (trial := await store.read(id)) or trial.state == "running":
             await store.ask_to_end(EndRequest(id, "cancelled", "It was cancelled."))
-        return as_json(trial)
+        return as_json(await known(id))

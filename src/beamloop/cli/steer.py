@@ -187,6 +187,8 @@ def parse_moves(
                 sign or knob not in (*named, *_FILE_KNOBS)
             ) and "_" not in text:  # Python alone reads 1_5 as 15.
                 value = float(_MINUS_SIGNS.sub("-", text))
+        if not sign and isinstance(value, float) and text.startswith("+"):
+            raise InputError(f"Write {knob}={text[1:]} to go there, or {knob}+={text[1:]} for a step.")
         if not sign:
             targets[knob] = value
         elif isinstance(value, str):

@@ -40,7 +40,7 @@ export function setUpEnough(newestEpoch, cards) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const given = [...new FormData(form)].filter(([, value]) => value.trim());
-    aim = `${new URLSearchParams(given.map(([name, value]) => [name, name === "completeness" ? value / 100 : value.trim()]))}`;
+    aim = `${new URLSearchParams(given.map(([name, value]) => [name, name === "completeness" && value >= 1 ? value / 100 : value.trim()]))}`;
     refresh();
   });
   onChoice(samples, refresh);
