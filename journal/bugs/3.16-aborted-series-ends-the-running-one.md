@@ -8,6 +8,8 @@
 
 **Fix.** One with a lower number, from a receiver that lags, is set aside. If it has images, it gets its run once the running series has ended.
 
+At first, only a receiver that had not yet found its socket empty was taken to lag. That failed on the case: a socket seems empty for a moment after a pause.
+
 **Test.** `tests/adapters/test_dectris_series.py`.
 
 **Cost.** Such images wait in the gateway's memory until then.

@@ -3,10 +3,13 @@
 import asyncio
 from collections import deque
 from functools import partial
+from random import Random
 
 import pytest
 
 from beamloop.adapters.dectris import gateway
+from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
+from beamloop.adapters.dectris.series import SeriesBook
 from tests.adapters.stream2 import end, image, start
 from tests.adapters.test_dectris import BLANK, Beamline, frames
 
@@ -117,11 +120,14 @@ def test_late_news_of_an_earlier_series_does_not_end_the_running_one(images):
 
     async def story():
         beamline.world.pause("standby")
-        beamline.sockets["standby"] += [start(1), *frames(*range(images)), end(1)]
         await asyncio.sleep(5)
         beamline.sockets["gateway"].append(start(2))
         await beamline.deal(range(50), 2)
+        queued = [start(1), *frames(*range(images)), end(1), *beamline.sockets["standby"]]
+        beamline.sockets["standby"].clear()  # It seems empty until ZeroMQ's own thread has woken too.
         beamline.world.resume("standby")
+        await asyncio.sleep(0.1)
+        beamline.sockets["standby"] += queued
         await beamline.deal(range(50, 200), 2)
         shown = beamline.seen.current
         assert (shown.run, shown.kind, shown.edge.stale) == (1, "steady", False)
@@ -158,3 +164,16 @@ def test_the_count_goes_on_while_only_the_gateway_that_serves_it_is_full():
         assert sum(it.edge.coverage.captured for it in beamline.results) > 180
 
     beamline.run(story)
+
+
+def test_a_series_after_a_reboot_is_listed_though_a_waking_receiver_tells_of_it_first():
+    book = SeriesBook(0.25, Random(0), None, 0.0)
+
+    def tell(lane, now, *sightings):
+        book.note(ReportSightings(lane, list(sightings), drained=True), now)
+        return [it.id.partition("/start")[0] for it in book.read(now)]
+
+    tell(1, 0.0)
+    assert tell(0, 6.0, Sighting("a/7", start=1)) == ["a/7"]
+    tell(1, 7.0, Sighting("b/1", start=2))
+    assert tell(0, 7.1, Sighting("b/1", images=1)) == ["a/7", "b/1"]

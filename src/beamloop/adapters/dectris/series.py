@@ -27,7 +27,8 @@ _AWAIT_START_S = 0.5  # Then frames go on with the geometry's `max_adu`.
 _AWAIT_STRAGGLERS_S = 1.0  # After `end`.
 _IN_FLIGHT_S = 0.03  # A socket that is still empty after this holds nothing older.
 _RECEIVER_SILENCE_S = 5.0  # Then nothing waits for it.
-_UNFED_S = 0.5
+_UNFED_S = 0.5  # A receiver that reads reports far more often.
+_WAKING_S = 2.0
 _MAX_REMEMBERED = 20_000  # Series. A socket's queue holds 1,000 messages.
 _REVIEW_S, _REVIEW_FRAMES, _LEAST_SHARE = 1.0, 8, 0.8
 
@@ -71,6 +72,7 @@ class _Progress:
     joined_at: float
     heard_at: float
     drained_at: float = -math.inf
+    woke_at: float = -math.inf  # After a silence. Its socket may seem empty before what was queued comes.
     reached: _Entry | None = None
     unsaved_from: tuple[_Entry, int] | None = None  # It has nothing older, and will get nothing older.
 
@@ -111,6 +113,7 @@ class SeriesBook:
         if report.joins or report.lane not in self._receivers:
             self._receivers[report.lane] = _Progress(now, now)
         progress = self._receivers[report.lane]
+        progress.woke_at = now if now > progress.heard_at + _UNFED_S else progress.woke_at
         progress.heard_at = now
         if report.drained or report.sightings:
             self._fed_at = now
@@ -220,7 +223,10 @@ class SeriesBook:
         if entry is None or (sighting.start and entry.arming.start not in (0, sighting.start)):
             name = f"{sighting.key}/{sighting.start:x}" if entry else sighting.key
             entry = self._remember(Arming(sighting.key, name, listed_as=""), now)
-            self._enter(entry, progress)
+            self._enter(entry, progress, now)
+        elif entry in self._overdue and progress.reached in self._entries[self._listed - 1 :]:
+            self._overdue.remove(entry)  # In this socket it follows the newest, so the detector has rebooted.
+            self._entries.append(entry)
         self._place(entry, progress.reached, bool(sighting.start))
         progress.reached = entry
         if sighting.start:
@@ -248,12 +254,13 @@ class SeriesBook:
                 del known[next(iter(known))]
         return entry
 
-    def _enter(self, entry: _Entry, progress: _Progress) -> None:
+    def _enter(self, entry: _Entry, progress: _Progress, now: float) -> None:
         """A number below the newest listed is news from a receiver that lags, or else the detector has rebooted."""
         if self._listed:
             newest, before = self._entries[self._listed - 1], progress.reached
             entry.reboots = newest.reboots
-            lags = max(progress.joined_at, progress.drained_at) < newest.known_at
+            behind = progress.drained_at < newest.known_at or now < progress.woke_at + _WAKING_S
+            lags = behind and progress.joined_at < newest.known_at
             if lags and entry.turn < newest.turn and (before is None or before.turn < entry.turn):
                 self._overdue.append(entry)
                 return
