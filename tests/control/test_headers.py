@@ -97,6 +97,8 @@ def test_the_start_message_gives_metres_and_a_translation_of_either_sign():
 
 @pytest.mark.parametrize("value", [0, 0.0, math.nan, math.inf, 10**400, None, "far", [1]])
 def test_a_value_that_is_unset_or_impossible_is_ignored_and_the_series_still_starts(value):
-    fields = dict.fromkeys(("beam_center_x", "beam_center_y", "pixel_size_x", "pixel_size_y"), value)
+    fields = dict.fromkeys(
+        ("beam_center_x", "beam_center_y", "pixel_size_x", "pixel_size_y", "incident_energy"), value
+    )
     for translation in (value, [0, 0, value]):
         assert parse_message(start(detector_translation=translation, **fields)).header is None

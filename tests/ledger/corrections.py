@@ -29,6 +29,7 @@ from beamloop.model.results import Result
 from beamloop.science.cell import Cell
 from beamloop.sim.seeded import run
 from beamloop.sim.seeded.faults import Focus
+from beamloop.sim.seeded.sources import STRAY_FRAMES_FROM
 from beamloop.sim.seeded.standins import CELL, GEOMETRY, PEAKS
 from beamloop.sim.seeded.strangers import run_stamped
 
@@ -94,7 +95,9 @@ class Shift(run._Run):
             report, record = self.report()
         failed = [check for check in report.checks if check.status == "failed"]
         assert not failed, failed
-        assert self.audit.agrees, self.audit
+        assert not any(epoch.differences for epoch in self.audit.epochs), self.audit
+        firsts = (int(stretch.split()[1].replace(",", "")) for stretch in self.audit.unplaced)
+        assert all(first >= STRAY_FRAMES_FROM for first in firsts), self.audit.unplaced
         lines = [line["result"] for line in record.results + record.history] + record.final
         self.seen = sorted(msgspec.convert(lines, list[Result]), key=lambda it: (it.epoch, it.version))
         self.final = {it.epoch: it for it in self.seen}
