@@ -110,8 +110,8 @@ class Log:
         return self._waiting_bytes > 0
 
     async def open(self) -> None:
-        self.space.free_bytes = await self.host.offload(self.host.disk.free_bytes)
-        self.space.device = await self.host.offload(self.host.disk.device)
+        disk, space = self.host.disk, self.space
+        space.free_bytes, space.device = await self.host.offload(lambda: (disk.free_bytes(), disk.device()))
         await self.volumes.open()
 
     async def append(self, batches: Sequence[Batch]) -> None:
