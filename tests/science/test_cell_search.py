@@ -33,6 +33,16 @@ def test_any_basis_of_a_lattice_gives_its_conventional_cell(bravais):
         assert patterns.is_same_lattice(found, cell, 0.003), (found, cell)
 
 
+def test_a_basis_that_may_not_be_strained_is_its_own_triclinic_cell():
+    """How a length rounds depends on the basis and the processor, so this takes many."""
+    random = np.random.default_rng(6)
+    for _ in range(300):
+        basis = np.diag(random.uniform(30, 200, 3)) + random.uniform(-10, 10, (3, 3))
+        found = conventional_cell(basis, 0.0)
+        assert found.lattice_type == "triclinic"
+        assert np.linalg.det(found.basis) == pytest.approx(np.linalg.det(basis))
+
+
 @pytest.mark.parametrize("bravais", ["aP", "mC", "oF", "hH", "cI"])
 def test_the_cell_is_found_among_spurious_peaks(bravais):
     random = np.random.default_rng(2)
