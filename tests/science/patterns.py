@@ -72,10 +72,14 @@ def crystal(random, cell: Cell, n, resolution_a=3.0, cell_error=0.02, offset=6e-
     _, which = np.unique(cell.parameters[:3], return_inverse=True)
     stretch = 1 + random.uniform(-cell_error, cell_error, 3)[which]
     basis = cell.basis * stretch[:, None] @ Rotation.random(random_state=random).as_matrix()
+    return peaks_of(random, cell, basis, n, resolution_a, offset, noise), basis
+
+
+def peaks_of(random, cell: Cell, basis, n, resolution_a=3.0, offset=6e-4, noise=2e-4):
     points = _reflections(cell, resolution_a) @ np.linalg.inv(basis).T.astype(np.float32)
     excited = points[abs(np.linalg.norm(points + INCOMING, axis=1) - 1 / WAVELENGTH_A) < offset]
     chosen = random.permutation(excited)[:n]
-    return on_sphere(chosen + random.normal(0, noise, chosen.shape)), basis
+    return on_sphere(chosen + random.normal(0, noise, chosen.shape))
 
 
 def weak_pattern(random, cell, **options):

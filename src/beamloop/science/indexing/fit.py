@@ -10,6 +10,7 @@ it already allows for the many orientations and cells that the search has tried.
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 import numpy.typing as npt
@@ -23,15 +24,24 @@ _LEAST_WIDTH = 5e-5  # In 1/angstrom.
 _ROUNDS = 6  # With every peak. Before those, each round takes in half as many again.
 # With less evidence than this after so many of those rounds, a fit is given up. No crystal was seen to start so low.
 _HOPELESS = (-math.inf, -math.inf, -13.0, -7.0, -3.0, -3.0, -math.inf)
-_TAIL = 5  # Degrees of freedom of the errors' Student distribution, whose density at 0 is:
-_PEAK_DENSITY = math.gamma((_TAIL + 3) / 2) / math.gamma(_TAIL / 2) / (_TAIL * math.pi) ** 1.5
+TAIL = 5  # Degrees of freedom of the errors' Student distribution, whose density at 0 is:
+PEAK_DENSITY = math.gamma((TAIL + 3) / 2) / math.gamma(TAIL / 2) / (TAIL * math.pi) ** 1.5
+
+
+class Errors(NamedTuple):
+    """How the peaks miss a lattice."""
+
+    misses: Floats  # Of each peak, from its lattice point.
+    normals: Floats  # Of the Ewald sphere, at each peak.
+    sharpness: Floats  # A peak's squared widths are the frame's, divided by this.
+    noise: Floats  # The width along the sphere, the width across it, and the share.
 
 
 @kernel()
 def fit(
     q: Floats, n_trusted: int, start: Floats, reduced: Floats, strain_modes: Floats
-) -> tuple[Floats, float, npt.NDArray[np.bool_]]:
-    """The refined basis, its evidence, and which peaks more likely than not belong to it.
+) -> tuple[Floats, float, npt.NDArray[np.bool_], Errors]:
+    """The refined basis, its evidence, which peaks more likely than not belong to it, and their errors.
 
     `q` is sorted by length, and `start` is known to fit only its first `n_trusted`.
     """
@@ -44,12 +54,12 @@ def fit(
         for j in range(3):
             affine[i, j] = first_change[i, j]
     width = 0.04 * determinant(ideal) ** (1 / 3)
-    noise = np.empty(3)  # The width along the sphere, the width across it, and the share.
-    noise[0], noise[1], noise[2] = width, width, 0.5
+    errors = Errors(np.empty((len(q), 3)), np.empty((len(q), 3)), np.empty(len(q)), np.empty(3))
+    errors.noise[0], errors.noise[1], errors.noise[2] = width, width, 0.5
     members, system = np.zeros(len(q)), np.empty((12, 13))
     n, rounds, evidence = n_trusted, 0, 0.0
     while rounds < _ROUNDS and evidence >= _HOPELESS[rounds]:
-        evidence = _weigh(q[:n], ideal, affine, noise, members, system)
+        evidence = _weigh(q[:n], ideal, affine, errors, members, system)
         for i in range(12):
             for j in range(12):
                 system[i, j] += prior[i, 12 + j]
@@ -66,7 +76,7 @@ def fit(
     belongs = np.empty(len(q), np.bool_)
     for peak in range(len(q)):
         belongs[peak] = members[peak] > 0.5
-    return inverse(product(ideal, affine)), evidence, belongs
+    return inverse(product(ideal, affine)), evidence, belongs, errors
 
 
 @kernel()
@@ -111,19 +121,21 @@ def _prior(strain_modes: Floats, turn: Floats) -> tuple[Floats, float]:
 
 
 @kernel(fastmath=True)
-def _weigh(q: Floats, ideal: Floats, affine: Floats, noise: Floats, members: Floats, system: Floats) -> float:
-    """One round of expectation-maximisation: updates `noise` and `members`, and puts normal equations in `system`.
+def _weigh(
+    q: Floats, ideal: Floats, affine: Floats, errors: Errors, members: Floats, system: Floats
+) -> float:
+    """One round of expectation-maximisation: updates `errors` and `members`, and puts normal equations in `system`.
 
     Returns the log likelihood ratio against "no lattice".
     """
-    n, basis = len(q), inverse(product(ideal, affine))
+    n, basis, noise = len(q), inverse(product(ideal, affine)), errors.noise
     mean_square = depth = 0.0
     for peak in range(n):
         mean_square += (q[peak, 0] ** 2 + q[peak, 1] ** 2 + q[peak, 2] ** 2) / n
         depth -= q[peak, 2] / n
     wavelength_a = min(max(2 * depth / mean_square, 0), 10)
     along, across, share = 1 / noise[0] ** 2, 1 / noise[1] ** 2, noise[2]
-    height = share * _PEAK_DENSITY * along * math.sqrt(across) * abs(determinant(ideal))
+    height = share * PEAK_DENSITY * along * math.sqrt(across) * abs(determinant(ideal))
     moments = np.zeros((5, 4, 3, 3))
     g, hkl, normal, miss = np.ones(4), np.empty(3), np.empty(3), np.empty(3)
     log_ratio = count = spread_along = spread_across = 0.0
@@ -145,13 +157,16 @@ def _weigh(q: Floats, ideal: Floats, affine: Floats, noise: Floats, members: Flo
                 q[peak, i] - g[0] * affine[0, i] - g[1] * affine[1, i] - g[2] * affine[2, i] - affine[3, i]
             )
         sharpness = 1 / (0.6 + 0.4 * square / mean_square)
+        errors.sharpness[peak] = sharpness
+        for i in range(3):
+            errors.misses[peak, i], errors.normals[peak, i] = miss[i], normal[i]
         off_across = sharpness * (miss[0] * normal[0] + miss[1] * normal[1] + miss[2] * normal[2]) ** 2
         off_along = sharpness * (miss[0] ** 2 + miss[1] ** 2 + miss[2] ** 2) - off_across
-        tail = 1 / (1 + (along * off_along + across * off_across) / _TAIL)
-        density = height * sharpness * math.sqrt(sharpness) * tail ** ((_TAIL + 3) // 2)
+        tail = 1 / (1 + (along * off_along + across * off_across) / TAIL)
+        density = height * sharpness * math.sqrt(sharpness) * tail ** ((TAIL + 3) // 2)
         log_ratio += math.log(1 - share + density)
         members[peak] = density / (1 - share + density)
-        weight = members[peak] * tail * (_TAIL + 3) / _TAIL
+        weight = members[peak] * tail * (TAIL + 3) / TAIL
         count += members[peak]
         spread_along += weight * off_along
         spread_across += weight * off_across

@@ -56,9 +56,7 @@ def is_illusion(q: Floats, members: Mask, basis: Floats) -> bool:
     if area <= (0.12 * across) ** 2:  # A streak fits any row of the lattice that is laid along it.
         return True
     # Near the beam, every peak lies in a plane of the lattice that is laid across it.
-    if determinant(_scatter(turns, members, True)) < 0.5 and count < 0.7 * len(q):
-        return True
-    return _has_a_stray_vector(turns, members, count)
+    return determinant(_scatter(turns, members, True)) < 0.5 and count < 0.7 * len(q)
 
 
 @kernel()
@@ -71,27 +69,3 @@ def _scatter(points: Floats, members: Mask, rounded: bool) -> Floats:
                 x, y = points[peak, i], points[peak, j]
                 moments[i, j] += np.rint(x) * np.rint(y) if rounded else x * y
     return moments
-
-
-@kernel()
-def _has_a_stray_vector(turns: Floats, members: Mask, count: int) -> bool:
-    """A crystal of another cell may share two vectors. Then its members fit the third loosely, and as many not at all.
-
-    A twin also shares two vectors with its partner, but its own peaks fit the third one well.
-    """
-    widths = np.zeros(3)
-    for peak in range(len(turns)):
-        for i in range(3):
-            turns[peak, i] = abs(turns[peak, i] - np.rint(turns[peak, i]))
-            widths[i] += members[peak] * turns[peak, i] ** 2 / count
-    for i in range(3):
-        widths[i] = min(2.5 * math.sqrt(widths[i]), 0.3)
-    for i in range(3):
-        strays = 0
-        for peak in range(len(turns)):
-            fits_two = turns[peak, i - 1] < widths[i - 1] and turns[peak, i - 2] < widths[i - 2]
-            strays += fits_two and turns[peak, i] > 0.25 and not members[peak]
-        by_chance = (len(turns) - count) * 2 * widths[i - 1] * widths[i - 2]
-        if widths[i] > 0.15 and strays > by_chance + 2 * math.sqrt(by_chance) + 0.25 * count:
-            return True
-    return False

@@ -10,6 +10,7 @@ from beamloop.science.indexing.algebra import Floats, dot, inverse, product
 from beamloop.science.indexing.fit import fit
 from beamloop.science.indexing.illusions import is_illusion, is_part_of_another_lattice
 from beamloop.science.indexing.lattice import Tables
+from beamloop.science.indexing.rows import beats_chance_along_every_row
 from beamloop.science.indexing.search import MIN_PEAKS, propose
 from beamloop.science.jit import kernel
 
@@ -108,11 +109,13 @@ def _improve(
     best_members: npt.NDArray[np.bool_],
 ) -> float:
     """If the refined `start` is a crystal and beats the best, it takes its place. Returns the evidence of the best."""
-    basis, evidence, members = fit(q, n_trusted, start, lattice.reduced, lattice.strain_modes)
+    basis, evidence, members, errors = fit(q, n_trusted, start, lattice.reduced, lattice.strain_modes)
     # The evidence takes peaks to be independent. Those of a foreign or misoriented lattice are not, and can pile up a
     # little each: a fit must do better than that.
     needed = MIN_EVIDENCE + max(min(len(q), 200) / 5, 1.6 * (_count(members) - 10))
     if not evidence > max(needed, best_evidence) or is_illusion(q, members, basis):
+        return best_evidence
+    if not beats_chance_along_every_row(basis, errors):
         return best_evidence
     _copy(basis, best_basis)
     for peak in range(len(q)):

@@ -1,0 +1,30 @@
+# 7.6: crystals that share two edges with the given cell got a false lattice
+
+- **Found by** a model that tested frames and files, and had not written the code.
+- **How it showed:** Real thaumatin, c = 152, was indexed with c = 133. A 350 Å edge was found as 101, and a second form with another long edge was never named.
+- **Cause:** Such a crystal's peaks lie on the rows of the given lattice, but anywhere along them. Two indices of three are strong evidence against
+  "no lattice", and the fit widened its errors until every peak was a member. Both guards looked only at peaks that were not members, so they saw none.
+- **Fix:** `indexing/rows.py` weighs the lattice against each of its 13 shortest families of rows, and asks for a log ratio of 7, plus 0.05 for each peak on the
+  rows. It replaces the guard that counted stray peaks. The cell search and the second form needed no change of their own.
+- **Test:** `science/false_lattices`.
+- **Cost:** Crystals whose third index is no better than chance are lost, although the old answer was right when the given cell was. See the table.
+
+| Peak lists | Right, before | After | False, before | After |
+|---|---|---|---|---|
+| CPV, of 243; LD91, of 300 | 241; 294 | 241; 294 | | |
+| Thaumatin's two frames, given c = 110 to 185 in six steps | | | 12 | 0 |
+| 80 subsets of 20 to 300 of their peaks, given c = 150 | 80 | 76 | | |
+| The same, given 133 and 170 | | | 154 | 0 |
+| LD91, given b 12% short and 15% long, of 600 | 13 | 19 | 450 | 40 |
+| LD91, given c likewise | 141 | 143 | 45 | 39 |
+| Simulated, two edges shared, of 1,200 | 19 | 21 | 1,081 | 10 |
+| Simulated, one edge shared, of 400 | | | 31 | 3 |
+| Simulated, 58 x 58 x 150, of 200; weak patterns, of 500; twins, of 60 | 200; 491; 59 | 200; 491; 60 | | |
+| Simulated, 50 x 70 x 350, errors of 2e-4 per Å, of 100 | 99 | 99 | 1 | 0 |
+| The same with 5e-4, a sixth of the spacing | 90 | 55 | 10 | 0 |
+
+In the last row the old indexer also accepted all 100 with c = 300, so its answer said nothing about c. The false LD91 lattices are in lists of 11 to 51
+peaks. Some are the true lattice, held 3 to 5% off by the restraint towards the given cell.
+
+Other bars were tried on the old indexer's answers. A log ratio of 3 let a fifth of the false lattices through, and 5 about 8%. With 5 plus 0.2 a peak, the
+last row fell to 37.

@@ -1,0 +1,82 @@
+"""Crystals that have some vectors in common with a cell, but not all three."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from scipy.spatial.transform import Rotation
+
+from beamloop.science.cell import Cell, read_cell
+from beamloop.science.cell_search import find_cells
+from beamloop.science.indexing import Indexer
+from tests.science import patterns
+from tests.science.patterns import is_correct
+
+THAUMATIN = Cell.from_space_group((58, 58, 150, 90, 90, 90), "P41212")
+LONG = Cell.from_space_group((50, 70, 350, 90, 90, 90), "P212121")
+ROUGH = {"offset": 1.5e-3, "noise": 5e-4}
+
+
+def stills(cell, count, **options):
+    random = np.random.default_rng(1)
+    sizes = np.geomspace(15, 200, count).astype(int)
+    return [patterns.crystal(random, cell, n, 3.5, cell_error=0.005, **options) for n in sizes]
+
+
+def false_lattices(cell, frames):
+    indexer = Indexer(cell)
+    return sum(not is_correct(it.basis, [truth]) for q, truth in frames for it in indexer.index(q))
+
+
+@pytest.mark.parametrize("look", [{}, ROUGH], ids=["sharp", "rough"])
+@pytest.mark.parametrize(("true", "c"), [(THAUMATIN, 130), (THAUMATIN, 175), (LONG, 101), (LONG, 300)])
+def test_a_crystal_with_another_long_edge_gets_no_false_lattice(true, c, look):
+    assert false_lattices(replace(true, c=c), stills(true, 100, **look)) <= 5
+
+
+@pytest.mark.parametrize(("cell", "look"), [(THAUMATIN, {}), (THAUMATIN, ROUGH), (LONG, {})])
+def test_a_crystal_with_the_given_long_edge_is_indexed(cell, look):
+    indexer = Indexer(cell)
+    frames = stills(cell, 100, **look)
+    assert sum(any(is_correct(it.basis, [truth]) for it in indexer.index(q)) for q, truth in frames) >= 97
+
+
+def test_real_thaumatin_is_indexed_with_its_own_long_edge_and_no_other(shared):
+    cell = read_cell(shared / "data/cell/thaumatin.cell")
+    for pattern in patterns.thaumatin(shared / "data"):
+        assert Indexer(cell).index(pattern.q())[0].cell[2] == pytest.approx(152.3, rel=0.01)
+        for c in 110, 133, 170:
+            assert Indexer(replace(cell, c=c)).index(pattern.q()) == []
+
+
+def test_a_twin_whose_halves_share_two_vectors_is_indexed():
+    cell = Cell.from_space_group((45, 70, 60, 90, 104, 90), "P21")
+    indexer, random, right = Indexer(cell), np.random.default_rng(2), 0
+    for _ in range(40):
+        q, basis = patterns.crystal(random, cell, 30, cell_error=0)
+        axis = np.cross(basis[0], basis[1])
+        partner = basis @ Rotation.from_rotvec(np.pi * axis / np.linalg.norm(axis)).as_matrix()
+        found = indexer.index(np.concatenate([q, patterns.peaks_of(random, cell, partner, 30)]))
+        right += any(is_correct(it.basis, [basis, partner]) for it in found)
+    assert right >= 38
+
+
+def hits(cell, count, seed):
+    random = np.random.default_rng(seed)
+    lists = (
+        patterns.crystal(random, cell, 80, 3.5, cell_error=0, offset=2e-4, noise=1e-4) for _ in range(count)
+    )
+    return [patterns.on_detector(q, 250) for q, _ in lists]
+
+
+def test_an_edge_of_350_angstrom_is_found():
+    (found,) = find_cells(hits(LONG, 40, 3), 0.075)
+    assert patterns.is_same_lattice(found.cell, LONG)
+    assert not found.correction_mm.any()
+
+
+def test_a_second_form_that_differs_only_in_its_long_edge_is_found():
+    other = replace(THAUMATIN, c=130)
+    (found,) = find_cells(hits(THAUMATIN, 30, 4) + hits(other, 20, 5), 0.075, [THAUMATIN])
+    assert patterns.is_same_lattice(found.cell, other)
+    assert found.indexed >= 18
