@@ -45,6 +45,7 @@ class Conversion(NamedTuple):
     bad_values: Array
     lowest: np.float32  # Words outside this range are flags, or belong to a later gain stage.
     highest: np.float32
+    least_photons: np.float32  # A pixel under this is taken for a faulty one.
 
 
 def as_raw(frames: Array) -> Raw:
@@ -104,6 +105,7 @@ class Converter:
         )
         first_pedestal = self.pedestal[0] if len(self.pedestal) else np.zeros(bad.size, np.float32)
         self.rough = rough_constants(first_pedestal, self.scale[0])
+        self._conversions: dict[np.dtype[Any], Conversion] = {}
         self._zero_is_flag = (
             calibration is not None and np.mean(self.pedestal[0, ::97] > REAL_PEDESTAL_ADU) > 0.5
         )
@@ -123,6 +125,11 @@ class Converter:
         return as_raw(self.limits.flagged(frames) if len(self.scale) == 1 else frames)
 
     def conversion(self, dtype: np.dtype[Any]) -> Conversion:
+        if dtype not in self._conversions:
+            self._conversions[dtype] = self._new_conversion(dtype)
+        return self._conversions[dtype]
+
+    def _new_conversion(self, dtype: np.dtype[Any]) -> Conversion:
         if dtype.kind not in "uif" or (len(self.scale) == 3 and dtype.kind == "f"):
             raise InputError(
                 f"Frames of type {dtype} cannot be reduced. Send the detector's own integer words."
@@ -146,7 +153,7 @@ class Converter:
             lowest, highest = max(lowest, self.limits.lowest), min(highest, self.limits.highest)
             bad_values = {value for value in self.limits.bad_values if lowest <= value <= highest}
         flags = np.array(sorted(bad_values), np.float32)
-        return Conversion(self.pedestal, self.scale, flags, np.float32(lowest), np.float32(highest))
+        return Conversion(self.pedestal, self.scale, flags, *np.array([lowest, highest, -np.inf], np.float32))
 
 
 @intrinsic  # type: ignore[untyped-decorator]
@@ -193,7 +200,13 @@ def to_photons(raw: Lanes, conversion: Conversion, pixel: int) -> Lanes:
             if bits(in_stage):
                 place = stage * conversion.scale.shape[1] + pixel
                 photons = where(in_stage, _in_stage(raw - first, conversion, place), photons)
-    return photons
+    return where(photons < conversion.least_photons, np.nan, photons)
+
+
+@step(forceinline=True)
+def with_floor(conversion: Conversion, least_photons: float) -> Conversion:
+    pedestal, scale, bad_values, lowest, highest, _ = conversion
+    return Conversion(pedestal, scale, bad_values, lowest, highest, np.float32(least_photons))
 
 
 @step(forceinline=True)

@@ -25,8 +25,9 @@ from beamloop.science.history import Artefacts
 from beamloop.science.hot_pixels import HotPixels
 from beamloop.science.jit import kernel
 from beamloop.science.masks import geometry_mask, read_mask
-from beamloop.science.peaks.finder import PeakFinder
+from beamloop.science.peaks.finder import PeakFinder, within_limit
 from beamloop.science.peaks.measure import Shape
+from beamloop.science.peaks.seams import wide_pixels
 from beamloop.science.photons import Array, Conversion, Converter, Raw, as_raw
 from beamloop.science.pixels import Compressor
 from beamloop.science.planes import Planes
@@ -66,7 +67,9 @@ class Reducer:
             self._converter.limits.saturation,
         )
         self.digest = _digest(geometry, calibration, bad, self._converter.limits.saturation, self.thresholds)
-        self._finder = PeakFinder(geometry, self._converter, self.thresholds.false_peaks)
+        wide = wide_pixels(geometry) & ~bad
+        searched = Converter(geometry, calibration, bad | wide, saturation) if wide.any() else self._converter
+        self._finder = PeakFinder(geometry, searched, self.thresholds.false_peaks)
         self._thread = threading.local()
         self._artefacts = Artefacts(geometry)
         self._hot_pixels, self._solvent_ring = HotPixels(geometry.shape), SolventRing(bad.size)
@@ -97,6 +100,7 @@ class Reducer:
             return []
         found = self._finder.find(self._converter.raw(frames), frames.dtype, np.zeros(len(frames), ROW))
         found = found[(found["shape"] != Shape.LONE.value) | self.thresholds.lone_pixels]
+        found = found[within_limit(found)]
         return np.split(
             found[["fs", "ss", "intensity"]].astype(PEAK),
             np.searchsorted(found["frame"], np.arange(1, len(frames))),
@@ -121,7 +125,7 @@ class Reducer:
         dtype = (images[0] if separate else images).dtype
         conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
         details, kept = self._judge(run, self._finder.find(raw, dtype, rows), raw, conversion, rows)
-        pixels = self._compressor().compress(raw, conversion, rows, kept)
+        pixels = self._compressor().compress(raw, self._converter.conversion(dtype), rows, kept)
         _seal(rows, details)
         return Records(Kind.FRAMES, run, rows, details, pixels)
 
@@ -131,6 +135,8 @@ class Reducer:
         """Finish the rows. Returns the peaks of the hits, and the places of the frames whose pixels are kept."""
         thresholds = self.thresholds
         hot = self._hot_pixels.recognise(found, raw, conversion, thresholds.min_peaks)
+        listed = within_limit(found, (found["shape"] == Shape.LONE.value) & (not thresholds.lone_pixels), hot)
+        found, hot = found[listed], hot[listed]
         details, kept = np.empty(len(found), PEAK), np.empty(len(rows), np.int64)
         n_details, n_kept = _veto(
             run, found, hot, thresholds.min_peaks, thresholds.lone_pixels, rows, details, kept

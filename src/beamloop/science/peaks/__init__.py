@@ -1,1 +1,1 @@
-"""Peak finding, in the order of the work: `plan` (once), `background`, `scan`, `measure`; `finder` joins them."""
+"""Peak finding, in order: `plan` (once), `background`, `scan`, `measure`, `broad`; `finder` joins them."""

@@ -99,23 +99,27 @@ def _copy_sample(raw: Array, pixel: Array, slot: Array, samples: Array) -> None:
 
 @step()
 def _clip(samples: Array, sums: Array) -> None:
-    """Leave Bragg spots and hot pixels out of each bin's sums, sixteen bins at a time."""
+    """Leave Bragg spots and faulty pixels out of each bin's sums, sixteen bins at a time.
+
+    A shadow must stay in them, so low pixels go only if they are far below zero.
+    """
     n_bins = sums.shape[1]
     for first in range(0, n_bins, WIDTH):
-        limit = filled(np.inf)
+        floor, limit = filled(-np.inf), filled(np.inf)
         count = photons = squares = filled(0)
         for _ in range(_CLIPPING_ROUNDS):
             before = count
             count = photons = squares = filled(0)
             for slot in range(first, len(samples), n_bins):
                 value = load(samples, slot)
-                count += where(value <= limit, 1, 0)
-                value = where(value <= limit, value, 0)
+                kept = (value >= floor) & (value <= limit)
+                count, value = count + where(kept, 1, 0), where(kept, value, 0)
                 photons, squares = photons + value, squares + value * value
             if not bits(count != before):
                 break
             mean = photons / count
-            limit = mean + 3 * root(magnitude(squares / count - mean * mean)) + 2
+            reach = 3 * root(magnitude(squares / count - mean * mean)) + 2
+            floor, limit = where(mean < 0, mean, 0) - reach, mean + reach
         store(sums, first, count)
         store(sums, n_bins + first, photons)
         store(sums, 2 * n_bins + first, squares)
@@ -165,6 +169,13 @@ def mean_photons(plan: Plan, background: Background) -> float:
     for b in range(0, len(background.mean), WIDTH):
         photons += load(background.mean, b) * load(plan.bin_share, b)
     return total(photons)  # type: ignore[no-any-return]
+
+
+@step()
+def least_photons(background: Background) -> float:
+    """Neither noise nor a pedestal's drift takes a pixel of this frame so far below zero."""
+    _, mean, variance = _pooled(background.running, 0, len(background.mean))
+    return min(mean, 0.0) - 6 * math.sqrt(max(variance, 0.0)) - _MOST_DRIFT
 
 
 @step()

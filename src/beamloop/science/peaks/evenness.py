@@ -60,7 +60,8 @@ def _excess(variance: Lanes, noise: Lanes, mean: Lanes) -> Lanes:
 def _share_between_neighbours(first: int, neighbours: Array, background: Background) -> float:
     """How much of the variance of sixteen bins is also found between pixels that lie side by side."""
     n_bins, variance = len(background.mean), load(background.variance, first)
-    limit = load(background.mean, first) + 3 * root(variance) + 2
+    mean, reach = load(background.mean, first), 3 * root(variance) + 2
+    floor, limit = where(mean < 0, mean, 0) - reach, mean + reach
     between = np.inf
     for _ in range(_CLIPPING_ROUNDS):  # A few pairs straddle an edge.
         count, squares, widest = filled(0), filled(0), variance * (20 * between) + 9
@@ -68,6 +69,7 @@ def _share_between_neighbours(first: int, neighbours: Array, background: Backgro
             one, other = load(background.samples, slot), load(background.samples, slot + n_bins)
             square = (one - other) * (one - other)
             kept = (load(neighbours, slot) > 0) & (one <= limit) & (other <= limit) & (square <= widest)
+            kept = kept & (one >= floor) & (other >= floor)
             count, squares = count + where(kept, 1, 0), squares + where(kept, square, 0)
         if total(count) < _LEAST_PAIRS:
             return 1.0

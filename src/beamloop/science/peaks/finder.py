@@ -8,25 +8,27 @@ import numpy as np
 
 from beamloop.model.records import PEAK, RowFlag, Table
 from beamloop.science.geometry import Geometry
-from beamloop.science.jit import kernel
+from beamloop.science.jit import kernel, step
 from beamloop.science.peaks.background import (
     Background,
     count_dark_panels,
     estimate_background,
+    least_photons,
     mean_photons,
     new_background,
     pedestal_offset,
     sample_conversion,
     solvent_height,
 )
+from beamloop.science.peaks.broad import Blocks, add_broad_spots, new_blocks
 from beamloop.science.peaks.evenness import neighbours_in_sample, uneven_noise
 from beamloop.science.peaks.local_measure import Surroundings, measure_locally, new_surroundings
-from beamloop.science.peaks.local_scan import Boxes, find_local_candidates, new_boxes
+from beamloop.science.peaks.local_scan import Boxes, find_local_candidates, find_local_tops, new_boxes
 from beamloop.science.peaks.measure import Patch, Shape, measure, new_patch
 from beamloop.science.peaks.plan import Plan, make_plan
 from beamloop.science.peaks.scan import ROW_SHIFT, Scan, find_candidates, new_scan, saturated_noise
 from beamloop.science.peaks.sieve import Sieve, units_a_photon
-from beamloop.science.photons import Array, Conversion, Converter, Raw, frame_of
+from beamloop.science.photons import Array, Conversion, Converter, Raw, frame_of, with_floor
 from beamloop.science.planes import bring
 from beamloop.science.rough import Rough
 
@@ -48,17 +50,23 @@ class _Workspace(NamedTuple):
     neighbours: Array
     boxes: Boxes
     surroundings: Surroundings
+    tops: Scan  # Candidates that may lie on a broad spot.
+    blocks: Blocks
 
 
 def _new_workspace(plan: Plan) -> _Workspace:
+    scan, sieve = new_scan(plan)
     return _Workspace(
         new_background(len(plan.bin_share)),
-        *new_scan(plan),
+        scan,
+        sieve,
         new_patch(),
-        np.zeros(4 * MAX_PEAKS, FOUND),
+        np.zeros(2 * len(scan.place) + 4 * MAX_PEAKS, FOUND),  # Pages that stay unused cost nothing.
         neighbours_in_sample(plan),
         new_boxes(plan),
         new_surroundings(plan),
+        new_scan(plan)[0],
+        new_blocks(),
     )
 
 
@@ -91,6 +99,15 @@ class PeakFinder:
         return parts[0] if len(parts) == 1 else np.concatenate(parts)
 
 
+def within_limit(found: Table, *doubts: Array) -> Array | slice:
+    """Selects at most `MAX_PEAKS` of each frame's. It drops by each doubt in turn, and then the faintest."""
+    if len(found) <= MAX_PEAKS or np.bincount(found["frame"]).max() <= MAX_PEAKS:
+        return slice(None)
+    order = np.lexsort((-found["intensity"], *reversed(doubts), found["frame"]))
+    rank = np.arange(len(found)) - np.searchsorted(found["frame"], found["frame"])
+    return np.sort(order[rank < MAX_PEAKS])
+
+
 @kernel(_nrt=False)
 def _find(
     frames: Raw,
@@ -104,61 +121,70 @@ def _find(
     rows: Array,
 ) -> tuple[int, int]:
     """Work from frame `first` until `found` might overflow. Returns the next frame, and how many were found."""
-    background, scan, sieve, patch, found, neighbours, boxes, surroundings = work
-    count, scan_sigmas = 0, sigmas - _SCAN_MARGIN_SIGMAS
+    background, scan, sieve, patch, found, neighbours, boxes, surroundings, tops, blocks = work
+    count, scan_sigmas, (n_rows, n_columns) = 0, sigmas - _SCAN_MARGIN_SIGMAS, plan.bins.shape
     for number in range(first, len(rows)):
-        if count + MAX_PEAKS > len(found):
+        if count + 2 * len(scan.place) > len(found):
             return number, count
-        frame, signal, begin, n_streak = frame_of(frames, number), rows[number], count, 0
+        frame, signal, begin = frame_of(frames, number), rows[number], count
         estimate_background(frame, sample, plan, background)
+        sound = with_floor(conversion, least_photons(background))
         signal["offset"] = pedestal_offset(background) if len(conversion.pedestal) else 0.0
         signal["background"] = mean_photons(plan, background) - signal["offset"]
         signal["solvent"] = solvent_height(background)
-        signal["n_dark_modules"] = count_dark_panels(frame, conversion, plan, background)
+        signal["n_dark_modules"] = count_dark_panels(frame, sound, plan, background)
         noise = uneven_noise(plan.bin_share, neighbours, background)
         # A background that is radial but very bright is scanned locally, and still measured against its rings.
-        scan_noise = noise or saturated_noise(
-            plan.bin_share, background, units_a_photon(frame, conversion, rough)
-        )
+        scan_noise = noise or saturated_noise(plan.bin_share, background, units_a_photon(frame, sound, rough))
         if scan_noise:
             n_candidates = find_local_candidates(
-                frame,
-                conversion,
-                plan.bins.shape[0],
-                plan.bins.shape[1],
-                scan_noise,
-                scan_sigmas,
-                scan,
-                boxes,
+                frame, sound, n_rows, n_columns, scan_noise, scan_sigmas, scan, boxes
             )
         else:
-            n_candidates = find_candidates(
-                frame, conversion, rough, plan, background, scan_sigmas, scan, sieve
-            )
+            n_candidates = find_candidates(frame, sound, rough, plan, background, scan_sigmas, scan, sieve)
+        n_tops = find_local_tops(boxes.coarse, scan_noise, scan_sigmas, tops) if scan_noise else 0
         if n_candidates * _PIXELS_A_CANDIDATE > plan.bins.size:
             bring(frame.planes, 0, plan.bins.size)
-        for candidate in scan.place[:n_candidates]:
+        for at, candidate in enumerate(scan.place[:n_candidates]):
             row, column = candidate >> ROW_SHIFT, candidate & (1 << ROW_SHIFT) - 1
-            shape, fs, ss, intensity = (
-                measure_locally(frame, conversion, plan.bins, sigmas, row, column, surroundings, patch)
+            (shape, fs, ss, intensity), lit = (
+                (measure_locally(frame, sound, plan.bins, sigmas, row, column, surroundings, patch), False)
                 if noise
-                else measure(frame, conversion, plan, background, sigmas, row, column, patch)
+                else measure(frame, sound, plan, background, sigmas, row, column, patch)
             )
-            if shape == Shape.STREAK:
-                n_streak += 1
-            elif shape != Shape.NOTHING:
-                place = count
-                if count - begin < MAX_PEAKS:
-                    count += 1
-                else:
-                    place = begin
-                    for other in range(begin, count):
-                        place = other if found[other]["intensity"] < found[place]["intensity"] else place
-                    if found[place]["intensity"] > intensity:
-                        continue
-                peak = found[place]
-                peak["fs"], peak["ss"], peak["intensity"] = fs, ss, intensity
-                peak["shape"], peak["frame"] = shape.value, number
-        # A few of a rich pattern's spots always look like parts of a line.
-        signal["flags"] = RowFlag.STREAK.value * (n_streak >= 4 + (count - begin) // 16)
+            if lit and not scan_noise and shape in (Shape.NOTHING, Shape.STREAK):
+                tops.place[n_tops], tops.height[n_tops], n_tops = candidate, scan.height[at], n_tops + 1
+            if shape != Shape.NOTHING:
+                peak, count = found[count], count + 1
+                peak["fs"], peak["ss"], peak["intensity"], peak["shape"] = fs, ss, intensity, shape.value
+        if n_tops:
+            count = begin + add_broad_spots(
+                frame,
+                sound,
+                plan.bins,
+                background,
+                sigmas,
+                tops,
+                n_tops,
+                blocks,
+                found[begin:],
+                count - begin,
+            )
+        count = begin + _set_streaks_aside(found[begin:count], number, signal)
     return len(rows), count
+
+
+@step()
+def _set_streaks_aside(found: Table, number: int, signal: Any) -> int:
+    """Move one frame's peaks to the front, and return how many they are. Parts of lines only flag its row."""
+    count = n_spots = n_streak = 0
+    for peak in found:
+        if peak["shape"] == Shape.STREAK.value:
+            n_streak += 1
+        elif peak["shape"] != Shape.NOTHING.value:
+            n_spots += peak["shape"] != Shape.LONE.value
+            peak["frame"] = number
+            found[count], count = peak, count + 1
+    # A few of a rich pattern's spots always look like parts of a line.
+    signal["flags"] = RowFlag.STREAK.value * (n_streak >= 4 + n_spots // 16)
+    return count

@@ -3,6 +3,7 @@
 It calibrates every pixel exactly, so it costs several times as much as the sieve.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -30,6 +31,8 @@ from beamloop.science.simd import (
 _STRIDE = 3  # From a box to its neighbours.
 _BOX_ROWS = 2 * _STRIDE + 1
 _LEAST_PIXELS = 4
+_CELL = 2 * _STRIDE  # The side of a cell of the coarse picture.
+_CELLS_AWAY = 3  # From the top of a broad spot to what it is compared with.
 # The rows are written one column to the right of their centres, and after a margin of one vector.
 _FIRST = WIDTH + 1
 
@@ -40,13 +43,13 @@ class Boxes(NamedTuple):
     photons: Array  # Sums of three pixels side by side.
     counts: Array  # How many of those are known.
     means: Array  # Photons a pixel in each box. NaN where there is no box.
+    coarse: Array  # The whole frame: likewise for each cell of four boxes.
 
 
 def new_boxes(plan: Plan) -> Boxes:
     columns = (plan.bins.shape[1] // WIDTH + 3) * WIDTH
-    boxes = Boxes(*(aligned_zeros((rows, columns), np.float32) for rows in (3, 3, _BOX_ROWS)))
-    boxes.means[:] = np.nan
-    return boxes
+    photons, counts, means = (aligned_zeros((rows, columns), np.float32) for rows in (3, 3, _BOX_ROWS))
+    return Boxes(photons, counts, means, np.zeros(np.array(plan.bins.shape) // _CELL, np.float32))
 
 
 @step()
@@ -71,11 +74,42 @@ def find_local_candidates(
                 _add_row(frame, conversion, row, columns, boxes)
             if not 2 <= row < rows:
                 boxes.means[(row - 1) % _BOX_ROWS] = np.nan
+            elif row % _CELL == _CELL - 1:
+                _add_cells(row - 1, boxes.means, boxes.coarse[row // _CELL])
             if row - 1 - _STRIDE >= 1:
                 count = _list_row(row - 1 - _STRIDE, columns, noise, sigmas, boxes.means, scan, count)
         else:
-            return keep_summits(scan, count, APART)
+            return keep_summits(scan, count, APART, APART)
         sigmas *= 2
+
+
+@step()
+def find_local_tops(coarse: Array, noise: float, sigmas: float, tops: Scan) -> int:
+    """How many cells of the latest scan may lie on a broad spot, which covers all the boxes that it compares."""
+    count, (rows, columns) = 0, coarse.shape
+    for row in range(rows):
+        for column in range(columns):
+            own = coarse[row, column]
+            bar = own - sigmas * math.sqrt(noise * max(own, LEAST_VARIANCE)) / _CELL
+            over = own == own
+            for place in range(9):
+                y, x = row + _CELLS_AWAY * (place // 3 - 1), column + _CELLS_AWAY * (place % 3 - 1)
+                if place != 4 and 0 <= y < rows and 0 <= x < columns and coarse[y, x] >= bar:
+                    over = False
+                    break
+            if over:
+                tops.place[count] = (row * _CELL + _STRIDE << ROW_SHIFT) + column * _CELL + _STRIDE
+                tops.height[count], count = own, count + 1
+    return count
+
+
+@step(forceinline=True)
+def _add_cells(row: int, means: Array, cells: Array) -> None:
+    """From the boxes that are centred on this row, and those above them."""
+    upper, lower = means[(row - _STRIDE) % _BOX_ROWS], means[row % _BOX_ROWS]
+    for cell in range(len(cells)):
+        at = _FIRST + 1 + cell * _CELL
+        cells[cell] = (upper[at] + upper[at + _STRIDE] + lower[at] + lower[at + _STRIDE]) / 4
 
 
 @step(forceinline=True)

@@ -43,6 +43,7 @@ class Shape(IntEnum):
 
 NEAR, FAR = 4, 7  # How far a patch reaches. `FAR` is also the row and the column of its centre.
 _CLOSE_CALL_SIGMAS = 1.0
+_LIT_RIM = 0.4  # Of a pixel's noise. Chance gives a third of that.
 # Where the centroid's window falls to zero. It is close to a Gaussian of a third of that.
 _WINDOW_PIXELS = 3.6
 
@@ -68,14 +69,15 @@ def measure(
     row: int,
     column: int,
     patch: Patch,
-) -> tuple[Shape, float, float, float]:
-    """Shape, fs, ss and intensity of what lies there."""
+) -> tuple[tuple[Shape, float, float, float], bool]:
+    """Shape, fs, ss and intensity of what lies there, and whether its rim is lit, as on top of a broad spot."""
     _load(frame, conversion, plan.bins, background.mean, background.variance, row, column, NEAR, patch)
     level, noise = _surroundings(patch, NEAR)
+    lit = level > _LIT_RIM * math.sqrt(background.variance[plan.bins[row, column]])
     _allow_for(level, noise, NEAR, patch)
     top_y, top_x = brightest(patch)
     if not stands_out(patch, top_y, top_x, sigmas):
-        return Shape.NOTHING, 0.0, 0.0, 0.0
+        return (Shape.NOTHING, 0.0, 0.0, 0.0), lit
     if not stands_out(patch, top_y, top_x, sigmas + _CLOSE_CALL_SIGMAS):
         # Most false peaks owe their height to a rim that is low by chance. A wider one has less noise.
         load_far(frame, conversion, plan.bins, background.mean, background.variance, row, column, patch)
@@ -83,12 +85,12 @@ def measure(
         level, noise = max(level, wide_level), max(noise, wide_noise)
         _allow_for(level, noise, NEAR, patch)
         if not stands_out(patch, top_y, top_x, sigmas):
-            return Shape.NOTHING, 0.0, 0.0, 0.0
+            return (Shape.NOTHING, 0.0, 0.0, 0.0), lit
     shape = first_look(patch, top_y, top_x, sigmas)
     if shape == Shape.STREAK:
         load_far(frame, conversion, plan.bins, background.mean, background.variance, row, column, patch)
         _allow_for(level, noise, FAR, patch)
-    return describe(patch, shape, row, column, top_y, top_x, sigmas)
+    return describe(patch, shape, row, column, top_y, top_x, sigmas), lit
 
 
 @step()

@@ -18,6 +18,7 @@ from beamloop.science.simd import WIDTH, WORDS, filled, larger, load, lowest_bit
 ROW_SHIFT = 32  # A candidate's place is its row, shifted by this, plus its column.
 
 APART = 2  # A candidate is the highest within this many pixels.
+BROAD_APART = 6  # Likewise, for the top of a broad spot.
 
 _MOST_SATURATED = 0.25  # Of the detector. Beyond it, the local scan is quicker than adding up each sum again.
 
@@ -43,7 +44,7 @@ def new_scan(plan: Plan) -> tuple[Scan, Sieve]:
         summit=np.empty(capacity, bool),
         thresholds=np.full(1 + plan.levels * len(plan.bin_share), np.inf, np.float32),
         exact=np.zeros(WIDTH, np.float32),
-        cursors=np.zeros(2 * APART + 1, np.int64),
+        cursors=np.zeros(2 * BROAD_APART + 1, np.int64),
     )
     return scan, new_sieve(plan)
 
@@ -83,7 +84,7 @@ def find_candidates(
                 count = _list_marked(frame, conversion, plan, sieve, n_marked, units, scan, count)
         else:
             # Flanks go first, so that a strong spot's flank does not hide a weak spot beside it.
-            return keep_summits(scan, keep_summits(scan, count, 1), APART)
+            return keep_summits(scan, keep_summits(scan, count, 1, APART), APART, APART)
         sigmas *= 2
 
 
@@ -157,7 +158,7 @@ def _add_up(frame: Raw, conversion: Conversion, first: int, columns: int, sums: 
 
 
 @step()
-def keep_summits(scan: Scan, count: int, rows_apart: int) -> int:
+def keep_summits(scan: Scan, count: int, rows_apart: int, columns_apart: int) -> int:
     """Keep each candidate that no near one exceeds. Of equals, the first stays."""
     place, height, cursors = scan.place, scan.height, scan.cursors
     cursors[:] = 0
@@ -165,10 +166,10 @@ def keep_summits(scan: Scan, count: int, rows_apart: int) -> int:
         summit = True
         for down in range(2 * rows_apart + 1):
             level, other = place[i] + ((down - rows_apart) << ROW_SHIFT), cursors[down]
-            while other < count and place[other] < level - APART:
+            while other < count and place[other] < level - columns_apart:
                 other += 1
             cursors[down] = other
-            while other < count and place[other] <= level + APART:
+            while other < count and place[other] <= level + columns_apart:
                 summit &= (height[other] < height[i]) | ((height[other] == height[i]) & (other >= i))
                 other += 1
         scan.summit[i] = summit
