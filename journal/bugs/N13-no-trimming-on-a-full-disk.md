@@ -6,11 +6,12 @@
 
 **Cause.** Trimming writes the rows anew before it removes a segment, which takes room.
 
-**Fix.** When there is too little, it first removes those segments' parity, for which the archive stands in.
+**Fix.** When there is too little, it removes the segment first, and writes the rows from memory. After a crash in
+between, the partner or the archive gives them back.
 
 **Test.** `tests/archive/test_trust.py`.
 
 **Cost.** None.
 
-**What failed, and what is left.** Segments whose rows and peaks take more than their parity, 1.8%, still need that much
-room from the operator.
+**What failed, and what is left.** Removing only the segments' parity passed a test with large hits. It freed too little
+in the tester's case.

@@ -100,7 +100,7 @@ def test_a_word_that_was_long_under_way_is_old():
 
 
 def test_archived_pixels_are_trimmed_when_another_program_has_filled_the_disk():
-    site = Site(edges=2, archives=2, hit_bytes=100_000, disk_gib=64 / 1024)
+    site = Site(edges=2, archives=2, hit_bytes=4000, disk_gib=8 / 1024)
 
     async def story():
         await site.start()

@@ -1,8 +1,8 @@
 """A log's chores, off the path that saves: indexes and parity, trimming, and coming back from damage and disk errors.
 
-A segment is removed only after what is kept of it is durable in another. Pixels are left out only if the archive
-has just said that it holds them twice. Rows, peaks and outcomes are never left out, so results can be rebuilt,
-and shed hits indexed, without the link.
+A segment is removed only after what is kept of it is durable in another, unless the disk has no room for that and the
+archive holds it twice. Pixels are left out only if the archive has just said that it holds them twice. Rows, peaks
+and outcomes are never left out, so results can be rebuilt, and shed hits indexed, without the link.
 """
 
 import asyncio
@@ -153,11 +153,6 @@ class Upkeep:
             group = [part for part in parts if isinstance(part, Segment)]
             if parts and not group:
                 await self._volumes.load(self._trim_from // files.VOLUME_PLACES)
-            if log.space.free_bytes < sum(one.size_bytes - one.pixel_bytes for one in group) + PAGE_BYTES:
-                for (
-                    segment
-                ) in group:  # Something else has filled the disk. The archive can stand in for parity.
-                    await self._host.offload(self._host.disk.remove, files.parity_name(segment.name))
             if not group or not await self._rewrite(group, pixels=False):
                 return
             self.trimmed_bytes += sum(segment.pixel_bytes for segment in group)
@@ -212,16 +207,26 @@ class Upkeep:
         kept = log.batches | read
         if not all(segment in log.segments and segment.withheld <= kept for segment in old):
             return False
+        if (
+            not pixels
+            and log.space.free_bytes < 2 * sum(map(len, packed)) + PAGE_BYTES
+            and read <= self.archived
+        ):
+            # Something else has filled the disk. The archive's copies stand in until the new file is written.
+            await self._replace(old, [])
         name = log.new_name(files.place_of(old[0].name))
         new = (
             [await self._host.offload(files.write, disk, name, chain.from_iterable(map(parse_all, packed)))]
             if read
             else []
         )
-        self._volumes.exchange([segment for segment in old if segment in log.segments], new)
-        for segment in old:
-            await self._host.offload(files.remove, disk, segment.name)
+        await self._replace(old, new)
         return True
+
+    async def _replace(self, old: Sequence[Segment], new: Sequence[Segment]) -> None:
+        self._volumes.exchange([segment for segment in old if segment in self._log.segments], new)
+        for segment in old:
+            await self._host.offload(files.remove, self._host.disk, segment.name)
 
     def _readable(self) -> list[Segment]:
         return [segment for segment in self._closed() if not segment.withheld]
