@@ -22,7 +22,7 @@ from beamloop.science.geometry import Geometry, geometry_for, stored_geometry
 from beamloop.science.geometry.layout import possible_energies
 from beamloop.science.screening import Finding, Screener
 
-VERSION = 2  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
+VERSION = 3  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
 
 Marks = npt.NDArray[np.uint16]
 Floats = npt.NDArray[np.floating]

@@ -22,6 +22,7 @@ from beamloop.errors import InputError
 from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import Reindex
+from beamloop.model.trials import trial_behind
 
 
 class CommandLog:
@@ -115,8 +116,10 @@ class CommandLog:
         if (move := self._head.move) is None or move.reply.order is None or self.waits_for_person:
             return None
         moving = not at_rest and not self._head.retuning  # Loading has a limit of its own.
-        overdue = moving and now - self._accepted_at > self._config.move_timeout_s
-        if move.state == "accepted" or (overdue and move.failure != self._too_long):
+        unsent = move.state == "accepted"
+        limit_s = rules.send_within_s(self._config, move) if unsent else self._config.move_timeout_s
+        overdue = moving and now - self._accepted_at > limit_s
+        if unsent or (overdue and move.failure != self._too_long):
             targets = {} if overdue else move.targets
             return Order(move.reply.order, move.command.id, targets, self._head.move_stamp)
         return None
@@ -126,7 +129,8 @@ class CommandLog:
 
     def on_ordered(self, order: Order, refusal: str) -> None:
         if (move := self._head.move) and (order.targets != move.targets or move.state == "started"):
-            refusal = self._too_long
+            is_early = move.state == "accepted" and trial_behind(move.command.id)
+            refusal = rules.given_up(self._config, move) if is_early else self._too_long
         self._start(refusal)
 
     def conclude(self, failure: str) -> None:

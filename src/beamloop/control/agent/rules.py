@@ -19,6 +19,7 @@ from beamloop.model.trials import trial_behind
 
 MAX_TEXT_CHARS = 200  # Ids, names of senders and knobs, and values.
 MAX_KNOBS = 32
+LATEST_RETURN_S = 60.0  # After a trial's last turn. By then people have got used to the setting.
 TOO_LONG = "It took more than "  # Begins a failure that does not hold if the knobs have arrived after all.
 
 Kind = Literal["gateway", "record", "manual", "reduction"]
@@ -90,6 +91,15 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
     if epoch.kind == "steady" and command.stop and turn.still and not trial_behind(epoch.cause):
         raise InputError(f"Nothing is moving in epoch {epoch.number}, so there is nothing to stop.")
     return epoch
+
+
+def send_within_s(config: InstrumentConfig, move: Decision) -> float:
+    """From its acceptance. A trial has reported by then, and nothing of it may move after its report."""
+    return min(config.move_timeout_s, LATEST_RETURN_S if trial_behind(move.command.id) else math.inf)
+
+
+def given_up(config: InstrumentConfig, move: Decision) -> str:
+    return f"{TOO_LONG}{send_within_s(config, move):g} s to send, and was given up."
 
 
 def kinds(config: InstrumentConfig, names: Iterable[str]) -> set[Kind]:

@@ -69,15 +69,13 @@ async def resume(host: Host, cluster: Cluster, store: Store, term: int) -> tuple
 
 def _give_up_if_stale(head: Head, config: InstrumentConfig, unix_s: float) -> None:
     """Nobody expects a motor to obey a command from before a long outage."""
-    move, stale = head.move, abs(unix_s - head.move_unix_s) > config.move_timeout_s
     if (
-        stale
-        and move
+        (move := head.move)
         and move.state == "accepted"
+        and abs(unix_s - head.move_unix_s) > rules.send_within_s(config, move)
         and rules.kinds(config, move.targets) <= {"gateway", "record"}
     ):
-        failure = f"{rules.TOO_LONG}{config.move_timeout_s:g} s to send, and was given up."
-        head.move = msgspec.structs.replace(move, failure=failure)
+        head.move = msgspec.structs.replace(move, failure=rules.given_up(config, move))
 
 
 class Tenure:
