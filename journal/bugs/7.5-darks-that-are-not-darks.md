@@ -7,4 +7,4 @@
   are refused.
 - **Test:** `science/constants_and_masks::lost_packets_are_no_part_of_a_pedestal`, `::frames_with_light_in_them_are_left_out` and
   `::darks_of_several_storage_cells_are_refused`.
-- **Cost:** The darks are read twice.
+- **Cost:** The darks are read twice. The first version kept every 61st pixel of each, and a model that reviewed it saw 1.7 GB for 3,000 darks, so the sample is now about 1,000 pixels.

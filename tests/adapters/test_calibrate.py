@@ -1,6 +1,7 @@
 """`beamloop calibrate`: where the darks lie, and JUNGFRAU's gain mode."""
 
 import io
+import tracemalloc
 
 import h5py
 import numpy as np
@@ -9,6 +10,7 @@ import pytest
 from beamloop.cli.main import main
 from beamloop.errors import InputError
 from beamloop.science.calibration import read_calibration
+from beamloop.science.darks import unlike_darks
 from tests.adapters.masters import GEOMETRY, SHAPE, frames, prepared
 
 GAINS = 41.0, -1.4, -0.11, 101.0, -1.5, -0.12
@@ -116,3 +118,13 @@ def test_a_name_that_the_terminal_cannot_show_is_escaped(calibrate, monkeypatch)
 def test_gains_and_pedestals_that_are_swapped_are_refused(calibrate):
     gains, pedestals = write_maps("g.npy", GAINS[:3]), write_maps("p.npy", [3000.0, 14000, 15000])
     assert "swapped" in calibrate("--pedestal", gains, "--gain", pedestals)
+
+
+def test_comparing_the_darks_takes_little_memory_however_large_they_are():
+    frame = np.full((2048, 2048), 3000, "u2")
+    tracemalloc.start()
+    try:
+        assert unlike_darks((frame for _ in range(200)), 3) == set()
+        assert tracemalloc.get_traced_memory()[1] < 30e6
+    finally:
+        tracemalloc.stop()

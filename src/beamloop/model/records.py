@@ -74,6 +74,9 @@ class RowFlag(IntFlag):
     ARTEFACTS = 8  # Other recent hits, too, had nearly all their peaks on rings or on a line.
     KNOWN_RINGS = 16  # Nearly all its peaks lie on the very rings that those hits had.
     HOT_PIXELS = 32  # Stored as a hit, with all its peaks, but it has too few besides those that seem stuck.
+    MODULE_DRIFT = (
+        64  # A module's pedestal has drifted apart from `offset`. That too is off the stored pixels.
+    )
 
 
 class Status(IntEnum):

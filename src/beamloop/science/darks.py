@@ -15,12 +15,12 @@ _GAIN_BITS = (0, 1, 3)
 _VALUE_BITS = 0x3FFF
 _UNLIKE = 10.0  # Times the usual distance of a frame's mean from the median frame's.
 _HARMLESS = 0.5  # Times a pixel's noise. A frame that is off by less biases nothing.
-_SAMPLE_STEP = 61
+_SAMPLE_PIXELS = 1000  # About so many of each frame are compared.
 
 
 def unlike_darks(frames: Iterable[Array], stages: int) -> set[int]:
     """The places of the frames whose mean is far from that of the others in their stage, as with the shutter open."""
-    samples = [frame.ravel()[::_SAMPLE_STEP].copy() for frame in frames]
+    samples = [frame.ravel()[:: frame.size // _SAMPLE_PIXELS | 1].copy() for frame in frames]
     if len({(it.shape, it.dtype) for it in samples}) != 1 or (stages == 3 and samples[0].dtype.kind == "f"):
         return set()
     unlike: set[int] = set()
