@@ -380,8 +380,7 @@ class Sequencer:
     def _on_series(self, series: Series, run: int, span: Span, count_final: bool, may_grow: bool) -> None:
         """`count_final` and `may_grow` are about the series before."""
         timeline = self.timeline
-        if not self.head.loading:  # Nothing changes until that is loaded, in this run as in the last.
-            self.end_outdated_epoch(span.received)
+        self.end_outdated_epoch(span.received)
         if timeline.epoch is None and self.head.runs:
             self._begin("transition", "start", {})
         epoch = timeline.epoch
