@@ -175,7 +175,7 @@ def test_a_series_that_is_equally_late_throughout_never_counts_under_the_next_se
 
 def test_a_gateway_that_is_stopped_while_a_backlog_drains_slowly_reads_all_of_it():
     beamline = StoppableNarrow()
-    beamline.most_hz = 110
+    beamline.most_hz = 105
 
     async def story():
         taking = asyncio.create_task(beamline.series(3000))
