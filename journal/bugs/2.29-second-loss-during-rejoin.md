@@ -6,7 +6,7 @@
 
 **Cause.** One voter and one member without a vote waited 12 s for a quorum that could not come.
 
-**Fix.** They found a new cluster after 2.5 s, which is as soon as every node must doubt the old one.
+**Fix.** They found a new cluster as soon as both doubt the old one, after 2 s without a quorum.
 
 **Test.** `tests/control/test_membership.py`.
 

@@ -36,7 +36,9 @@ def test_a_voter_that_is_left_with_a_member_without_a_vote_soon_founds_anew(thir
     voter = Standing("a", running=True, has_disk=True, revision=9)
     others = [Standing("b", running=True, has_disk=True, joining=True), *[Standing("c")] * third_answers]
     step, time = first_step(voter, *others)
-    assert step is Step.FOUND and (time > 10 if third_answers else DOUBT_S < time < 3)
+    assert step is Step.FOUND and (time > 10 if third_answers else time < DOUBT_S)
+    undoubting = Standing("a", running=True, has_disk=True, revision=9, doubted=False)
+    assert first_step(undoubting, *others)[1] > 10
 
 
 def test_a_member_that_was_left_without_a_vote_joins_the_new_founder_at_once():

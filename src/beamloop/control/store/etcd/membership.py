@@ -20,6 +20,7 @@ from beamloop.net.wire import Message
 MEMBERS = 3
 RESUME_AFTER_S = DOUBT_S + 0.5
 FOUND_AFTER_S = 12.0
+HOPELESS_AFTER_S = 1.0  # And not before both doubt, which takes `DOUBT_S` without a quorum.
 JOIN_PATIENCE_S = 10.0
 SLOW_S = 0.15
 LEAST_PAUSE_S = 1.0  # Between two steps, in case etcd ends as soon as it starts.
@@ -97,9 +98,10 @@ class Membership:
         all_doubt = waited_s > RESUME_AFTER_S or sum(it.doubted for it in everyone) == MEMBERS
         if own.has_disk and not own.running and not self._resumed and all_doubt:
             return Step.RESUME
-        hopeless = len(everyone) < MEMBERS and any(it.joining for it in everyone)
-        self._stranded |= self.joining and waited_s > DOUBT_S
-        patience_s = RESUME_AFTER_S if hopeless and not self._resumed else FOUND_AFTER_S
+        stuck_pair = len(everyone) < MEMBERS and any(it.joining for it in everyone)
+        hopeless = stuck_pair and all(it.doubted for it in everyone)
+        self._stranded |= self.joining and waited_s > HOPELESS_AFTER_S / 2
+        patience_s = HOPELESS_AFTER_S if hopeless and not self._resumed else FOUND_AFTER_S
         if min(waited_s, now - self._stepped_at) > patience_s and _founder(everyone) is own:
             return Step.FOUND
         return None
