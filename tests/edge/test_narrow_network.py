@@ -12,6 +12,7 @@ from beamloop.storage.client import LogClient
 from beamloop.storage.protocol import CopyBatches
 from tests.archive.test_trimming import health_of
 from tests.edge.overload import RATE_HZ, Overload
+from tests.storage.site import Site
 from tests.storage.test_two_copies import narrow_way
 
 HIT_BYTES, SURGE_S, END_S = 10_000, 18, 22
@@ -90,3 +91,15 @@ TOO_SHORT = pytest.mark.xfail(
 @pytest.mark.parametrize("times", [6, pytest.param(20, marks=TOO_SHORT)])
 def test_results_stay_fresh_in_a_surge(times, monkeypatch):
     assert (Surge(times, monkeypatch).ages_s() < 1).mean() >= 0.99
+
+
+def test_the_archive_gives_way_on_a_network_that_has_been_full_from_the_start():
+    site = Site(edges=2, hit_bytes=100_000)
+
+    async def story():
+        await site.start(lanes=1, lane_hosts=["edge0"])
+        narrow_way(site.world, ["edge0"], 0.5e6)
+        await site.beam(3, blocks_per_s=3, frames=6)
+        return await health_of(site, site.edges[0])
+
+    assert site.world.run(story()).gauges["frames_first"]

@@ -71,7 +71,8 @@ class InFlightLimit:
         Growing by rounds would take seconds where the delay is long. So all that is offered within such a delay may
         go at once, unless the disk is saturated or blocks have lately queued even beyond it.
         """
-        if unanswered.blocks < self._fewest_blocks:
+        # On a full network, one block alone may take longer than the target.
+        if unanswered.blocks < (1 if self.narrow(now) else self._fewest_blocks):
             return False
         delayed_s = DELAYS_AN_ANSWER * self._delay_s
         if delayed_s > LEAST_TARGET_S and not self.saturated and now > self._queued_at + FORGET_AFTER_S:

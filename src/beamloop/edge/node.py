@@ -51,6 +51,7 @@ ALARM_S = 30.0
 OVERLOAD_LASTS_S = 2.0
 BEAT_S = HEARTBEAT_S / 5
 NARROW_ALARM_AFTER_S = 3.0
+SHORT_AFTER_BEATS = 5  # One late copy takes two.
 
 
 @dataclass(eq=False, slots=True)
@@ -79,6 +80,7 @@ class Edge:
         self._rejection = ("", -ALARM_S)
         self._overloaded_until = self._crowded_until = self._sync_s = 0.0
         self._wide_at = host.now()  # When second copies last did not have to wait for the network.
+        self._crossing_beats = 0  # Since then.
         self.listening = False
 
     @property
@@ -140,7 +142,11 @@ class Edge:
             before_s, self._sync_s = self._sync_s, self._storage.writer.sync_s
             slower = self._sync_s > before_s + QUICK_S
             if not self._storage.writer.narrow:
-                self._wide_at = self._host.now()
+                self._wide_at, self._crossing_beats = self._host.now(), 0
+            elif self._crossing:
+                self._crossing_beats += 1
+                if self._crossing_beats >= SHORT_AFTER_BEATS:  # The archive's fetches share that network.
+                    self._storage.log.precedence.note_shortage()
             if slower or self._crossing or self.trouble != told or self._host.now() >= told_at + HEARTBEAT_S:
                 told, told_at = self.trouble, self._host.now()
                 self._answer_all()
