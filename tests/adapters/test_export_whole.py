@@ -21,6 +21,7 @@ from beamloop.config.file import read_cluster, write_cluster
 from beamloop.control.epoch_map import INHERITED, epoch_key, geometry_writes, map_writes
 from beamloop.control.store.sqlite import SqliteFile
 from beamloop.deploy.waking import keepers_of, moved, reading_address
+from beamloop.ledger.published import decode_result, result_key
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
 from beamloop.net.access import host_in
@@ -202,3 +203,33 @@ def test_served_nodes_make_no_copies(folder):
         run(folder, "export", "--no-pixels")
         time.sleep(1)
     assert not list(read_folder(folder / "data/edge1", [Kind.FRAMES]))
+
+
+def test_an_export_with_an_older_map_adds_late_hits_to_the_longer_file_of_another(folder, expected):
+    older_map = (
+        "from beamloop.adapters.export import run; from beamloop.cli.main import main; import msgspec\n"
+        "ended = run.ended_epochs\n"
+        "run.ended_epochs = lambda *given: [msgspec.structs.replace(ended(*given)[0], end_frame=10)]\n"
+        "main(['export', '--epoch', '0'])"
+    )
+    late = next(frame for frame in range(10) if str(frame) not in expected["hits"])
+    with served(folder):
+        run(folder, "export")
+        save(folder, hits(1, [late]))
+        subprocess.run([sys.executable, "-c", older_map], cwd=folder, check=True)
+    assert exported_hits(folder / "export").keys() == {*expected["hits"], str(late)}
+
+
+def test_unplaced_hits_lose_their_file_once_a_last_transition_has_taken_them(folder):
+    with closing(SqliteFile(folder / "data/store0/control.sqlite")) as store:
+        stored = store.load()
+    last, result = msgspec.json.decode(stored[epoch_key(4)], type=Epoch), decode_result(stored[result_key(4)])
+    with served(folder):
+        save(folder, hits(1, [400]))
+        run(folder, "export")
+    assert unplaced_in(folder / "export") == {"run_0001_from_400": [400]}
+    following = replace(last, number=5, run=2, first_frame=0, end_frame=0)
+    lengthened = {result_key(4): msgspec.msgpack.encode(replace(result, end_frame=401))}
+    with_store(folder, map_writes([following], None) | lengthened)
+    run(folder, "export")
+    assert "400" in exported_hits(folder / "export") and not unplaced_in(folder / "export")

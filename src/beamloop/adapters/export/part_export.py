@@ -20,7 +20,7 @@ from beamloop.adapters.export.render import UNPLACED, Subject, is_complete
 from beamloop.adapters.export.setups import SetupWriter
 from beamloop.adapters.export.source import Found, Source, work_bytes
 from beamloop.adapters.export.transitions import geometry_known
-from beamloop.adapters.parts import NO_EPOCH, Part
+from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs
 from beamloop.control.epoch_map import geometry_name
 from beamloop.errors import BeamloopError, InputError
 from beamloop.science.photons import Array
@@ -43,10 +43,11 @@ class PartExporter:
 
     async def export(self, part: Part) -> Receipt | None:
         """None if another process is at work on it."""
-        subject = self.subject_of(part)
         with self._receipts.lock(part) as taken:
             if not taken:
                 return None
+            older = self._receipts.of(part)
+            subject = self.subject_of(part := self._as_far_as(older, part))
             held = await self._source.locate(part)
             basis = Basis(
                 self._meaning(subject),
@@ -55,14 +56,13 @@ class PartExporter:
                 part.end_frame,
                 BatchSet.union(held.values()),
             )
-            older = self._receipts.of(part)
-            if older and older.basis.version > basis.version:
+            ahead = older and not part.divided and older.basis.end_frame > part.end_frame
+            if older and (ahead or older.basis.version > basis.version):
                 if older.basis.end_frame >= basis.end_frame and older.basis.pixels >= basis.pixels:
                     return older
-                raise BeamloopError("Its files are of a later indexing version. Export again.")
-            if older and part.number == 0 and not part.divided and older.basis.end_frame > part.end_frame:
-                # The epoch has grown since this process read the map, and may have several parts by now.
-                basis = replace(basis, meaning=older.basis.meaning)
+                raise BeamloopError(
+                    "Its files rest on a later epoch map than this export read. Export again."
+                )
             if older and not older.basis.serves(basis):
                 older = None
             if older and older.written == older.found and older.basis.is_as_new_as(basis):
@@ -72,9 +72,7 @@ class PartExporter:
             basis = replace(basis, batches=found.batches)
             receipt = Receipt(basis, found.digest(), found.n_frames, len(found.winners), 0, found.indexed, {})
             if older and (older.digest, older.written) == (receipt.digest, receipt.found):
-                basis = replace(
-                    basis, pixels=older.basis.pixels, end_frame=max(part.end_frame, older.basis.end_frame)
-                )
+                basis = replace(basis, pixels=older.basis.pixels)
                 receipt = replace(older, basis=basis, frames=max(older.frames, receipt.frames))
             elif older and self._has_more(older, found):
                 return older
@@ -97,17 +95,17 @@ class PartExporter:
         return Subject(source.cluster, epoch, number, geometry, known, self._pixels, screened_with=screened)
 
     def drop_placed(self) -> None:
-        """Removes each file of unplaced hits once the map has placed them all, and their epochs' files hold them."""
-        known = self._source.map
+        """Removes each file of unplaced hits once their epochs' files hold them all."""
+        epochs = ended_epochs(self._source.map, self._source.results)
         for path in (self._folder / UNPLACED).glob("run_*.cxi") if self._pixels else ():
             match, frames = re.fullmatch(r"run_(\d+)_from_\d+", path.stem), frames_held([path])
-            ends = (
-                [known.locate(int(match[1]), int(it)) for it in (*frames[:1], *frames[-1:])] if match else []
-            )
-            if ends and ends[0] and ends[1]:
+            if match and len(frames):
                 subjects = (
                     self.subject_of(Part(it, 0, False, 0, 0))
-                    for it in known.epochs[ends[0].number : ends[1].number + 1]
+                    for it in epochs
+                    if it.run == int(match[1])
+                    and it.first_frame <= frames[-1]
+                    and frames[0] < (it.end_frame or 0)
                 )
                 placed = (
                     other
@@ -117,6 +115,15 @@ class PartExporter:
                 )
                 if np.isin(frames, frames_held(placed)).all():
                     path.unlink(missing_ok=True)
+
+    def _as_far_as(self, older: Receipt | None, part: Part) -> Part:
+        """Another export may have read a later map, in which the epoch is longer, and may have several parts."""
+        if older and older.basis.end_frame > part.end_frame:
+            for divided in part.divided, True:
+                longer = part._replace(end_frame=older.basis.end_frame, divided=divided)
+                if self._meaning(self.subject_of(longer)) == older.basis.meaning:
+                    return longer
+        return part
 
     def _meaning(self, subject: Subject) -> str:
         reader, epoch = self._source.reader, subject.epoch
