@@ -19,11 +19,20 @@ from unittest.mock import patch
 import numpy as np
 
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.verdicts import comparison, moves, steps, strata, study, wander
+from beamloop.verdicts import comparison, moves, steps, strata, wander
 from beamloop.verdicts.evidence import Evidence, weigh
 from beamloop.verdicts.outcomes import SENT
 from beamloop.verdicts.tally import TALLY
-from benchmarks.verdicts.cases import OPEN, REAL_SPEED, REAL_TRUST, SPEED, TRUST, Case, no_effect, trace_cases
+from benchmarks.verdicts.cases import (
+    OPEN,
+    REAL_SPEED,
+    REAL_TRUST,
+    SPEED,
+    TRUST,
+    Case,
+    no_effect,
+    trace_cases,
+)
 from benchmarks.verdicts.jet import MAX_HIT_PROB, STEP_S, Jet, Setting
 from benchmarks.verdicts.looking import EDGE_S, PUBLISH_S, SETTLE_S, TICK_S
 from experiments.verdict_contrasts import BatchMeans, Binomial, Contrasts
@@ -51,10 +60,6 @@ class Filtered:
         return {"better": 1, "worse": -1}.get(verdict.hit_rate, 0)
 
 
-def _fearing(**settings):
-    return partial(Filtered, {(study, "MOVES"): moves.Moves(**settings)})
-
-
 DESIGNS = {
     "binomial test": Binomial,
     "batch means, 1 s": partial(BatchMeans, 1.0),
@@ -62,11 +67,8 @@ DESIGNS = {
     "contrasts, 2 s before, stricter": partial(Contrasts, 0.0005, 2.0),
     "contrasts, 4 s before": partial(Contrasts, 0.005, 4.0),
     "ours": Filtered,
-    "no risk at the deadline": partial(Filtered, {(comparison, "SINGLE_LOOK_S"): math.inf}),
     "no steps": partial(Filtered, {(steps, "STEP_ODDS"): 1e300}),
-    "no roughening": _fearing(first_fear=0.0, lasting_fear=0.0, wariness=0.0, least_fear=(0.0, 0.0)),
-    "no fear after the deadline": _fearing(haste=(6.0, 0.0)),
-    "no deadline": _fearing(least_fear=(0.7, 0.7)),
+    "no roughening": partial(Filtered, {(moves, "ROUGH_FEAR"): 0.0, (moves, "SLOW_FEAR"): 0.0}),
 }
 
 

@@ -12,6 +12,8 @@ import numpy as np
 from beamloop.refine.hutch_sample import compile_kernels
 from beamloop.refine.review import warm_up
 from benchmarks.verdicts.cases import (
+    ODD_SPEED,
+    ODD_TRUST,
     OPEN,
     REAL_SPEED,
     REAL_TRUST,
@@ -31,11 +33,13 @@ SUITES = {
     "speed": SPEED,
     "sizes": SIZES,
     "trust": TRUST,
+    "odd-trust": ODD_TRUST,
+    "odd-speed": ODD_SPEED,
     "open": OPEN,
     "link-speed": WITHOUT_CENTRE_SPEED,
     "link-trust": WITHOUT_CENTRE_TRUST,
 }
-ALLOWED_SHARE = 0.05
+ALLOWED_SHARE, REMADE_SHARE = 0.05, 0.01
 LATE_S, STEP_S = 15.0, 3.0
 
 
@@ -52,7 +56,9 @@ def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
             if case.targets_s and metric != "index_rate":
                 met &= judged <= case.targets_s[metric == "yield_"]
     wrong = np.mean([bool(change.wrong) for change in changes])
-    return f"{', '.join(cells)}; wrong {wrong:.1%} of {len(changes)}", met and wrong <= ALLOWED_SHARE
+    remade = np.mean([change.remade for change in changes])
+    row = f"{', '.join(cells)}; wrong {wrong:.1%} of {len(changes)}; made again {remade:.1%}"
+    return row, met and wrong <= ALLOWED_SHARE and remade <= REMADE_SHARE
 
 
 def trust_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
@@ -69,7 +75,7 @@ def trust_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
     row += f"; {sum(change.false_steps for change in changes) / hours:.1f} false steps an hour"
     if steps_s := [each for change in changes for each in change.steps_s]:
         row += f"; {np.mean(np.array(steps_s) <= STEP_S):.1%} of {len(steps_s)} twofold steps told in {STEP_S:g} s"
-    if case.start.drift or case.start.slow_sigma or case.start.trace:  # A drifting jet has no one true rate.
+    if not changes[0].after.has_one_rate:
         return row, wrong <= ALLOWED_SHARE
     missed = [np.mean([metric in change.uncovered for change in changes]) for metric in METRICS]
     always = np.mean([not change.uncovered for change in changes])

@@ -50,6 +50,10 @@ def roughen_and_slow(setting: Setting, _: np.random.Generator) -> Setting:
     return replace(setting, sigma=0.3, tau_s=3)
 
 
+def dip(setting: Setting, _: np.random.Generator) -> Setting:
+    return replace(setting, upset=-0.69)
+
+
 def twofold_and_rough(setting: Setting, random: np.random.Generator) -> Setting:
     return roughen(twofold_hits(setting, random), random)
 
@@ -227,6 +231,63 @@ TRUST = [
     Case("60 s epochs", _jet(seconds=60), changes_a_run=7, share=0.4),
 ]
 
+_DIP = {"upset": -0.69}
+_FIRST = {"changes_a_run": 1, "quiet_moves": 4}
+# Moves that upset the jet for a moment, and jets that are nothing like a normal wander. All lie on 10% over 0.5 s.
+ODD_JETS = {
+    "halved, back over 1 s": _jet(**_DIP),
+    "halved, back over 0.33 s": _jet(**_DIP, upset_s=(0.33, 0.33)),
+    "halved, back over 3 s": _jet(**_DIP, upset_s=(3, 3)),
+    "0.36 low, back over 1 s": _jet(upset=-0.36),
+    "a tenth, back over 1 s": _jet(upset=-2.3),
+    "trebled, back over 1 to 2 s": _jet(upset=1.1, upset_s=(1, 2)),
+    "off by 30%, over 0.3 to 1 s": _jet(upset_sigma=0.3, upset_s=(0.3, 1)),
+    "off by 30%, over 1 to 3 s": _jet(upset_sigma=0.3, upset_s=(1, 3)),
+    "halved at one move in four": _jet(**_DIP, upset_share=0.25),
+    "halved for 1 s": _jet(**_DIP, upset_shape="holds"),
+    "halved for 1 to 3 s": _jet(**_DIP, upset_shape="holds", upset_s=(1, 3)),
+    "no hits for 0.5 to 1 s": _jet(upset=-20, upset_shape="holds", upset_s=(0.5, 1)),
+    "halved, back along a ramp of 3 s": _jet(**_DIP, upset_shape="ramps", upset_s=(3, 3)),
+    "halved, and rings": _jet(**_DIP, upset_shape="rings"),
+    "sinks to half by 0.7 s, and back": _jet(**_DIP, upset_shape="swells", upset_s=(0.7, 0.7)),
+    "indexing halved, back over 1 s": _jet(**_DIP, upsets_indexing=True),
+    "halved, on 38% over 18 s": _jet(**_DIP, **_LCLS),
+    "halved, stays of 4 s": _jet(**_DIP, seconds=4),
+    "bursts": _jet(burst_gap_s=2),
+    "on or off for each 0.1 s": _jet(flicker_s=0.1),
+    "a pump": _jet(pump=0.3),
+    "a nozzle that clogs": _jet(clog=0.05),
+    "a raster": _jet(raster_s=2),
+}
+ODD_TRUST = [
+    *(Case(name, jet) for name, jet in ODD_JETS.items()),
+    Case("on or off, stays of 2.5 s", _jet(flicker_s=0.1, seconds=2.5), hit_probs=(0.2,), rate_hz=2000),
+    Case("the same yield, behind the dip", _jet(**_DIP), more_hits_only, hit_probs=_BELOW_HALF),
+    Case("the first move to halve it for a moment", _jet(), dip, **_FIRST),
+    Case("the move roughens the jet", _jet(), roughen, share=2),
+    Case("the move roughens a slow jet", _jet(tau_s=3), roughen, share=2),
+    *(
+        Case(f"the first move to {name}", _jet(tau_s=tau_s), step, **_FIRST)
+        for name, tau_s, step in [
+            ("roughen the jet", 0.5, roughen),
+            ("roughen a slow jet", 3, roughen),
+            ("roughen and slow it", 0.5, roughen_and_slow),
+        ]
+    ),
+    Case("drift of 15% a minute, at random", _jet(seconds=30, drift=0.02)),
+    Case("drift of 40% a minute, at random", _jet(seconds=30, drift=0.05)),
+]
+ODD_SPEED = [
+    Case("behind the dip", _jet(**_DIP), twofold_hits, targets_s=(6, 6), quantile=0.9),
+    Case(
+        "38% over 18 s, stays of 15 s",
+        _real(**_LCLS, longest_s=0),
+        twofold_hits,
+        targets_s=(5, 5),
+        quantile=0.9,
+    ),
+]
+
 # At 60% hits, 6,000 a second meet slots that index 1,200.
 _ABSENT_CENTRES = {
     "link down": replace(BUILT_IN, slots=0),
@@ -252,18 +313,4 @@ WITHOUT_CENTRE_SPEED = [
 ]
 WITHOUT_CENTRE_TRUST = [Case(name, _USUAL, no_effect, centre) for name, centre in _ABSENT_CENTRES.items()]
 
-OPEN = [
-    Case("overload of ten times", _jet(shed_share=0.9), twofold_hits),
-    Case("the move roughens the jet", _jet(), roughen, share=2),
-    Case("the move roughens a slow jet", _jet(tau_s=3), roughen, share=2),
-    *(
-        Case(f"the first move to {name}", _jet(tau_s=tau_s), step, changes_a_run=1, quiet_moves=4)
-        for name, tau_s, step in [
-            ("roughen the jet", 0.5, roughen),
-            ("roughen a slow jet", 3, roughen),
-            ("roughen and slow it", 0.5, roughen_and_slow),
-        ]
-    ),
-    Case("drift of 15% a minute, at random", _jet(seconds=30, drift=0.02)),
-    Case("drift of 40% a minute, at random", _jet(seconds=30, drift=0.05)),
-]
+OPEN = [Case("overload of ten times", _jet(shed_share=0.9), twofold_hits)]

@@ -11,6 +11,14 @@ from beamloop.edge.backlog import PERIOD_S
 STEP_S = 0.005
 MAX_HIT_PROB = 0.98
 LANES = 16
+# Of the time since the move, in units of the time constant.
+UPSET_SHAPES = {
+    "decays": lambda t: np.exp(-t),
+    "holds": lambda t: t < 1,
+    "ramps": lambda t: np.maximum(1 - t, 0),
+    "rings": lambda t: np.exp(-t) * np.cos(2.5 * t),
+    "swells": lambda t: t * np.exp(1 - t),
+}
 
 
 @dataclass(frozen=True)
@@ -31,6 +39,17 @@ class Setting:
     step_sigma: float = 0.5
     twofold_step_s: float = 0.0  # If set, the jet halves or doubles by itself this long into each stay.
     trace: str = ""  # A file of real hits. Only its frames can hold a crystal, and then do with `hit_prob`.
+    upset: float = 0.0  # On the log scale, how far off the hit rate starts after each move.
+    upset_sigma: float = 0.0  # The deviation of that, from move to move.
+    upset_s: tuple[float, float] = (1.0, 1.0)  # Its time constant is drawn evenly from this range.
+    upset_shape: str = "decays"  # One of `UPSET_SHAPES`.
+    upset_share: float = 1.0  # Of the moves.
+    upsets_indexing: bool = False  # It is the indexing rate that is upset.
+    burst_gap_s: float = 0.0  # Mean time between bursts of about 0.1 s, whose height has a Pareto tail.
+    flicker_s: float = 0.0  # For each such time, a coin gives twice the hits or none.
+    pump: float = 0.0  # The amplitude of a swing at 0.3 Hz.
+    clog: float = 0.0  # The loss in a second, of a nozzle that clears every 15 s.
+    raster_s: float = 0.0  # The time for a row that is three times as dense in its middle.
     dropout_gap_s: float = 0.0
     dropout_s: float = 0.3
     repeat_frames: float = 1.0
@@ -47,6 +66,12 @@ class Setting:
     late_share: float = 0.0  # Of the blocks in the first `late_s`, which arrive only when that has passed.
     late_s: float = 0.6
     failover: bool = False  # The ledger dies in the first two seconds.
+
+    @property
+    def has_one_rate(self) -> bool:
+        """Whether `true_hit_rate` is what its intervals should hold."""
+        habits = self.burst_gap_s, self.flicker_s, self.clog, self.pump, self.upset, self.upset_sigma
+        return not any((self.drift, self.slow_sigma, self.trace, *habits))
 
 
 @dataclass(frozen=True)
@@ -69,6 +94,8 @@ class Jet:
         self.slow_random = random.spawn(1)[0]  # For all that changes over many seconds.
         self.slow, self.stepped, self.halved = self.slow_random.normal(), self.slow_random.normal(), 0
         self.trace_place = int(self.slow_random.integers(1 << 30))
+        self.habit_random = random.spawn(1)[0]  # For upsets, and all that is not wander.
+        self.clock_s = self.habit_random.uniform(0, 100)
 
     def frames(self, setting: Setting, seconds: float) -> Frames:
         random, count = self.random, round(seconds * self.rate_hz)
@@ -79,6 +106,8 @@ class Jet:
             ready_s = seen_s + 0.5 * (ready_s - seen_s)
         factor, runs, jumps = self.history(setting, int(seconds / STEP_S) + 1)
         steps, blocks = (seen_s / STEP_S).astype(np.intp), numbers // setting.block_frames
+        upset = self._upset(setting, len(factor))
+        factor = factor * self._habits(setting, len(factor)) * (1.0 if setting.upsets_indexing else upset)
         chance, running = (setting.hit_prob * factor).take(steps), runs.take(steps)
         if setting.slot_factors != (1.0,):
             chance *= np.take(setting.slot_factors, numbers % len(setting.slot_factors))
@@ -89,6 +118,8 @@ class Jet:
             chance *= np.take(setting.lane_factors, (self.lots_in_turn * LANES).astype(int))[blocks % LANES]
         hit, indexable, resolution_a = self._crystals(setting, chance)
         hit &= running
+        if setting.upsets_indexing:
+            indexable &= self.habit_random.random(count) < upset.take(steps)
         # A block's lot decides its lane, and whether it is late or dark.
         size = int(blocks[-1]) + 1
         lots = np.resize(self.lots_in_turn, size) if setting.lanes_in_turn else random.random(size)
@@ -101,6 +132,28 @@ class Jet:
         slots = round(self.rate_hz / setting.train_hz) if setting.train_hz else 1
         slot = numbers % slots if slots > 1 else np.zeros_like(numbers)
         return Frames(running, hit, indexable, resolution_a, lane, slot, jumps, ready_s)
+
+    def _upset(self, setting: Setting, steps: int) -> np.ndarray:
+        """For each `STEP_S` after a move, a factor."""
+        random = self.habit_random
+        height = random.normal(setting.upset, setting.upset_sigma) * (random.random() < setting.upset_share)
+        ages = np.arange(steps) * STEP_S / random.uniform(*setting.upset_s)
+        return np.exp(height * UPSET_SHAPES[setting.upset_shape](ages))
+
+    def _habits(self, setting: Setting, steps: int) -> np.ndarray:
+        """For each `STEP_S`, the factor from what the jet does whether or not anything is moved."""
+        random, times_s = self.habit_random, self.clock_s + np.arange(steps) * STEP_S
+        self.clock_s = times_s[-1]
+        factor = np.exp(setting.pump * np.sin(2 * np.pi * 0.3 * times_s) - setting.clog * (times_s % 15))
+        if setting.raster_s:
+            factor *= 1 - 0.5 * np.cos(2 * np.pi * times_s / setting.raster_s)
+        if setting.flicker_s:
+            tosses = (times_s / setting.flicker_s).astype(int)
+            factor *= 2.0 * random.integers(2, size=tosses[-1] - tosses[0] + 1)[tosses - tosses[0]]
+        if setting.burst_gap_s:
+            kicks = (random.random(steps) < STEP_S / setting.burst_gap_s) * (1 + random.pareto(1.5, steps))
+            factor *= 1 + lfilter([1], [1, -np.exp(-STEP_S / 0.1)], kicks)
+        return factor
 
     def _crystals(self, setting: Setting, chance: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """For each frame: whether it holds a crystal, whether that can be indexed, and its resolution."""

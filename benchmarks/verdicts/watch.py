@@ -28,6 +28,8 @@ class Change:
     )  # When each real change was first called rightly.
     wrong: set[str] = field(default_factory=set)  # Metrics that ever had a wrong verdict.
     uncovered: set[str] = field(default_factory=set)  # Metrics whose interval ever missed the truth.
+    withdrawn: set[str] = field(default_factory=set)  # Metrics whose right call was ever taken back.
+    remade: bool = False  # One of those was made again.
     seconds: float = 0.0
     wrong_s: float = math.inf  # When the first wrong verdict came.
     # For each step of the jet that was twofold or more: the time until it was reported. Then the reports of no step.
@@ -79,7 +81,10 @@ def watch(shift: WatchedShift, change: Change) -> None:
         intervals = (report.hit_rate, report.index_rate, report.yield_, report.resolution_a)
         for metric, interval in zip(METRICS, intervals, strict=True):
             call = getattr(report.verdict, metric)
+            if call != due[metric] and metric in change.called_s:
+                change.withdrawn.add(metric)
             if call == due[metric]:
+                change.remade |= metric in change.withdrawn
                 change.called_s.setdefault(metric, time_s)
             elif call in ("better", "worse") or (call == "same" and due[metric]):
                 change.wrong.add(metric)

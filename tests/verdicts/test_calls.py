@@ -16,8 +16,8 @@ from beamloop.model.results import Verdict
 from beamloop.refine import hash_order, sample
 from beamloop.refine import review as review_module
 from beamloop.refine.review import Review
-from beamloop.verdicts import estimate, outcomes, rates, steps, strata, wander
-from beamloop.verdicts.moves import MOVES, Memory
+from beamloop.verdicts import estimate, mixture, outcomes, rates, steps, strata, wander
+from beamloop.verdicts.upset import UNSETTLED_S
 from tests.refine.books import GRID, Hand, finished, flags
 
 
@@ -138,15 +138,15 @@ def test_a_verdict_is_withdrawn_when_the_evidence_goes():
     review = Review(GRID)
     finished(review, 0, 0.1, seconds=10)
     hand = Hand(review, 1, 900_000)
-    hand.capture(flags(0.3, 0.5))
+    hand.capture(flags(0.3, 1.5))
     assert hand.report().verdict.hit_rate == "better"
-    hand.capture(flags(0.09, 10))
+    hand.capture(flags(0.095, 10))
     assert hand.report().verdict.hit_rate == "undecided"
 
 
 def test_any_two_epochs_compare_and_the_best_is_the_one_that_is_sure():
     review = Review(GRID)
-    for number, (share, seconds) in enumerate([(0.05, 4), (0.3, 8), (0.1, 4), (0.32, 0.1)]):
+    for number, (share, seconds) in enumerate([(0.05, 4), (0.3, 8), (0.1, 4), (0.305, 1.3)]):
         finished(review, number, share, seconds=seconds)
         review.retire(number)
     assert (review.verdict(2, 0).yield_, review.verdict(0, 2).yield_) == ("better", "worse")
@@ -178,7 +178,8 @@ def test_a_call_near_the_threshold_does_not_flicker():
         hand.capture(flags(0.065, 0.05, tick + 1))
         verdict = hand.report().verdict
         seen.append(verdict.hit_rate)
-        assert (verdict.change["hit_rate"].low >= 1) == (verdict.hit_rate == "better")
+        change = verdict.change.get("hit_rate")
+        assert bool(change and change.low >= 1) == (verdict.hit_rate == "better")
     assert [call for call, _ in groupby(seen)] == ["undecided", "better"]
 
 
@@ -279,7 +280,7 @@ def test_a_blurred_setting_is_the_best_only_if_it_yields_more(sharp_share, best)
 def kernel_signatures():
     """Also of the dispatchers that numba makes for a kernel that another calls. No module names those."""
     gc.unfreeze()  # A node that ran in this process has frozen what it had, and `get_objects` would leave that out.
-    modules = estimate, hash_order, outcomes, rates, sample, steps, strata, wander
+    modules = estimate, hash_order, mixture, outcomes, rates, sample, steps, strata, wander
     named = (it for module in modules for name, it in vars(module).items() if name != "resolution_code")
     functions = {inspect.unwrap(it) for it in named if inspect.isfunction(it)}
     dispatchers = (it for it in gc.get_objects() if issubclass(type(it), Dispatcher))
@@ -293,7 +294,7 @@ def test_no_kernel_is_compiled_after_the_warm_up():
     warm = kernel_signatures()
     finished(review, 0, 0.05)
     hand = Hand(review, 1, 900_000)
-    hand.capture(flags(0.2, 1))
+    hand.capture(flags(0.2, 1.5))
     hand.answer(hand.sample.take(0, 60)[1:])
     assert hand.report().verdict.hit_rate == "better"
     assert warm and kernel_signatures() == warm
@@ -350,21 +351,6 @@ def test_a_first_swing_that_a_rough_jet_could_make_is_not_called():
         assert report.hit_rate.low < 0.05
 
 
-def test_a_shift_whose_jet_has_been_rough_and_slow_waits_longer():
-    def wait_s(earlier_swing):
-        review = Review(GRID)
-        for number, swing in enumerate([earlier_swing] * 3 + [0.0] * 2):
-            hand = Hand(review, number, number * 1_000_000)
-            walk = lfilter([1], [1, -0.98], 0.2 * np.random.default_rng(number).normal(size=400))
-            hand.capture(flags(0.05 * np.exp(swing * walk).repeat(500), 20, number))
-        hand = Hand(review, 5, 5_000_000)
-        while hand.report().verdict.hit_rate != "better":
-            hand.capture(flags(0.085, 0.05, hand.book.captured))
-        return hand.book.captured / GRID.rate_hz
-
-    assert wait_s(0.35) > 1.3 * wait_s(0.0)
-
-
 def seconds_to_call(factor, slow_swing=0.0):
     """The jet before the change wandered by `slow_swing` over 2.5 s, and ended at its mean."""
     review = Review(GRID)
@@ -380,25 +366,10 @@ def seconds_to_call(factor, slow_swing=0.0):
     return np.inf
 
 
-@pytest.mark.parametrize(("factor", "least_s", "most_s"), [(3, 0, 0.4), (2, 0, 0.4), (1.45, 0.85, 1.6)])
-def test_a_twofold_change_is_called_at_once_and_a_smaller_one_soon_after(factor, least_s, most_s):
-    assert least_s <= seconds_to_call(factor) <= most_s
+@pytest.mark.parametrize(("factor", "most_s"), [(3, 1.3), (2, 1.3), (1.45, 5)])
+def test_a_twofold_change_is_called_once_the_jet_has_settled_and_a_smaller_one_later(factor, most_s):
+    assert UNSETTLED_S <= seconds_to_call(factor) <= most_s
 
 
 def test_what_a_slow_jet_could_make_by_turning_rough_must_wait():
     assert seconds_to_call(1.45, slow_swing=0.1) > 1.6
-
-
-@pytest.mark.parametrize("time_s", [0.06, 0.5, 4.0])
-def test_the_fear_of_a_rough_jet_never_grows_as_an_epoch_goes_on(time_s):
-    belief = wander.posterior(
-        wander.JET.first_belief, (wander.JET.size == 0.1) & (wander.JET.time_s == time_s)
-    )
-    fears = [
-        MOVES.beliefs(
-            Memory(belief), np.ones(len(belief)), 1_000 * seconds, 10_000 * seconds, seconds
-        ).feared.sum()
-        for seconds in np.geomspace(0.05, 60, 50)
-    ]
-    assert np.diff(fears).max() < 1e-4
-    assert fears[0] > fears[-1] >= 1

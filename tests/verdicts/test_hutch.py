@@ -165,7 +165,7 @@ def test_the_indexer_may_work_without_a_pause_only_while_a_new_verdict_waits_for
     scene = Scene()
     scene.run(0.2)
     awaited = []
-    for seconds, share in (0.5, 0.2), (3.0, 0.2), (1.0, 0.02):
+    for seconds, share in (0.5, 0.2), (3.0, 0.2), (1.5, 0.02):
         scene.run(share, seconds)
         awaited.append(scene.hutch.is_awaited(len(scene.hands) - 1))
     assert awaited == [True, False, False]

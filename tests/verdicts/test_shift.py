@@ -4,6 +4,7 @@ The large counts are in `benchmarks.verdicts`, whose model this uses.
 """
 
 from dataclasses import replace
+from functools import cache
 
 import pytest
 
@@ -13,6 +14,7 @@ from benchmarks.verdicts.watch import play
 CASES = {case.name: case for case in SPEED + TRUST}
 
 
+@cache
 def few_changes(name, run):
     case = CASES[name]
     return play(
@@ -24,7 +26,6 @@ def few_changes(name, run):
     ("name", "deadline_s"),
     [
         ("10% over 0.5 s, expensive", 4),
-        ("indexing rate alone", 2),
         ("edge crash", 3),
         ("ledger failover, expensive", 5),
     ],
@@ -33,6 +34,18 @@ def test_twofold_changes_of_yield_are_called_in_time(name, deadline_s):
     for change in few_changes(name, run=3):
         assert change.time_s("yield_") <= deadline_s
         assert not change.wrong
+
+
+def test_a_twofold_change_of_the_indexing_rate_is_called_in_time_and_so_is_that_of_yield_in_the_end():
+    for change in few_changes("indexing rate alone", run=3):
+        assert change.time_s("index_rate") <= 2
+        assert change.time_s("yield_") <= 8
+        assert not change.wrong
+
+
+@pytest.mark.xfail(strict=True, reason="Yield waits until a swing of the jet is shown not to hide more hits.")
+def test_the_yield_follows_a_twofold_change_of_the_indexing_rate_within_two_seconds():
+    assert all(change.time_s("yield_") <= 2 for change in few_changes("indexing rate alone", run=3))
 
 
 @pytest.mark.parametrize(

@@ -18,28 +18,22 @@ from beamloop.model.results import Call, Interval, Verdict
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.evidence import Evidence
 from beamloop.verdicts.explanation import Question, explain
+from beamloop.verdicts.mixture import Errors
 from beamloop.verdicts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR, ratios_between
 from beamloop.verdicts.steps import STEP_VARIANCE
-from beamloop.verdicts.wander import CRYSTALS, JET, LONGEST_WALK_S, Errors, mixture
+from beamloop.verdicts.wander import CRYSTALS, JET, LONGEST_WALK_S
 
 MOST_JUMPS = 12  # A longer route through the moves in between is not tried.
 # Drift too slow for any epoch to show: its variance for each second, and the most that it adds up to.
 UNSEEN_WALK, UNSEEN_VARIANCE = 0.005**2, 0.3**2
 # Before a shift has shown how often its jet steps, it counts as having had this many steps in this time.
 PRIOR_STEPS, PRIOR_WATCHED_S = 0.1, 120.0
-# On a noisy jet a twofold change lies only four or five deviations out, and waiting adds little. The usual test then
-# spends almost none of its allowance of false verdicts, so from this time on the hit rate takes this further risk.
-DEADLINE_S, DEADLINE_RISK = 1.5, 0.013
-# On a drifting jet the estimate soon stops changing, so that looking again adds few false verdicts, and it takes this.
-SINGLE_LOOK_S, SINGLE_LOOK_RISK = 1.1, 0.033
-# The errors that a jet must leave by a deadline for it to be given half of each risk.
-NOISY_ERROR, DRIFTING_ERROR = 0.16, 0.115
-YIELD_RISK = 1.5  # Times the risk, once one of its factors has been called.
-HOPELESS_VARIANCE = 0.05  # Of a ratio. With more, the risk would buy few true calls.
 WIDEST_SHOWN = (
     1000.0  # A ratio whose limits are further apart than this factor says nothing, and is left out.
 )
+
+_ANYTHING = Errors.normal(100.0)
 
 
 class Pair(NamedTuple):
@@ -62,9 +56,7 @@ class Terms(NamedTuple):
     backwards: bool = False  # The earlier epoch is judged against the later.
     is_open: bool = False  # The later epoch is still taking frames.
     hits_differ: bool = False  # The two do not count the same frames as hits. Yield does not depend on that.
-    strictness: float = (
-        1.0  # A factor on the odds, for one test of several. Such a test takes no further risk.
-    )
+    strictness: float = 1.0  # A factor on the odds, for one test of several.
 
 
 def judge(pair: Pair, moves: Sequence[Pair], terms: Terms, config: VerdictConfig) -> Verdict:
@@ -81,16 +73,15 @@ def judge(pair: Pair, moves: Sequence[Pair], terms: Terms, config: VerdictConfig
     new, old = (pair.earlier.end, pair.later.start) if backwards else (pair.later.start, pair.earlier.end)
     calls: dict[str, Call] = dict.fromkeys(STANDARDS, "undecided")
     limits: dict[str, Interval] = {}
-    deadline_risk = _risk_at_deadline(pair) if terms.strictness == 1 else 0.0
     for metric, ratio in ratios.items():
         if terms.hits_differ and metric in ("hit_rate", "index_rate"):
             continue
-        standard, risk = STANDARDS[metric], deadline_risk * (metric == "hit_rate")
+        standard = STANDARDS[metric]
         if metric == "yield" and {calls["hit_rate"], calls["index_rate"]} & {"better", "worse"}:
-            standard, risk = YIELD_AFTER_A_FACTOR, deadline_risk * YIELD_RISK
+            standard = YIELD_AFTER_A_FACTOR
         margin = config.resolution_margin if metric == "resolution" else config.rate_margin
         calls[metric], found = standard.stricter(terms.strictness).call(
-            ratio.inverse() if backwards else ratio, margin, standing[metric], risk
+            ratio.inverse() if backwards else ratio, margin, standing[metric]
         )
         nothing_now, nothing_before = (each.estimates[metric].none_seen for each in (new, old))
         limits[metric] = Interval(
@@ -116,20 +107,6 @@ def judge(pair: Pair, moves: Sequence[Pair], terms: Terms, config: VerdictConfig
     )
 
 
-def _risk_at_deadline(pair: Pair) -> float:
-    """It depends on the jet before the move, so that a move that roughens a calm jet is held to the usual test."""
-    ratio = jump(pair).get("hit_rate")
-    if ratio is None or pair.later.start.seconds < SINGLE_LOOK_S or ratio.variance > HOPELESS_VARIANCE:
-        return 0.0
-    variance, settled = pair.earlier.lessons.jet.variance, 1 - ratio.reducible / ratio.variance
-    noisy, drifting = (
-        variance**3 / (variance**3 + NOISY_ERROR**6),
-        variance**4 / (variance**4 + DRIFTING_ERROR**8),
-    )
-    is_due = pair.later.start.seconds >= DEADLINE_S
-    return max(DEADLINE_RISK * noisy * is_due, SINGLE_LOOK_RISK * drifting * settled**2)
-
-
 def _says_something(ratio: Interval) -> bool:
     return ratio.high < WIDEST_SHOWN * (ratio.low or 1 / math.sqrt(WIDEST_SHOWN))
 
@@ -146,6 +123,8 @@ def jump(pair: Pair) -> Mapping[str, Estimate]:
         ratios_between(pair.later.start, pair.earlier.end, pair.later.lessons.profile),
         _gap_errors(pair),
     )
+    if pair.later.mean.seconds < pair.earlier.lessons.jet.unsettled_s:
+        gap = dict.fromkeys(gap, _ANYTHING)
     return {metric: replace(ratio, errors=ratio.errors.plus(gap[metric])) for metric, ratio in ratios.items()}
 
 
@@ -168,14 +147,8 @@ def _gap_errors(pair: Pair) -> dict[str, Errors]:
     chance = -math.expm1(-unwatched_s * (after.steps + PRIOR_STEPS) / (after.watched_s + PRIOR_WATCHED_S))
     if after.steps - len(pair.later.steps) > before.steps and pair.gap_s > unwatched_s + 1:
         chance = 1.0
-    step = mixture(np.array([1 - chance, chance]), np.array([0.0, STEP_VARIANCE]))
-    hits, indexing, resolution = (
-        Errors(each, each)
-        for each in (
-            mixture(after.jet.belief, JET.walk * walk_s + unseen),
-            mixture(after.index_rate, CRYSTALS.walk * walk_s),
-            mixture(after.resolution, CRYSTALS.walk * walk_s * RESOLUTION_WANDER**2),
-        )
-    )
-    hits = hits.plus(Errors(step, step))
+    step = Errors.around_zero(np.array([1 - chance, chance]), np.array([0.0, STEP_VARIANCE]))
+    hits = Errors.around_zero(after.jet.belief, JET.walk * walk_s + unseen).plus(step)
+    indexing = Errors.around_zero(after.index_rate, CRYSTALS.walk * walk_s)
+    resolution = Errors.around_zero(after.resolution, CRYSTALS.walk * walk_s * RESOLUTION_WANDER**2)
     return {"hit_rate": hits, "index_rate": indexing, "yield": hits.plus(indexing), "resolution": resolution}

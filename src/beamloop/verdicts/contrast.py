@@ -15,11 +15,11 @@ from beamloop.model.records import Table
 from beamloop.model.results import Call, Contrast
 from beamloop.science.jit import kernel
 from beamloop.verdicts.estimate import Estimate, Side, Standard
+from beamloop.verdicts.mixture import Errors, Floats
 from beamloop.verdicts.outcomes import MIN_CRYSTALS
 from beamloop.verdicts.rates import hit_counts, hit_rate
 from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.study import USUAL_SPREAD
-from beamloop.verdicts.wander import Errors, Floats, mixture
 
 LEAST_GROUPS = 8  # Fewer say too little of their own scatter.
 FAIR_SHARE = 0.5  # In a group, no tag has less than this part of what its usual share would give it.
@@ -28,7 +28,7 @@ CHANGE_ODDS = 200.0
 EFFECT = {"hit_rate": 0.2, "index_rate": 0.2, "yield": 0.2, "resolution": 0.03}
 
 _FRAMES, _HITS, _ANSWERED, _INDEXED, _MEASURED, _LOG_RESOLUTIONS = range(6)
-_NO_WANDER = mixture(np.ones(1), np.zeros(1))
+_NO_WANDER = Errors.normal(0.0)
 
 
 def tag_ratios(own: Table, other: Table) -> dict[str, Estimate]:
@@ -78,7 +78,7 @@ def _hidden(tallies: Table) -> float:
     if not tallies["scattered"].any():
         return 0.0
     counts, _ = hit_counts(tallies, 0.0)
-    return hit_rate(tallies, counts, np.ones(len(tallies)), Errors(_NO_WANDER, _NO_WANDER))[0].above.scattered
+    return hit_rate(tallies, counts, np.ones(len(tallies)), _NO_WANDER)[0].above.scattered
 
 
 def _rate_ratio(
@@ -122,7 +122,7 @@ def _estimate(log_value: float, counting: float, scatter: Floats, groups: int) -
     """A scatter that is read from few groups may be too low, and is widened about as Student's tail would have it."""
     # Not by `@`, which wakes the threads of BLAS for a long epoch and then takes 10 ms.
     side = Side(0.0, float(max(counting, np.square(scatter).sum() * groups / (groups - 6))), 0.0)
-    return Estimate(log_value, side, side, Errors(_NO_WANDER, _NO_WANDER))
+    return Estimate(log_value, side, side, _NO_WANDER)
 
 
 @kernel()

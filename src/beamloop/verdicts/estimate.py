@@ -14,22 +14,23 @@ from msgspec.structs import replace
 
 from beamloop.model.results import Call, Interval
 from beamloop.science.jit import kernel
-from beamloop.verdicts.wander import LADDER, Errors, Floats
+from beamloop.verdicts.mixture import Errors, Floats
 
 # Counting errors are skewed when counts are small. Each side gets the variance that is exact this many deviations out.
 TYPICAL_DEVIATIONS = 3.3
-# A call that has been made stands until the odds for it fall below this. Otherwise it would flicker at the threshold.
-HOLDING_ODDS, HOLDING_RISK = 3.0, 4.0  # The second multiplies a `risk`.
-# For an epoch's own intervals. Nobody waits for those, so they are wide enough for all four to hold together.
-INTERVAL_ODDS = 100.0
+# A call that has been made stands while it holds this many deviations out. Otherwise it would flicker at the threshold.
+HOLDING_DEVIATIONS = 0.7
+# For the limits of a change, and for an epoch's own intervals, which are wide enough for all four to hold together.
+CHANGE_ODDS, INTERVAL_ODDS = 20.0, 100.0
 
 # Where the truth may lie if it is not the value tested: a weight, and a distance either way and a spread in units of
-# `Standard.effect`. Changes between the small and the twofold look most like a rough jet, and can wait. The broadest
-# part is for counts so small that errors dwarf the rest.
-_ELSEWHERE = ((0.05, 0.0, 0.2), (0.04, 0.0, 1.0), (0.7, 1.0, 0.07), (0.17, 1.9, 0.45), (0.04, 0.0, 4.0))
-# Of a rung's weight. Leaving a rung out of the alternatives only makes a call harder.
+# `Standard.effect`. The broadest part is for counts so small that errors dwarf the rest. Changes between the small
+# and the twofold look most like a rough jet, so a test that is to be quick for a twofold change lets them wait.
+_ANYWHERE = np.array([(0.3, 0, 0.2), (0.55, 0, 1), (0.15, 0, 4)])
+_AT_THE_EFFECT = np.array([(0.02, 0, 0.2), (0.02, 0, 1), (0.88, 1, 0.07), (0.065, 1.9, 0.45), (0.015, 0, 4)])
+# Of the weight of one normal distribution of a mixture. Leaving one out of the alternatives only makes a call harder.
 _NEGLIGIBLE, _NEGLIGIBLE_ELSEWHERE = 1e-6, 1e-3
-_ALIKE = 1.1  # Rungs whose variances, with that of counting, are within this factor are taken together.
+_FURTHEST = 30.0  # Of a limit from the value.
 
 
 class Side(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -72,7 +73,9 @@ class Estimate(msgspec.Struct, frozen=True, gc=False):
         )
 
     def inverse(self) -> "Estimate":
-        return Estimate(-self.log_value, self.above, self.below, self.errors, reducible=self.reducible)
+        return Estimate(
+            -self.log_value, self.above, self.below, self.errors.negated(), reducible=self.reducible
+        )
 
     def with_scattered_share(self, share: float) -> "Estimate":
         if not (self.below.scattered or self.above.scattered):
@@ -95,82 +98,86 @@ class Standard:
     """The standard of proof for one metric."""
 
     odds: float
-    effect: float  # The size of log change that the test is quickest to find.
+    effect: float  # The usual size of a log change.
     higher_is_better: bool = True
-    fearful: bool = True  # A call must hold even if the move has made the jet rough.
+    is_aimed: bool = False  # At a change of just that size.
 
     def stricter(self, factor: float) -> "Standard":
         return self if factor == 1 else dataclasses.replace(self, odds=self.odds * factor)
 
     def interval(self, estimate: Estimate) -> Interval:
-        return self._limits(estimate, estimate.errors.expected, estimate.errors.expected, INTERVAL_ODDS)
+        return self._limits(estimate, INTERVAL_ODDS)
 
-    def call(
-        self, ratio: Estimate, margin: float, standing: Call, risk: float = 0.0
-    ) -> tuple[Call, Interval]:
-        """The call on a ratio of two epochs, given the last one, and limits that agree with it.
-
-        An error of over half the `effect` is also ruled out if one so large has no more than the chance `risk`. That
-        is no bound on a test that is repeated, so it is only for an estimate that has nearly stopped changing.
-        """
+    def call(self, ratio: Estimate, margin: float, standing: Call) -> tuple[Call, Interval]:
+        """The call on a ratio of two epochs, given the last one, and limits that agree with it."""
         up, down = (1.0, math.inf), (0.0, 1.0)
         claims: dict[Call, tuple[float, float]] = {
             "same": (1 - margin, 1 + margin),
             "better": up if self.higher_is_better else down,
             "worse": down if self.higher_is_better else up,
         }
-        expected = ratio.errors.expected
-        limits = self._limits(
-            ratio, ratio.errors.feared if self.fearful else expected, expected, self.odds, risk
-        )
-        for call, (low, high) in claims.items():
-            if low <= limits.low and limits.high <= high:
-                return call, limits
-        if standing in claims:
-            (low, high), loose = (
-                claims[standing],
-                self._limits(ratio, expected, expected, HOLDING_ODDS, HOLDING_RISK * risk),
-            )
-            if low <= loose.low and loose.high <= high:
-                # Limits hold at all times at once, so what they have ruled out before may stay ruled out.
-                return standing, Interval(limits.value, max(limits.low, low), min(limits.high, high))
-        return "undecided", limits
+        limits = self._limits(ratio, CHANGE_ODDS)
+        call: Call = "undecided"
+        if claims["same"][0] <= limits.low and limits.high <= claims["same"][1]:
+            call = "same"
+        elif self._differs_from_one(ratio):
+            call = "better" if (ratio.log_value > 0) == self.higher_is_better else "worse"
+        elif standing in claims and _is_likely(ratio, *claims[standing]):
+            call = standing
+        if call == "undecided":
+            return call, Interval(limits.value, min(limits.low, 0.999), max(limits.high, 1.001))
+        low, high = claims[call]
+        return call, Interval(limits.value, max(limits.low, low), min(limits.high, high))
 
-    def _limits(
-        self, estimate: Estimate, feared: Floats, expected: Floats, odds: float, risk: float = 0.0
-    ) -> Interval:
-        def reach(side: Side) -> float:
-            bound = side.unknown + side.scattered
-            # Of a real change, only what lies beyond the bound is left to find.
-            effect = max(self.effect - bound, self.effect / 2)
-            radius = _radius(feared, expected, side.variance, effect, odds, risk)
-            if risk and radius < effect / 2:
-                radius = min(_radius(feared, expected, side.variance, effect, odds, 0.0), effect / 2)
-            return bound + radius
+    def _differs_from_one(self, ratio: Estimate) -> bool:
+        sign = 1 if ratio.log_value > 0 else -1
+        bound, normals = self._normals(ratio, sign, _AT_THE_EFFECT if self.is_aimed else _ANYWHERE)
+        error = abs(ratio.log_value) - bound
+        return error > 0 and _excess(error, *normals, self.odds) >= 0
 
-        low, high = reach(estimate.below), reach(estimate.above)
+    def _limits(self, estimate: Estimate, odds: float) -> Interval:
+        def reach(sign: int) -> float:
+            bound, normals = self._normals(estimate, sign, _ANYWHERE)
+            return bound + _radius(*normals, max(sign * estimate.errors.mean, 0.0), odds)
+
         centre = estimate.log_value
-        return Interval(math.exp(centre), math.exp(centre - low), math.exp(centre + high))
+        return Interval(math.exp(centre), math.exp(centre - reach(1)), math.exp(centre + reach(-1)))
+
+    def _normals(
+        self, estimate: Estimate, sign: int, elsewhere: Floats
+    ) -> tuple[float, tuple[Floats, Floats]]:
+        """What is unknown, and the densities of the rest, for an error of this sign."""
+        side, errors = estimate.below if sign > 0 else estimate.above, estimate.errors
+        bound = side.unknown + side.scattered
+        # Of a real change, only what lies beyond the bound is left to find.
+        effect = max(self.effect - bound, self.effect / 2)
+        centres, variances = sign * errors.centres, errors.variances + side.variance
+        return bound, _densities(errors.feared, errors.expected, centres, variances, elsewhere, effect)
+
+
+def _is_likely(ratio: Estimate, low: float, high: float) -> bool:
+    """Whether it lies between these, by `HOLDING_DEVIATIONS`."""
+    below, above = (
+        side.unknown + side.scattered + HOLDING_DEVIATIONS * math.sqrt(ratio.errors.variance + side.variance)
+        for side in (ratio.below, ratio.above)
+    )
+    return low <= math.exp(ratio.log_value - below) and math.exp(ratio.log_value + above) <= high
 
 
 @kernel(nogil=False)
-def _radius(
-    feared: Floats, expected: Floats, counting: float, effect: float, odds: float, risk: float
-) -> float:
-    """The least error that is ruled out, to within about 0.5%."""
-    here, elsewhere = _normals(feared, expected, counting, effect)
-    # The ratio may dip again beyond `effect`, so the search climbs from an error of a usual size.
-    median = min(np.searchsorted(np.cumsum(expected), 0.5), len(LADDER) - 1)
-    inside = outside = least_deviations(odds) * np.sqrt(LADDER[median] + counting)
-    short = over = _excess(outside, here, elsewhere, odds, risk)
-    while outside < 30 and over < 0:
+def _radius(here: Floats, elsewhere: Floats, origin: float, odds: float) -> float:
+    """The least error beyond the `origin` that is ruled out, to within about 0.5%."""
+    # The ratio may dip again further out, so the search climbs from an error of a usual size.
+    inside = outside = origin + least_deviations(odds) / here[np.argmax(here[:, 0]), 2]
+    short = over = _excess(outside, here, elsewhere, odds)
+    while outside < _FURTHEST and over < 0:
         inside, short = outside, over
-        outside = inside * 1.25
-        over = _excess(outside, here, elsewhere, odds, risk)
+        outside = origin + (inside - origin) * 1.25
+        over = _excess(outside, here, elsewhere, odds)
     if not short < 0 <= over:
         return float(outside)
     middle = (inside + outside) / 2
-    excess = _excess(middle, here, elsewhere, odds, risk)
+    excess = _excess(middle, here, elsewhere, odds)
     if excess < 0:
         return float(middle + (outside - middle) * excess / (excess - over))
     return float(inside + (middle - inside) * short / (short - excess))
@@ -183,46 +190,35 @@ def least_deviations(odds: float) -> float:
 
 
 @kernel(nogil=False)
-def _normals(feared: Floats, expected: Floats, counting: float, effect: float) -> tuple[Floats, Floats]:
+def _densities(
+    feared: Floats, expected: Floats, centres: Floats, variances: Floats, truths: Floats, effect: float
+) -> tuple[Floats, Floats]:
     """The error's distribution if the truth is the value tested, and if it lies elsewhere.
 
     Each row is a normal density: its height, its centre, and one over its deviation.
     """
-    here, elsewhere = np.empty((len(LADDER), 3)), np.empty((2 * len(_ELSEWHERE) * len(LADDER), 3))
-    rung = n_here = n_elsewhere = 0
-    while rung < len(LADDER):
-        limit, fear, usual, variance = _ALIKE * (LADDER[rung] + counting), 0.0, 0.0, 0.0
-        while rung < len(LADDER) and not LADDER[rung] + counting > limit:
-            fear, usual = fear + feared[rung], usual + expected[rung]
-            variance += feared[rung] * (LADDER[rung] + counting)
-            rung += 1
-        if not fear > _NEGLIGIBLE:
-            continue
-        sharpness = np.sqrt(fear / variance)
-        here[n_here, 0], here[n_here, 1], here[n_here, 2] = fear * sharpness, 0.0, sharpness
+    here, elsewhere = np.empty((len(feared), 3)), np.empty((2 * len(truths) * len(feared), 3))
+    n_here = n_elsewhere = 0
+    for part in np.flatnonzero(feared > _NEGLIGIBLE):
+        sharpness = 1 / np.sqrt(variances[part])
+        here[n_here, 0], here[n_here, 1], here[n_here, 2] = feared[part] * sharpness, centres[part], sharpness
         n_here += 1
-        if usual > _NEGLIGIBLE_ELSEWHERE:
-            for weight, distance, spread in _ELSEWHERE:
-                sharpness = 1 / np.sqrt(variance / fear + (spread * effect) ** 2)
+        if expected[part] > _NEGLIGIBLE_ELSEWHERE:
+            for weight, distance, spread in truths:
+                sharpness = 1 / np.sqrt(variances[part] + (spread * effect) ** 2)
                 sides = 2 if distance else 1
                 for side in range(sides):
                     row = elsewhere[n_elsewhere]
-                    row[0], row[2] = usual * weight * sharpness / sides, sharpness
-                    row[1] = (1 - 2 * side) * distance * effect
+                    row[0], row[2] = expected[part] * weight * sharpness / sides, sharpness
+                    row[1] = centres[part] + (1 - 2 * side) * distance * effect
                     n_elsewhere += 1
     return here[:n_here], elsewhere[:n_elsewhere]
 
 
 @kernel(nogil=False)
-def _excess(error: float, here: Floats, elsewhere: Floats, odds: float, risk: float) -> float:
+def _excess(error: float, here: Floats, elsewhere: Floats, odds: float) -> float:
     """The log of the factor by which the evidence against this error exceeds what is asked for."""
-    factor = _density(error, elsewhere) / (odds * _density(error, here))
-    if risk:
-        beyond = 1e-300
-        for row in range(len(here)):
-            beyond += here[row, 0] / here[row, 2] * math.erfc(error * here[row, 2] / np.sqrt(2))
-        factor = max(factor, risk / beyond)
-    return float(np.log(factor))
+    return float(np.log(_density(error, elsewhere) / (odds * _density(error, here))))
 
 
 @kernel(nogil=False)

@@ -16,12 +16,15 @@ import zstandard
 
 from beamloop.model.records import Table
 from beamloop.model.results import Interval
-from beamloop.verdicts.moves import MOVES, Memory
+from beamloop.verdicts.estimate import Standard
+from beamloop.verdicts.mixture import Floats
+from beamloop.verdicts.moves import Memory, priors, remember
 from beamloop.verdicts.rates import hit_counts
-from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR, ratios_between
+from beamloop.verdicts.ratios import STANDARDS, ratios_between
 from beamloop.verdicts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.study import Levels, Noise, Stretch
-from beamloop.verdicts.wander import CRYSTALS, JET, Floats
+from beamloop.verdicts.upset import SETTLING_S, shapes
+from beamloop.verdicts.wander import CRYSTALS, JET
 
 FIT_SLICES = (
     1200  # Only this many slices at each end of a long epoch are fitted, which bounds the cost of an update.
@@ -29,10 +32,10 @@ FIT_SLICES = (
 # A step stands once it is this old. Until then it may turn out to be a burst, or to lie a little later.
 CONFIRM_S = 1.5
 MEASURE_S = 10.0  # A step's factor is worked out again until the step is this old.
-SETTLING_S = (
-    2.0  # A step this soon after a move may be the move's doing, or the end of a disturbance that it made.
-)
 KEPT_STEPS = 32  # Of one epoch: the first, and the newest.
+
+# The filters have found the step already. This only asks which metric made it.
+_OF_A_STEP = Standard(odds=6.0, effect=0.7)
 
 _Packed = TypeVar("_Packed")
 
@@ -105,17 +108,17 @@ def weigh(
     if not tallies["frames"].any():
         return Evidence(earlier)
     hits, repeat = hit_counts(tallies, earlier.repeat)
-    whole, size = Stretch(tallies, sent, hits, slice_s), len(tallies)
-    profile = learn_profile(tallies[-FIT_SLICES:], earlier.profile)
-    priors = CRYSTALS.after_move(earlier.index_rate), CRYSTALS.after_move(earlier.resolution)
     with_data = np.flatnonzero(hits.trials)
-    first, end = int(with_data[0]), int(with_data[-1]) + 1
+    first, end, size = int(with_data[0]), int(with_data[-1]) + 1, len(tallies)
+    whole = Stretch(tallies, sent, hits, shapes((np.arange(size) - first + 0.5) * slice_s), slice_s)
+    profile = learn_profile(tallies[-FIT_SLICES:], earlier.profile)
+    before = priors(earlier.jet, earlier.index_rate, earlier.resolution)
     places = {step.place for step in steps if step.place < size}
 
     def learn(low: int, high: int) -> Noise:
         known = [place - low for place in places if low < place < high]
-        noise = whole.between(low, high).learn(earlier.jet, priors, profile, known)
-        places.update(place + low for place in noise.steps)
+        noise, found = whole.between(low, high).learn(before, profile, known)
+        places.update(place + low for place in found)
         return noise
 
     newest = learn(max(end - FIT_SLICES, first), end)
@@ -126,12 +129,14 @@ def weigh(
     bounds = [0, *sorted(places), size]
     found = _measure_steps(whole, bounds, {step.place: step for step in steps}, newest, profile)
     start = whole.between(0, bounds[1]).at_start(oldest, may_grow=not found)
-    if len(bounds) > 2 and (bounds[1] - first) * slice_s < SETTLING_S:
+    if stepped_early := len(bounds) > 2 and (bounds[1] - first) * slice_s < SETTLING_S:
         start = _reaching_to(start, whole.between(*bounds[1:3]).at_start(oldest, may_grow=False))
     lessons = Lessons(
-        MOVES.remember(earlier.jet, newest.jet.expected),
-        newest.index_rate,
-        newest.resolution,
+        remember(
+            earlier.jet, newest.jet.beliefs, [each.beliefs for each in oldest], stepped_early=stepped_early
+        ),
+        newest.index_rate.beliefs.wander,
+        newest.resolution.beliefs.wander,
         repeat,
         profile,
         earlier.steps + len(found),
@@ -164,7 +169,7 @@ def _measure_steps(
             ratios = ratios_between(after.at_start(calm, may_grow=False), before.at_end(calm), profile)
             metrics: tuple[Literal["yield", "hit_rate"], ...] = "yield", "hit_rate"
             for metric in (each for each in metrics if each in ratios):
-                call, factor = YIELD_AFTER_A_FACTOR.call(ratios[metric], 0.0, "undecided")
+                call, factor = _OF_A_STEP.call(ratios[metric], 0.0, "undecided")
                 if call != "undecided":
                     step = Step(place, metric, factor)
                     break

@@ -8,10 +8,11 @@ from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.headline import TOO_EARLY, headline
 from beamloop.verdicts.study import Levels
 
-EARLY_S = 3.0  # Until then a move may have made the jet rough, and waiting always helps.
+EARLY_S = 5.0  # Until then a move may have upset the jet or made it rough, and waiting always helps.
 WORTH_WAITING = 0.3  # The share of a ratio's variance that more data must be able to remove.
 SHORT_STAY_S = 3.0
 LONG_MOVE_S = 1.5
+FEW_INDEXED = 0.1  # Of the hits.
 TRY_ADVICE = "`beamloop try` can settle it by alternating the two settings."
 
 
@@ -94,6 +95,9 @@ def _cause(question: Question) -> str:
     before, after = (each.estimates["yield"].variance for each in (earlier, later))
     if max(ratio.below.scattered, ratio.above.scattered) > 2 * math.sqrt(ratio.variance):
         return "frames went missing that could have been the hits. Find the cause, then make the move again."
+    rates = [each.estimates["index_rate"] for each in (earlier, later) if "index_rate" in each.estimates]
+    if any(math.exp(it.log_value) < FEW_INDEXED and it.variance > ratio.variance / 4 for it in rates):
+        return "too few of the hits index. `beamloop advice` checks the geometry and the cell."
     if question.gap_s > LONG_MOVE_S and question.gap_variance > max(before, after):
         drift = 100 * math.expm1(math.sqrt(question.gap_variance))
         return (

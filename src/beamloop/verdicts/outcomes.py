@@ -15,10 +15,11 @@ import numpy as np
 from beamloop.model.records import Status, Table
 from beamloop.science.jit import kernel
 from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
+from beamloop.verdicts.mixture import Errors, Floats
 from beamloop.verdicts.rates import counting_limit, log_share, variance_out_to
 from beamloop.verdicts.steps import Counts
 from beamloop.verdicts.tally import CODE_ORIGIN, CODE_STEP, CODES
-from beamloop.verdicts.wander import Errors, Floats, Series, effective_count
+from beamloop.verdicts.wander import Series, effective_count
 
 # Hits in the order of sending, from the first that is unanswered. Their outcomes are not in the tallies.
 # `usable` is 0 for one that counts for nothing here, and otherwise one more than its tag.

@@ -9,9 +9,9 @@ from beamloop.model.records import Table
 from beamloop.science.jit import kernel
 from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
 from beamloop.verdicts.loss import Delivery
+from beamloop.verdicts.mixture import Errors, Floats
 from beamloop.verdicts.steps import Counts
 from beamloop.verdicts.tally import LANES
-from beamloop.verdicts.wander import Errors, Floats
 
 # A slice is still arriving, and waits, if its scattered loss is over twice the usual one and this many frames more.
 UNUSUAL_FRAMES = 3.5

@@ -7,16 +7,17 @@ from beamloop.verdicts.loss import suspect_share
 from beamloop.verdicts.strata import Bias, Profile, bias_between
 from beamloop.verdicts.study import Levels
 
-# The four metrics share one allowance of 5% false verdicts. Most of it goes to the hit rate, which comes first.
-# The indexing rate gets least, since it is tested twice: on the hutch's sample, and then on the centre's.
+# The four metrics share one allowance of 5% false verdicts, of which each gets 1 / odds: 4% for the hit rate, which
+# comes first, and 1% for the others. The indexing rate gets its share twice: on the hutch's sample and on the centre's.
 STANDARDS = {
-    "hit_rate": Standard(odds=15.0, effect=0.7),
-    "index_rate": Standard(odds=200.0, effect=0.7),
-    "yield": Standard(odds=30.0, effect=0.7),
-    "resolution": Standard(odds=100.0, effect=0.15, higher_is_better=False),
+    "hit_rate": Standard(odds=25.0, effect=0.7, is_aimed=True),
+    "index_rate": Standard(odds=800.0, effect=0.7),
+    "yield": Standard(odds=400.0, effect=0.7),
+    "resolution": Standard(odds=200.0, effect=0.15, higher_is_better=False),
 }
-# Once one of its two factors has been called, the change has an effect, and yield gets an allowance to itself.
-YIELD_AFTER_A_FACTOR = Standard(odds=6.0, effect=0.7, fearful=False)
+# Once one of its two factors has been called, the move has an effect or the verdict is false already. Yield then
+# inherits the hit rate's share.
+YIELD_AFTER_A_FACTOR = Standard(odds=1 / 0.0425, effect=0.7, is_aimed=True)
 
 # Swapping a share of the crystals for any others moves their median by about this many spreads, times that share.
 MEDIAN_SHIFT = 1.25

@@ -11,7 +11,9 @@ import numpy as np
 import numpy.typing as npt
 
 from beamloop.science.jit import kernel
-from beamloop.verdicts.wander import Floats, Series, WanderModel
+from beamloop.verdicts.mixture import Floats
+from beamloop.verdicts.upset import Upsets
+from beamloop.verdicts.wander import Series, WanderModel
 
 STEP_VARIANCE = 0.5  # Of the logarithm of a step's factor.
 STEP_ODDS = 1500.0  # How much likelier the slices must be with a step than without.
@@ -32,30 +34,35 @@ class Counts(NamedTuple):
 
 
 class Fit(NamedTuple):
-    likelihood: Floats  # Of each point of the model's grid, relative to the likeliest.
+    upsets: Upsets
     steps: list[int]  # The first slice after each step, in rising order.
 
 
-def fit_share(model: WanderModel, prior: Floats, counts: Counts, steps: list[int], slice_s: float) -> Fit:
-    """`steps` are known already."""
+def fit_share(
+    model: WanderModel, prior: Floats, counts: Counts, steps: list[int], shapes: Floats, slice_s: float
+) -> Fit:
+    """`steps` are known already. `shapes` are those of an upset, which is no step."""
     steps, shortest = sorted(steps), max(round(SHORTEST_PART_S / slice_s), 2)
     series, jumps = _series(counts, steps, slice_s)
-    fit = model.log_likelihood(series, jumps, slice_s)
+    fit = model.fit(series, jumps, shapes, slice_s)
     for _ in range(MOST_STEPS):
         place, deviance = _likeliest_step(*counts[:2], _bounds(counts, steps), shortest, slice_s)
         if deviance < 2 * np.log(STEP_ODDS) * counts.dispersion:
             break
         # Both explanations are tried on the same series.
         series, jumps = _series(counts, sorted([*steps, place]), slice_s)
-        stepped = model.log_likelihood(series, jumps, slice_s)
+        stepped = model.fit(series, jumps, shapes, slice_s)
         jumps[place] = 0
-        smooth = model.log_likelihood(series, jumps, slice_s)
-        peak = max(stepped.max(), smooth.max())
-        if prior @ np.exp(stepped - peak) < STEP_ODDS * (prior @ np.exp(smooth - peak)):
+        smooth = model.fit(series, jumps, shapes, slice_s)
+        peak = max(stepped.log_likelihood.max(), smooth.log_likelihood.max())
+        with_step, without = (
+            (prior * np.exp(each.log_likelihood - peak)).sum() for each in (stepped, smooth)
+        )
+        if with_step < STEP_ODDS * without:
             break
         insort(steps, place)
         fit = stepped
-    return Fit(np.exp(fit - fit.max()), steps)
+    return Fit(fit, steps)
 
 
 def _bounds(counts: Counts, steps: list[int]) -> npt.NDArray[np.int64]:

@@ -11,7 +11,7 @@ import numpy as np
 
 from beamloop.model.records import Table
 from beamloop.science.jit import kernel
-from beamloop.verdicts.wander import Floats
+from beamloop.verdicts.mixture import Floats
 
 LANE_STRATA, SLOT_STRATA, PHASE_STRATA = 16, 24, 12
 BOUNDS = np.cumsum([0, LANE_STRATA, SLOT_STRATA, PHASE_STRATA])  # Of each way of sorting, in one array.

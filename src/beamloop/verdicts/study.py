@@ -1,12 +1,14 @@
 """Turns a stretch of an epoch's slices into estimates: of its mean, or of the level at its start or its end.
 
 A move shows best in the seconds on either side of it. So the level at a move is an average whose weights fade with the
-distance from the move: quickly if the jet drifts and hits are plentiful, and hardly at all if it holds still. The
-filters only learn the noise. Every estimate is a weighted ratio of counts.
+distance from the move: quickly if the jet drifts and hits are plentiful, and hardly at all if it holds still. Slices
+that the move has plainly upset count less. Every estimate is a weighted ratio of counts: the filters only learn the
+noise, and what is left of an upset in that ratio.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -15,29 +17,55 @@ from msgspec.structs import replace
 from beamloop.model.records import Table
 from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.loss import Delivery
-from beamloop.verdicts.moves import MOVES, Beliefs, Memory
+from beamloop.verdicts.mixture import Errors, Floats
+from beamloop.verdicts.moves import Beliefs
 from beamloop.verdicts.outcomes import RESOLUTION_WANDER, Outcomes
 from beamloop.verdicts.rates import hit_rate
 from beamloop.verdicts.steps import Counts, fit_share
 from beamloop.verdicts.strata import Profile, exposures, mix_of
-from beamloop.verdicts.wander import CRYSTALS, JET, Errors, Floats, WanderModel, effective_count, posterior
+from beamloop.verdicts.upset import SHAPE_OF, TOLERATED, Upsets
+from beamloop.verdicts.wander import CRYSTALS, JET, Series, WanderModel
 
 # The level at a move rests on no more than this time, unless it takes longer to find this many hits.
 HORIZON_S, HORIZON_HITS = 30.0, 1000
 USUAL_SPREAD = 0.1  # Of the crystals' resolutions. It only steers how fast their weights fade.
 
 
+class Learned(NamedTuple):
+    """What the filters learned of one metric."""
+
+    model: WanderModel
+    beliefs: Beliefs
+    upsets: Upsets
+    scale: float = 1.0  # Of the metric, over the model's grid.
+
+    def errors(self, variances: Floats, shapes: Floats, weights: Floats) -> Errors:
+        """Of an average with these weights, in which each point of the grid leaves one of these variances."""
+        held = ((shapes * weights).sum(axis=1) / weights.sum())[SHAPE_OF, None] * self.scale
+        variances = variances * self.scale**2 + self.upsets.variances * held**2
+        return Errors.of(
+            *(each.ravel() for each in (*self.beliefs[:2], self.upsets.heights * held, variances))
+        )
+
+    def calmness(self, shapes: Floats) -> Floats:
+        """For each slice, a factor that falls from 1 with the upset that is expected there."""
+        heights = np.bincount(SHAPE_OF, (self.beliefs.expected * self.upsets.heights).sum(axis=1))
+        return np.asarray(1 / (1 + ((heights[:, None] * shapes).sum(axis=0) / TOLERATED) ** 2))
+
+    def without_fear(self) -> "Learned":
+        return self._replace(beliefs=self.beliefs._replace(feared=self.beliefs.expected))
+
+
 class Noise(NamedTuple):
     """What the filters learned from a stretch of slices."""
 
-    jet: Beliefs
-    index_rate: Floats
-    resolution: Floats
-    steps: list[int]
+    jet: Learned
+    index_rate: Learned
+    resolution: Learned
 
     def without_fear(self) -> "Noise":
-        """For a moment at which nothing was moved that could have made the jet rough."""
-        return self._replace(jet=_alike(self.jet.expected))
+        """For a moment at which nothing was moved."""
+        return Noise(*(each.without_fear() for each in self))
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,6 +90,7 @@ class Stretch:
     tallies: Table
     sent: Table
     hits: Counts
+    shapes: Floats  # Of an upset, from the move that began the epoch.
     slice_s: float
 
     def __len__(self) -> int:
@@ -74,46 +103,42 @@ class Stretch:
         sent["slice"] -= first
         events, trials, dispersion = self.hits
         hits = Counts(events[first:end], trials[first:end], dispersion)
-        return Stretch(self.tallies[first:end], sent, hits, self.slice_s)
+        return Stretch(self.tallies[first:end], sent, hits, self.shapes[:, first:end].copy(), self.slice_s)
 
-    def learn(
-        self, memory: Memory, priors: tuple[Floats, Floats], profile: Profile, steps: list[int]
-    ) -> Noise:
-        """`priors` are for the indexing rate and the resolution. `steps` are known already."""
-        slice_s, (hits, frames, dispersion) = self.slice_s, self.hits
+    def learn(self, priors: Sequence[Beliefs], profile: Profile, steps: list[int]) -> tuple[Noise, list[int]]:
+        """`priors` are in the order of `Noise`. Also returns the steps: those that are known already, and any more."""
+        slice_s, shapes, (hits, frames, dispersion) = self.slice_s, self.shapes, self.hits
         counts = Counts(hits, exposures(self.tallies, profile) * (frames > 0), dispersion)
-        likelihood, steps = fit_share(JET, MOVES.prior(memory), counts, steps, slice_s)
-        jet = MOVES.beliefs(
-            memory, likelihood, float(hits.sum()), float(frames.sum()), effective_count(frames) * slice_s
-        )
-        index_rate, resolution = priors
+        jet, steps = fit_share(JET, priors[0].feared, counts, steps, shapes, slice_s)
         if (outcomes := self._outcomes).has_answers:
             counts = outcomes.index_counts()
-            likelihood, steps = fit_share(CRYSTALS, index_rate, counts, steps, slice_s)
-            series = outcomes.resolution_series()
+            index_rate, steps = fit_share(CRYSTALS, priors[1].feared, counts, steps, shapes, slice_s)
             jumps = np.zeros(len(self))
-            for place in steps:
-                jumps[place] = 1.0
-            fit = CRYSTALS.log_likelihood(series, jumps, slice_s)
-            index_rate, resolution = (
-                posterior(index_rate, likelihood),
-                posterior(resolution, np.exp(fit - fit.max())),
+            jumps[steps] = 1.0
+            resolution = CRYSTALS.fit(outcomes.resolution_series(), jumps, shapes, slice_s)
+        else:
+            index_rate = resolution = CRYSTALS.fit(
+                Series(np.zeros(0), np.zeros(0)), np.zeros(0), shapes, slice_s
             )
-        return Noise(jet, index_rate, resolution, steps)
+        return Noise(
+            Learned(JET, priors[0].after(jet), jet),
+            Learned(CRYSTALS, priors[1].after(index_rate), index_rate),
+            Learned(CRYSTALS, priors[2].after(resolution), resolution, RESOLUTION_WANDER),
+        ), steps
 
     def mean(self, noise: Noise) -> Levels:
-        return self._levels(noise, _Mean(self.slice_s))
+        return self._levels(noise, _Mean(self))
 
     def at_start(self, noise: Noise, *, may_grow: bool) -> Levels:
         """`may_grow`: further slices would be added to this stretch."""
         reach = self._horizon(self.hits.events, self.hits.trials)
-        weighting = _AtMove(self.slice_s, 1, may_grow=may_grow and reach >= len(self))
-        return self.between(0, reach)._levels(noise, weighting)
+        near = self.between(0, reach)
+        return near._levels(noise, _AtMove(near, 1, may_grow=may_grow and reach >= len(self)))
 
     def at_end(self, noise: Noise) -> Levels:
         reach = self._horizon(self.hits.events[::-1], self.hits.trials[::-1])
-        weighting = _AtMove(self.slice_s, -1, may_grow=False)
-        return self.between(max(len(self) - reach, 0), len(self))._levels(noise.without_fear(), weighting)
+        near = self.between(max(len(self) - reach, 0), len(self))
+        return near._levels(noise, _AtMove(near, -1, may_grow=False))
 
     def _horizon(self, hits: Floats, frames: Floats) -> int:
         if len(self) * self.slice_s <= HORIZON_S:
@@ -132,37 +157,27 @@ class Stretch:
         if not (n_frames := int(frames.sum())):
             return Levels()
         guess = (float(hits.sum()) + 0.5) / (n_frames + 1)
-        factors, least = weighting.factors(JET, noise.jet.expected, frames, dispersion * (1 / guess - 1))
-        errors = weighting.errors(JET, noise.jet, factors * frames)
-        rate, delivery = hit_rate(self.tallies, self.hits, factors, errors)
-        estimates, mixes, spread = (
-            {"hit_rate": _reducible_to(rate, least)},
-            [mix_of(self.tallies, factors)],
-            0.0,
+        factors, least = weighting.factors(noise.jet, frames, dispersion * (1 / guess - 1))
+        rate, delivery = hit_rate(
+            self.tallies, self.hits, factors, weighting.errors(noise.jet, factors * frames)
         )
+        estimates = {"hit_rate": weighting.finished(rate, least)}
+        mixes, spread = [mix_of(self.tallies, factors)], 0.0
         if (outcomes := self._outcomes).has_answers:
-            belief, variance = noise.index_rate, outcomes.sample_dispersion * (1 / outcomes.rate_guess - 1)
-            factors, least = weighting.factors(CRYSTALS, belief, outcomes.sampled, variance)
-            indexed = outcomes.index_rate(
-                factors,
-                delivery.hidden_hits,
-                lambda weights: weighting.errors(CRYSTALS, _alike(belief), weights),
-            )
+            variance = outcomes.sample_dispersion * (1 / outcomes.rate_guess - 1)
+            factors, least = weighting.factors(noise.index_rate, outcomes.sampled, variance)
+            errors = partial(weighting.errors, noise.index_rate)
+            indexed = outcomes.index_rate(factors, delivery.hidden_hits, errors)
             # Hits that are still to be indexed can help even when no more frames will.
             least = min(least, indexed.variance * float(outcomes.sampled.sum()) / max(outcomes.hits, 1))
-            estimates["index_rate"] = _reducible_to(indexed, least)
+            estimates["index_rate"] = weighting.finished(indexed, least)
             estimates["yield"] = estimates["hit_rate"].times(estimates["index_rate"])
             mixes.append(mix_of(self.tallies, factors))
             variance = (USUAL_SPREAD / RESOLUTION_WANDER) ** 2 / outcomes.rate_guess
-            factors, _ = weighting.factors(CRYSTALS, noise.resolution, outcomes.sampled, variance)
-            if resolution := outcomes.resolution(
-                factors,
-                delivery.hidden_hits,
-                lambda weights: weighting.errors(
-                    CRYSTALS, _alike(noise.resolution), weights, RESOLUTION_WANDER
-                ),
-            ):
-                estimates["resolution"], spread = resolution
+            factors, _ = weighting.factors(noise.resolution, outcomes.sampled, variance)
+            errors = partial(weighting.errors, noise.resolution)
+            if resolution := outcomes.resolution(factors, delivery.hidden_hits, errors):
+                estimates["resolution"], spread = weighting.finished(resolution[0], np.inf), resolution[1]
         elif rate.none_seen:
             estimates["yield"] = estimates["hit_rate"]  # No yield can exceed the hit rate.
         seconds = np.count_nonzero(frames) * self.slice_s
@@ -172,40 +187,47 @@ class Stretch:
 class _Mean(NamedTuple):
     """Every frame counts alike."""
 
-    slice_s: float
+    stretch: Stretch
 
-    def factors(
-        self, model: WanderModel, belief: Floats, trials: Floats, noise: float
-    ) -> tuple[Floats, float]:
+    def factors(self, learned: Learned, trials: Floats, noise: float) -> tuple[Floats, float]:
         return np.ones(len(trials)), np.inf
 
-    def errors(self, model: WanderModel, beliefs: Beliefs, weights: Floats, scale: float = 1.0) -> Errors:
-        variances = model.variances_of_mean(weights, self.slice_s) * scale**2
-        return Errors.of(beliefs.cautious, beliefs.cautious, variances)
+    def errors(self, learned: Learned, weights: Floats) -> Errors:
+        cautious = learned.beliefs.cautious
+        variances = learned.model.variances_of_mean(weights, self.stretch.slice_s)
+        return learned._replace(beliefs=Beliefs(cautious, cautious, cautious)).errors(
+            variances, self.stretch.shapes, weights
+        )
+
+    def finished(self, estimate: Estimate, least: float) -> Estimate:
+        """The value stays the plain ratio. Its limits reach to the level without the upset."""
+        return estimate
 
 
 class _AtMove(NamedTuple):
     """Frames count less the further they lie from the first slice, or from the last if `direction` is -1."""
 
-    slice_s: float
+    stretch: Stretch
     direction: int
     may_grow: bool
 
-    def factors(
-        self, model: WanderModel, belief: Floats, trials: Floats, noise: float
-    ) -> tuple[Floats, float]:
+    def factors(self, learned: Learned, trials: Floats, noise: float) -> tuple[Floats, float]:
         """Also the least variance that more slices could bring."""
-        factors, least = model.fading(belief, trials[:: self.direction].copy(), noise, self.slice_s)
-        return factors[:: self.direction].copy(), least if self.may_grow else np.inf
+        calmness = learned.calmness(self.stretch.shapes)
+        outwards = (trials * calmness)[:: self.direction].copy()
+        factors, least = learned.model.fading(learned.beliefs.wander, outwards, noise, self.stretch.slice_s)
+        return factors[:: self.direction] * calmness, least if self.may_grow else np.inf
 
-    def errors(self, model: WanderModel, beliefs: Beliefs, weights: Floats, scale: float = 1.0) -> Errors:
-        variances = model.variances_at_move(weights[:: self.direction].copy(), self.slice_s) * scale**2
-        return Errors.of(beliefs.expected, beliefs.feared, variances)
+    def errors(self, learned: Learned, weights: Floats) -> Errors:
+        variances = learned.model.variances_at_move(weights[:: self.direction].copy(), self.stretch.slice_s)
+        return learned.errors(variances, self.stretch.shapes, weights)
 
-
-def _alike(belief: Floats) -> Beliefs:
-    return Beliefs(belief, belief, belief)
-
-
-def _reducible_to(estimate: Estimate, least: float) -> Estimate:
-    return replace(estimate, reducible=max(estimate.variance - least, 0.0))
+    def finished(self, estimate: Estimate, least: float) -> Estimate:
+        """Without what is expected of an upset. `least` is the variance that more data could bring it down to."""
+        upset, fear = estimate.errors.mean, estimate.errors.fear
+        return replace(
+            estimate,
+            log_value=estimate.log_value - upset,
+            errors=estimate.errors.less(upset),
+            reducible=max(estimate.variance - least, 0.0) + fear * self.may_grow,
+        )

@@ -3,20 +3,17 @@
 On the log scale a metric is a constant, plus slow *drift*, plus faster *wander*, plus counting noise. Drift carries on
 through a move, but wander may start afresh at one. Nobody knows the size of either or the wander's correlation time, so
 a *belief* gives a weight to every point of a grid of the three. The error that they leave in an average is then a
-*mixture*: a weight for each rung of a ladder of variances. No step keeps only the best fit, because the unlikely rough
-jets are the ones that cause false verdicts.
+`mixture`. No step keeps only the best fit, because the unlikely rough jets are the ones that cause false verdicts.
 """
 
 from dataclasses import dataclass
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple
 
-import msgspec
 import numpy as np
-import numpy.typing as npt
 
 from beamloop.science.jit import kernel
-
-Floats: TypeAlias = npt.NDArray[np.float64]
+from beamloop.verdicts.mixture import Floats
+from beamloop.verdicts.upset import Upsets, fit_upsets
 
 DRIFT_TIME_S = 25.0  # The correlation time of drift. Real jets have shown 18 to 29 s.
 # Over a gap, drift is taken for a random walk for this long, which allows for a longer correlation time than that.
@@ -29,52 +26,6 @@ BANDWIDTHS_S = 0.15 * 1.6 ** np.arange(16)
 
 # The rows of a grid's points: the wander's variance and the index of its time, and the drift's walk and variance.
 _WANDER, _TIME, _WALK, _DRIFT = range(4)
-_NEGLIGIBLE = 1e-12  # The weight of a rung.
-_RUNG = np.log(2) / 2
-LADDER = np.exp(np.arange(-42, 3) * _RUNG)
-
-
-@kernel(nogil=False)
-def mixture(weights: Floats, variances: Floats) -> Floats:
-    """Put each weight on the rung that is nearest to its variance."""
-    # Rungs are half an octave apart, so the exponent of the square gives the rung without a logarithm.
-    squares, total = np.empty(len(weights)), np.zeros(len(LADDER))
-    for place in range(len(weights)):
-        squares[place] = np.sqrt(2) * max(variances[place] / LADDER[0], 1.0) ** 2
-    bits = squares.view(np.int64)
-    for place in range(len(weights)):
-        total[min((bits[place] >> 52) - 1023, len(LADDER) - 1)] += weights[place]
-    return total
-
-
-_SUM_RUNGS = np.rint(np.log(np.add.outer(LADDER, LADDER) / LADDER[0]) / _RUNG).clip(0, len(LADDER) - 1)
-_SUM_RUNGS = _SUM_RUNGS.astype(np.intp)
-
-
-class Errors(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Two mixtures for one average."""
-
-    expected: Floats
-    # The same, with more weight on the jets that could fake a change. A call must rule out all of it, so it may add up
-    # to more than 1.
-    feared: Floats
-
-    def plus(self, other: "Errors") -> "Errors":
-        """For the sum, or the difference, of two independent averages."""
-        expected = _add(self.expected, other.expected)
-        if self.feared is self.expected and other.feared is other.expected:
-            return Errors(expected, expected)
-        return Errors(expected, _add(self.feared, other.feared))
-
-    @staticmethod
-    def of(expected: Floats, feared: Floats, variances: Floats) -> "Errors":
-        """From two beliefs about the points of a grid, which have these variances."""
-        usual = mixture(expected, variances)
-        return Errors(usual, usual if feared is expected else mixture(feared, variances))
-
-    @property
-    def variance(self) -> float:
-        return float(self.expected.dot(LADDER))
 
 
 class Series(NamedTuple):
@@ -82,11 +33,6 @@ class Series(NamedTuple):
 
     values: Floats
     noise: Floats  # The variance of counting. Infinite where nothing was seen.
-
-
-def posterior(prior: Floats, likelihood: Floats) -> Floats:
-    belief = prior * likelihood
-    return np.asarray(belief / belief.sum())
 
 
 def _spread(axis: dict[float, float]) -> Floats:
@@ -129,9 +75,9 @@ class WanderModel:
         by_drift = belief.reshape(-1, len(self.drifts)).sum(axis=0)
         return float(self.walk[by_drift.cumsum().searchsorted(0.5)])
 
-    def log_likelihood(self, series: Series, jumps: Floats, slice_s: float) -> Floats:
-        """Of each grid point. `jumps` is the variance of a step just before each slice, and is mostly zero."""
-        return _log_likelihoods(*series, jumps, self._points, self._times_s, slice_s)
+    def fit(self, series: Series, jumps: Floats, shapes: Floats, slice_s: float) -> Upsets:
+        """`jumps` is the variance of a step just before each slice, and is mostly zero. `shapes` are of upsets."""
+        return fit_upsets(*_filtered(*series, jumps, shapes, self._points, self._times_s, slice_s))
 
     def fading(self, belief: Floats, trials: Floats, noise: float, slice_s: float) -> tuple[Floats, float]:
         """The factors by which slices should count towards the level at a move, and the least variance within reach.
@@ -151,7 +97,7 @@ class WanderModel:
 
 JET = WanderModel(
     sizes=dict.fromkeys([0.004, 0.02, 0.045, 0.07, 0.1, 0.14, 0.2, 0.3, 0.42, 0.6, 0.95], 1),
-    times_s=dict.fromkeys([0.02, 0.06, 0.2, 0.5, 1.0, 2.0, 4.0], 1),
+    times_s={0.02: 1, 0.06: 1, 0.2: 1, 0.5: 1, 1.0: 1, 2.0: 1, 4.0: 0.4},
     drifts={0.0: 4, 0.05: 1, 0.1: 1, 0.16: 1, 0.23: 1, 0.33: 1, 0.46: 1, 0.7: 0.5},
     fresh_start=0.005,
 )
@@ -162,16 +108,6 @@ CRYSTALS = WanderModel(
     drifts={0.0: 50, 0.07: 1, 0.18: 0.5, 0.45: 0.25},
     fresh_start=0.02,
 )
-
-
-@kernel(nogil=False)
-def _add(first: Floats, second: Floats) -> Floats:
-    total, others = np.zeros(len(first)), np.flatnonzero(second > _NEGLIGIBLE)
-    for other in others:
-        for one in range(len(first)):
-            if first[one] > _NEGLIGIBLE:
-                total[_SUM_RUNGS[one, other]] += first[one] * second[other]
-    return total
 
 
 @kernel(nogil=False)
@@ -268,10 +204,19 @@ def _best_bandwidth(
 
 
 @kernel(fastmath={"contract", "reassoc", "arcp"})
-def _log_likelihoods(
-    values: Floats, noise: Floats, jumps: Floats, points: Floats, times_s: Floats, slice_s: float
-) -> Floats:
-    """One Kalman filter for each grid point. Its state is the constant c, the drift d and the wander w."""
+def _filtered(
+    values: Floats,
+    noise: Floats,
+    jumps: Floats,
+    shapes: Floats,
+    points: Floats,
+    times_s: Floats,
+    slice_s: float,
+) -> tuple[Floats, Floats, Floats]:
+    """One Kalman filter for each grid point. Its state is the constant c, the drift d and the wander w.
+
+    Each shape goes through the same filters as the values. The results are the arguments of `fit_upsets`.
+    """
     gains, whites = _slice_average(times_s, slice_s)
     wander, white = _of_each_point(points, gains, 0.0), _of_each_point(points, whites, -slice_s / 6)
     decay, drift = np.exp(-slice_s / times_s)[points[_TIME].astype(np.int64)], points[_DRIFT].copy()
@@ -279,6 +224,9 @@ def _log_likelihoods(
     c, d, w, misfit, product = np.zeros(size), np.zeros(size), np.zeros(size), np.zeros(size), np.ones(size)
     cc, dd, ww = np.full(size, 100.0), drift.copy(), wander.copy()
     cd, cw, dw = np.zeros(size), np.zeros(size), np.zeros(size)
+    gains_c, gains_d, gains_w = np.empty(size), np.empty(size), np.empty(size)
+    inverses, surprises = np.empty(size), np.empty(size)
+    of_shapes = np.zeros((len(shapes), 5, size))  # Each one's c, d and w, its score and its information.
     for step in range(len(values)):
         value, counting, jump = values[step], min(noise[step], 1e30), jumps[step]
         for g in range(size):
@@ -292,6 +240,8 @@ def _log_likelihoods(
             gain_c, gain_d, gain_w = with_c * inverse, with_d * inverse, with_w * inverse
             misfit[g] += surprise * surprise * inverse
             product[g] *= counting * inverse
+            gains_c[g], gains_d[g], gains_w[g] = gain_c, gain_d, gain_w
+            inverses[g], surprises[g] = inverse, surprise
             c[g] += gain_c * surprise
             d[g] = slow * (d[g] + gain_d * surprise)
             w[g] = decay[g] * (w[g] + gain_w * surprise)
@@ -301,6 +251,16 @@ def _log_likelihoods(
             dw[g] = slow * decay[g] * (dw[g] - gain_d * with_w)
             dd[g] = drift[g] + slow * slow * (dd[g] - gain_d * with_d - drift[g])
             ww[g] = wander[g] + decay[g] * decay[g] * (ww[g] - gain_w * with_w - wander[g])
+        for shape in range(len(shapes)):
+            height, own = shapes[shape, step], of_shapes[shape]
+            own_c, own_d, own_w, score, information = own[0], own[1], own[2], own[3], own[4]
+            for g in range(size):
+                news = height - own_c[g] - own_d[g] - own_w[g]
+                score[g] += news * inverses[g] * surprises[g]
+                information[g] += news * inverses[g] * news
+                own_c[g] += gains_c[g] * news
+                own_d[g] = slow * (own_d[g] + gains_d[g] * news)
+                own_w[g] = decay[g] * (own_w[g] + gains_w[g] * news)
         # Logarithms cost more than all the rest, so they are taken of products that are too short to underflow.
         if step % 32 == 31 or step == len(values) - 1:
             for g in range(size):
@@ -308,4 +268,4 @@ def _log_likelihoods(
                 product[g] = 1.0
     for g in range(size):
         misfit[g] *= -0.5
-    return misfit
+    return misfit, of_shapes[:, 3].copy(), of_shapes[:, 4].copy()

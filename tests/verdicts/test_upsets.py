@@ -1,0 +1,75 @@
+"""A move that leaves the jet as it was gets no verdict, whatever it does on the way. In virtual time, with fixed seeds.
+
+The large counts are in `benchmarks.verdicts`, whose model this uses.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from beamloop.refine.review import Review
+from benchmarks.verdicts.cases import ODD_SPEED, ODD_TRUST
+from benchmarks.verdicts.watch import play
+from tests.refine.books import GRID
+from tests.verdicts.test_drift import go_on, level, stay
+
+CASES = {case.name: case for case in ODD_TRUST + ODD_SPEED}
+
+
+def changes_of(name, runs, moves, stay_s=6):
+    case = CASES[name]
+    case = replace(
+        case, start=replace(case.start, seconds=min(case.start.seconds, stay_s)), changes_a_run=moves
+    )
+    return [change for run in range(runs) for change in play(case, run, seed=1, direct=True)]
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "halved, back over 1 s",
+        "halved for 1 s",
+        "indexing halved, back over 1 s",
+        "the same yield, behind the dip",
+        "on or off, stays of 2.5 s",
+    ],
+)
+def test_moves_without_a_lasting_effect_get_no_verdict(name):
+    assert sum(bool(change.wrong) for change in changes_of(name, runs=4, moves=5)) <= 1
+
+
+def test_the_first_move_to_upset_the_jet_gets_no_verdict():
+    assert not any(change.wrong for change in changes_of("the first move to halve it for a moment", 10, 1))
+
+
+def test_a_twofold_change_is_called_behind_the_dip():
+    changes = changes_of("behind the dip", runs=2, moves=10, stay_s=15)
+    assert sum(change.time_s("yield_") <= 6 for change in changes) >= 18
+    assert not any(change.wrong or change.remade for change in changes)
+
+
+def test_the_verdict_gives_the_level_that_the_upset_leaves():
+    review, ages_s = Review(GRID), np.arange(120) * GRID.slice_s
+    stay(review, 0, level(0.1, 15))
+    report = stay(review, 1, 0.2 * np.exp(-1.2 * np.exp(-ages_s))).report()
+    assert report.hit_rate.value < 0.175 < 0.2 < report.hit_rate.high
+    assert report.verdict.change["hit_rate"].value == pytest.approx(2, rel=0.05)
+
+
+def test_after_an_upset_that_held_for_seconds_the_next_move_waits_for_as_long():
+    review = Review(GRID)
+    stay(review, 0, level(0.2, 15))
+    assert stay(review, 1, np.r_[level(0.1, 3), level(0.2, 10)]).report().verdict.hit_rate == "undecided"
+    hand = stay(review, 2, level(0.1, 0.25))
+    shares = np.split(np.r_[level(0.1, 2.75), level(0.2, 4)], 27)
+    assert {go_on(hand, each).verdict.hit_rate for each in shares} == {"undecided"}
+
+
+def test_a_call_stands_while_the_change_is_likely_though_no_longer_sure():
+    review = Review(GRID)
+    stay(review, 0, level(0.1, 15))
+    hand = stay(review, 1, level(0.2, 1.5))
+    swings = 0.16 * np.exp(0.35 * np.cos(np.arange(200) * GRID.slice_s * 2.5))
+    assert hand.report().verdict.hit_rate == "better"
+    assert {go_on(hand, each).verdict.hit_rate for each in np.split(swings, 100)} == {"better"}
