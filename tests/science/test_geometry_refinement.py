@@ -86,3 +86,9 @@ def test_two_crystals_that_index_only_at_another_distance_correct_it():
     found = estimate(hits(3)[1:], (0, 0, -7))
     assert (found.indexed_before, found.indexed_after) == (0, 2)
     assert found.correction_mm[2] == pytest.approx(-7, abs=0.5)
+
+
+def test_a_right_distance_is_measured_without_bias_from_peaks_at_small_angles():
+    found = estimate(hits(150, resolution_a=7.0, offset=1.5e-3))
+    assert abs(found.shift_mm[2]) < 3 * found.sigma_mm[2] < 1.5
+    assert not found.correction_mm.any()

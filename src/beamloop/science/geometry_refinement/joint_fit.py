@@ -50,13 +50,16 @@ def fit_jointly(
     owner, starts = np.repeat(np.arange(len(indexed)), counts), np.cumsum([0, *counts[:-1]])
     positions = np.concatenate([pattern.positions_mm[crystal.peaks] for pattern, crystal in indexed])
     wavenumbers = np.array([pattern.per_angstrom for pattern, _ in indexed])[owner, None]
+    seen = [pattern.q(shift_mm)[crystal.peaks] for pattern, crystal in indexed]
     hkl = np.concatenate(
-        [np.rint(it.q(shift_mm)[crystal.peaks] @ crystal.basis.T) for it, crystal in indexed]
+        [np.rint(q @ crystal.basis.T) for q, (_, crystal) in zip(seen, indexed, strict=True)]
     )
     points = hkl @ np.linalg.inv(cell.basis).T
     frames = np.array([polar(np.linalg.inv(cell.basis) @ crystal.basis)[0] for _, crystal in indexed])[owner]
-    # How a peak's lattice point moves in the lab with each strain of the shared cell and each change of its own.
-    moves = np.einsum("pi,mij,pjk->pkm", points, np.concatenate([_STRAINS, _OWN]), frames, optimize=True)
+    moves = _moves(points, frames)
+    # A lattice point lies off the sphere by its own miss, so slopes that are taken there flatten the lattice onto the
+    # sphere to shrink the misses. At small angles that looks like a longer distance. They are taken at the peak.
+    moves_of_peaks = _moves(np.einsum("pj,pij->pi", np.concatenate(seen), frames), frames)
     ideal = np.einsum("pi,pij->pj", points, frames)
     prior = np.diag(_PRIOR)
     prior[2, 2] = 0 if free_distance else 1e15
@@ -69,7 +72,9 @@ def fit_jointly(
             [np.broadcast_to(shared[3:], (len(owner), len(_STRAINS))), own[owner]], axis=1
         )
         misses = (rays - BEAM) * wavenumbers - ideal - np.einsum("pkm,pm->pk", moves, changes)
-        slopes = np.concatenate([(across - np.eye(3)) * (wavenumbers / lengths)[:, :, None], moves], axis=2)
+        slopes = np.concatenate(
+            [(across - np.eye(3)) * (wavenumbers / lengths)[:, :, None], moves_of_peaks], axis=2
+        )
         whiten = _whitening(misses, across, robust=done > 0)
         design, targets = whiten @ slopes, whiten @ misses[:, :, None]
         normal = np.add.reduceat(design.mT @ np.concatenate([design, targets], axis=2), starts)
@@ -78,14 +83,25 @@ def fit_jointly(
         kept = [*range(_SHARED), -1]
         eliminated = np.linalg.solve(normal[:, _SHARED:, _SHARED:-1], normal[:, _SHARED:, kept])
         reduced = normal[:, :_SHARED, kept] - normal[:, :_SHARED, _SHARED:-1] @ eliminated
-        covariance = np.linalg.inv(reduced[:, :, :-1].sum(axis=0) + prior[:_SHARED, :_SHARED])
+        information = reduced[:, :, :-1].sum(axis=0) + prior[:_SHARED, :_SHARED]
+        covariance = np.linalg.inv(information)
         step = covariance @ (reduced[:, :, -1].sum(axis=0) - prior[:_SHARED, :_SHARED] @ shared)
         shared += step
         own += eliminated[:, :, -1] - eliminated[:, :, :-1] @ step
-    pulls = (reduced[:, :, -1] - reduced[:, :, :-1] @ step) @ covariance
+    # How far the fit would move without each crystal. Its own miss would understate that where crystals are few.
+    gradients = reduced[:, :, -1:] - reduced[:, :, :-1] @ step[:, None]
+    others = information - reduced[:, :, :-1] * (len(indexed) > 1)
+    pulls = np.linalg.solve(others, gradients)[:, :, 0]
     variances = np.maximum((pulls**2).sum(axis=0), covariance.diagonal())
     stretch = np.linalg.inv(np.eye(3) + np.tensordot(shared[3:], _STRAINS, 1))
     return JointFit(shift_mm + shared[:3], np.sqrt(variances[:3]), np.asarray(stretch))
+
+
+def _moves(points: Floats, frames: Floats) -> Floats:
+    """How each point of a crystal moves in the lab with each strain of the shared cell and each change of its own."""
+    return np.asarray(
+        np.einsum("pi,mij,pjk->pkm", points, np.concatenate([_STRAINS, _OWN]), frames, optimize=True)
+    )
 
 
 def _whitening(misses: Floats, across: Floats, *, robust: bool) -> Floats:
