@@ -184,6 +184,23 @@ def test_frames_that_never_come_are_reported_missing():
     site.play(story)
 
 
+def test_frames_that_are_saved_long_after_their_turn_are_added_once():
+    site = Beamline(every=Function())
+
+    async def story():
+        await site.beam(2, withheld=range(210, 220))
+        await site.end_epoch()
+        for late in range(205, 215), range(210, 220):
+            await asyncio.sleep(20)
+            await site.log.save(records_of(late))
+        await asyncio.sleep(60)
+        mean, frames = (await site.shown())["every"].epochs[0], site.usable(0)
+        assert (mean.missing, mean.frames, mean.values) == (0, len(frames), len(frames))
+        assert mean.mean == pytest.approx(frames.mean())
+
+    site.play(story)
+
+
 def test_seconds_in_which_the_function_is_slow_or_fails_keep_their_weight():
     def late(number):
         return number >= 10 * RATE_HZ

@@ -144,3 +144,13 @@ def test_an_edit_is_noticed_also_when_a_crash_brings_it_in(tmp_path):
             await runner.call(frame(1), (2, 2))
 
     with_runner(tmp_path, source.format(1), story)
+
+
+@pytest.mark.parametrize(
+    ("third", "takes_photons"), [("threshold=100", False), ("photons=None", True), ("image", True)]
+)
+def test_an_option_of_the_function_is_not_handed_the_image(tmp_path, third, takes_photons):
+    async def story(runner):
+        assert (await runner.load()).takes_photons == takes_photons
+
+    with_runner(tmp_path, f"def metric(row, peaks, {third}): return 1", story)

@@ -14,7 +14,10 @@ from collections.abc import Iterable
 from itertools import islice
 from typing import NoReturn
 
+import numpy as np
+import numpy.typing as npt
 import xxhash
+from msgspec.structs import replace
 
 from beamloop.config.metrics import MetricConfig
 from beamloop.control.epoch_map import EpochMap
@@ -27,7 +30,7 @@ from beamloop.user_metrics.function import Failure
 from beamloop.user_metrics.runner import FunctionChanged, Runner
 from beamloop.user_metrics.sampling import sample
 from beamloop.user_metrics.saved import SavedSums
-from beamloop.user_metrics.sums import EpochSums
+from beamloop.user_metrics.sums import EpochSums, Gap
 
 log = logging.getLogger(__name__)
 
@@ -36,6 +39,8 @@ LEAST_ROUND_S = 0.4  # It bounds how fast the edge nodes are read.
 RETRY_S = 3.0
 BUDGET_S = 0.6, 10.0  # For the calls of one step: four of the last step's slowest, within these limits.
 BACKFILL_STEPS = 32  # About so many seconds are read of an epoch that is far ahead of the metric.
+# Seconds that lacked frames are read again: the newest so many of an epoch, each after twice its last wait.
+KEPT_GAPS, FIRST_WAIT_S = 128, 2.0
 
 
 class Averager:
@@ -56,6 +61,9 @@ class Averager:
             epoch_map,
         )
         self._takes_photons = False
+        self._looks: dict[
+            tuple[int, int], tuple[float, float]
+        ] = {}  # By epoch and gap: when next, and the wait.
         self._slowest_s = self._round_s = 0.0
 
     async def run(self) -> NoReturn:
@@ -68,6 +76,7 @@ class Averager:
                     self._round_s = sum(
                         [await self._step(it) for it in list(islice(unfinished, EPOCHS_AT_ONCE))]
                     )
+                    await self._fill_a_gap()
                 except FunctionChanged:
                     continue
                 except BeamloopError as error:
@@ -130,6 +139,9 @@ class Averager:
         )
         began = self._host.now()
         await self._add(sums, epoch, second, len(covered))
+        if second.missing:
+            gap = _gap_in(second, range(first, min(first + size, end)), len(covered))
+            sums.gaps = [*sums.gaps, gap][-KEPT_GAPS:]
         sums.passed = min(covered[-1] + size, end) - epoch.first_frame
         sums.missing += second.missing * len(covered)
         sums.estimated |= len(covered) > 1
@@ -137,9 +149,48 @@ class Averager:
         self.changed_at[epoch.number] = self._host.now()
         return second.read_s + self._host.now() - began
 
-    async def _add(self, sums: EpochSums, epoch: Epoch, second: Second, stands_for: int) -> None:
-        rows = second.records.rows
-        chosen = second.among(self._config.over, self._takes_photons).tolist()
+    async def _fill_a_gap(self) -> None:
+        """Add the frames that were saved late to the second whose turn has come, if there is one."""
+        now, known = self._host.now(), self._map.epochs
+        gaps = {
+            (n, gap.first): gap
+            for n, sums in self.saved.epochs.items()
+            for gap in sums.gaps
+            if n < len(known)
+        }
+        self._looks = {key: self._looks.get(key, (now + FIRST_WAIT_S, FIRST_WAIT_S)) for key in gaps}
+        key = min(gaps, key=self._looks.__getitem__, default=None)
+        if key is None or self._looks[key][0] > now:
+            return
+        self._looks[key] = now + (wait_s := 2 * self._looks[key][1]), wait_s
+        epoch, gap, frames = known[key[0]], gaps[key], range(gaps[key].first, gaps[key].end)
+        try:
+            second = await self._frames.second_again(epoch, frames)
+        except Unreachable:
+            return
+        absent = np.unpackbits(np.frombuffer(gap.absent, np.uint8), count=len(frames)).astype(bool)
+        places = second.records.rows["frame"].astype(np.int64) - gap.first
+        if not (is_new := absent[places]).any():
+            return
+        sums = copy.deepcopy(self.saved.epochs[epoch.number])
+        await self._add(sums, epoch, second, gap.stands_for, is_new)
+        absent[places] = False
+        sums.missing -= int(is_new.sum()) * gap.stands_for
+        left = [replace(gap, absent=np.packbits(absent).tobytes())] * bool(absent.any())
+        sums.gaps = [each for each in sums.gaps if each != gap] + left
+        await self.saved.put(sums)
+        self.changed_at[epoch.number] = self._host.now()
+
+    async def _add(
+        self,
+        sums: EpochSums,
+        epoch: Epoch,
+        second: Second,
+        stands_for: int,
+        only: npt.NDArray[np.bool_] | None = None,
+    ) -> None:
+        rows, among = second.records.rows, second.among(self._config.over, self._takes_photons)
+        chosen = (among if only is None else among[only[among]]).tolist()
         self._host.random.shuffle(chosen)
         budget_s = min(max(4 * self._slowest_s, BUDGET_S[0]), BUDGET_S[1])
         kept, left_out = await sample(
@@ -164,3 +215,8 @@ class Averager:
         except Unreachable:
             return Failure("no pixels", "No edge node gave them. They may have been trimmed.")
         return await self._runner.call(frame, second.shape)
+
+
+def _gap_in(second: Second, frames: range, stands_for: int) -> Gap:
+    absent = np.isin(frames, second.records.rows["frame"], invert=True)
+    return Gap(frames.start, frames.stop, stands_for, np.packbits(absent).tobytes())

@@ -95,6 +95,11 @@ class Frames:
                     break
         return second
 
+    async def second_again(self, epoch: Epoch, frames: range) -> Second:
+        """With all that has arrived since. Raises `Unreachable` like `second`."""
+        async with self._turn:
+            return await self._read(epoch, frames)
+
     async def with_pixels(self, second: Second, index: int) -> Records:
         """Raises `Unreachable` if no edge node has them."""
         stream, sequence, row, _ = second.places[index].item()

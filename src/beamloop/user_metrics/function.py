@@ -68,10 +68,9 @@ class _Function:
             raise
         except (Exception, SystemExit) as error:
             raise InputError(_described(error)) from None
-        counts = [count for count in (2, 3) if _accepts(signature, count)]
-        if not counts:
+        if not (_accepts(signature, 2) or _accepts(signature, 3)):
             raise InputError(f"It takes {signature}, and must take (row, peaks) or (row, peaks, photons).")
-        self.loaded = Loaded(digest, counts[-1] == 3)
+        self.loaded = Loaded(digest, _takes_photons(signature))
         # Imported only if it is needed, since it brings in numba, and before the limit on memory is set.
         self._pixels = import_module("beamloop.science.pixels") if self.loaded.takes_photons else None
 
@@ -115,6 +114,14 @@ def _accepts(signature: inspect.Signature, count: int) -> bool:
     except TypeError:
         return False
     return True
+
+
+def _takes_photons(signature: inspect.Signature) -> bool:
+    """A third parameter with a default is an option of the function's own, unless it is called `photons`."""
+    if not _accepts(signature, 3):
+        return False
+    third = [*signature.parameters.values()][:3][-1]
+    return third.default is third.empty or third.name == "photons"
 
 
 def _described(error: BaseException) -> str:

@@ -43,16 +43,26 @@ class Sums(msgspec.Struct):
         )
 
 
+class Gap(msgspec.Struct, frozen=True):
+    """A second of which some frames had not arrived."""
+
+    first: int
+    end: int
+    stands_for: int  # Seconds.
+    absent: bytes  # A bit for each frame.
+
+
 class EpochSums(msgspec.Struct):
     version: str
     epoch: int
-    passed: int = 0  # The epoch's first so many frames have been dealt with, and are never looked at again.
+    passed: int = 0  # The epoch's first so many frames have been dealt with, but for the `gaps`.
     missing: int = 0
     estimated: bool = False
     total: Sums = msgspec.field(default_factory=Sums)
     tags: dict[str, Sums] = {}
     failures: dict[Cause, int] = {}
     last_failure: str = ""
+    gaps: list[Gap] = []
 
     def add_frames(self, count: int, tag: str | None) -> None:
         for sums in self._sums_of(tag):
