@@ -132,6 +132,16 @@ def rows(traces: list[Path]) -> list[Row]:
         Row("10% over 0.5 s, overloaded centre", usual, read_s=3.0, sampled=200),
         Row("new is rough and slow: 30% over 3 s", usual, rough),
         Row("new is rough: 10% to 30%, both over 3 s", replace(usual, tau_s=3.0), rough),
+        *(
+            Row(
+                f"new swings by 30% over {tau_s} s{name}",
+                replace(usual, sigma=0.0),
+                {"slow_sigma": 0.3, "slow_tau_s": tau_s},
+                **rate,
+            )
+            for tau_s in (10, 30)
+            for name, rate in (("", {}), (", at 700 Hz", {"rate_hz": 700, "hit_probs": (0.3,)}))
+        ),
         Row("new is rough: 80% over 26 ms", usual, {"sigma": 0.8, "tau_s": 0.026}, hit_probs=HIT_PROBS[:3]),
         Row("every move costs 30% for a stay", drifting, after_a_move=0.7),
         Row("the jet halves every 20 s", drifting, halves_in_s=20),

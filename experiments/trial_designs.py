@@ -55,6 +55,7 @@ class CoinTest(RatioTest):
         forecast.add(side, math.log(reading.value))
         self._values[is_new].append(reading.value)
         self._pairs = np.array(list(zip(*self._values, strict=False)))
+        self._lengths_s = [2.0] * len(self._pairs)
 
 
 class Coins(Alternation):
@@ -79,8 +80,8 @@ class Coins(Alternation):
 
 
 class PlainTest(RatioTest):
-    def _swing(self):
-        return 0.0
+    def _means_of_a_swing(self):
+        return []
 
 
 class Plain(Alternation):

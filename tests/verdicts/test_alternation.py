@@ -43,7 +43,7 @@ def test_no_sequence_of_values_fools_the_coins():
     false = 0
     for order in range(1 << 10):
         test = RatioTest(0.04, 0.1)
-        test._swing = lambda: 0.0
+        test._means_of_a_swing = list
         for place, pair in enumerate(values.tolist()):
             test.add(*(Reading(it, it, it) for it in (pair[::-1] if order >> place & 1 else pair)))
             if not test.interval().low <= 1 <= test.interval().high:
@@ -133,3 +133,8 @@ def test_a_beaten_setting_is_known_within_the_tolerance_of_its_knob():
     ]
     epochs = [Epoch(n, "steady", 1, 0, None, {"x": x}, cause=cause) for n, (cause, x) in enumerate(stays)]
     assert sorted(set(range(6)) - never_best(epochs, {"x": 0.001})) == [1, 5]
+
+
+def test_a_setting_that_swings_slowly_about_the_same_mean_is_not_called():
+    row = ROWS["new swings by 30% over 30 s, at 700 Hz"]
+    assert sum(run_trial(Alternation, row, 1, number)[0] for number in range(40)) <= 2

@@ -38,7 +38,7 @@ class Alternation:
         self._yields = RatioTest(YIELD_RISK, usual_error=0.1)
         self._resolutions = RatioTest(RESOLUTION_RISK, usual_error=0.02)
         self._second: Turn | None = None
-        self._indexed, self._seconds = 1.0, 0.0
+        self._indexed, self._seconds, self._move_s = 1.0, 0.0, 0.0
         self._stays: tuple[list[Stay], list[Stay]] = [], []  # Old, new.
         self.pairs = 0  # Those that the verdict rests on.
         self.verdict = Verdict(request.epoch)
@@ -51,7 +51,7 @@ class Alternation:
         if second := self._second:
             self._second = None
             return second
-        limit_s = self._request.max_seconds
+        limit_s, self._move_s = self._request.max_seconds, move_s
         wanted_s = max(ENOUGH_INDEXED * self._seconds / self._indexed, move_s / 2, elapsed_s / FEWEST_STAYS)
         stay_s = max(SHORTEST_STAY_S, min(wanted_s, limit_s / FEWEST_STAYS, LONGEST_STAY_S))
         needed_s = max(elapsed_s + 2 * stay_s + 3 * move_s, least_time_s(move_s))
@@ -70,9 +70,10 @@ class Alternation:
             return
         old, new = self._stays[False][-1], self._stays[True][-1]
         if _counts(old) and _counts(new):
-            self._yields.add(yield_of(old), yield_of(new))
+            pair_s = 2 * (turn.stay_s + self._move_s)
+            self._yields.add(yield_of(old), yield_of(new), pair_s)
             if (before := resolution_of(old)) and (after := resolution_of(new)):
-                self._resolutions.add(before, after)
+                self._resolutions.add(before, after, pair_s)
             self.pairs += 1
         self._judge()
 

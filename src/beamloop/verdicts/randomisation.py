@@ -15,12 +15,19 @@ from typing import NamedTuple
 import numpy as np
 
 from beamloop.model.results import Interval
+from beamloop.verdicts.mixture import Floats
 
 LOG_RATIOS = np.sinh(np.linspace(-6.0, 6.0, 481)) / 50  # From 1/56 to 56, and finest near 1.
 BOLDNESS = np.array([0.4, 1.0, 2.5])[:, None]  # A gambler's purses: the stake for each standard deviation.
 MOST_STAKED = 0.95  # So that one step of the jet cannot ruin a gambler.
-SWING_PAIRS = 500  # After this many, the allowance for a rougher setting is its excess of roughness.
-WIDEST_SWING = math.log(3)
+# The ratio itself may swing about its mean, by this many usual errors and over one of these times.
+SWING_ERRORS, SWING_TIMES_S = 3.0, (3.0, 30.0)
+SWING_WEIGHTS = [0.2, 1.0]  # A quick swing soon shows itself.
+SWING_ODDS = (
+    6.5  # How much likelier the pairs must be if the mean lies elsewhere, for a ratio to be ruled out.
+)
+SWING_WITH_EFFECT = 0.1  # The weight of each such swing beside a real effect, where none has 1.
+_SCATTERS = np.geomspace(0.1, 10, 14)  # Of one pair, in usual errors.
 
 
 class Reading(NamedTuple):
@@ -40,9 +47,11 @@ class RatioTest:
         # Of those who bet that the ratio is higher, and of those who bet that it is lower.
         self._log_wealth = np.zeros((2, len(BOLDNESS), len(LOG_RATIOS)))
         self._pairs = np.zeros((0, 2))  # Old, new.
+        self._lengths_s: list[float] = []
 
-    def add(self, old: Reading, new: Reading) -> None:
-        """Give the pairs in their order."""
+    def add(self, old: Reading, new: Reading, seconds: float = 2.0) -> None:
+        """Give the pairs in their order, each with the time that it took."""
+        self._lengths_s.append(seconds)
         half = np.exp(LOG_RATIOS / 2)
         before = self._pairs[-1] if len(self._pairs) else (old.value, new.value)
         # A difference over an earlier level, and not a log: a rougher jet of the same mean has a lower mean log.
@@ -60,8 +69,8 @@ class RatioTest:
         low = LOG_RATIOS[np.flatnonzero(too_low).max(initial=0)] + 1e-9
         high = LOG_RATIOS[np.flatnonzero(too_high).min(initial=len(LOG_RATIOS) - 1)] - 1e-9
         old, new = self._pairs.sum(axis=0).tolist()
-        effect, swing = math.log(new / old), self._swing()
-        return Interval(new / old, math.exp(min(low, effect - swing)), math.exp(max(high, effect + swing)))
+        reached = np.r_[low, high, math.log(new / old), self._means_of_a_swing()]
+        return Interval(new / old, math.exp(reached.min()), math.exp(reached.max()))
 
     def _bet(self, leads: np.ndarray) -> None:
         self._log_wealth += np.log1p(MOST_STAKED * np.tanh(BOLDNESS * leads[:, None]))
@@ -72,11 +81,33 @@ class RatioTest:
         squares = count * np.var(np.diff(np.log(self._pairs))) if count else 0.0
         return math.sqrt((self._usual_error**2 + squares) / max(count, 1))
 
-    def _swing(self) -> float:
-        """How far the ratio itself may wander, where one setting is rougher than the other.
+    def _means_of_a_swing(self) -> Floats:
+        """The log ratios that the pairs may only be swinging about.
 
-        During an upward swing the rougher setting really is the better one, and the coins would prove it. That does not
-        last, so the interval is at least this wide. Widening it can only make false verdicts rarer.
+        During an upward swing a setting really is the better one, and the coins would prove it. That does not last, so
+        the interval takes these in until the ratio has shown that it holds still. That can only make calls rarer.
         """
-        old, new = self._pairs.std(axis=0) / self._pairs.mean(axis=0)
-        return min(float(abs(new - old)) * math.sqrt(SWING_PAIRS / len(self._pairs)), WIDEST_SWING)
+        logs, times_s = np.diff(np.log(self._pairs))[:, 0], np.cumsum(self._lengths_s)
+        apart_s, size = abs(times_s[:, None] - times_s), SWING_ERRORS * self._usual_error
+        scatters = (_SCATTERS[:, None] * self._usual_error) ** 2
+        fits = []
+        for swing in 0 * apart_s, *(size**2 * np.exp(-apart_s / time_s) for time_s in SWING_TIMES_S):
+            # Generalised least squares for the mean, under each scatter.
+            variances, axes = np.linalg.eigh(swing)
+            weights, values, ones = 1 / (variances + scatters), logs @ axes, axes.sum(axis=0)
+            information = weights @ ones**2
+            mean = weights @ (ones * values) / information
+            misfit = weights @ values**2 - information * mean**2
+            fits.append(
+                ((np.log(weights).sum(axis=1) - np.log(information) - misfit) / 2, mean, 1 / information)
+            )
+        fit, means, variances = np.array(fits).transpose(1, 0, 2)[..., None]
+
+        def density(weights: list[float], more_variance: float) -> Floats:
+            total = variances + more_variance
+            each = np.exp(fit - fit.max() - (means - LOG_RATIOS) ** 2 / total / 2) / np.sqrt(total)
+            return np.asarray(np.dot(weights, each.sum(axis=1)))
+
+        here = density([0.0, *SWING_WEIGHTS], 0.0)
+        elsewhere = density([1.0] + [SWING_WITH_EFFECT] * len(SWING_TIMES_S), (2 * size) ** 2)
+        return np.asarray(LOG_RATIOS[SWING_ODDS * here > elsewhere])
