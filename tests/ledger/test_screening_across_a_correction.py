@@ -54,6 +54,8 @@ def test_a_correction_with_nothing_moved_gets_no_verdict(monkeypatch):
         Shift(4, story).play()
     before, after = seen
     assert before.edge.hit_rate.value > 1.5 * after.edge.hit_rate.value
+    assert before.edge.hit_rate.low < after.edge.hit_rate.value
+    assert before.remote.index_rate.high == 1
     verdict = after.verdict
     assert (verdict.hit_rate, verdict.index_rate) == ("undecided", "undecided")
     assert not {verdict.yield_, verdict.resolution} & {"better", "worse"}

@@ -26,7 +26,6 @@ from beamloop.verdicts.evidence import Evidence, Lessons, Step, weigh
 from beamloop.verdicts.history import History, Span
 from beamloop.verdicts.likeness import Indexed
 from beamloop.verdicts.outcomes import SENT
-from beamloop.verdicts.ratios import STANDARDS
 
 # An epoch is weighed again once its frames or its outcomes have grown by this share. Less than that changes little, so
 # it may wait for this many updates, or for one update for every so many slices and sent hits that must be read.
@@ -56,11 +55,10 @@ class _Checkpoint(msgspec.Struct, frozen=True):
 
 
 class _Weighed(NamedTuple):
-    """How far an epoch had got when it was last weighed, and the intervals that it had then."""
+    """How far an epoch had got when it was last weighed."""
 
     counts: tuple[int, int] = (0, 0)  # Of frames and outcomes.
     updates_since: int = 0
-    intervals: list[Interval | None] | None = None
 
 
 class Review:
@@ -137,9 +135,7 @@ class Review:
 
     def report(self, number: int) -> Report:
         evidence, sample = self.evidence(number), self.samples[number]
-        intervals = self._weighed[number].intervals or list(map(evidence.interval, STANDARDS))
-        self._weighed[number] = self._weighed[number]._replace(intervals=intervals)
-        hit_rate, index_rate, yield_, resolution_a = intervals
+        hit_rate, index_rate, yield_, resolution_a = self._history.intervals(number, evidence)
         verdict, pending = self.own_verdict(number), int(sample.pending.sum())
         return Report(hit_rate, index_rate, yield_, resolution_a, pending, verdict, self.jet_steps(number))
 

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from beamloop.config.verdicts import VerdictConfig
-from beamloop.model.results import Interval, TagResult, Verdict
+from beamloop.model.results import TagResult, Verdict
 from beamloop.model.tags import UNTAGGED, Tagging
 from beamloop.refine.long_epochs import weigh_kept
 from beamloop.refine.sample import Sample
@@ -94,7 +94,7 @@ class TagReview:
         for name, evidence, ratios in zip(
             weighed.tagging.labels, weighed.evidence, weighed.ratios, strict=True
         ):
-            hit_rate, index_rate, yield_, resolution_a = _intervals(evidence)
+            hit_rate, index_rate, yield_, resolution_a = self._history.intervals(number, evidence)
             tag = TagResult(
                 name, hit_rate=hit_rate, index_rate=index_rate, yield_=yield_, resolution_a=resolution_a
             )
@@ -166,8 +166,3 @@ def judged_tags(
     """The figures of one review with the verdicts of another, or of the same. The `last` calls may stand."""
     figures, verdicts = shown.figures(number, last), judging.verdicts(number, overall, last)
     return [replace(tag, verdict=verdicts.get(tag.name, tag.verdict)) for tag in figures]
-
-
-@lru_cache(maxsize=64)
-def _intervals(evidence: Evidence) -> list[Interval | None]:
-    return list(map(evidence.interval, STANDARDS))

@@ -12,11 +12,11 @@ from msgspec.structs import replace
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.header import DetectorHeader
 from beamloop.model.indexing import NO_CELL
-from beamloop.model.results import Call, Verdict
+from beamloop.model.results import Call, Interval, Verdict
 from beamloop.verdicts.best import Merit, Ranking, merit_of
 from beamloop.verdicts.comparison import MOST_JUMPS, Pair, Terms, judge
 from beamloop.verdicts.evidence import Evidence, Lessons, pack, unpack
-from beamloop.verdicts.likeness import Indexed, as_far_as_alike
+from beamloop.verdicts.likeness import Indexed, as_far_as_alike, with_unscreened_ice
 from beamloop.verdicts.ratios import STANDARDS
 
 UNPACKED_EPOCHS = 96
@@ -118,6 +118,11 @@ class History:
     def evidence(self, number: int | None) -> Evidence:
         evidence = _NO_EVIDENCE if number is None else self._evidence.get(number, _NO_EVIDENCE)
         return self._unpack(evidence) if isinstance(evidence, bytes) else evidence
+
+    def intervals(self, number: int, evidence: Evidence) -> list[Interval | None]:
+        """For each metric, from the evidence of this epoch or of a part of it."""
+        found = _intervals(evidence)
+        return with_unscreened_ice(found) if self.spans[number].indexed.screened.is_superseded else found
 
     def lessons_before(self, number: int) -> Lessons:
         return self.evidence(self.reference_of(number)).lessons
@@ -237,6 +242,11 @@ class History:
         if (before := self.spans[earlier].unix_s) and (after := self.spans[later].unix_s):
             gap_s = max(gap_s, after[0] - before[1])
         return Pair(self.evidence(earlier), self.evidence(later), gap_s)
+
+
+@lru_cache(maxsize=64)
+def _intervals(evidence: Evidence) -> list[Interval | None]:
+    return list(map(evidence.interval, STANDARDS))
 
 
 def _unpack(packed: bytes) -> Evidence:

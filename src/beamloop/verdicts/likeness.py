@@ -1,6 +1,7 @@
 """Whether two epochs were indexed alike. If not, what differs in their outcomes need not be the effect of a move."""
 
 import dataclasses
+from collections.abc import Sequence
 from functools import lru_cache
 
 import msgspec
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import NO_CELL, Indexer, Indexing
-from beamloop.model.results import Verdict
+from beamloop.model.results import Interval, Verdict
 from beamloop.model.setups import content_name
 from beamloop.science.cell import parse_cell
 from beamloop.verdicts.headline import TOO_EARLY
@@ -100,6 +101,13 @@ def as_far_as_alike(verdict: Verdict, first: Indexed, second: Indexed) -> Verdic
     return (
         replace(verdict, detail=f"{verdict.detail} {_SCREENED_UNLIKE}".lstrip()) if hits_differ else verdict
     )
+
+
+def with_unscreened_ice(intervals: Sequence[Interval | None]) -> list[Interval | None]:
+    """An epoch's four intervals, if it was screened with a wrong geometry: any hit that did not index may be ice."""
+    hit_rate, index_rate, yield_, resolution_a = intervals
+    hit_rate = hit_rate and replace(hit_rate, low=min(yield_.low if yield_ else 0.0, hit_rate.low))
+    return [hit_rate, index_rate and replace(index_rate, high=1.0), yield_, resolution_a]
 
 
 def _on_hit_rate_alone(verdict: Verdict, headline: str, detail: str) -> Verdict:
