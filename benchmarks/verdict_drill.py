@@ -29,7 +29,6 @@ from beamloop.sim.record import Seen, read_lines
 from beamloop.sim.scenario import Scenario, parse_scenario
 
 FIRST_S = 15.0
-THIN_JET = {"background_photons": 0.1, "solvent_ring_photons": 0.5}  # Its hits take less room and time.
 LADDERS = ((0.02, 0.04, 0.08, 0.16, 0.32), (0.0375, 0.075, 0.15, 0.3, 0.6))  # Of hit rates.
 COSTS = {"cost_ok_s": [0.4, 0.5], "cost_fail_s": [1.2, 0.5]}
 DRIFTING = {"wander_sigma": 0.0, "slow_sigma": 0.38, "slow_tau_s": 18.0}
@@ -120,7 +119,7 @@ def twofold_changes(options: argparse.Namespace) -> Scenario:
     return replace(
         scenario,
         nodes=replace(scenario.nodes, hutch_indexing=not options.centre_only),
-        sample=replace(scenario.sample, **THIN_JET, **(DRIFTING if options.drifting else {})),
+        sample=replace(scenario.sample, **DRIFTING) if options.drifting else scenario.sample,
     )
 
 
@@ -226,7 +225,7 @@ def summarise(drills: list[Drill]) -> bool:
 def main() -> int:
     parser = drill_options(__doc__)
     parser.add_argument("--changes", type=int, default=18, help="in each drill")
-    parser.add_argument("--stay-s", type=float, default=15.0, help="from one move to the next")
+    parser.add_argument("--stay-s", type=float, default=7.0, help="from one move to the next")
     parser.add_argument("--drills", type=int, default=1)
     parser.add_argument("--pool", type=Path)
     for mode, meaning in MODES.items():
