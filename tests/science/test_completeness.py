@@ -108,6 +108,41 @@ def test_a_preferred_orientation_levels_off():
     assert predicted(at_random(6000)).outlook == "enough"
 
 
+def test_a_shell_that_the_detector_has_been_moved_away_from_is_out_of_reach():
+    def after_moving_to(distance_mm):
+        exposed = [
+            Exposed(at_random(60), GEOMETRY, 100.0),
+            Exposed(at_random(40, seed=1), GEOMETRY, distance_mm),
+        ]
+        return predict(LYSOZYME, exposed, 0, Aim(resolution_a=2.6, multiplicity=50), 5e-4)
+
+    near, further, far = map(after_moving_to, (100.0, 220.0, 400.0))
+    assert near.outlook == further.outlook == "rising"
+    assert further.crystals_needed > 2 * near.crystals_needed
+    assert (far.outlook, far.crystals_needed) == ("out_of_reach", None)
+
+
+def test_no_number_of_crystals_is_given_that_a_preferred_orientation_could_double():
+    def asked_for(count, seed):
+        random = np.random.default_rng(seed)
+        tilts = Rotation.from_rotvec(random.normal(0, np.radians(25), (count, 3)) * [1, 1, 0])
+        turns = (tilts * Rotation.from_euler("z", random.uniform(0, 7, (count, 1)))).as_matrix()
+        exposed = [Exposed(oriented(LYSOZYME.basis @ turns.mT, 2.9), GEOMETRY)]
+        return predict(LYSOZYME, exposed, 0, Aim(resolution_a=3.1, multiplicity=1), 1e-4)
+
+    assert asked_for(1600, 99).outlook == "rising"
+    early = [asked_for(100, seed) for seed in range(12)]
+    assert all(it.outlook == "rising" and (it.crystals_needed or 1e9) > 1600 for it in early)
+    assert asked_for(1600, 99).crystals_needed == pytest.approx(3000, rel=0.5)
+
+
+def test_a_point_group_is_not_read_as_the_number_of_a_space_group():
+    cell = Cell.from_space_group((85.0, 85.0, 85.0, 90, 90, 90), "I23")
+    with pytest.raises(InputError, match="such as I23"):
+        symmetry_of(cell, "23")
+    assert symmetry_of(cell, "197").name == "I 2 3"
+
+
 def test_a_shell_beyond_every_crystal_is_out_of_reach():
     answer = predicted(at_random(300), resolution_a=2.0)
     assert (answer.outlook, answer.crystals_needed, answer.shells[-1].completeness) == (

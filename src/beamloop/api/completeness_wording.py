@@ -55,9 +55,11 @@ def _answer(it: Completeness, predicted: Prediction) -> str:
     if predicted.outlook == "enough":
         return "Enough."
     if predicted.outlook == "out_of_reach":
-        return "Not enough: no crystal has reached some shells."
+        return "Not enough: some shells lie beyond the crystals' resolution, or the detector's edge where it is now."
     if predicted.outlook == "levelled_off":
         return "Not enough, and it has stopped rising: the crystals may have a preferred orientation."
+    if predicted.crystals_needed is None:
+        return "Not yet, and these crystals are too few to tell how many it takes."
     if needed is None:
         return f"Not yet: it takes about {predicted.crystals_needed:,} crystals, and the yield may be zero."
     if not needed.value:

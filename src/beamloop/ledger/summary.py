@@ -11,12 +11,13 @@ from beamloop.ledger.warnings import knows_its_setting
 from beamloop.model.insights import Summary
 from beamloop.model.records import Table
 from beamloop.model.results import Interval
+from beamloop.refine.hutch_review import ENOUGH_HITS
 
 
 def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_indexed: int) -> Summary:
     totals, rate_hz = book.totals, book.grid.rate_hz
     books = of_same_sample(tally.books[: book.epoch.number + 1], book)
-    indexed, expected = indexed_and_expected(books)
+    indexed, expected = indexed_and_expected(books, judge)
     return Summary(
         epoch=book.epoch.number,
         beam_s=(book.included if book.sparse else book.captured) / rate_hz,
@@ -33,18 +34,23 @@ def summary_of(book: Book, drawn: Table, tally: Tally, judge: Judge, target_inde
     )
 
 
-def indexed_and_expected(books: Sequence[Book]) -> tuple[int, float]:
+def indexed_and_expected(books: Sequence[Book], judge: Judge) -> tuple[int, float]:
     """The indexed frames now, and once the shed hits have been indexed too."""
-    indexed = expected = 0.0
-    for other in books:
-        counts = other.totals
-        # An epoch that is being indexed again counts as before, until the new version has caught up.
-        refined, its = max(
-            (counts["refined"], counts["indexed"]), other.findings.earlier, key=lambda it: it[0]
-        )
-        indexed += its
-        expected += (counts["hits"] - refined) * its / max(1, refined)
-    return int(indexed), indexed + expected
+    # An epoch that is being indexed again counts as before, until the new version has caught up.
+    counts = [
+        max((it.totals["refined"], it.totals["indexed"]), it.findings.earlier, key=lambda pair: pair[0])
+        for it in books
+    ]
+    all_refined, indexed = (sum(each[place] for each in counts) for place in (0, 1))
+    expected = 0.0
+    for book, (refined, its) in zip(books, counts, strict=True):
+        if shed := book.totals["hits"] - refined:
+            # While the centre has few outcomes of an epoch, the hutch's sample tells more, or else the other epochs.
+            found = judge.hutch.findings(book.epoch.number) if judge.hutch and refined < ENOUGH_HITS else None
+            sampled = (found.result.hits_sampled, found.result.indexed) if found else (0, 0)
+            tried, good = max((refined, its), sampled)
+            expected += shed * (good / tried if tried else indexed / max(all_refined, 1))
+    return indexed, indexed + expected
 
 
 def beam_time_needed_s(book: Book, judge: Judge, more_indexed: float) -> Interval | None:

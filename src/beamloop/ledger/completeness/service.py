@@ -160,7 +160,8 @@ class CompletenessService:
         if math.isinf(more := more * question.tag_share_ratio if more > 0 else more):
             return None, None
         target = max(1, round((predicted.crystals + more) * question.frames_a_crystal) + in_transitions)
-        return target, beam_time_needed_s(newest, accounts.judge, target - indexed_and_expected(books)[1])
+        expected = indexed_and_expected(books, accounts.judge)[1]
+        return target, beam_time_needed_s(newest, accounts.judge, target - expected)
 
     async def run(self) -> NoReturn:
         while True:

@@ -6,7 +6,7 @@ orientations it is narrow, and the missing share falls exponentially. With prefe
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -24,19 +24,22 @@ class Growth:
     missing: float  # The share of the reflections.
     rate: float  # At which the missing ones turn up.
     spread: float  # The variance of that rate, over its square.
+    most_spread: float  # That the counts leave likely.
     meetings: float  # The mean number of groups that met a reflection.
 
     @classmethod
     def of(cls, counts: Table, groups: int) -> "Growth":
         never, once, twice = np.bincount(counts["groups"], minlength=3)[:3].tolist()
         rate = spread = 0.0
+        most_spread = float(never > 0)
         if never and once:
             rate = groups * math.log1p(once / never / groups)
         if once and twice and groups > 1:
             # Less one standard error, because chance must not look like a preferred orientation.
             doubt = math.sqrt(1 / twice + 4 / once + 1 / max(never, 1))
-            spread = max(0.0, 2 * twice * never / once**2 * groups / (groups - 1) * (1 - doubt) - 1)
-        return cls(never / len(counts), rate, spread, float(counts["groups"].mean()))
+            ratio = 2 * twice * never / once**2 * groups / (groups - 1)
+            spread, most_spread = (max(0.0, ratio * (1 + sign * doubt) - 1) for sign in (-1, 1))
+        return cls(never / len(counts), rate, spread, most_spread, float(counts["groups"].mean()))
 
     def completeness(self, amount: float) -> float:
         more = self.rate * (amount - 1)
@@ -50,6 +53,10 @@ class Growth:
             needed = self.amount_for(aim)
             amount = min(amount, SURE_AMOUNT * (needed if needed < math.inf else 1))
         return self.completeness(amount)
+
+    def most_for(self, completeness: float) -> float:
+        """The amount if the orientations are as uneven as they may be."""
+        return replace(self, spread=self.most_spread).amount_for(completeness)
 
     def amount_for(self, completeness: float) -> float:
         """At least 1. Infinite if it has levelled off."""

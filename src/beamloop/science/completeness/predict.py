@@ -17,6 +17,9 @@ from beamloop.science.geometry import Geometry
 
 SHELLS = 10  # Of equal volume.
 LEAST_IN_A_SHELL = 50
+# A number of crystals is given if it is at most so many times those counted, or if it is known to within this factor.
+NEAR_AMOUNT, MOST_DOUBT = 3.0, 2.0
+LEAST_AT_A_DISTANCE = 10  # Crystals. Fewer do not show what the detector reaches from where it is.
 
 
 @dataclass(frozen=True)
@@ -40,18 +43,24 @@ def predict(cell: Cell, exposed: Sequence[Exposed], total: int, aim: Aim, half_w
         )
     counter, n_groups = Counter(reflections, resolution_a, half_width), min(GROUPS, used)
     groups, random, done = np.arange(used) * n_groups // used, np.random.default_rng(0), 0
+    # Further crystals will meet the detector where it is now.
+    place = exposed[-1].geometry, exposed[-1].distance_mm
+    met_there, used_there = np.zeros(len(reflections.inverse_d)), 0
     for each in exposed:
+        before = counter.counts["times"].copy()
         # An indexer may favour one of the labellings that it cannot tell apart. The true one is any of them.
         labellings = symmetry.of_lattice[random.integers(len(symmetry.of_lattice), size=len(each.crystals))]
         bases = labellings.mT.astype(np.float64) @ each.crystals["basis"]
         counter.add(bases, each.crystals, groups[done : done + len(bases)], each.geometry, each.distance_mm)
         done += len(bases)
+        if each.geometry is place[0] and each.distance_mm == place[1]:
+            met_there, used_there = met_there + (counter.counts["times"] - before), used_there + len(bases)
 
     counts, amount = counter.counts, max(total / used, 1.0)
     n_shells = min(max(len(counts) // LEAST_IN_A_SHELL, 1), SHELLS)
     numbers = np.minimum((reflections.inverse_d * resolution_a) ** 3 * n_shells, n_shells - 1).astype(int)
     shells: list[Shell] = []
-    needs, full = [], 0.0
+    needs, most, is_reached = [], 0.0, True
     for number in np.unique(numbers).tolist():
         own = counts[numbers == number]
         growth, multiplicity = Growth.of(own, n_groups), float(own["times"].mean())
@@ -64,11 +73,21 @@ def predict(cell: Cell, exposed: Sequence[Exposed], total: int, aim: Aim, half_w
                 multiplicity * amount,
             )
         )
-        needs.append(growth.amount_for(aim.completeness))
-        full = max(full, aim.multiplicity / multiplicity if multiplicity else math.inf)
+        is_reached &= multiplicity > 0
+        full = aim.multiplicity / multiplicity if multiplicity else math.inf
+        need, most = (
+            max(growth.amount_for(aim.completeness), full),
+            max(most, growth.most_for(aim.completeness)),
+        )
+        if need > amount and used_there >= LEAST_AT_A_DISTANCE and multiplicity:
+            pace = float(met_there[numbers == number].mean()) / used_there / (multiplicity / used)
+            is_reached &= pace > 0
+            need = amount + (need - amount) / pace if pace else math.inf
+        needs.append(need)
 
     met = np.bincount(counts["first"], minlength=n_groups + 1)[1:].cumsum() / len(counts)
-    needed = max(*needs, full)
+    needed = max(needs)
+    is_known = needed <= NEAR_AMOUNT * amount or (needed < math.inf and most <= MOST_DOUBT * needed)
     return Prediction(
         symmetry.name,
         symmetry.group is None,
@@ -79,8 +98,8 @@ def predict(cell: Cell, exposed: Sequence[Exposed], total: int, aim: Aim, half_w
         _joined(shells),
         shells,
         list(zip(np.bincount(groups).cumsum().tolist(), met.round(4).tolist(), strict=True)),
-        _outlook(shells, aim, needed),
-        math.ceil(needed * used) if needed < math.inf else None,
+        _outlook(shells, aim, needed) if is_reached else "out_of_reach",
+        math.ceil(needed * used) if is_known else None,
     )
 
 
@@ -91,8 +110,6 @@ def _joined(shells: Sequence[Shell]) -> Shell:
 
 
 def _outlook(shells: Sequence[Shell], aim: Aim, needed: float) -> Outlook:
-    if not all(shell.multiplicity for shell in shells):
-        return "out_of_reach"
     if all(it.completeness >= aim.completeness and it.multiplicity >= aim.multiplicity for it in shells):
         return "enough"
     return "rising" if needed < math.inf else "levelled_off"

@@ -16,6 +16,7 @@ METRIC_SLACK = 0.05
 Integers = npt.NDArray[np.int64]
 
 # The lowest and the highest rotation group of each lattice, with c as the unique axis.
+_POINT_GROUPS = "2", "3", "4", "6", "23", "32", "222"
 _GROUPS = {
     "triclinic": ("P 1", "P 1"),
     "monoclinic": ("P 1 1 2", "P 1 1 2"),
@@ -46,6 +47,11 @@ def symmetry_of(cell: Cell, space_group: str = "") -> Symmetry:
     if not (name := space_group or cell.space_group):
         rotations = np.roll(_rotations(lowest), (turn, turn), (1, 2))
         return Symmetry(lowest.laue_str(), rotations, of_lattice, None)
+    if name.strip() in _POINT_GROUPS:
+        raise InputError(
+            f"{name!r} is both a point group and the number of an unrelated space group. Write the space group's "
+            f"symbol, such as {cell.centering}{name.strip()}."
+        )
     group = gemmi.find_spacegroup_by_name(name, cell.alpha, cell.gamma) if name.isascii() else None
     if group is None:
         raise InputError(f"{name!r} is not a space group. Write it like P43212 or C 1 2 1.")
