@@ -20,7 +20,7 @@ from beamloop.verdicts.wander import CRYSTALS, JET, SLOW_WANDER_S
 ROUGH_SIZE = 0.3  # A rough jet wanders by this much, or by `ROUGHER` times what it did before.
 ROUGHER = 1.6
 # That any jet turns rough at its own pace, and that a calm one turns rough and slow.
-ROUGH_FEAR, SLOW_FEAR = 0.02, 0.12
+ROUGH_FEAR, SLOW_FEAR = 0.02, 0.11
 # A jet is rarely taken to have both a strong drift and slow trouble from a move, since no stay tells those apart. With
 # a drift or a slow wander of this size, the fear of a rough jet or a slow upset is halved.
 STRONG_DRIFT = 0.16
@@ -78,7 +78,7 @@ def priors(memory: Memory, index_rate: Floats, resolution: Floats) -> list[Belie
 def remember(memory: Memory, jet: Beliefs, at_start: Sequence[Beliefs], *, stepped_early: bool) -> Memory:
     """What the next epoch starts from, given the beliefs about the jet at the end and each metric at the start."""
     chances = np.array([each.expected.sum(axis=1) for each in at_start])
-    chances[:, 0] = 0
+    chances = np.maximum(chances - USUAL, 0)  # So that stays which are too short to tell teach nothing.
     return Memory(
         jet.wander,
         EARLIER_WEIGHT * memory.early_steps + NEWEST_WEIGHT * stepped_early,

@@ -138,7 +138,7 @@ class Stretch:
     def at_end(self, noise: Noise) -> Levels:
         reach = self._horizon(self.hits.events[::-1], self.hits.trials[::-1])
         near = self.between(max(len(self) - reach, 0), len(self))
-        return near._levels(noise, _AtMove(near, -1, may_grow=False))
+        return near._levels(noise.without_fear(), _AtMove(near, -1, may_grow=False))
 
     def _horizon(self, hits: Floats, frames: Floats) -> int:
         if len(self) * self.slice_s <= HORIZON_S:
