@@ -6,8 +6,12 @@
 
 **Cause.** Two such frames often agree in all 62 sampled pixels.
 
-**Fix.** A frame whose sample changes fewer than 20 times is hashed in full.
+**Fix.** Where that sample changes fewer than 20 times, eight rows are hashed. If those have fewer than 20 single
+photons, the whole frame is.
 
 **Test.** `tests/edge/test_lane_guards.py`.
 
-**Cost.** Sparse frames are hashed twice, once of them in `offer` if they come as arrays.
+**Cost.** A frame is checked twice. Each check of a 4-megapixel frame takes about 0.03 ms where it took 0.004, and 0.7
+ms below about 0.001 photons a pixel.
+
+**What failed, and what is left.** Hashing every sparse frame in full was right, but cost more than reducing it.

@@ -24,7 +24,8 @@ PIXELS = np.zeros((1, *SHAPE), np.uint16)
 
 
 @pytest.mark.parametrize("form", ["array", "list", "compressed"])
-def test_a_sparse_frame_is_told_from_any_other(form):
+@pytest.mark.parametrize("photons", [0.0002, 0.01, 0.03])
+def test_a_sparse_frame_is_told_from_any_other(form, photons):
     chance, buffer = np.random.default_rng(0), np.zeros((1, 256, 256), np.uint16)
     pixels = {
         "array": buffer,
@@ -33,7 +34,7 @@ def test_a_sparse_frame_is_told_from_any_other(form):
     }[form]
     prints = set()
     for _ in range(100):
-        buffer[:] = chance.poisson(0.01, buffer.shape)
+        buffer[:] = chance.poisson(photons, buffer.shape)
         prints.add(fingerprint(pixels))
     assert len(prints) == 100
 

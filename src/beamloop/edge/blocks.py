@@ -39,8 +39,8 @@ def reduce_block(reducer: Reduces, run: int, info: Table, pixels: Pixels) -> lis
 def fingerprint(pixels: Pixels) -> bytes:
     """It shows that a frame's buffer has been used again.
 
-    It is the first values of each frame and a few from all over it. Sparse frames often agree in all of those, so they
-    are hashed in full.
+    It is the first values of each frame and a few from all over it. Sparse frames often agree in all of those, so more
+    of them is hashed.
     """
     frames: Sequence[Any] = pixels  # type: ignore[assignment]
     if isinstance(pixels, np.ndarray):
@@ -52,10 +52,15 @@ def fingerprint(pixels: Pixels) -> bytes:
     else:
         samples = np.array([frame.flat[_sampled(*frame.shape)] for frame in frames])
     plain = (samples[:, 1:] != samples[:, :-1]).sum(axis=1) < _LEAST_CHANGES
-    hashes = (
-        checksum_of([as_bytes(np.ascontiguousarray(frames[at]))]) for at in np.flatnonzero(plain).tolist()
-    )
+    hashes = (checksum_of([_telling_part(frames[at])]) for at in np.flatnonzero(plain).tolist())
     return samples.tobytes() + b"".join(it.to_bytes(8) for it in hashes)
+
+
+def _telling_part(frame: npt.NDArray[Any]) -> memoryview:
+    """A few rows if they have enough single photons, which no mask or gap can mimic. Otherwise all of it."""
+    rows = np.ascontiguousarray(frame[len(frame) // 16 :: len(frame) // 8 + 1])
+    enough = frame.ndim == 2 and np.count_nonzero(rows == 1) >= _LEAST_CHANGES
+    return as_bytes(rows if enough else np.ascontiguousarray(frame))
 
 
 def _spread(values: npt.NDArray[np.uint8]) -> npt.NDArray[np.uint8]:
