@@ -6,7 +6,7 @@ import pytest
 
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO
-from beamloop.science.calibration import Calibration
+from beamloop.science.calibration import Calibration, read_calibration
 from beamloop.science.darks import pedestals_from_darks
 from beamloop.science.geometry import parse_geometry, tiled_geometry
 from beamloop.science.pixels import decompress
@@ -56,7 +56,6 @@ def test_photons_are_counted_at_the_beams_energy_and_not_at_the_calibrations():
     assert (pixels == photons).all()
 
 
-@pytest.mark.xfail(strict=True, reason="One scale serves all frames: that of the geometry's energy.")
 def test_photons_are_counted_at_the_frames_own_energy():
     _, pixels, photons = stored(9000, 12000, 12000)
     assert (pixels == photons).all()
@@ -101,3 +100,24 @@ def test_darks_of_several_storage_cells_are_refused(calibrate):  # noqa: F811
     with h5py.File("darks.h5", "w") as file:
         file["data/data"], file["data/daq_rec"] = darks(40, 3000, 10), (np.arange(40)[:, None] % 4) << 8
     assert "storage cells 0, 1, 2, 3" in calibrate("darks.h5", "--adu-per-photon", "30")
+
+
+def test_scaled_counts_do_not_follow_the_frames_own_energy(tmp_path):
+    photons = np.rint(add_spots(np.zeros(SHAPE), SPOTS, 900))
+    Calibration(np.zeros(SHAPE), np.full(SHAPE, 10 / 9), 9000, per_photon=True).save(tmp_path / "counts.npz")
+    info = np.zeros(1, FRAME_INFO)
+    info["photon_ev"] = 12000
+    reducer = Reducer(GEOMETRY, read_calibration(tmp_path / "counts.npz"))
+    assert (decompress(reducer.reduce(1, [(10 * photons).astype("u2")], info).bulk, SHAPE) == photons).all()
+
+
+@pytest.mark.parametrize("dtype", ["u2", "f4"])
+def test_frames_of_one_block_with_different_energies_give_the_same_peaks(dtype):
+    photons = np.random.default_rng(0).poisson(add_spots(np.full(SHAPE, 2.0), SPOTS, 70))
+    info = np.zeros(3, FRAME_INFO)
+    info["photon_ev"] = 9000, 4000, 18000
+    frames = (1000 + photons * 40 * info["photon_ev"][:, None, None] / 1000).astype(dtype)
+    reducer = Reducer(GEOMETRY, Calibration(np.full(SHAPE, 1000), np.full(SHAPE, 40), 9000))
+    rows = reducer.reduce(1, frames, info).rows
+    assert rows["n_peaks"].tolist() == [len(SPOTS)] * 3
+    assert rows["signal"] == pytest.approx(rows["signal"][0], rel=0.02)

@@ -90,3 +90,19 @@ def test_raw_words_masks_and_odd_shapes_under_a_shadow(rng):
     distance, false = match(peaks, at)
     assert distance.max() < 0.7 and false == 0
     assert np.median(peaks["intensity"]) == pytest.approx(600, rel=0.2)
+
+
+def test_panels_of_many_gains_give_few_false_peaks(rng):
+    geometry = detector(1024)
+    mean = 100 * water(geometry) * np.kron(rng.uniform(0.7, 1.4, (8, 8)), np.ones((128, 128)))
+    reducer = beamloop.Reducer(geometry)
+    assert sum(len(reducer.find_peaks([rng.poisson(mean)])[0]) for _ in range(30)) <= 10
+
+
+@pytest.mark.xfail(strict=True, reason="The end of a ring, at the edge of a shadow, passes for a spot.")
+def test_sharp_ice_rings_that_run_into_a_shadow_give_few_false_peaks(rng):
+    geometry = detector(1024)
+    y, x = np.indices(geometry.shape) / 1024
+    ice = sum(9 * np.exp(-0.5 * ((geometry.radius_mm() - at) / 0.15) ** 2) for at in (35.1, 37.5, 40.3))
+    frames = rng.poisson(3 * (water(geometry) + ice) * np.where(x + 0.3 * y < 0.6, 0.2, 1), (10, 1024, 1024))
+    assert sum(map(len, beamloop.Reducer(geometry).find_peaks(frames))) <= 3

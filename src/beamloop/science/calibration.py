@@ -16,10 +16,14 @@ VERSION = 1  # Of the file. One that has none is of version 1.
 class Calibration:
     """`pedestal` in ADU and `gain` in ADU/keV, each (stages, rows, columns) for one or three gain stages.
 
-    A pixel whose constants are not finite, or whose gain is zero, is masked in that stage.
+    A pixel whose constants are not finite, or whose gain is zero, is masked in that stage. With `per_photon`, a photon
+    gives the same ADU whatever a frame's own energy, as in scaled counts.
     """
 
-    def __init__(self, pedestal: npt.ArrayLike, gain: npt.ArrayLike, photon_energy_ev: float) -> None:
+    def __init__(
+        self, pedestal: npt.ArrayLike, gain: npt.ArrayLike, photon_energy_ev: float, per_photon: bool = False
+    ) -> None:
+        self.per_photon = per_photon
         self.pedestal = np.array(pedestal, np.float32, ndmin=3, order="C")
         self.gain = np.array(gain, np.float32, ndmin=3, order="C")
         self.photon_energy_ev = float(photon_energy_ev)
@@ -53,6 +57,7 @@ class Calibration:
             pedestal=self.pedestal,
             gain=self.gain,
             photon_energy_ev=self.photon_energy_ev,
+            per_photon=self.per_photon,
         )
 
 
@@ -78,9 +83,10 @@ def read_calibration(path: str | Path, content: bytes | None = None) -> Calibrat
         ):
             version = file["version"].item() if "version" in file else 1
             if version == VERSION:
-                pedestal = file["pedestal"]
-                kind = Jungfrau if pedestal.ndim == 3 and len(pedestal) == 3 else Calibration
-                return kind(pedestal, file["gain"], file["photon_energy_ev"].item())
+                pedestal, gain, photon_ev = file["pedestal"], file["gain"], file["photon_energy_ev"].item()
+                if pedestal.ndim == 3 and len(pedestal) == 3:
+                    return Jungfrau(pedestal, gain, photon_ev)
+                return Calibration(pedestal, gain, photon_ev, bool(file.get("per_photon", False)))
     except (OSError, ValueError, KeyError, zipfile.BadZipFile) as error:
         raise InputError(
             f"Cannot use the calibration {path}: {error} "

@@ -11,22 +11,39 @@ import numpy as np
 
 from beamloop.model.records import RowFlag, Table
 from beamloop.science.geometry import Geometry
+from beamloop.science.geometry.layout import PHOTON_EV
 from beamloop.science.rings import KnownRings, RecentRadii
 from beamloop.science.screening import Finding, Screener
 
 _ARTEFACT_MEMORY_HITS = 400
 # With the beam along one of its axes, a crystal has all its spots on circles: one hit in 200,000. So it takes three.
 _ENOUGH_ARTEFACTS, _MOST_ARTEFACTS = 2.2, 5.0
+_STANDARD_EV, _CORNER_Q = 9500.0, 0.47  # The second is in 1/angstrom.
 _KEPT_IN_TRIAL = (RowFlag.KNOWN_RINGS | RowFlag.HOT_PIXELS).value
+
+
+def _standard_view(geometry: Geometry) -> Geometry:
+    """With a distance and an energy at which a powder gives rings, and the detector's corners a usual resolution.
+
+    On a flat detector that is square to the beam, any distance gives rings. Any other needs its own.
+    """
+    standard = geometry.supplied(
+        1.4 * float(geometry.radius_mm().max()) - 1000 * geometry.panels[0].offset_m, _STANDARD_EV
+    )
+    flat = all(p.offset_m == geometry.panels[0].offset_m and p.fs[2] == p.ss[2] == 0 for p in geometry.panels)
+    nearest, farthest = geometry.possible_distances_mm
+    if flat or geometry.distance_mm is None or not nearest <= geometry.distance_mm <= farthest:
+        return standard
+    own = geometry.supplied(photon_ev=_STANDARD_EV)
+    photon_ev = _STANDARD_EV * _CORNER_Q / Screener(own).highest_q()
+    return own.supplied(photon_ev=float(np.clip(photon_ev, *PHOTON_EV)))
 
 
 class Artefacts:
     """Notices when different hits keep having nearly all their peaks on rings, or on a line."""
 
     def __init__(self, geometry: Geometry) -> None:
-        # Rings and lines stay rings and lines at any distance, so one that suits the detector's size will do.
-        distance_mm = 1.4 * float(geometry.radius_mm().max()) - 1000 * geometry.panels[0].offset_m
-        self._geometry = geometry.supplied(distance_mm, 9500.0)
+        self._geometry = _standard_view(geometry)
         self._screener = Screener(self._geometry)
         self._rings = KnownRings(self._screener.view(None)[0])
         self._recent = RecentRadii(self._screener.view(None)[0])
@@ -46,10 +63,11 @@ class Artefacts:
             first = trial["n_peaks"][:suspect].sum(dtype=int)
             own = slice(first, first + min(int(trial["n_peaks"][suspect]), 64))
             places = peaks["fs"][own] + 1j * peaks["ss"][own]
-            # A crystal that stays in the beam does not vouch for itself.
+            # The circles of a crystal that stays in the beam do not vouch for themselves. A steady line does.
             seen_before = (np.abs(places[:, None] - self._last_suspect) < 1).any(1).mean() > 0.7
-            score, self._last_suspect = score + (not seen_before), places
-            if not seen_before and not int(findings[suspect]) & Finding.STREAK.value:
+            streak = bool(findings[suspect] & Finding.STREAK.value)
+            score, self._last_suspect = score + (streak or not seen_before), places
+            if not seen_before and not streak:
                 self._rings.learn(q[own])
         self._score = min(score, _MOST_ARTEFACTS)
         if score > _ENOUGH_ARTEFACTS:

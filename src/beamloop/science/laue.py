@@ -14,7 +14,8 @@ from beamloop.science.simd import WIDTH, bits, load, magnitude, rounded
 
 MOST_PEAKS = 3 * WIDTH
 
-_SHORTEST_A, _LONGEST_A = 25.0, 250.0
+_SHORTEST_A, _USUAL_A = 25.0, 250.0  # A longer vector is one of more trials, so it needs more evidence.
+_MOST_ORDERS = 150  # From the beam to the farthest peak, for a longer one. It bounds the time.
 _LEAST_ROW_PIXELS = 2  # Rows of spots that lie closer cannot be seen.
 _FITS, _ERROR = 0.17, 0.05  # In turns.
 _STRAYS = 0.1
@@ -40,7 +41,7 @@ def has_rows(q: Array, pixel_q: float, enough_evidence: float, room: Array) -> b
         )  # Padding fits every trial.
         room[0, i], room[1, i] = (x * by - y * bx) / area, (y * ax - x * ay) / area
     firsts, seconds = load(room, 0), load(room, MOST_PEAKS)
-    longest_a = min(_LONGEST_A, 1 / (_LEAST_ROW_PIXELS * pixel_q))
+    longest_a = min(max(_USUAL_A, _MOST_ORDERS / math.hypot(ax, ay)), 1 / (_LEAST_ROW_PIXELS * pixel_q))
     reach = int(longest_a * math.hypot(bx, by))
     for h in range(int(longest_a * math.hypot(ax, ay)) + 1):
         for k in range(-reach, reach + 1):
@@ -50,7 +51,8 @@ def has_rows(q: Array, pixel_q: float, enough_evidence: float, room: Array) -> b
             misses &= misses - 1
             if not misses & misses - 1:  # Three at most.
                 length_a = math.hypot(h * by - k * ay, k * ax - h * bx) / abs(area)
-                if _SHORTEST_A < length_a < longest_a and _evidence(room, count, h, k) > enough_evidence:
+                needed = enough_evidence + 4 * math.log(max(length_a / _USUAL_A, 1.0))
+                if _SHORTEST_A < length_a < longest_a and _evidence(room, count, h, k) > needed:
                     return True
     return False
 

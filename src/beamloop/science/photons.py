@@ -24,6 +24,7 @@ from beamloop.science.simd import WIDTH, Lanes, bits, load_clipped, prefetch, wh
 Array = npt.NDArray[Any]
 
 REAL_PEDESTAL_ADU = 100  # Far below such a pedestal, a zero is what receivers write for a lost packet.
+_SAME_ENERGY = 0.01  # Gains are not known better, and a free-electron laser's jitter stays within it.
 _SATURATED_G0 = 0x3FFF
 _READ_IN_PLACE = frozenset(map(np.dtype, (np.uint16, np.int32, np.uint32, np.float32)))
 _NO_PLANES = np.empty(0, np.int64)
@@ -45,6 +46,8 @@ class Conversion(NamedTuple):
     bad_values: Array
     lowest: np.float32  # Words outside this range are flags, or belong to a later gain stage.
     highest: np.float32
+    photon_ev: np.float32  # At which `scale` holds. NaN: at any.
+    factor: np.float32  # From `scale` to the photons of one frame's own energy.
     least_photons: np.float32  # A pixel under this is taken for a faulty one.
 
 
@@ -105,6 +108,9 @@ class Converter:
         )
         first_pedestal = self.pedestal[0] if len(self.pedestal) else np.zeros(bad.size, np.float32)
         self.rough = rough_constants(first_pedestal, self.scale[0])
+        self._photon_ev = np.nan
+        if calibration is not None and not calibration.per_photon:
+            self._photon_ev = geometry.photon_ev or calibration.photon_energy_ev
         self._conversions: dict[np.dtype[Any], Conversion] = {}
         self._zero_is_flag = (
             calibration is not None and np.mean(self.pedestal[0, ::97] > REAL_PEDESTAL_ADU) > 0.5
@@ -153,7 +159,12 @@ class Converter:
             lowest, highest = max(lowest, self.limits.lowest), min(highest, self.limits.highest)
             bad_values = {value for value in self.limits.bad_values if lowest <= value <= highest}
         flags = np.array(sorted(bad_values), np.float32)
-        return Conversion(self.pedestal, self.scale, flags, *np.array([lowest, highest, -np.inf], np.float32))
+        return Conversion(
+            self.pedestal,
+            self.scale,
+            flags,
+            *np.array([lowest, highest, self._photon_ev, 1, -np.inf], np.float32),
+        )
 
 
 @intrinsic  # type: ignore[untyped-decorator]
@@ -200,13 +211,19 @@ def to_photons(raw: Lanes, conversion: Conversion, pixel: int) -> Lanes:
             if bits(in_stage):
                 place = stage * conversion.scale.shape[1] + pixel
                 photons = where(in_stage, _in_stage(raw - first, conversion, place), photons)
+    photons *= conversion.factor
     return where(photons < conversion.least_photons, np.nan, photons)
 
 
 @step(forceinline=True)
-def with_floor(conversion: Conversion, least_photons: float) -> Conversion:
-    pedestal, scale, bad_values, lowest, highest, _ = conversion
-    return Conversion(pedestal, scale, bad_values, lowest, highest, np.float32(least_photons))
+def for_frame(conversion: Conversion, own_ev: float, least_photons: float) -> Conversion:
+    """For a frame of this photon energy, which may be unknown."""
+    pedestal, scale, bad_values, lowest, highest, photon_ev, _, _ = conversion
+    differs = own_ev > 0 and abs(photon_ev / own_ev - 1) > _SAME_ENERGY
+    factor = np.float32(photon_ev / own_ev if differs else 1.0)
+    return Conversion(
+        pedestal, scale, bad_values, lowest, highest, photon_ev, factor, np.float32(least_photons)
+    )
 
 
 @step(forceinline=True)

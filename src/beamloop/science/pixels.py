@@ -14,12 +14,12 @@ import numpy.typing as npt
 import zstandard
 
 from beamloop.errors import Corrupt
-from beamloop.model.records import Table
+from beamloop.model.records import RowFlag, Table
 from beamloop.science.jit import kernel
-from beamloop.science.photons import Array, Conversion, Raw, frame_of
+from beamloop.science.photons import Array, Conversion, Raw, for_frame, frame_of
 from beamloop.science.rough import Rough
 from beamloop.science.simd import WORDS, bits, load_words, lowest_bit
-from beamloop.science.symbols import LISTED, Escapes, pack
+from beamloop.science.symbols import LISTED, Drift, Escapes, pack
 
 MASKED = -(2**31)
 """The value of a pixel that was masked, saturated or flagged. Noise makes other small negative counts normal."""
@@ -42,19 +42,22 @@ def _symbol_bytes(n_pixels: int, depth: int) -> int:
 class Compressor:
     """Holds buffers, so each thread needs its own."""
 
-    def __init__(self, n_pixels: int, rough: Rough) -> None:
-        self._n_pixels, self._rough = n_pixels, rough
+    def __init__(self, panel_map: Array, rough: Rough) -> None:
+        self._n_pixels = n_pixels = panel_map.size
+        self._panel_map, self._rough = panel_map.ravel(), rough
         # Room for the worst frame, after others that still fit the cache. Pages that stay unused cost nothing.
         self._packed = np.empty(_PACK_BYTES + _symbol_bytes(n_pixels, 2 + 8 + 32), np.uint8)
         counts = np.empty(n_pixels, np.int32)
         self._escapes = Escapes(counts, counts.view(np.uint8))
         self._zstd = zstandard.ZstdCompressor(compression_params=_ZSTD)
 
-    def compress(self, frames: Raw, conversion: Conversion, rows: Table, numbers: Array) -> bytes:
+    def compress(
+        self, frames: Raw, conversion: Conversion, rows: Table, drifts: Array, numbers: Array
+    ) -> bytes:
         """The blobs of the frames at these places, whose rows get their `pixel_bytes`.
 
-        Each row's `offset` is taken from its pixels before they are rounded. Small frames are packed, and then
-        compressed, in one call each: every call costs a wait for the GIL.
+        Each row's `offset`, and its panels' `drifts` if it is flagged so, are taken from its pixels before they are
+        rounded. Small frames are packed, and then compressed, in one call each: every call costs a wait for the GIL.
         """
         pieces, lengths = list[bytes](), list[int]()
         data, layout = self._packed.data, np.empty((len(numbers), 4), np.int64)
@@ -64,6 +67,8 @@ class Compressor:
                 conversion,
                 self._rough,
                 rows,
+                drifts,
+                self._panel_map,
                 numbers[len(lengths) :],
                 self._packed,
                 self._escapes,
@@ -168,6 +173,8 @@ def _pack_frames(
     conversion: Conversion,
     rough: Rough,
     rows: Table,
+    drifts: Array,
+    panel_map: Array,
     numbers: Array,
     data: Array,
     escapes: Escapes,
@@ -181,9 +188,10 @@ def _pack_frames(
         row, frame = rows[numbers[place]], frame_of(frames, numbers[place])
         on_the_ring = row["background"] + row["solvent"]
         depth = 2 if row["background"] < _MOST_FOR_TWO_BITS else 4 if on_the_ring < _MOST_FOR_FOUR_BITS else 8
-        size, n_escapes = pack(
-            frame, conversion, rough, row["offset"], on_the_ring, depth, data[start:], escapes
-        )
+        own = for_frame(conversion, row["photon_ev"], -np.inf)
+        n_drifts = drifts.shape[1] if row["flags"] & RowFlag.MODULE_DRIFT.value else 0
+        drift = Drift(row["offset"], drifts[numbers[place], :n_drifts], panel_map)
+        size, n_escapes = pack(frame, own, rough, drift, on_the_ring, depth, data[start:], escapes)
         layout[place, 0], layout[place, 1] = start, start + size
         layout[place, 2], layout[place, 3] = depth, n_escapes
         start += size

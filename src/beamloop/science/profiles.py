@@ -23,6 +23,7 @@ _SLOT = np.dtype([("pixel", "<i8"), ("count", "<i4"), ("frame", "<u4")])
 _MOST_SIGHTINGS = 256  # Beyond this, older ones fade.
 _STALE_FRAMES = 2048
 _TAIL_SIGMAS, _LEAST_TAIL = 2.5, 0.01  # The second is a share of the brightest pixel.
+_FAINT_SPILL = 0.15  # Likewise.
 
 
 class Profiles:
@@ -69,15 +70,18 @@ def _add(
 
 @step()
 def _has_tails(mean: Array, count: int) -> bool:
-    """Whether there is light beside the bright core, on at least three of its four sides."""
+    """Whether there is light beside the bright core, on at least three of its four sides or as a sharp spot's."""
     level, n_rim = 0.0, 0
     for first, end in ((0, 1), (_SIDE - 1, _SIDE)):
         for photons, n_pixels in (_sum(mean, first, end, 0, _SIDE), _sum(mean, 1, _SIDE - 1, first, end)):
             level, n_rim = level + photons, n_rim + n_pixels
-    level, top = level / max(n_rim, 1), 0.0
+    level, top, top_y, top_x = level / max(n_rim, 1), 0.0, _REACH, _REACH
     for y in range(_REACH - 2, _REACH + 3):
         for x in range(_REACH - 2, _REACH + 3):
-            top = mean[y, x] - level if mean[y, x] - level > top else top
+            if mean[y, x] - level > top:
+                top, top_y, top_x = mean[y, x] - level, y, x
+    if _spills_over(mean, top_y, top_x, level, count):
+        return True
     up, down, left, right = _SIDE, 0, _SIDE, 0
     for y in range(_REACH - 3, _REACH + 4):
         for x in range(_REACH - 3, _REACH + 4):
@@ -95,6 +99,25 @@ def _has_tails(mean: Array, count: int) -> bool:
         noise = math.sqrt(n_pixels * max(level, 0.1) / count)
         lit += photons - n_pixels * level > max(_TAIL_SIGMAS * noise, _LEAST_TAIL * top)
     return lit >= 3
+
+
+@step()
+def _spills_over(mean: Array, y: int, x: int, level: float, count: int) -> bool:
+    """Whether the light beside this pixel is that of a spot smaller than a pixel.
+
+    That lights only the nearer neighbour along each axis, one of them faintly, and the corner by both their shares.
+    """
+    down = y + 1 if mean[y + 1, x] > mean[y - 1, x] else y - 1
+    across = x + 1 if mean[y, x + 1] > mean[y, x - 1] else x - 1
+    top, one, other = mean[y, x] - level, mean[down, x] - level, mean[y, across] - level
+    least = _TAIL_SIGMAS * math.sqrt(max(level, 0.1) / count)
+    if not (one > least and other > least and min(one, other) < _FAINT_SPILL * top):
+        return False
+    corner = one * other / top
+    return bool(
+        abs(mean[down, across] - level - corner)
+        < 0.3 * corner + 3 * math.sqrt((max(level, 0.1) + corner) / count)
+    )
 
 
 @step()

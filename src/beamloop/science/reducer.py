@@ -78,8 +78,8 @@ class Reducer:
         """Compile the kernels, or load them, so that the first frame does not wait."""
         frames, rows = np.zeros((1, *self.geometry.shape), np.uint16), np.zeros(1, ROW)
         raw, conversion = as_raw(frames), self._finder.conversion(frames.dtype)
-        found = self._finder.find(raw, frames.dtype, rows)
-        self._compressor().compress(raw, conversion, rows, np.zeros(1, np.int64))
+        found, drifts = self._finder.find(raw, frames.dtype, rows)
+        self._compressor().compress(raw, conversion, rows, drifts, np.zeros(1, np.int64))
         self._judge(0, found[:0], raw, conversion, rows[:0])
         self._hot_pixels.warm_up(found, raw, conversion)
         self._artefacts.flag_recurring(rows[:0], np.zeros(0, PEAK), 1)
@@ -98,7 +98,7 @@ class Reducer:
         frames = self._checked(frames)
         if not len(frames):
             return []
-        found = self._finder.find(self._converter.raw(frames), frames.dtype, np.zeros(len(frames), ROW))
+        found, _ = self._finder.find(self._converter.raw(frames), frames.dtype, np.zeros(len(frames), ROW))
         found = found[(found["shape"] != Shape.LONE.value) | self.thresholds.lone_pixels]
         found = found[within_limit(found)]
         return np.split(
@@ -124,8 +124,9 @@ class Reducer:
         rows["reduction"] = reduction_version(self.digest)
         dtype = (images[0] if separate else images).dtype
         conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
-        details, kept = self._judge(run, self._finder.find(raw, dtype, rows), raw, conversion, rows)
-        pixels = self._compressor().compress(raw, self._converter.conversion(dtype), rows, kept)
+        found, drifts = self._finder.find(raw, dtype, rows)
+        details, kept = self._judge(run, found, raw, conversion, rows)
+        pixels = self._compressor().compress(raw, self._converter.conversion(dtype), rows, drifts, kept)
         _seal(rows, details)
         return Records(Kind.FRAMES, run, rows, details, pixels)
 
@@ -134,13 +135,13 @@ class Reducer:
     ) -> tuple[Table, Array]:
         """Finish the rows. Returns the peaks of the hits, and the places of the frames whose pixels are kept."""
         thresholds = self.thresholds
+        if thresholds.lone_pixels:
+            found["shape"][found["shape"] == Shape.LONE.value] = Shape.SPOT.value
         hot = self._hot_pixels.recognise(found, raw, conversion, thresholds.min_peaks)
-        listed = within_limit(found, (found["shape"] == Shape.LONE.value) & (not thresholds.lone_pixels), hot)
+        listed = within_limit(found, found["shape"] == Shape.LONE.value, hot)
         found, hot = found[listed], hot[listed]
         details, kept = np.empty(len(found), PEAK), np.empty(len(rows), np.int64)
-        n_details, n_kept = _veto(
-            run, found, hot, thresholds.min_peaks, thresholds.lone_pixels, rows, details, kept
-        )
+        n_details, n_kept = _veto(run, found, hot, thresholds.min_peaks, rows, details, kept)
         self._solvent_ring.flag_absent(rows, thresholds.min_peaks)
         if n_details:
             self._artefacts.flag_recurring(rows, details[:n_details], thresholds.min_peaks)
@@ -148,7 +149,7 @@ class Reducer:
 
     def _compressor(self) -> Compressor:
         if not hasattr(self._thread, "compressor"):
-            self._thread.compressor = Compressor(self._converter.usable.size, self._converter.rough)
+            self._thread.compressor = Compressor(self.geometry.panel_map, self._converter.rough)
         compressor: Compressor = self._thread.compressor
         return compressor
 
@@ -176,7 +177,6 @@ def _veto(
     found: Table,
     hot: Array,
     min_peaks: int,
-    lone_pixels: bool,
     rows: Table,
     details: Table,
     kept: Array,
@@ -187,7 +187,7 @@ def _veto(
         first, n_with_hot = at, 0
         while at < len(found) and found[at]["frame"] == number:
             row["n_hot"] += hot[at]
-            if lone_pixels or found[at]["shape"] != Shape.LONE.value:
+            if found[at]["shape"] != Shape.LONE.value:
                 n_with_hot += 1
                 if not hot[at]:
                     row["n_found"] += 1
@@ -198,7 +198,7 @@ def _veto(
             row["flags"] |= RowFlag.HIT.value | RowFlag.HOT_PIXELS.value * doubted
             for i in range(first, at):
                 peak = found[i]
-                if (doubted or not hot[i]) and (lone_pixels or peak["shape"] != Shape.LONE.value):
+                if (doubted or not hot[i]) and peak["shape"] != Shape.LONE.value:
                     stored, n_details = details[n_details], n_details + 1
                     stored["fs"], stored["ss"], stored["intensity"] = (
                         peak["fs"],
@@ -243,6 +243,7 @@ def _digest(
     if calibration is not None:
         for part in calibration.pedestal, calibration.photons_per_adu(geometry.photon_ev):
             digest.update(part.data)
+        digest.update(b"per photon" * calibration.per_photon)
     if saturation is not None:
         digest.update(saturation.data)
     return digest.intdigest()

@@ -2,7 +2,7 @@
 
 A frame's findings are a pure function of its row, its peaks and its epoch, so a recount agrees. Screening only changes
 what is counted: the frame's peaks and pixels stay stored. Peaks are set aside only in a frame that has far more of
-them on rings, or on one line through the beam, than a crystal would put there. A crystal that lies along an axis
+them on rings, or on lines through the beam, than a crystal would put there. A crystal that lies along an axis
 can mimic rings or a line. So those discount a hit only if its row says that other frames showed the like, and rings
 only if its peaks lie on no lattice. Too few peaks to show rings by themselves are judged by the rings of those frames.
 """
@@ -43,6 +43,7 @@ _LANES = 32  # A list of radii is padded to a multiple of this, so that all of i
 _EVIDENCE_OVER_SALT, _EVIDENCE_OVER_ICE = 19.5, 25.0
 # At lower resolution a protein's own reflections have few radii, and these recur like a powder's.
 _LARGEST_SALT_A = 10.0
+_MOST_SEEDS = 16
 _ICE_Q = 1 / np.array(ICE_RINGS_A)
 # Either side of a peak, in 1/angstrom: how far to look for the density that is normal there.
 NEIGHBOURHOOD_Q = 0.04
@@ -83,11 +84,15 @@ class Screener:
         """A pixel's width in 1/angstrom, and whether the solvent ring falls on the detector."""
         if distance_mm not in self._views:
             geometry = self._geometry.supplied(distance_mm)
-            q = geometry.q(self._fs, self._ss, panel=self._panel)
             to_sample_mm = (geometry.distance_mm or 0) + 1000 * geometry.panels[0].offset_m
             pixel_q = self._pixel_mm / max(abs(to_sample_mm), 1) * (geometry.photon_ev or 0) / EV_ANGSTROM
-            self._views = {distance_mm: (pixel_q, bool(np.linalg.norm(q, axis=1).max() > 1 / SOLVENT_RING_A))}
+            self._views = {distance_mm: (pixel_q, self.highest_q(distance_mm) > 1 / SOLVENT_RING_A)}
         return self._views[distance_mm]
+
+    def highest_q(self, distance_mm: float | None = None) -> float:
+        """In 1/angstrom, at the panels' corners."""
+        q = self._geometry.q(self._fs, self._ss, distance_mm, panel=self._panel)
+        return float(np.linalg.norm(q, axis=1).max())
 
 
 @kernel(nogil=False)
@@ -95,13 +100,14 @@ def _screen(
     rows: Table, q: Array, pixel_q: float, sees_solvent: bool, min_peaks: int, findings: Array
 ) -> None:
     first, radii, aside = 0, np.empty(len(q) + _LANES, np.float32), np.empty(len(q), np.bool_)
-    room = np.empty((2, MOST_PEAKS), np.float32)
+    room, spare = np.empty((2, MOST_PEAKS), np.float32), np.empty(len(q), np.bool_)
     for number, row in enumerate(rows):
+        drifted = abs(row["offset"]) > DRIFT_PHOTONS or row["flags"] & RowFlag.MODULE_DRIFT.value != 0
         found = (
             Finding.NO_JET.value * (sees_solvent and row["flags"] & RowFlag.NO_SOLVENT.value != 0)
             + Finding.STREAK.value * (row["flags"] & RowFlag.STREAK.value != 0)
             + Finding.HOT_PIXELS.value * (row["n_hot"] > 0)
-            + Finding.PEDESTAL_DRIFT.value * (abs(row["offset"]) > DRIFT_PHOTONS)
+            + Finding.PEDESTAL_DRIFT.value * drifted
             + Finding.DARK_MODULE.value * (row["n_dark_modules"] > 0)
         )
         last = first + row["n_peaks"]
@@ -109,6 +115,8 @@ def _screen(
             found |= Finding.NOT_A_CRYSTAL.value
         elif last > first:
             on_line = _on_a_line(q[first:last], pixel_q, aside[first:last], found & Finding.STREAK.value != 0)
+            if row["flags"] & RowFlag.ARTEFACTS.value and 5 * on_line < 4 * (last - first):
+                on_line = _on_two_lines(q[first:last], pixel_q, aside[first:last], spare) or on_line
             left = _radii(q[first:last], aside[first:last], radii)
             on_rings, on_ice, fullest = _on_rings(radii[: -(-left // _LANES) * _LANES], left, pixel_q)
             found |= Finding.STREAK.value if on_line else 0
@@ -161,6 +169,37 @@ def _on_a_line(q: Array, pixel_q: float, aside: Array, streak_seen: bool) -> int
         angle = math.atan2(sine, cosine) / 2
         along_x, along_y = math.cos(angle), math.sin(angle)
     return count
+
+
+@step()
+def _on_two_lines(q: Array, pixel_q: float, aside: Array, spare: Array) -> int:
+    """If two lines through the beam hold four peaks in five, set those aside and return how many. Else zero."""
+    spare[: len(q)] = False
+    count = 0
+    for line in range(2):
+        # Far from the beam, one peak gives the direction of its line. Any may be a stray, so several are tried.
+        best, most = 0, 0
+        for seed in range(0, len(q), 1 + len(q) // _MOST_SEEDS):
+            near = 0
+            for i in range(len(q)):
+                near += not spare[i] and _in_line(q, seed, i, pixel_q)
+            best, most = (seed, near) if near > most else (best, most)
+        if most < max(5, 0.4 * len(q) * (1 - line)):
+            return 0
+        for i in range(len(q)):
+            spare[i] |= _in_line(q, best, i, pixel_q)
+        count += most
+    if 5 * count < 4 * len(q):
+        return 0
+    for i in range(len(q)):
+        aside[i] = spare[i]
+    return count
+
+
+@step(forceinline=True)
+def _in_line(q: Array, seed: int, other: int, pixel_q: float) -> bool:
+    x, y = q[seed, 0], q[seed, 1]
+    return bool((x * q[other, 1] - y * q[other, 0]) ** 2 < (2 * pixel_q) ** 2 * (x * x + y * y))
 
 
 @step()

@@ -16,6 +16,7 @@ from beamloop.science.simd import (
     above,
     as_words,
     bits,
+    filled,
     filled_words,
     lane,
     load_words,
@@ -43,12 +44,20 @@ class Escapes(NamedTuple):
     data: Array  # The same memory, as bytes.
 
 
+class Drift(NamedTuple):
+    """Of one frame's pedestal, in photons."""
+
+    offset: float
+    by_panel: Array  # On top of that. Empty if the panels agree.
+    panel_map: Array  # Flattened.
+
+
 @step()
 def pack(
     frame: Raw,
     conversion: Conversion,
     rough: Rough,
-    offset: float,
+    drift: Drift,
     background: float,
     depth: int,
     symbols: Array,
@@ -58,7 +67,7 @@ def pack(
 
     Counts come from the rough constants wherever the exact ones are sure to round to the same.
     """
-    masked, n_pixels = 14 if depth == 4 else 254, conversion.scale.shape[1]
+    masked, n_pixels, offset = 14 if depth == 4 else 254, conversion.scale.shape[1], drift.offset
     most = int(min(masked - 1, 2 * abs(background) + 16))
     origin, step, one = int(rough.pedestal_origin), int(rough.pedestal_step), 1 << FRACTION_BITS
     # Beyond these values, a word less any pedestal would overflow when it is shifted.
@@ -72,7 +81,8 @@ def pack(
     will_do = (
         len(frame.words) and rough.whole and rough.shift >= 0 and span >= 0 and not len(conversion.bad_values)
     )
-    n_escapes, rough_until = 0, n_pixels - WORDS if will_do and 8 * doubt < one else -1
+    usual = conversion.factor == 1 and not len(drift.by_panel)
+    n_escapes, rough_until = 0, n_pixels - WORDS if will_do and usual and 8 * doubt < one else -1
     size = -(-n_pixels // WORDS) * WORDS * depth // 8
     moved = 0
     for pixel in range(0, n_pixels, WORDS):
@@ -92,9 +102,9 @@ def pack(
             sure = not bits((unsure & (pedestal != 0)) | (gain == 0))
             codes = where(pedestal != 0, codes, masked)
         if not sure:
-            first, n_escapes = _exact(frame, conversion, offset, pixel, masked, escapes.counts, n_escapes)
+            first, n_escapes = _exact(frame, conversion, drift, pixel, masked, escapes.counts, n_escapes)
             second, n_escapes = _exact(
-                frame, conversion, offset, pixel + WIDTH, masked, escapes.counts, n_escapes
+                frame, conversion, drift, pixel + WIDTH, masked, escapes.counts, n_escapes
             )
             codes = as_words(first, second)
         if depth == 8:
@@ -114,10 +124,13 @@ def pack(
 
 @step(forceinline=True)
 def _exact(
-    frame: Raw, conversion: Conversion, offset: float, pixel: int, masked: int, escapes: Array, n_escapes: int
+    frame: Raw, conversion: Conversion, drift: Drift, pixel: int, masked: int, escapes: Array, n_escapes: int
 ) -> tuple[Lanes, int]:
     prefetch_constants(conversion, pixel + _EXACT_AHEAD)
-    counts = rounded(to_photons(raw_lanes(frame, pixel), conversion, pixel) - offset)
+    photons = to_photons(raw_lanes(frame, pixel), conversion, pixel) - drift.offset
+    if len(drift.by_panel):
+        photons -= _panel_drifts(drift, pixel)
+    counts = rounded(photons)
     counts = where(places() < conversion.scale.shape[1] - pixel, counts, 0)
     escaped = (counts < 0) | (counts >= masked)
     left = bits(escaped)
@@ -125,3 +138,13 @@ def _exact(
         escapes[n_escapes] = min(max(lane(counts, lowest_bit(left)), -(2.0**30)), 2.0**30)
         n_escapes, left = n_escapes + 1, left & (left - 1)
     return where(escaped, masked + 1, where(counts == counts, counts, masked)), n_escapes
+
+
+@step(forceinline=True)
+def _panel_drifts(drift: Drift, pixel: int) -> Lanes:
+    drifts, before = filled(0), -1
+    for place in range(min(WIDTH, len(drift.panel_map) - pixel)):
+        panel = drift.panel_map[pixel + place]
+        if panel != before:
+            drifts, before = where(places() >= place, drift.by_panel[panel], drifts), panel
+    return drifts

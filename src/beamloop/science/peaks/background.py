@@ -22,19 +22,17 @@ from beamloop.science.simd import (
     magnitude,
     prefetch,
     root,
-    rounded,
     store,
     total,
     where,
 )
 
 LEAST_VARIANCE = 0.01  # The sample cannot tell a background that is lower than this from none.
+MOST_DRIFT = 12  # Of a pedestal, in photons.
 
 _CLIPPING_ROUNDS = 4
 _SOLVENT_SHELLS = 16
 _SAMPLES_AHEAD = 256
-_SAMPLES_FOR_OFFSET = 4096
-_LEAST_DRIFT, _MOST_DRIFT = 0.04, 12  # Photons.
 
 
 class Background(NamedTuple):
@@ -126,7 +124,7 @@ def _clip(samples: Array, sums: Array) -> None:
 
 
 @step()
-def _pooled(running: Array, centre: int, reach: int) -> tuple[float, float, float]:
+def pooled(running: Array, centre: int, reach: int) -> tuple[float, float, float]:
     """Count, mean and variance within bins, of the bins within `reach`."""
     low, high = max(centre - reach, 0), min(centre + reach + 1, running.shape[1] - 1)
     count = running[0, high] - running[0, low]
@@ -146,12 +144,12 @@ def _smooth(background: Background) -> None:
         running[2, b + 1] = running[2, b] + deviation
     widest = max(3, n_bins // 160)
     for b in range(n_bins):
-        count, mean, variance = _pooled(running, b, widest)
+        count, mean, variance = pooled(running, b, widest)
         if count < SAMPLES_PER_BIN:
-            count, mean, variance = _pooled(running, b, 8 * widest)
+            count, mean, variance = pooled(running, b, 8 * widest)
         sharp = False
         for reach in range(1, -1, -1):
-            near_count, near_mean, near_variance = _pooled(running, b, reach)
+            near_count, near_mean, near_variance = pooled(running, b, reach)
             noise = max(min(variance, near_variance), mean, LEAST_VARIANCE)
             differs = (near_mean - mean) ** 2 * near_count > 12 * noise
             # On a ring, even three bins would flatten the crest.
@@ -174,8 +172,8 @@ def mean_photons(plan: Plan, background: Background) -> float:
 @step()
 def least_photons(background: Background) -> float:
     """Neither noise nor a pedestal's drift takes a pixel of this frame so far below zero."""
-    _, mean, variance = _pooled(background.running, 0, len(background.mean))
-    return min(mean, 0.0) - 6 * math.sqrt(max(variance, 0.0)) - _MOST_DRIFT
+    _, mean, variance = pooled(background.running, 0, len(background.mean))
+    return min(mean, 0.0) - 6 * math.sqrt(max(variance, 0.0)) - MOST_DRIFT
 
 
 @step()
@@ -185,51 +183,11 @@ def solvent_height(background: Background) -> float:
     lowest, rise = np.inf, 0.0
     # The first two shells may lie in the beam stop's shadow.
     for centre in range(5 * reach + 2, len(background.mean), 2 * reach + 1):
-        count, mean, _ = _pooled(background.running, centre, reach)
+        count, mean, _ = pooled(background.running, centre, reach)
         if 2 * count > SAMPLES_PER_BIN * (2 * reach + 1):
             lowest = min(lowest, mean)
             rise = max(rise, mean - lowest)
     return rise
-
-
-@step()
-def pedestal_offset(background: Background) -> float:
-    """How far the pedestal has moved, in photons. Zero unless the frame shows that beyond doubt.
-
-    Photons come whole, so the phase of the pixels' values gives the fraction. The rest is where those values begin.
-    """
-    samples = background.samples[:_SAMPLES_FOR_OFFSET]
-    counts = cosine = sine = filled(0)
-    for slot in range(0, len(samples), WIDTH):
-        photons = load(samples, slot)
-        known = magnitude(photons) < _MOST_DRIFT
-        # Triangle waves stand in for the cosine and the sine of the phase.
-        counts += where(known, 1, 0)
-        cosine += where(known, 1 - 4 * magnitude(photons - rounded(photons)), 0)
-        sine += where(known, 1 - 4 * magnitude(photons - 0.25 - rounded(photons - 0.25)), 0)
-    if total(counts) < 256 or math.hypot(total(cosine), total(sine)) < 0.15 * total(counts):
-        return 0.0
-    fraction = math.atan2(total(sine), total(cosine)) / (2 * math.pi)
-    fraction = fraction if abs(fraction) > _LEAST_DRIFT else 0.0
-    # Only on a faint background are there sure to be pixels with no photon.
-    _, _, variance = _pooled(background.running, 0, len(background.mean))
-    if variance > 2:
-        return fraction
-    # Noise spills a few of them into the count below.
-    whole, spill = 0, 0.07 * total(counts)
-    while whole > -_MOST_DRIFT and _count_below(samples, whole + fraction - 0.5) > spill:
-        whole -= 1
-    while whole < _MOST_DRIFT and _count_below(samples, whole + fraction + 0.5) < spill:
-        whole += 1
-    return whole + fraction if abs(whole) < _MOST_DRIFT else fraction
-
-
-@step()
-def _count_below(samples: Array, photons: float) -> float:
-    counts = filled(0)
-    for slot in range(0, len(samples), WIDTH):
-        counts += where(load(samples, slot) < photons, 1, 0)
-    return float(total(counts))
 
 
 @step()

@@ -16,11 +16,11 @@ from beamloop.science.peaks.background import (
     least_photons,
     mean_photons,
     new_background,
-    pedestal_offset,
     sample_conversion,
     solvent_height,
 )
 from beamloop.science.peaks.broad import Blocks, add_broad_spots, new_blocks
+from beamloop.science.peaks.drift import PanelSamples, find_panel_drifts, panel_samples, pedestal_offset
 from beamloop.science.peaks.evenness import neighbours_in_sample, uneven_noise
 from beamloop.science.peaks.local_measure import Surroundings, measure_locally, new_surroundings
 from beamloop.science.peaks.local_scan import Boxes, find_local_candidates, find_local_tops, new_boxes
@@ -28,7 +28,7 @@ from beamloop.science.peaks.measure import Patch, Shape, measure, new_patch
 from beamloop.science.peaks.plan import Plan, make_plan
 from beamloop.science.peaks.scan import ROW_SHIFT, Scan, find_candidates, new_scan, saturated_noise
 from beamloop.science.peaks.sieve import Sieve, units_a_photon
-from beamloop.science.photons import Array, Conversion, Converter, Raw, frame_of, with_floor
+from beamloop.science.photons import Array, Conversion, Converter, Raw, for_frame, frame_of
 from beamloop.science.planes import bring
 from beamloop.science.rough import Rough
 
@@ -52,9 +52,10 @@ class _Workspace(NamedTuple):
     surroundings: Surroundings
     tops: Scan  # Candidates that may lie on a broad spot.
     blocks: Blocks
+    panels: PanelSamples
 
 
-def _new_workspace(plan: Plan) -> _Workspace:
+def _new_workspace(geometry: Geometry, plan: Plan) -> _Workspace:
     scan, sieve = new_scan(plan)
     return _Workspace(
         new_background(len(plan.bin_share)),
@@ -67,13 +68,14 @@ def _new_workspace(plan: Plan) -> _Workspace:
         new_surroundings(plan),
         new_scan(plan)[0],
         new_blocks(),
+        panel_samples(geometry, plan),
     )
 
 
 class PeakFinder:
     def __init__(self, geometry: Geometry, converter: Converter, false_peaks: float) -> None:
         """`false_peaks`: how many peaks photon noise may give in a frame, on average."""
-        self._converter = converter
+        self._geometry, self._converter = geometry, converter
         self._plan = make_plan(geometry, converter)
         self._sigmas = -NormalDist().inv_cdf(min(false_peaks / max(converter.usable.sum(), 1), 1e-3))
         self._conversions: dict[np.dtype[Any], tuple[Conversion, Conversion]] = {}
@@ -85,18 +87,30 @@ class PeakFinder:
             self._conversions[dtype] = conversion, sample_conversion(conversion, self._plan)
         return self._conversions[dtype][0]
 
-    def find(self, frames: Raw, dtype: np.dtype[Any], rows: Table) -> Table:
-        """FOUND in the order of the frames, whose rows get their signals. `dtype` is the one that was sent."""
+    def find(self, frames: Raw, dtype: np.dtype[Any], rows: Table) -> tuple[Table, Array]:
+        """FOUND in the order of the frames, whose rows get their signals. `dtype` is the one that was sent.
+
+        With it come the pedestal drifts of each frame's panels, on top of its row's `offset`.
+        """
         if (work := getattr(self._thread, "work", None)) is None:
-            work = self._thread.work = _new_workspace(self._plan)
+            work = self._thread.work = _new_workspace(self._geometry, self._plan)
         conversion, sample = self.conversion(dtype), self._conversions[dtype][1]
-        parts, done = [], 0
+        parts, done, drifts = [], 0, np.zeros((len(rows), len(self._geometry.panels)), np.float32)
         while done < len(rows):
             done, n_found = _find(
-                frames, done, conversion, sample, self._converter.rough, self._plan, self._sigmas, work, rows
+                frames,
+                done,
+                conversion,
+                sample,
+                self._converter.rough,
+                self._plan,
+                self._sigmas,
+                work,
+                rows,
+                drifts,
             )
             parts.append(work.found[:n_found].copy())
-        return parts[0] if len(parts) == 1 else np.concatenate(parts)
+        return parts[0] if len(parts) == 1 else np.concatenate(parts), drifts
 
 
 def within_limit(found: Table, *doubts: Array) -> Array | slice:
@@ -119,17 +133,24 @@ def _find(
     sigmas: float,
     work: _Workspace,
     rows: Array,
+    drifts: Array,
 ) -> tuple[int, int]:
     """Work from frame `first` until `found` might overflow. Returns the next frame, and how many were found."""
-    background, scan, sieve, patch, found, neighbours, boxes, surroundings, tops, blocks = work
+    background, scan, sieve, patch, found, neighbours, boxes, surroundings, tops, blocks, panels = work
     count, scan_sigmas, (n_rows, n_columns) = 0, sigmas - _SCAN_MARGIN_SIGMAS, plan.bins.shape
     for number in range(first, len(rows)):
         if count + 2 * len(scan.place) > len(found):
             return number, count
         frame, signal, begin = frame_of(frames, number), rows[number], count
-        estimate_background(frame, sample, plan, background)
-        sound = with_floor(conversion, least_photons(background))
-        signal["offset"] = pedestal_offset(background) if len(conversion.pedestal) else 0.0
+        estimate_background(frame, for_frame(sample, signal["photon_ev"], -np.inf), plan, background)
+        sound = for_frame(conversion, signal["photon_ev"], least_photons(background))
+        signal["flags"], signal["offset"] = 0, 0.0
+        if len(conversion.pedestal):
+            signal["offset"] = pedestal_offset(background)
+            if drifts.shape[1] > 1 and find_panel_drifts(
+                background, signal["offset"], panels, drifts[number]
+            ):
+                signal["flags"] = RowFlag.MODULE_DRIFT.value
         signal["background"] = mean_photons(plan, background) - signal["offset"]
         signal["solvent"] = solvent_height(background)
         signal["n_dark_modules"] = count_dark_panels(frame, sound, plan, background)
@@ -186,5 +207,5 @@ def _set_streaks_aside(found: Table, number: int, signal: Any) -> int:
             peak["frame"] = number
             found[count], count = peak, count + 1
     # A few of a rich pattern's spots always look like parts of a line.
-    signal["flags"] = RowFlag.STREAK.value * (n_streak >= 4 + n_spots // 16)
+    signal["flags"] |= RowFlag.STREAK.value * (n_streak >= 4 + n_spots // 16)
     return count

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from beamloop.science.jit import step
+from beamloop.science.peaks.background import LEAST_VARIANCE
 from beamloop.science.peaks.measure import (
     FAR,
     NEAR,
@@ -32,6 +33,7 @@ from beamloop.science.simd import WIDTH, filled, magnitude, places, store, total
 _CLEAR_SIGMAS = 2.0  # By so much a peak must pass the threshold if only the near rim vouches for it.
 _LEAST_RIM = 12
 _LEAST_SLOPE = 0.12  # Of a pixel's noise, for each pixel. Chance gives 0.05.
+_STEEP_SLOPE = 0.25  # Likewise. A step that gave more would leave scatter about the plane.
 _HALF_WIDTH = 1.3  # Of a line, in pixels.
 _OVER_AN_END = 1.6  # A peak must be so many times as high as a line that may end in it.
 _SCATTER_MARGIN = 1.15  # A measured variance is less sure than that of photons.
@@ -42,12 +44,13 @@ class Surroundings(NamedTuple):
     """Room to work."""
 
     pixels: Patch  # Photons, and 1 for each pixel that is known.
+    step: Patch  # The same, over the bright side of an edge.
     zeros: Array  # By radial bin, as the mean and the variance that load those.
     ones: Array
 
 
 def new_surroundings(plan: Plan) -> Surroundings:
-    return Surroundings(new_patch(), np.zeros_like(plan.bin_share), np.ones_like(plan.bin_share))
+    return Surroundings(new_patch(), new_patch(), np.zeros_like(plan.bin_share), np.ones_like(plan.bin_share))
 
 
 @step()
@@ -88,7 +91,32 @@ def measure_locally(
         _take_off(pixels, level, x_slope, y_slope, _noise(level, scatter, count, _ROUGH_FAR), patch)
         if not stands_out(patch, top_y, top_x, sigmas):
             return Shape.NOTHING, 0.0, 0.0, 0.0
+    if sloping and not _clears_the_bright_side(pixels, top_y, top_x, sigmas, room.step):
+        return Shape.NOTHING, 0.0, 0.0, 0.0
     return describe(patch, first_look(patch, top_y, top_x, sigmas), row, column, top_y, top_x, sigmas)
+
+
+@step()
+def _clears_the_bright_side(pixels: Patch, top_y: int, top_x: int, sigmas: float, patch: Patch) -> bool:
+    """Where a slope is really a step, the candidate may lie on its upper side. So does a quarter of the patch."""
+    level, x_slope, y_slope, scatter, _ = _fit_plane(pixels, FAR)
+    if scatter < _ROUGH_FAR * level and x_slope**2 + y_slope**2 > _STEEP_SLOPE**2 * level:
+        return True
+    x, highest = places() - FAR, level
+    for quarter in range(4):
+        limit, mean = np.inf, 0.0
+        for _ in range(3):  # Other spots are left out.
+            counts = sums = filled(0)
+            for y in range(FAR + 1):
+                photons, known = patch_row(pixels, y * (quarter // 2 * 2 - 1))
+                kept = (known > 0) & (x * (quarter % 2 * 2 - 1) >= (0 if y >= NEAR - 1 else NEAR - 1))
+                kept = kept & (photons <= limit)
+                counts, sums = counts + where(kept, 1, 0), sums + where(kept, photons, 0)
+            mean = total(sums) / total(counts) if total(counts) >= _LEAST_RIM else level
+            limit = mean + 3 * math.sqrt(max(scatter, mean, 0.0)) + 2
+        highest = max(highest, mean)
+    _take_off(pixels, highest, 0.0, 0.0, max(highest, LEAST_VARIANCE), patch)
+    return stands_out(patch, top_y, top_x, sigmas)
 
 
 @step()

@@ -78,11 +78,9 @@ def new_sieve(plan: Plan) -> Sieve:
 
 @step(forceinline=True)
 def units_a_photon(frame: Raw, conversion: Conversion, rough: Rough) -> float:
-    return (
-        1 / (rough.photons_per_adu * (1 << rough.unit_shift))
-        if _in_words(frame, conversion, rough)
-        else _UNITS
-    )
+    in_words = _in_words(frame, conversion, rough)
+    units = 1 / (rough.photons_per_adu * (1 << rough.unit_shift)) if in_words else _UNITS
+    return units / conversion.factor  # type: ignore[return-value]
 
 
 @step(forceinline=True)

@@ -1,0 +1,157 @@
+"""The screens must let unusual crystals through, and catch artefacts and drift on unusual detectors."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from scipy.spatial.transform import Rotation
+
+from beamloop.config.detector import Thresholds
+from beamloop.model.records import PEAK, ROW
+from beamloop.science.calibration import Calibration
+from beamloop.science.geometry import EV_ANGSTROM, tiled_geometry
+from beamloop.science.history import Artefacts
+from beamloop.science.pixels import decompress
+from beamloop.science.reducer import Reducer
+from beamloop.science.screening import Finding, Screener
+from tests.science.frames import PHOTON_EV, add_spots, detector, numbered, scattered, water
+
+SMALL = detector(modules=(2, 2))
+LARGE = tiled_geometry((2048, 2048), 0.075, 150, PHOTON_EV)
+K = PHOTON_EV / EV_ANGSTROM
+SALT_A = 5.23, 4.39, 4.33, 3.89, 3.14, 3.05, 3.0, 2.65, 2.52, 2.32
+
+
+@pytest.fixture
+def rng():
+    return np.random.default_rng(2)
+
+
+def are_hits(geometry, patterns, distance_mm=None):
+    """For peak positions, which pass an edge node's memory one frame at a time."""
+    artefacts, screener, hits = Artefacts(geometry), Screener(geometry), []
+    for at in patterns:
+        rows, peaks = np.zeros(1, ROW), np.zeros(len(at), PEAK)
+        rows["n_peaks"], (peaks["fs"], peaks["ss"]) = len(at), at.T
+        artefacts.flag_recurring(rows, peaks, 12)
+        (found,) = screener.screen(rows, geometry.q(*at.T, distance_mm), distance_mm, 12)
+        hits.append(not found & Finding.NOT_A_CRYSTAL.value)
+    return np.array(hits)
+
+
+def on_detector(geometry, q, distance_mm=None):
+    at = np.column_stack(geometry.pixels(q, distance_mm))
+    return at[np.isfinite(at[:, 0])]
+
+
+def salt(rng, geometry, distance_mm=None):
+    q, angle = 1 / rng.choice(SALT_A, 120), rng.uniform(0, 2 * np.pi, 120)
+    along = -q * q / (2 * K)
+    across = np.sqrt(q * q - along * along)
+    vectors = np.stack([across * np.cos(angle), across * np.sin(angle), along], 1)
+    return on_detector(geometry, vectors, distance_mm)[:30] + rng.normal(0, 0.1, (30, 2))
+
+
+def tilted():
+    (panel,), tilt = LARGE.panels, np.radians(15)
+    turned = replace(panel, fs=(np.cos(tilt), 0.0, np.sin(tilt)), offset_m=-1024 * np.sin(tilt) * 75e-6)
+    return replace(LARGE, panels=(turned,), distance_mm=100.0)
+
+
+@pytest.mark.parametrize("edge_a", [281, 400])
+def test_plates_of_a_large_cell_are_no_salt(rng, edge_a):
+    basis = np.array([[edge_a, 0, 0], [-edge_a / 2, edge_a * 0.75**0.5, 0], [0, 0, 165]])
+    lattice = np.mgrid[-50:51, -50:51, -3:1].reshape(3, -1).T @ np.linalg.inv(basis).T
+    lattice = lattice[(np.linalg.norm(lattice, axis=1) < 1 / 8) & (np.linalg.norm(lattice, axis=1) > 1 / 100)]
+    patterns = []
+    for angle in rng.uniform(0, 7, 40):
+        q = (Rotation.from_rotvec([*rng.normal(0, 2e-3, 2), 0]) * Rotation.from_rotvec([0, 0, angle])).apply(
+            lattice
+        )
+        nearest = abs(np.linalg.norm(q + np.array([0, 0, K]), axis=1) - K).argsort()[:40]
+        patterns.append(on_detector(LARGE, q[nearest]) + rng.normal(0, 0.05, (40, 2)))
+    assert are_hits(LARGE, patterns).all()
+
+
+def test_salt_on_a_tilted_detector_is_no_hit(rng):
+    assert are_hits(tilted(), [salt(rng, tilted()) for _ in range(60)]).sum() <= 8
+
+
+@pytest.mark.xfail(
+    strict=True, reason="Edge nodes know only the geometry's distance, at which these are no rings."
+)
+def test_salt_on_a_tilted_detector_that_has_moved_is_no_hit(rng):
+    assert are_hits(tilted(), [salt(rng, tilted(), 150.0) for _ in range(60)], 150.0).sum() <= 8
+
+
+@pytest.mark.xfail(
+    strict=True, reason="Rings count against a hit only if two of the last 400 hits had the like."
+)
+def test_salt_in_one_hit_in_five_hundred_is_no_hit(rng):
+    patterns = [
+        rng.uniform(300, 1700, (30, 2)) if number % 500 else salt(rng, LARGE) for number in range(2001)
+    ]
+    assert not are_hits(LARGE, patterns)[-1]
+
+
+def knots(angle):
+    return 1023.5 + np.arange(-390, 400, 60)[:, None] * np.array([np.cos(angle), np.sin(angle)])
+
+
+@pytest.mark.parametrize("angles", [[0.3], [0.3, 0.9], [0.3, 0.3 + np.pi / 2]])
+def test_the_steady_knots_of_one_streak_or_two_are_no_hit_but_a_crystal_among_them_is(rng, angles):
+    steady = np.concatenate([knots(angle) for angle in angles])
+    blanks = [steady + rng.normal(0, 0.1, steady.shape) for _ in range(20)]
+    crystals = [np.concatenate([at, rng.uniform(300, 1700, (12, 2))]) for at in blanks]
+    hits = are_hits(LARGE, blanks + crystals)
+    assert not hits[3:20].any() and hits[20:].all()
+
+
+def test_a_crystal_of_one_pixel_spots_may_stay_for_a_dose_series(rng):
+    reducer = Reducer(SMALL, thresholds=Thresholds(lone_pixels=True))
+    mean = add_spots(water(SMALL), scattered(rng, SMALL.shape, 30).round(), 200, 0.1)
+    for first in range(0, 100, 10):
+        rows = reducer.reduce(1, rng.poisson(mean, (10, *SMALL.shape)), numbered(10, first)).rows
+        assert (rows["n_found"] >= 30).all()
+
+
+@pytest.mark.parametrize("width", [0.2, 0.25])
+def test_a_crystal_with_sharp_spots_may_stay_for_good(rng, width):
+    mean, reducer = (
+        add_spots(np.full(SMALL.shape, 0.1), scattered(rng, SMALL.shape, 30), 1000, width),
+        Reducer(SMALL),
+    )
+    for first in range(0, 800, 20):
+        rows = reducer.reduce(1, rng.poisson(mean, (20, *SMALL.shape)), numbered(20, first)).rows
+        assert (rows["n_found"] >= 12).all()
+
+
+def test_stuck_clusters_of_any_heights_are_not_taken_for_sharp_spots(rng):
+    mean, reducer = np.full(SMALL.shape, 0.1), Reducer(SMALL)
+    for column, row in scattered(rng, SMALL.shape, 60).astype(int):
+        mean[row : row + 2, column : column + 2] = 10 ** rng.uniform(1, 3.5, (2, 2))
+    for first in range(0, 400, 20):
+        rows = reducer.reduce(1, rng.poisson(mean, (20, *SMALL.shape)), numbered(20, first)).rows
+    assert (rows["n_found"] < 12).all()
+
+
+@pytest.mark.parametrize(
+    "drifts", [(0, 0, 0, 0), (0.45, 0, 0, 0), (0.4, -0.4, 0.4, -0.4), (0.3, 0.3, -0.2, 0.3)]
+)
+def test_a_module_s_own_drift_is_reported_and_taken_off_its_stored_pixels(rng, drifts):
+    geometry = tiled_geometry((256, 200), 0.4, 100, PHOTON_EV, (2, 2))
+    calibration = Calibration(
+        np.full(geometry.shape, 1000), np.full(geometry.shape, 3e5 / PHOTON_EV), PHOTON_EV
+    )
+    photons = rng.poisson(add_spots(water(geometry) / 2, scattered(rng, geometry.shape, 30), 200))
+    drift = np.array(drifts)[geometry.panel_map]
+    words = np.rint(1000 + 300 * (photons + drift + rng.normal(0, 0.08, photons.shape))).astype("u2")
+    records = Reducer(geometry, calibration).reduce(1, [words], numbered(1))
+    (found,) = Screener(geometry).screen(
+        records.rows, geometry.q(records.details["fs"], records.details["ss"]), None, 12
+    )
+    assert found == Finding.PEDESTAL_DRIFT * any(drifts)
+    # Where most modules have drifted, and apart, a whole photon may be left. It adds to no spot.
+    left = decompress(records.bulk, geometry.shape) - photons
+    assert not any(np.ptp(left[panel.area]) for panel in geometry.panels)
+    assert abs(left).max() <= all(drifts)
