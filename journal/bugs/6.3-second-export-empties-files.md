@@ -6,4 +6,5 @@
 - **Fix:** The guard reads the frame numbers from the file itself, and the new file must hold each of them. Otherwise that epoch fails, and its file
   stays.
 - **Test:** `adapters/export_whole::a_file_is_kept_whatever_its_receipt_says_and_the_other_epochs_are_written`.
-- **Cost:** None.
+- **Cost:** After an export without pixels, one with pixels writes nothing of a part while some of its pixels are out of reach, since the stream would
+  shrink. A model that reviewed the fix saw that. The message says to export into another folder.

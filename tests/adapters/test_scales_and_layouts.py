@@ -37,6 +37,11 @@ def test_a_scale_from_elsewhere_takes_the_place_of_the_files(path):
     assert pixels(path, calibration=calibration) == pytest.approx(100 + 20 * frames(2))
 
 
+def test_so_does_an_adu_per_ev_whose_energy_comes_from_the_file(path):
+    write_scaled(path)
+    assert pixels(path, geometry="adu_per_eV = 0.0016\n" + UNSCALED) == pytest.approx(20 * frames(2))
+
+
 def test_a_geometry_without_a_scale_does_not_make_photons_of_adu(path):
     with master(path, frames(2)) as detector:
         detector.file["entry/data/data"].attrs["units"] = "ADU"

@@ -9,6 +9,8 @@ import pytest
 
 from beamloop.control.epoch_map import PREFIX, EpochMap
 from beamloop.deploy.finishing import let_agent_finish, let_ledger_finish
+from tests.api.support import make_result, writes_for
+from tests.control.bench import Bench
 from tests.ledger.hutch import Hutch
 from tests.releases.test_opening import RELEASES, folder  # noqa: F401
 
@@ -58,3 +60,24 @@ def test_an_orderly_stop_waits_for_the_result_of_an_epoch_that_has_just_opened()
         )
 
     hutch.run(story)
+
+
+@pytest.mark.parametrize(("publishes", "least_s", "most_s"), [(True, 6, 7), (False, 3, 4)])
+def test_an_orderly_stop_waits_for_a_slow_ledger_and_not_for_a_dead_one(publishes, least_s, most_s):
+    bench = Bench()
+
+    async def publish():
+        for version in range(1, 7):
+            await bench.store.commit({}, writes_for(make_result(version, epoch=-1)))
+            await asyncio.sleep(1)
+        await bench.store.commit({}, writes_for(make_result(7, epoch=99)))
+
+    async def story():
+        host = bench.world.host("supervisor")
+        began_s = host.now()
+        if publishes:
+            host.spawn(publish())
+        await let_ledger_finish(host, bench.cluster)
+        assert least_s <= host.now() - began_s < most_s
+
+    bench.run(story)

@@ -1,51 +1,69 @@
 """The waits of an orderly stop, after which the frames that were saved before it have their epochs and results.
 
-Each is bounded, since the nodes that it waits for may be gone already.
+Each ends when nothing has come of it for a while, since the nodes that it waits for may be gone already.
 """
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, closing, suppress
+from collections.abc import AsyncGenerator
+from contextlib import aclosing, closing, suppress
 
 from beamloop.config.cluster import Cluster
 from beamloop.control.epoch_map import PREFIX, WATERMARK_KEY, EpochMap
-from beamloop.control.store import Store, open_store
+from beamloop.control.store import open_store
 from beamloop.errors import BeamloopError
 from beamloop.ledger.published import HEAD_KEY, Published
 from beamloop.net.host import Host
 
-PATIENCE_S = 3.0  # For each of the two waits.
+PATIENCE_S = 15.0  # For each of the two waits, on a machine that is slow but works.
+_SILENCE_S = 3.0
+_LAST_COMMIT_S = 0.3  # That of an agent which has just ended may still be on its way.
 _POLL_S = 0.05
 
 
 async def let_agent_finish(host: Host, cluster: Cluster) -> None:
     """Until the watermark has passed the frames that the detector has taken by now."""
-    known = EpochMap()
-    async with _for_a_while(host, cluster) as store:
-        await asyncio.sleep(cluster.instrument.counter_lag_s + 2 * _POLL_S)
-        known.apply(await store.read(keys=[WATERMARK_KEY]), None)
-        due = known.watermark
-        while due and (mark := known.watermark) and (mark.run, mark.frame) < (due.run, due.captured):
-            await asyncio.sleep(_POLL_S)
-            known.apply(await store.read(keys=[WATERMARK_KEY]), None)
+    known, due = EpochMap(), None
+    await asyncio.sleep(cluster.instrument.counter_lag_s + 2 * _POLL_S)
+    async with aclosing(_readings(host, cluster, [WATERMARK_KEY], [])) as readings:
+        async for entries in readings:
+            known.apply(entries, None)
+            if not (mark := known.watermark):
+                return
+            if (mark.run, mark.frame) >= (due := due or (mark.run, mark.captured)):
+                return
 
 
 async def let_ledger_finish(host: Host, cluster: Cluster) -> None:
-    """Until the results have reached the watermark as it is now."""
+    """Until the results have reached the watermark as it is now. An agent on another machine may carry it further."""
     known, published = EpochMap(), Published()
-    async with _for_a_while(host, cluster) as store:
-        known.apply(await store.read(prefixes=[PREFIX]), None)
-        while epoch := known.current:
-            for key, value in (await store.read(keys=[HEAD_KEY])).items():
-                published.apply(key, value)
-            due = epoch.number, known.final_end(epoch) - epoch.first_frame
-            if (result := published.current) and (result.epoch, result.edge.coverage.captured) >= due:
+    settled_s = host.now() + _LAST_COMMIT_S
+    due: tuple[int, int] | None = None
+    async with aclosing(_readings(host, cluster, [HEAD_KEY], [PREFIX])) as readings:
+        async for entries in readings:
+            if head := entries.pop(HEAD_KEY, None):
+                published.apply(HEAD_KEY, head)
+            known.apply(entries, None)
+            if not (epoch := known.current):
                 return
+            if host.now() >= settled_s:
+                due = due or (epoch.number, known.final_end(epoch) - epoch.first_frame)
+                if (result := published.current) and (result.epoch, result.edge.coverage.captured) >= due:
+                    return
+
+
+async def _readings(
+    host: Host, cluster: Cluster, keys: list[str], prefixes: list[str]
+) -> AsyncGenerator[dict[str, bytes], None]:
+    """For as long as what is under `keys` keeps changing."""
+    began_s = changed_s = host.now()
+    before: list[bytes | None] = []
+    with closing(open_store(host, cluster)) as store:
+        while host.now() < min(began_s + PATIENCE_S, changed_s + _SILENCE_S):
+            entries = None
+            with suppress(BeamloopError):
+                entries = await store.read(keys=keys, prefixes=prefixes)
+            if entries is not None:
+                if (values := [entries.get(key) for key in keys]) != before:
+                    before, changed_s = values, host.now()
+                yield entries
             await asyncio.sleep(_POLL_S)
-
-
-@asynccontextmanager
-async def _for_a_while(host: Host, cluster: Cluster) -> AsyncIterator[Store]:
-    with closing(open_store(host, cluster)) as store, suppress(BeamloopError, TimeoutError):
-        async with asyncio.timeout(PATIENCE_S):
-            yield store

@@ -179,7 +179,8 @@ class PartExporter:
         def require_all(frames: Array) -> None:
             if lacking := len(np.setdiff1d(before, frames)):
                 raise BeamloopError(
-                    f"{folder / subject.stem} holds other hits, {lacking:,} of which no node gives now, so it is kept."
+                    f"{folder / subject.stem} holds other hits, {lacking:,} of which no node gives now, so it is kept. "
+                    "An export into another folder writes those that can be had."
                 )
 
         require_all(found.frames)

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import reduce
 from pathlib import Path
 from typing import Any
@@ -51,8 +51,6 @@ def open_hdf5(
 ) -> FrameFile:
     if geometry:
         geometry.require_usual_axes()
-    if corrections == "all" and geometry and not geometry.counts_photons:
-        corrections = "offset"
     with _opened(path) as file:
         entry = nxmx.Entry(file, geometry.dataset if geometry else None)
         parts = [
@@ -82,6 +80,10 @@ def open_hdf5(
             return entry.photon_ev(events)
 
         distance, energy = believed_distance(distance_mm, geometry), believed_energy(photon_ev)
+        # What `adu_per_eV` makes of a photon shows only once the energy is known.
+        known_ev = np.ravel(energy.values)[np.isfinite(np.ravel(energy.values))]
+        if geometry and not geometry.supplied(photon_ev=next(iter(known_ev), None)).counts_photons:
+            parts = [replace(part, scale=None) for part in parts]
         daq_rec = series.beside_frames(file, "daq_rec", events)
         unit = nexus.attribute(file[series.stacks[0].name], "units").lower()
         adu_per_photon = np.nan if unit in _NOT_PHOTONS and not parts[0].scale else 1.0

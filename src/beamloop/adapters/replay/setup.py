@@ -120,5 +120,6 @@ def _scale_from(geometry: Geometry, files: list[FrameFile], folder: Path) -> Pat
     for panel in geometry.panels:
         adu_per_photon[panel.area] = panel.adu_of_a_photon(photon_ev)
     gain = adu_per_photon * 1000 / photon_ev
-    Calibration(np.zeros_like(gain), gain, photon_ev).save(folder / "calibration.npz")
+    per_photon = not any(panel.adu_per_ev for panel in geometry.panels)
+    Calibration(np.zeros_like(gain), gain, photon_ev, per_photon).save(folder / "calibration.npz")
     return Path("calibration.npz")
