@@ -8,5 +8,6 @@
 - **Fix:** Hits must be exactly the stored hits, less those in an event that have no crystal. Only frames under ice or salt get the margin. A final
   result's `indexed` is exact. The plan's first load is back as `full-disks-outwaited`, which expects the alarm of a full disk. The limit of
   `test_outbox.py` and the verdict drill have files of their own.
+- **Attempts that failed:** The first version dropped the comparison with the true crystals, as a model that reviewed it saw. Both now apply.
 - **Test:** `sim/drill_strictness::a_streak_or_hot_pixels_excuse_no_miscounted_hit` and `::no_event_excuses_a_lattice_that_a_final_result_lacks`.
 - **Cost:** None.

@@ -20,11 +20,12 @@ FRAMES = np.arange(1000)
 REAL = FRAMES % 10 == 0
 
 
-def miscounts(kind, hits, indexed):
+def miscounts(kind, hits, indexed, vetoed=0):
     """Of 100 crystals, all indexed, among 100 more frames that only the event lit up."""
     truth, saved = np.zeros(len(FRAMES), TRUTH), np.zeros(len(FRAMES), SAVED)
     truth["frame"], truth["t"], truth["crystals"] = FRAMES, FRAMES / 100, REAL
     saved["frame"], saved["copies"], saved["hit"] = FRAMES, 2, FRAMES % 5 == 0
+    saved["hit"][: 10 * vetoed] = False
     saved["outcome"] = REAL * Status.INDEXED
     edge = {"coverage": {"included": 1000, "captured": 1000}, "missing": 0, "hits": hits}
     result = {"epoch": 0, "run": 0, "first_frame": 0, "end_frame": 1000, "state": "final"}
@@ -41,6 +42,10 @@ def test_a_streak_or_hot_pixels_excuse_no_miscounted_hit(kind):
 @pytest.mark.parametrize("kind", ["ice", "streak"])
 def test_no_event_excuses_a_lattice_that_a_final_result_lacks(kind):
     assert miscounts(kind, 100, 99) == ["epoch 0 says indexed = 99, but it is 100"]
+
+
+def test_crystals_that_an_event_got_vetoed_are_missed():
+    assert "true crystals" in miscounts("hot_pixels", 90, 100, vetoed=10)[0]
 
 
 def test_the_newest_indexing_version_is_read_back():

@@ -100,6 +100,10 @@ def _miscounts(scenario: Scenario, record: Record, result: Json) -> Iterator[str
             (0, indexed[1]) if result["state"] != "final" else indexed,
         ),
     }
+    if lit.any():
+        crystals = int((truth["crystals"][stored["copies"] >= 1] > 0).sum())
+        slack = 2 + _CRYSTAL_MARGIN * crystals
+        wanted["hits, by the true crystals,"] = edge["hits"], (crystals - slack, crystals + slack)
     for name, (said, (least, most)) in wanted.items():
         if not least <= said <= most:
             yield f"epoch {result['epoch']} says {name} = {said}, but it is {least}" + f" to {most}" * (
