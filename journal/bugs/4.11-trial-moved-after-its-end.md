@@ -15,6 +15,7 @@ Any error of the callback cancels the trial.
 
 **Test.** `tests/api/test_trial_runner.py`, `tests/api/test_trial_client.py` and `tests/control/test_withdrawals_and_permits.py`.
 
-**Cost.** Each trial leaves three rejected commands in the log. The agent's head and a trial each have one more field. One case is
-left: if the cluster cannot decide a trial's move for a minute, the report says that the setting is unknown and that this move may
-still be made. It names the setting afterwards.
+**Cost.** Each trial leaves three rejected commands in the log. The agent's head and a trial each have one more field.
+
+**Attempts that failed.** The permit alone left a hole: a move that the agent had accepted just as one of two edge nodes died was
+sent when that node came back, after a report of "unknown". The agent gives such a move up after a minute.

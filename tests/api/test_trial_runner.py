@@ -178,6 +178,28 @@ def test_a_report_names_no_setting_while_a_move_is_undecided(bench, outage_s):
     bench.run(story)
 
 
+def test_a_move_that_was_undecided_at_the_report_is_not_made_afterwards(bench):
+    async def story():
+        await bench.at_new()
+        submit = bench.services.steering.submit
+
+        async def into_an_outage(command, sender):
+            if command.id == "try-t-back":
+                bench.services.steering.submit = submit
+                bench.world.kill("edge1")
+            return await submit(command, sender)
+
+        bench.services.steering.submit = into_an_outage
+        await bench.cancel()
+        await bench.until(lambda: bench.trial.state == "ended", 90)
+        assert (bench.trial.kept, bench.positions) == ("unknown", [5.0])
+        bench.world.start("edge1")
+        await bench.until(lambda: bench.trial.setting)
+        assert [it for it in bench.positions if it is not None] == [5.0]
+
+    bench.run(story)
+
+
 @pytest.mark.parametrize(("rest_s", "kept"), [(10, "old"), (70, "new")])
 @pytest.mark.parametrize(("fault", "cure"), [("kill", "start"), ("pause", "resume")])
 def test_it_goes_back_after_the_loss_of_its_process_unless_the_knobs_have_rested(

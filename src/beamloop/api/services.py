@@ -58,5 +58,5 @@ class Services:
         try:
             async with asyncio.timeout(LEDGER_ANSWERS_WITHIN_S), self._ledger_room:
                 return await ledger.call(query, answer, timeout_s=LEDGER_ANSWERS_WITHIN_S)
-        except TimeoutError:
+        except (TimeoutError, Unreachable):
             raise Unreachable("The ledger is busy or not answering. Try again.") from None
