@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from beamloop.api.services import Services
 from beamloop.api.trial_course import Course
 from beamloop.api.trial_wording import with_report
+from beamloop.control.agent.rules import LATEST_RETURN_S
 from beamloop.control.instrument import Setting
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.ledger.queries import StayAnswer, StayQuery
@@ -30,13 +31,12 @@ CLIENT_SILENCE_S = 3.0
 SAVE_EVERY_S = 0.4
 POLL_S = 0.05
 SLACK_S = 1.0  # Of the time limit, for a last move that is slower than the others.
-LATEST_RETURN_S = 60.0  # Of rest. After longer, people have got used to the setting, and no move is expected.
 ASK_AGAIN_S = 1.0  # After a last move was rejected, though its epoch was the current one.
 CLUSTER_PATIENCE_S = 5.0  # For the report, beyond the time that a move may take.
 RESULTS_WITHIN_S = 1.0  # The report waits so long for the results to show its epoch.
 _RESTARTED = "The detector restarted, or its frames could not be placed."
 _UNVOUCHED = "The agent could not vouch for the setting for a moment."
-_UNDECIDED = "A move is undecided, and may still be made once the cluster is well."
+_UNDECIDED = "The cluster could not decide a move in time."
 
 
 class _Ended(Exception):
@@ -246,10 +246,7 @@ class TrialRunner:
                 while (shown := feed.held()) and shown.epoch < here.number:
                     await feed.news(POLL_S)
         kept = self._course.kept(here)
-        reason = trial.reason.replace(_UNDECIDED, "The cluster could not decide a move in time.")
-        self._trial = replace(
-            trial, state="ended", kept=kept, setting=here.setting, epoch=here.number, reason=reason
-        )
+        self._trial = replace(trial, state="ended", kept=kept, setting=here.setting, epoch=here.number)
         while True:
             with suppress(Unreachable):
                 await self._save()
