@@ -11,7 +11,7 @@ import pytest
 from beamloop.refine.review import Review
 from benchmarks.verdicts.cases import ODD_SPEED, ODD_TRUST
 from benchmarks.verdicts.watch import play
-from tests.refine.books import GRID
+from tests.refine.books import GRID, Hand, flags
 from tests.verdicts.test_drift import go_on, level, stay
 
 CASES = {case.name: case for case in ODD_TRUST + ODD_SPEED}
@@ -73,3 +73,12 @@ def test_a_call_stands_while_the_change_is_likely_though_no_longer_sure():
     swings = 0.16 * np.exp(0.35 * np.cos(np.arange(200) * GRID.slice_s * 2.5))
     assert hand.report().verdict.hit_rate == "better"
     assert {go_on(hand, each).verdict.hit_rate for each in np.split(swings, 100)} == {"better"}
+
+
+def test_a_tenfold_change_is_called_against_a_short_stay_with_few_hits():
+    for seed in range(10):
+        review = Review(GRID)
+        for number, (share, seconds) in enumerate([(0.003, 0.5), (0.0013, 1.4), (0.016, 6)]):
+            hand = Hand(review, number, number * 1_000_000)
+            hand.capture(flags(share, seconds, [seed, number]))
+        assert hand.report().verdict.hit_rate == "better"

@@ -27,7 +27,9 @@ CHANGE_ODDS, INTERVAL_ODDS = 20.0, 100.0
 # `Standard.effect`. The broadest part is for counts so small that errors dwarf the rest. Changes between the small
 # and the twofold look most like a rough jet, so a test that is to be quick for a twofold change lets them wait.
 _ANYWHERE = np.array([(0.3, 0, 0.2), (0.55, 0, 1), (0.15, 0, 4)])
-_AT_THE_EFFECT = np.array([(0.02, 0, 0.2), (0.02, 0, 1), (0.77, 1, 0.07), (0.11, 1.9, 0.45), (0.08, 0, 4)])
+_AT_THE_EFFECT = np.array(
+    [(0.02, 0, 0.2), (0.02, 0, 1), (0.76, 1, 0.07), (0.09, 1.9, 0.45), (0.08, 3.3, 1), (0.03, 0, 4)]
+)
 # Of the weight of one normal distribution of a mixture. Leaving one out of the alternatives only makes a call harder.
 _NEGLIGIBLE, _NEGLIGIBLE_ELSEWHERE = 1e-6, 1e-3
 _FURTHEST = 30.0  # Of a limit from the value.
