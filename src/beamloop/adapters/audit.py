@@ -110,7 +110,7 @@ async def audit_records(
         mark = due or epoch_map.watermark
         unplaced = [
             str(it)
-            for it in await find_unplaced(ranges, epochs, _STRETCH_FRAMES)
+            for it in await find_unplaced(ranges, epochs, _STRETCH_FRAMES, BatchSet())
             if stopped or (mark and (it.run, it.first_frame) < (mark.run, mark.frame))
         ]
     parts = [part for epoch in epochs for part in parts_of(epoch, PART_FRAMES)]

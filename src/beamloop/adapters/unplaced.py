@@ -9,6 +9,7 @@ import numpy as np
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Kind, RowFlag
 from beamloop.storage.batch import Lot
+from beamloop.storage.batchset import BatchSet
 from beamloop.storage.frame_range import RangeReader
 from beamloop.storage.protocol import AskRange
 
@@ -27,9 +28,14 @@ class Stretch(NamedTuple):
         return f"frames {self.first_frame:,} to {self.end_frame - 1:,} of run {self.run}"
 
 
-async def find_unplaced(ranges: RangeReader, epochs: Sequence[Epoch], most_frames: int) -> list[Stretch]:
-    """`epochs` are all of `ended_epochs`. A stretch never crosses a multiple of `most_frames`."""
-    return [it for gap in _gaps(epochs) for it in await _stretches_in(ranges, gap, most_frames)]
+async def find_unplaced(
+    ranges: RangeReader, epochs: Sequence[Epoch], most_frames: int, unread: BatchSet
+) -> list[Stretch]:
+    """`epochs` are all of `ended_epochs`. A stretch never crosses a multiple of `most_frames`.
+
+    Batches that a node lists and none gives are added to `unread`.
+    """
+    return [it for gap in _gaps(epochs) for it in await _stretches_in(ranges, gap, most_frames, unread)]
 
 
 def _gaps(epochs: Sequence[Epoch]) -> Iterator[AskRange]:
@@ -42,7 +48,9 @@ def _gaps(epochs: Sequence[Epoch]) -> Iterator[AskRange]:
     yield AskRange(*after, _HIGHEST, _HIGHEST)
 
 
-async def _stretches_in(ranges: RangeReader, gap: AskRange, most_frames: int) -> list[Stretch]:
+async def _stretches_in(
+    ranges: RangeReader, gap: AskRange, most_frames: int, unread: BatchSet
+) -> list[Stretch]:
     found: dict[tuple[int, int], Stretch] = {}
 
     def take(lot: Lot) -> None:
@@ -61,5 +69,7 @@ async def _stretches_in(ranges: RangeReader, gap: AskRange, most_frames: int) ->
                 with_hits |= before.with_hits
             found[run, place] = Stretch(run, first, end, with_hits)
 
-    await ranges.read(await ranges.locate(gap), take)
+    held = await ranges.locate(gap)
+    listed = BatchSet.union(held.values())
+    unread.update(listed - await ranges.read(held, take))
     return sorted(found.values())

@@ -114,7 +114,9 @@ class Source:
         """The hits that are stored by now and lie in no epoch. A running cluster first gets time to place them."""
 
         async def look() -> list[Stretch]:
-            found = await find_unplaced(self._ranges, ended_epochs(self.map, self.results), most_frames)
+            found = await find_unplaced(
+                self._ranges, ended_epochs(self.map, self.results), most_frames, self.unread
+            )
             self._note_silence()
             return [it for it in found if it.with_hits]
 
