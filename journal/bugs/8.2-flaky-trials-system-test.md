@@ -12,11 +12,15 @@ that took about 185% of them, and results came every quarter of a second with ag
    words that were untrue: frames were being counted.
 2. The test that pauses the centre left its backlog to the tests after it. While that was being indexed on the same two cores,
    results stayed stale for seconds, and a refusal was right.
+3. A stop that is rejected as outdated ends a trial, and is sent again. If that took long, it opened an epoch after the report.
 
-**Fix.** A trial begins on the next fresh result, and is refused if none comes within 2 s. The test's demo is still sized for two
-cores, but may run on all. The test that pauses the centre ends once the backlog is done. No assertion or limit has changed.
+**Fix.** The report waits for such a stop.
+A trial begins on the next fresh result, and is refused if none comes within 2 s. The test's demo is still sized for two
+cores, but may run on all, as does that of the other tests of the page and of Bluesky.
+The test that pauses the centre ends once the backlog is done. No assertion or limit has changed.
 
-**Test.** `tests/api/test_trial_client.py`, `test_a_trial_is_refused_if_results_stay_stale_and_not_if_one_is_late`.
+**Test.** `tests/api/test_trial_client.py`, `test_a_trial_is_refused_if_results_stay_stale_and_not_if_one_is_late`;
+`tests/api/test_trial_runner.py`, `test_the_report_names_the_epoch_of_a_stop_that_had_to_be_sent_again`.
 
 **Cost.** The refusal of a trial for stale results takes 2 s.
 

@@ -249,6 +249,17 @@ def test_a_rejected_command_ends_it_though_its_process_hears_nothing_of_that(ben
     bench.run(story)
 
 
+def test_the_report_names_the_epoch_of_a_stop_that_had_to_be_sent_again(bench):
+    async def story():
+        await bench.at_new()
+        assert (await bench.send(epoch=0, stop=True)).status == "rejected"
+        await asyncio.sleep(2)
+        stopped = await bench.change(stop=True)
+        assert (await bench.ended(), bench.trial.epoch) == (("interrupted", "new"), stopped.number)
+
+    bench.run(story)
+
+
 @pytest.mark.parametrize(("target", "end"), [(5.0, ("failed", "old")), (7.0, ("interrupted", "other"))])
 def test_only_a_knob_that_is_elsewhere_is_blamed_on_a_hand(bench, target, end):
     async def story():

@@ -36,6 +36,12 @@ class Course(AgentRecord):
         return self.head.permit.allows(self._id)
 
     @property
+    def expects_stop(self) -> bool:
+        """A stop has ended the trial by being rejected as outdated, so its sender is about to send it again."""
+        was_stopped = self.head.permit.interruption.endswith(" sent Stop.")
+        return was_stopped and self._is_own(self.epochs[-1].cause)
+
+    @property
     def interference(self) -> str:
         """Why the knobs are to be left alone, or nothing.
 

@@ -33,6 +33,7 @@ POLL_S = 0.05
 SLACK_S = 1.0  # Of the time limit, for a last move that is slower than the others.
 ASK_AGAIN_S = 1.0  # After a last move was rejected, though its epoch was the current one.
 CLUSTER_PATIENCE_S = 5.0  # For the report, beyond the time that a move may take.
+STOP_AGAIN_WITHIN_S = 5.0  # It opens an epoch, which the report is to name.
 RESULTS_WITHIN_S = 1.0  # The report waits so long for the results to show its epoch.
 _RESTARTED = "The detector restarted, or its frames could not be placed."
 _UNVOUCHED = "The agent could not vouch for the setting for a moment."
@@ -258,9 +259,12 @@ class TrialRunner:
         mark = replace(self._command(END, {}), epoch=self._request.epoch)
         while (await self._submit(mark)).status == "unknown":
             await asyncio.sleep(POLL_S)
-        while not (await self._read() and (here := self._course.resting)):
+        course, stop_due_s = self._course, self._host.now() + STOP_AGAIN_WITHIN_S
+        while True:
+            here = course.resting if await self._read() else None
+            if here and not (course.expects_stop and self._host.now() < stop_due_s):
+                return here
             await asyncio.sleep(POLL_S)
-        return here
 
     async def _read_stays(self) -> NoReturn:
         alternation = self._alternation
