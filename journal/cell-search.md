@@ -32,6 +32,6 @@ after the correction. With the centre 10 pixels and the distance 2% off, 51 of 5
 
 ## Limits
 
-- The same labelling bias is why a strain under 0.7% counts as symmetry. A lattice within about 0.5% or 0.3 degrees of a higher one is reported as the higher one.
+- The same labelling bias is why a strain under 0.7% counts as symmetry, [unless nearly every crystal shows it](bugs/7-nearly-symmetric-cells.md). Otherwise a lattice within about 0.5% or 0.3 degrees of a higher one is reported as the higher one.
 - A lattice is not a space group: tetragonal P says nothing about screw axes or the Laue class.
 - Edges from 10 to 420 angstrom are sought. Those over 200 were not in the benchmark.

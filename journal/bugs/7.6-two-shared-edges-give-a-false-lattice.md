@@ -5,7 +5,8 @@
 - **Cause:** Such a crystal's peaks lie on the rows of the given lattice, but anywhere along them. Two indices of three are strong evidence against
   "no lattice", and the fit widened its errors until every peak was a member. Both guards looked only at peaks that were not members, so they saw none.
 - **Fix:** `indexing/rows.py` weighs the lattice against each of its 13 shortest families of rows, and asks for a log ratio of 7, plus 0.05 for each peak on the
-  rows. It replaces the guard that counted stray peaks. The cell search and the second form needed no change of their own.
+  rows. It replaces the guard that counted stray peaks. The cases passed with that alone. But the cell search still stopped at 200 Å
+  when a false cell explained 2 to 5 stills of 40, and gave no cell for 9 of 18 sets with an edge over 300 Å. It stops only at a cell that indexes 30%, and finds 36 of 36.
 - **Test:** `science/false_lattices`.
 - **Cost:** Crystals whose third index is no better than chance are lost, although the old answer was right when the given cell was. See the table.
 
@@ -28,3 +29,6 @@ peaks. Some are the true lattice, held 3 to 5% off by the restraint towards the 
 
 Other bars were tried on the old indexer's answers. A log ratio of 3 let a fifth of the false lattices through, and 5 about 8%. With 5 plus 0.2 a peak, the
 last row fell to 37.
+
+**Open:** a given cell with a doubled edge indexes every crystal, with even indices only. We did not refuse that, since a weak still of a crystal with a
+pseudo-translation looks the same, and would be lost. The expected failure is `a_cell_with_a_doubled_edge_gives_no_false_lattice`.

@@ -75,6 +75,36 @@ def test_an_edge_of_350_angstrom_is_found():
     assert not found.correction_mm.any()
 
 
+@pytest.mark.parametrize("pixels", [0, 8])
+def test_a_short_cell_that_fits_a_few_stills_does_not_end_the_search(pixels):
+    (found,) = find_cells([it for it, _ in off_centre(LONG, pixels)], 0.075)
+    assert patterns.is_same_lattice(found.cell, LONG)
+
+
+def off_centre(cell, pixels):
+    random, error_mm = np.random.default_rng(0), pixels * 0.075 * np.array([0.6, 0.8, 0])
+    drawn = (patterns.crystal(random, cell, 80, 3.5, 0.002, 3e-4, 1e-4) for _ in range(50))
+    return [(patterns.on_detector(q, 250, error_mm), truth) for q, truth in drawn]
+
+
+@pytest.mark.parametrize("pixels", [8, 12])
+def test_a_wrong_centre_seldom_gives_a_false_lattice(pixels):
+    assert false_lattices(THAUMATIN, [(it.q(), truth) for it, truth in off_centre(THAUMATIN, pixels)]) <= 4
+
+
+@pytest.mark.xfail(
+    strict=True, reason="A centre that is off by a lattice spacing passes for a strain of 2 to 3%."
+)
+def test_a_centre_that_is_off_by_a_spacing_gives_no_strained_lattice():
+    frames = [(it.q(), truth) for pixels in (8, 12, 20) for it, truth in off_centre(LONG, pixels)]
+    assert false_lattices(LONG, frames) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="Peak positions alone never contradict a cell with a doubled edge.")
+def test_a_cell_with_a_doubled_edge_gives_no_false_lattice():
+    assert false_lattices(replace(THAUMATIN, c=300), stills(THAUMATIN, 20)) <= 1
+
+
 def test_a_second_form_that_differs_only_in_its_long_edge_is_found():
     other = replace(THAUMATIN, c=130)
     (found,) = find_cells(hits(THAUMATIN, 30, 4) + hits(other, 20, 5), 0.075, [THAUMATIN])

@@ -9,6 +9,7 @@ from beamloop.errors import InputError
 from beamloop.science.cell import Cell
 from beamloop.science.cell_search.bravais import conventional_cell
 from beamloop.science.cell_search.one_still import FEWEST_PEAKS, SHELLS_A, guess_lattice
+from beamloop.science.cell_search.symmetry import most_false_strain
 from beamloop.science.geometry_refinement import estimate_geometry
 from beamloop.science.geometry_refinement.joint_fit import fit_jointly
 from beamloop.science.geometry_refinement.pattern import (
@@ -30,10 +31,9 @@ _SEARCHES = (200.0, 24), (SHELLS_A[-1], 8)  # In turn: the longest vector, and t
 _FRAMES_TO_TEST = 40
 _VOLUME_THAT_FITS_ANYTHING = 3e8  # In cubic angstrom: the lattice points lie as close as the peaks' errors.
 _AGREEING_GUESSES = 3  # Once this many frames have given the best cell, no more are asked.
+_CONVINCING_SHARE = 0.3  # Of the frames that a cell is tested on.
 _CONVINCING_CRYSTALS = 6  # Fewer must also explain most of their peaks.
 _LEAST_SHARE = 0.06  # Of the hits. Fewer may be the luck of a wrong cell.
-# A strain below the first hides no lower symmetry from us. The second adds the error of a mean of few crystals.
-_SYMMETRY_STRAIN, _CRYSTAL_STRAIN = 0.007, 0.012
 
 
 class FoundCell(NamedTuple):
@@ -87,13 +87,13 @@ def _best_guess(patterns: list[Pattern], *, trust_centre: bool) -> Cell | None:
     for longest_a, frames in _SEARCHES:
         for basis in _guesses(to_guess_from[:frames], longest_a):
             if best and _agrees(best, basis):
-                if (agreeing := agreeing + 1) >= _AGREEING_GUESSES and _explains_most(best.indexed):
+                if (agreeing := agreeing + 1) >= _AGREEING_GUESSES and _ends_the_search(best, len(views)):
                     break
             elif not any(_agrees(it, basis) for it in candidates) and (new := _tested(basis, views)):
                 candidates.append(new)
                 if (best := _chosen(candidates)) is new:
                     agreeing = 1
-        if best and _explains_most(best.indexed):
+        if best and _ends_the_search(best, len(views)):
             break
     return best.indexer.cell if best else None
 
@@ -104,6 +104,11 @@ def _chosen(candidates: list[_Candidate]) -> _Candidate:
     smaller = [it for it in candidates if _volume(it.indexer.cell) < 0.6 * _volume(best.indexer.cell)]
     good = [it for it in smaller if _explains_most(it.indexed) and _evidence(it) > _evidence(best) / 3]
     return max(good, key=_evidence, default=best)
+
+
+def _ends_the_search(best: _Candidate, frames: int) -> bool:
+    """A cell with the two short edges of a long one explains the few stills that show little of the third."""
+    return len(best.indexed) >= _CONVINCING_SHARE * frames and _explains_most(best.indexed)
 
 
 def _explains_most(indexed: Indexed) -> bool:
@@ -157,11 +162,9 @@ def _refined(cell: Cell, patterns: list[Pattern]) -> tuple[Cell, Indexed]:
     for first in True, False:
         if not indexed:
             break
-        # Each crystal takes the labelling of its axes that fits best, which turns any error into a false asymmetry.
         basis = _mean_basis(indexed, cell, free_distance=first and len(indexed) >= 10)
-        cell = conventional_cell(
-            basis, float(np.hypot(_SYMMETRY_STRAIN, _CRYSTAL_STRAIN / np.sqrt(len(indexed))))
-        )
+        crystals = cell.to_primitive @ np.array([crystal.basis for _, crystal in indexed])
+        cell = conventional_cell(basis, most_false_strain(basis, crystals))
         indexed = index_all(patterns if first else [it for it, _ in indexed], Indexer(cell, max_crystals=1))
     return cell, indexed
 

@@ -13,6 +13,7 @@ from beamloop.science.cell import Cell, cell_parameters
 from beamloop.science.indexing.algebra import Floats
 
 TOLERANCE = 0.025  # How far an edge of the given cell may be from the crystal's.
+EXACT_STRAIN = 1e-3  # A cell that is this close to a symmetry has it.
 _SHAPES = 512
 
 # Standard deviations of the strain between the given cell and a crystal's.
@@ -46,7 +47,7 @@ class Lattice:
     def __init__(self, cell: Cell) -> None:
         primitive = cell.to_primitive @ cell.basis
         self.reduced = reduced_basis(primitive)
-        rotations = near_symmetries(self.reduced, 1e-3)
+        rotations = near_symmetries(self.reduced, EXACT_STRAIN)
         symmetric = _symmetric_strains(self.reduced, rotations)
         strained = self.reduced @ (np.eye(3) + _draw_strains(symmetric))
         routes = [_route(order, strained) for order in _orders(self.reduced, rotations)]
@@ -72,9 +73,14 @@ def reduced_basis(basis: Floats) -> Floats:
     return np.asarray(change @ basis * np.sign(np.linalg.det(change)))
 
 
-def strain_size(bases: Floats, reference: Floats) -> Floats:
+def strain_tensors(bases: Floats, reference: Floats) -> Floats:
+    """The tensor that gives `reference` the shape of each basis, in the frame of `reference`."""
     change = np.linalg.inv(reference) @ bases
-    return np.asarray(np.linalg.norm(change @ change.transpose(0, 2, 1) - np.eye(3), axis=(1, 2)) / 2)
+    return np.asarray((change @ change.mT - np.eye(3)) / 2)
+
+
+def strain_size(bases: Floats, reference: Floats) -> Floats:
+    return np.asarray(np.linalg.norm(strain_tensors(bases, reference), axis=(1, 2)))
 
 
 def near_symmetries(reduced: Floats, strain: float) -> Floats:
