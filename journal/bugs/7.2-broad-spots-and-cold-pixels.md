@@ -7,8 +7,9 @@
   candidates. The background is clipped from below too, but only under zero, so that shadows still show. Pixels under the frame's floor count as masked
   for peak finding, and are stored unchanged.
 - **Test:** `science/hidden_spots::broad_spots_are_found_once_and_are_no_streak` and `::pixels_far_below_zero_hide_no_spots_make_none_and_are_stored`.
-- **Effect on the real thaumatin frames:** 484, 1,678 and 1 peaks became 489, 1,721 and 1. Those on the lattice rose from 477 and 1,638 to 482 and 1,682.
+- **Effect on the real thaumatin frames:** 484, 1,678 and 1 peaks became 488, 1,721 and 1. Those on the lattice rose from 477 and 1,638 to 481 and 1,682.
   Recall and false peaks on 13 made-up backgrounds did not change, but for 0.530 to 0.537 with weak, broad spots.
-- **Cost:** On a busy machine, the mean of those three frames rose from 8 to 17 ms, and a frame with two broad streaks from 4 to 13 ms. Uneven
-  backgrounds cost a tenth more. On plain frames the difference was within the noise.
+- **Cost:** Side by side on a busy machine, the mean of those three frames rose from 10 to 21 ms, and a frame with two broad streaks from 8 to 17 ms.
+  On plain and shadowed frames the difference was within the noise. The first compilation takes a sixth longer.
 - **Attempts that failed:** Taking the radial scan's candidates on an uneven background too. The bright side of a shadow gave so many that a frame took 280 ms.
+  Asking for a contrast of only a tenth: a background mottled by 10% gave 13 false peaks a frame.

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from scipy.ndimage import gaussian_filter
 
 import beamloop
 from beamloop.config.detector import Thresholds
@@ -60,6 +61,12 @@ def test_broad_spots_are_found_once_and_are_no_streak(rng, mean, width):
     distance, false = match(records.details, at, width)
     assert np.mean(distance < width / 2) > 0.85 and false <= 1 and len(records.details) <= len(at) + 1
     assert not records.rows["flags"][0] & RowFlag.STREAK
+
+
+def test_a_mottled_background_is_no_pattern_of_broad_spots(rng):
+    mottle = gaussian_filter(rng.normal(size=GEOMETRY.shape), 5)
+    frames = rng.poisson(30 * WATER * (1 + 0.1 * mottle / mottle.std()), (4, *GEOMETRY.shape))
+    assert max(map(len, beamloop.Reducer(GEOMETRY).find_peaks(frames))) <= 4
 
 
 @pytest.mark.parametrize("mean", [WATER, 10 * WATER * SHADOW], ids=["water", "shadow"])

@@ -21,7 +21,7 @@ _BLOCK_SIDES = 3, 5, 8  # In pixels. Each suits spots whose standard deviation i
 _REACH = 4  # In blocks, from the middle one.
 _RIM = _REACH - 1  # Where the boxes of 3 x 3 blocks lie that the middle box is compared with.
 _LEAST_RIM_BOXES = 15  # Of 24.
-_LEAST_CONTRAST = 0.1  # Of the background. A detector's response is not flatter than that.
+_LEAST_CONTRAST = 0.25  # Of the background. A mottled one, or an uneven response, makes lower islands.
 _EXCESS, _MEAN, _VARIANCE, _COUNT, _TOP = range(5)
 
 
