@@ -60,3 +60,9 @@ def test_a_damaged_body_with_a_good_checksum_is_a_message_or_corrupt(position, n
 def test_an_oversized_packet_is_refused_from_its_header_alone():
     with pytest.raises(Corrupt, match="over the limit"):
         wire.bytes_after(wire._FIELDS.pack(b"BL", wire.VERSION, 0, 10, wire.MAX_PAYLOAD_BYTES + 1))
+
+
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_a_packet_of_an_earlier_release_is_refused_with_the_remedy(version):
+    with pytest.raises(Corrupt, match="Install the same release"):
+        wire.bytes_after(wire._FIELDS.pack(b"BL", version, 0, 10, 0))
