@@ -71,7 +71,8 @@ class Alternation:
         old, new = self._stays[False][-1], self._stays[True][-1]
         if _counts(old) and _counts(new):
             pair_s = 2 * (turn.stay_s + self._move_s)
-            self._yields.add(yield_of(old), yield_of(new), pair_s)
+            shared = min(it.scattered / it.captured for it in (old, new))
+            self._yields.add(yield_of(old, shared), yield_of(new, shared), pair_s)
             if (before := resolution_of(old)) and (after := resolution_of(new)):
                 self._resolutions.add(before, after, pair_s)
             self.pairs += 1
@@ -138,15 +139,16 @@ def winner_of(verdict: Verdict) -> Literal["old", "new"] | None:
     return "new" if "better" in calls else "old"
 
 
-def yield_of(stay: Stay) -> Reading:
-    """An unanswered hit may be indexed or not, and so may a frame that went missing by itself."""
+def yield_of(stay: Stay, shared_loss: float = 0.0) -> Reading:
+    """An unanswered hit may be indexed or not, and so may scattered loss beyond the share that both stays suffered."""
     unanswered = stay.sampled - stay.answered
     least, most = 0.0, 1.0
     if stay.sampled:
         least, most = stay.indexed / stay.sampled, (stay.indexed + unanswered) / stay.sampled
-    frames = stay.usable + stay.scattered
+    suspects = max(stay.scattered - shared_loss * stay.captured, 0.0)
+    frames = stay.usable + suspects
     value = max(stay.hits * (least + most) / 2, 0.5) / stay.usable
-    return Reading(value, stay.hits * least / frames, (stay.hits * most + stay.scattered) / frames)
+    return Reading(value, stay.hits * least / frames, (stay.hits * most + suspects) / frames)
 
 
 def resolution_of(stay: Stay) -> Reading | None:

@@ -22,10 +22,7 @@ BOLDNESS = np.array([0.4, 1.0, 2.5])[:, None]  # A gambler's purses: the stake f
 MOST_STAKED = 0.95  # So that one step of the jet cannot ruin a gambler.
 # The ratio itself may swing about its mean, by this many usual errors and over one of these times.
 SWING_ERRORS, SWING_TIMES_S = 3.0, (3.0, 30.0)
-SWING_WEIGHTS = [0.2, 1.0]  # A quick swing soon shows itself.
-SWING_ODDS = (
-    6.5  # How much likelier the pairs must be if the mean lies elsewhere, for a ratio to be ruled out.
-)
+SWING_ODDS = 15.0  # How much likelier the pairs must be if the mean lies elsewhere, to rule a ratio out.
 SWING_WITH_EFFECT = 0.1  # The weight of each such swing beside a real effect, where none has 1.
 _SCATTERS = np.geomspace(0.1, 10, 14)  # Of one pair, in usual errors.
 
@@ -101,13 +98,14 @@ class RatioTest:
             fits.append(
                 ((np.log(weights).sum(axis=1) - np.log(information) - misfit) / 2, mean, 1 / information)
             )
-        fit, means, variances = np.array(fits).transpose(1, 0, 2)[..., None]
+        fit, means, variances = np.array(fits).transpose(1, 0, 2)
+        likelihood, swings = np.exp(fit - fit.max()), np.arange(len(fit))[:, None] > 0
 
-        def density(weights: list[float], more_variance: float) -> Floats:
-            total = variances + more_variance
-            each = np.exp(fit - fit.max() - (means - LOG_RATIOS) ** 2 / total / 2) / np.sqrt(total)
-            return np.asarray(np.dot(weights, each.sum(axis=1)))
+        def density(weights: Floats, more_variance: float) -> Floats:
+            kept = weights > 1e-3 * weights.max()
+            total = variances[kept][:, None] + more_variance
+            squares = (means[kept][:, None] - LOG_RATIOS) ** 2 / total
+            return np.asarray(weights[kept] @ (np.exp(-np.minimum(squares / 2, 300)) / np.sqrt(total)))
 
-        here = density([0.0, *SWING_WEIGHTS], 0.0)
-        elsewhere = density([1.0] + [SWING_WITH_EFFECT] * len(SWING_TIMES_S), (2 * size) ** 2)
-        return np.asarray(LOG_RATIOS[SWING_ODDS * here > elsewhere])
+        elsewhere = density(likelihood * np.where(swings, SWING_WITH_EFFECT, 1), (2 * size) ** 2)
+        return np.asarray(LOG_RATIOS[SWING_ODDS * density(likelihood * swings, 0.0) > elsewhere])
