@@ -106,14 +106,14 @@ def test_a_setting_without_a_jet_is_undecided_within_the_limits_and_the_report_s
     assert moves + 1 <= 9
     ended = Trial(TrialRequest("t", 0), {"x": 1}, {"x": 2}, "ended", verdict=trial.verdict, kept="old")
     report = " ".join(with_report(ended).report)
-    assert report.startswith("Undecided")
+    assert report.startswith("x=2 is undecided")
     assert "At the new setting, 100% of the frames had no beam or jet" in report
 
 
 def test_an_ended_trial_never_says_that_it_is_too_early():
     verdict = Verdict(0, resolution="same", headline="Too early to tell")
     ended = Trial(TrialRequest("t", 0), {"x": 1}, {"x": 2}, "ended", verdict=verdict, kept="old")
-    assert with_report(ended).report[0] == "Undecided (x=2 against x=1)"
+    assert with_report(ended).report[0] == "x=2 is undecided against x=1; kept x=1"
 
 
 def test_nothing_is_moved_for_an_answer_that_cannot_come_in_time():
