@@ -264,6 +264,9 @@ ODD_TRUST = [
     Case("on or off, stays of 2.5 s", _jet(flicker_s=0.1, seconds=2.5), hit_probs=(0.2,), rate_hz=2000),
     Case("the same yield, behind the dip", _jet(**_DIP), more_hits_only, hit_probs=_BELOW_HALF),
     Case("the first move to halve it for a moment", _jet(), dip, **_FIRST),
+    Case("20% over 4 s, afresh", _jet(sigma=0.2, tau_s=4, afresh=True)),
+    Case("the first move to halve it for 3 s", _jet(upset_s=(3, 3)), dip, **_FIRST),
+    Case("the first move to roughen a drifting jet", _real(**_LCLS, longest_s=0), roughen_and_slow, **_FIRST),
     Case("the move roughens the jet", _jet(), roughen, share=2),
     Case("the move roughens a slow jet", _jet(tau_s=3), roughen, share=2),
     *(
