@@ -9,7 +9,9 @@
   demo stops its lanes first. The tables list unpublished epochs.
 - **Test:** `ledger/audit::an_epoch_that_no_ledger_has_reached_is_named`, which replaces the test that 6237a3b added, the two after it, and
   `deploy/up::an_orderly_stop_waits_for_the_result_of_an_epoch_that_has_just_opened`.
-- **Attempts that failed:** The first waits gave up at the first call to the store that timed out, and after 3 s whatever the progress. On an overloaded machine the
-  demo's audit then failed by 70 frames. They now go on for up to 15 s each, while the store shows progress.
+- **Attempts that failed:** The demo's audit still failed now and then, by one beat's frames. The waits were blamed first, and now go on for up to 15 s
+  each while the store shows progress. The true cause was the fix of 6.2: it applied a watermark that the edge nodes had kept and the ending agent had
+  never committed. The witness is now applied only where it shows the store to be old
+  (`adapters/export_whole::a_watermark_that_was_kept_but_never_committed_is_not_held_against_the_results`).
 - **Cost:** A stop takes a few tenths of a second longer, and up to 6 s longer if the store or the ledger is gone. `audit` exits with 1 on a cluster
   that was stopped while frames flowed.

@@ -18,11 +18,12 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.file import read_cluster, write_cluster
-from beamloop.control.epoch_map import INHERITED, epoch_key, geometry_writes, map_writes
+from beamloop.control import keeping
+from beamloop.control.epoch_map import INHERITED, WATERMARK_KEY, epoch_key, geometry_writes, map_writes
 from beamloop.control.store.sqlite import SqliteFile
 from beamloop.deploy.waking import keepers_of, moved, reading_address
 from beamloop.ledger.published import decode_result, result_key
-from beamloop.model.epochs import Epoch
+from beamloop.model.epochs import Epoch, Watermark
 from beamloop.model.records import PEAK, ROW, Kind, Records, RowFlag
 from beamloop.net.access import host_in
 from beamloop.storage.client import LogClient
@@ -233,3 +234,18 @@ def test_unplaced_hits_lose_their_file_once_a_last_transition_has_taken_them(fol
     with_store(folder, map_writes([following], None) | lengthened)
     run(folder, "export")
     assert "400" in exported_hits(folder / "export") and not unplaced_in(folder / "export")
+
+
+def test_a_watermark_that_was_kept_but_never_committed_is_not_held_against_the_results(folder):
+    with closing(SqliteFile(folder / "data/store0/control.sqlite")) as store:
+        stored = store.load()
+    last, result = msgspec.json.decode(stored[epoch_key(4)], type=Epoch), decode_result(stored[result_key(4)])
+    still_open = {result_key(4): msgspec.msgpack.encode(replace(result, state="open", end_frame=None))}
+    with_store(folder, map_writes([replace(last, end_frame=None)], None) | still_open)
+    mark = msgspec.json.decode(stored[WATERMARK_KEY], type=Watermark)
+    text = msgspec.json.encode(
+        replace(mark, frame=mark.frame + 5, captured=mark.frame + 5, beat=mark.beat + 1)
+    )
+    for edge in "edge0", "edge1":
+        (folder / "data" / edge / "watermark").write_bytes(b"%s %s\n" % (keeping._checksum(text), text))
+    assert "agree with the stored records" in run(folder, "audit")

@@ -135,8 +135,10 @@ async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
     with closing(Witness(host, cluster.nodes("edge"))) as witness, suppress(Unreachable, Corrupt):
         testimony, _ = await witness.gather()
         changes = [entry.writes for entry in testimony.after(int(entries.get(SEQUENCE_KEY, 0)))]
-        for writes in *changes, epoch_map.map_writes([], testimony.watermark):
-            snapshot.map.apply(_of_the_map(writes), None)
+        # Even a sound store may lack the change and the watermark that were on their way when the agent ended.
+        if len(changes) > 1 or not (mark := snapshot.map.watermark) or mark.beat < testimony.committed_beat:
+            for writes in *changes, epoch_map.map_writes([], testimony.watermark):
+                snapshot.map.apply(_of_the_map(writes), None)
     return snapshot
 
 
