@@ -6,6 +6,9 @@ import pytest
 
 SHARED = Path(__file__).parents[2] / "shared"
 
+# As for a node. Tests run side by side, and a pool of BLAS threads in each would only fight for cores.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
 # Tests that run side by side each get ports of their own, and their demos cores of their own.
 WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 os.environ["BEAMLOOP_PORT_SHARE"] = f"{WORKER}/{os.environ.get('PYTEST_XDIST_WORKER_COUNT', 1)}"
