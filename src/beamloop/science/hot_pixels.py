@@ -23,7 +23,8 @@ MEMORY_FRAMES = 2048  # A place's score falls by a factor of e over this many fr
 _IN_A_HIT, _UNEXPLAINED, _AMONG_BLOCKS = 1 / 250, 1 / 12, 1 / 3.9
 _RECURRING, _RELEASED, _HIGHEST_SCORE = 0.1, 0.5, 2.0
 _FAINT_PHOTONS = 40
-_CELL = np.dtype([("score", "<f4"), ("frame", "<u4")])
+_LEAST_REPEATS = 0.3  # Of a hit's spots, in the places of the hit before it, if its crystal has stayed.
+_CELL = np.dtype([("score", "<f4"), ("frame", "<u4"), ("hit", "<u4")])
 _MOST_LISTED = 256
 
 
@@ -32,7 +33,7 @@ class HotPixels:
 
     def __init__(self, shape: tuple[int, int]) -> None:
         self._cells = np.zeros((shape[0] // 2 + 2, shape[1] // 2 + 2), _CELL)
-        self._clock = np.zeros(1, np.uint32)  # Frames seen. It may wrap.
+        self._clock = np.zeros(2, np.uint32)  # Frames and hits seen. They may wrap.
         self._listed: deque[tuple[int, int]] = deque(maxlen=_MOST_LISTED)
         self._profiles = Profiles(shape)
 
@@ -95,12 +96,30 @@ def _end_of_frame(found: Table, first: int) -> int:
 
 
 @kernel(nogil=False)
+def _is_soft(shape: int) -> bool:
+    return shape not in (Shape.LONE.value, Shape.BLOCK.value)
+
+
+@kernel(nogil=False)
+def _repeats(hit: Table, clock: Array, cells: Array) -> int:
+    """How many of its peaks that are not hot lie where the hit before had one. It then takes that one's place."""
+    count, before = 0, clock[1]
+    clock[1] += 1
+    for peak in hit:
+        row, column = _cell(peak["fs"], peak["ss"])
+        if peak["shape"] != Shape.LONE.value and _score_now(cells, row, column, int(clock[0])) < 1:
+            cell = cells[min(row, cells.shape[0] - 1), min(column, cells.shape[1] - 1)]
+            count, cell["hit"] = count + (cell["hit"] == before), clock[1]
+    return count
+
+
+@kernel(nogil=False)
 def _score(found: Table, n_frames: int, clock: Array, min_peaks: int, cells: Array, new: Array) -> bool:
     """True if a cell has turned hot."""
     clock[0] += n_frames
     now, first, any_new = int(clock[0]), 0, False
     while first < len(found):
-        last, spots, blocks, haloes = _end_of_frame(found, first), 0, 0, 0
+        last, spots, blocks, haloes, broad = _end_of_frame(found, first), 0, 0, 0, 0
         for peak in found[first:last]:
             if (
                 peak["shape"] != Shape.LONE.value
@@ -108,13 +127,16 @@ def _score(found: Table, n_frames: int, clock: Array, min_peaks: int, cells: Arr
             ):
                 spots, blocks = spots + 1, blocks + (peak["shape"] == Shape.BLOCK.value)
                 haloes += peak["shape"] == Shape.HALO.value
-        crystal = spots >= min_peaks and haloes >= max(3, spots / 8)
+                broad += peak["shape"] == Shape.BROAD.value
+        crystal = spots >= min_peaks and (haloes >= max(3, spots / 8) or 2 * (haloes + broad) >= spots)
+        stayed = spots >= min_peaks and _repeats(found[first:last], clock, cells) >= _LEAST_REPEATS * spots
         for i in range(first, last):
             shape = found[i]["shape"]
             if crystal and shape != Shape.LONE.value:
                 continue
-            faint = shape in (Shape.SPOT.value, Shape.HALO.value) and found[i]["intensity"] < _FAINT_PHOTONS
-            weight = _UNEXPLAINED if spots < min_peaks and not faint else _IN_A_HIT
+            faint = _is_soft(shape) and found[i]["intensity"] < _FAINT_PHOTONS
+            explained = stayed if shape == Shape.PIXEL.value else spots >= min_peaks or faint
+            weight = _IN_A_HIT if explained else _UNEXPLAINED
             if shape == Shape.BLOCK.value and blocks >= 0.7 * spots:
                 weight = _AMONG_BLOCKS
             row, column = _cell(found[i]["fs"], found[i]["ss"])
@@ -151,7 +173,7 @@ def _release_crystals(found: Table, tailed: Array, clock: Array, min_peaks: int,
             spots += peak["shape"] != Shape.LONE.value
         if 2 * tailed[first:last].sum() >= max(spots, min_peaks):
             for i in range(first, last):
-                if tailed[i] or found[i]["shape"] in (Shape.SPOT.value, Shape.HALO.value):
+                if tailed[i] or _is_soft(found[i]["shape"]):
                     row, column = _cell(found[i]["fs"], found[i]["ss"])
                     _set_score(cells, row, column, now, min(_score_now(cells, row, column, now), _RELEASED))
         first = last

@@ -113,6 +113,9 @@ def _spills_over(mean: Array, y: int, x: int, level: float, count: int) -> bool:
     least = _TAIL_SIGMAS * math.sqrt(max(level, 0.1) / count)
     if not (one > least and other > least and min(one, other) < _FAINT_SPILL * top):
         return False
+    # A stuck pixel that leaks into its neighbours lights all four alike.
+    if max(one - 2 * (mean[2 * y - down, x] - level), other - 2 * (mean[y, 2 * x - across] - level)) < least:
+        return False
     corner = one * other / top
     return bool(
         abs(mean[down, across] - level - corner)

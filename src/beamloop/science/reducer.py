@@ -136,7 +136,7 @@ class Reducer:
         """Finish the rows. Returns the peaks of the hits, and the places of the frames whose pixels are kept."""
         thresholds = self.thresholds
         if thresholds.lone_pixels:
-            found["shape"][found["shape"] == Shape.LONE.value] = Shape.SPOT.value
+            found["shape"][found["shape"] == Shape.LONE.value] = Shape.PIXEL.value
         hot = self._hot_pixels.recognise(found, raw, conversion, thresholds.min_peaks)
         listed = within_limit(found, found["shape"] == Shape.LONE.value, hot)
         found, hot = found[listed], hot[listed]

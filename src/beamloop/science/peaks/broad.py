@@ -69,7 +69,7 @@ def add_broad_spots(
                 if not _has_spot(found[:count], fs, ss, 2 * side):
                     _drop_streaks(found[:count], fs, ss, _REACH * side)
                     peak, count = found[count], count + 1
-                    peak["fs"], peak["ss"], peak["shape"] = fs, ss, Shape.HALO.value
+                    peak["fs"], peak["ss"], peak["shape"] = fs, ss, Shape.BROAD.value
                     peak["intensity"] = _over(blocks.sums, _REACH, max(lowest, 0.0))
                 break
             if not lowest > 0:  # A spot that is broader still would light all of the rim.
@@ -81,7 +81,7 @@ def add_broad_spots(
 def _has_spot(found: Table, fs: float, ss: float, reach: int) -> bool:
     for peak in found:
         near = abs(peak["ss"] - ss) <= reach and abs(peak["fs"] - fs) <= reach
-        if near and peak["shape"] in (Shape.SPOT.value, Shape.BLOCK.value, Shape.HALO.value):
+        if near and peak["shape"] not in (Shape.NOTHING.value, Shape.LONE.value, Shape.STREAK.value):
             return True
     return False
 

@@ -39,6 +39,8 @@ class Shape(IntEnum):
     LONE = 3  # One bright pixel.
     STREAK = 4
     HALO = 5  # A spot with clear tails, which stuck pixels lack.
+    BROAD = 6  # An island of light, as stray scatter gives too.
+    PIXEL = 7  # One bright pixel that counts as a peak.
 
 
 NEAR, FAR = 4, 7  # How far a patch reaches. `FAR` is also the row and the column of its centre.
