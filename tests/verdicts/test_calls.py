@@ -140,13 +140,13 @@ def test_a_verdict_is_withdrawn_when_the_evidence_goes():
     hand = Hand(review, 1, 900_000)
     hand.capture(flags(0.3, 1.5))
     assert hand.report().verdict.hit_rate == "better"
-    hand.capture(flags(0.095, 10))
+    hand.capture(flags(0.09, 10))
     assert hand.report().verdict.hit_rate == "undecided"
 
 
 def test_any_two_epochs_compare_and_the_best_is_the_one_that_is_sure():
     review = Review(GRID)
-    for number, (share, seconds) in enumerate([(0.05, 4), (0.3, 8), (0.1, 4), (0.305, 1.3)]):
+    for number, (share, seconds) in enumerate([(0.05, 4), (0.3, 8), (0.1, 4), (0.32, 1.3)]):
         finished(review, number, share, seconds=seconds)
         review.retire(number)
     assert (review.verdict(2, 0).yield_, review.verdict(0, 2).yield_) == ("better", "worse")
@@ -179,6 +179,7 @@ def test_a_call_near_the_threshold_does_not_flicker():
         verdict = hand.report().verdict
         seen.append(verdict.hit_rate)
         change = verdict.change.get("hit_rate")
+        assert change or hand.book.captured / GRID.rate_hz < UNSETTLED_S
         assert bool(change and change.low >= 1) == (verdict.hit_rate == "better")
     assert [call for call, _ in groupby(seen)] == ["undecided", "better"]
 
@@ -366,10 +367,10 @@ def seconds_to_call(factor, slow_swing=0.0):
     return np.inf
 
 
-@pytest.mark.parametrize(("factor", "most_s"), [(3, 1.3), (2, 1.3), (1.45, 5)])
+@pytest.mark.parametrize(("factor", "most_s"), [(3, 1.3), (2, 1.3), (1.45, 2.6)])
 def test_a_twofold_change_is_called_once_the_jet_has_settled_and_a_smaller_one_later(factor, most_s):
     assert UNSETTLED_S <= seconds_to_call(factor) <= most_s
 
 
 def test_what_a_slow_jet_could_make_by_turning_rough_must_wait():
-    assert seconds_to_call(1.45, slow_swing=0.1) > 1.6
+    assert seconds_to_call(1.45, slow_swing=0.1) > 1.3 * seconds_to_call(1.45)

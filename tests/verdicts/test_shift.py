@@ -39,7 +39,7 @@ def test_twofold_changes_of_yield_are_called_in_time(name, deadline_s):
 def test_a_twofold_change_of_the_indexing_rate_is_called_in_time_and_so_is_that_of_yield_in_the_end():
     for change in few_changes("indexing rate alone", run=3):
         assert change.time_s("index_rate") <= 2
-        assert change.time_s("yield_") <= 8
+        assert change.time_s("yield_") <= 2.5
         assert not change.wrong
 
 
