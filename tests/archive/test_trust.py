@@ -38,13 +38,15 @@ def test_nothing_is_trimmed_while_both_archive_copies_lie_in_one_rack(racks):
     site.world.run(story())
 
 
-@pytest.mark.parametrize(("devices", "edge_copies"), [("aa", 2), ("ab", 0)])
+@pytest.mark.parametrize(
+    ("devices", "edge_copies"), [("aa", 2), ("ab", 0), ("aab", 0), ("aba", 0), ("baa", 0)]
+)
 def test_an_archive_on_one_machine_needs_two_disks(devices, edge_copies):
-    site = small_site()
+    site = Site(archives=len(devices), disk_gib=QUOTA_BYTES / 2**30, hit_bytes=16_000)
     site.archives = [replace(node, machine="centre") for node in site.archives]
     site.cluster = cluster_of(site.edges + site.archives)
-    for name, device in zip(ARCHIVES, devices, strict=True):
-        site.world.disks[name].device = lambda device=device: device
+    for node, device in zip(site.archives, devices, strict=True):
+        site.world.disks[node.name].device = lambda device=device: device
 
     async def story():
         await site.start()

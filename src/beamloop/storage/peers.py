@@ -17,6 +17,7 @@ from beamloop.storage.batchset import BatchSet
 from beamloop.storage.copies import WORD_LASTS_S, OtherNode, ask_holdings
 from beamloop.storage.placement import in_order_of_preference, racks_of
 from beamloop.storage.protocol import CopyBatches, CopyFromArchive, Holdings
+from beamloop.storage.space import Space
 
 POLL_S = 0.25
 POLLS_PER_S = 50  # Over all peers, so that large clusters ask less often.
@@ -89,8 +90,9 @@ class Peer:
 
 
 class Peers:
-    def __init__(self, host: Host, node: Node, nodes: Sequence[Node]) -> None:
+    def __init__(self, host: Host, node: Node, nodes: Sequence[Node], space: Space) -> None:
         self._host, self._node, self._members = host, node, host.membership.members
+        self._space = space
         self._separations: dict[str, tuple[bool, bool]] = {}
         self.by_name = ByNode(self._members, nodes, lambda other: Peer(host, other), self._in_order)
 
@@ -109,14 +111,19 @@ class Peers:
         """
         now = self._host.now()
 
-        def merit(peer: Peer) -> tuple[bool, bool, tuple[bool, bool], bool]:
+        def merit(peer: Peer) -> tuple[bool, bool, tuple[bool, ...], bool]:
             return peer.accepting, not peer.stopped, self.separation(peer), now >= peer.shunned_until
 
         return [peer.node.name for peer in sorted(self.by_name.values(), key=merit, reverse=True)]
 
-    def separation(self, peer: Peer) -> tuple[bool, bool]:
-        """The greater it is, the less likely the peer is to fail together with this node."""
-        return self._separations[peer.node.name]
+    def separation(self, peer: Peer) -> tuple[bool, ...]:
+        """The greater it is, the less likely the peer is to fail together with this node.
+
+        Archive nodes on one machine also go by their file systems, since trimming does.
+        """
+        racks_differ, machines_differ = self._separations[peer.node.name]
+        device = peer.holdings.device if peer.holdings and peer.node.role == "archive" else ""
+        return racks_differ, machines_differ, machines_differ or not device or device != self._space.device
 
     def answering(self) -> list[tuple[Node, Holdings]]:
         return [
@@ -126,7 +133,7 @@ class Peers:
     def keepers(self) -> list[Peer]:
         """Those whose copies count as second ones, best first."""
         peers = self.by_name.values()
-        best = max((self.separation(peer) for peer in peers if peer.accepting), default=(False, False))
+        best = max((self.separation(peer) for peer in peers if peer.accepting), default=())
         return [peer for peer in peers if self.separation(peer) >= best]
 
     async def asked_again(self) -> None:

@@ -58,7 +58,7 @@ class Storage:
         self._host = host
         self._node = node
         self.log = Log(host, None if node.disk_gib is None else int(node.disk_gib * 2**30))
-        self.peers = Peers(host, node, nodes)
+        self.peers = Peers(host, node, nodes, self.log.space)
         place = [it.name for it in self._members.known.ever(nodes)].index(node.name)
         self.writer = Writer(self.log, self.peers, place)
         self._upkeep = Upkeep(self.log)
