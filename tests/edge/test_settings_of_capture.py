@@ -1,10 +1,13 @@
 """A frame is reduced with the settings under which it was captured, whatever has happened since."""
 
 import asyncio
+import math
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from beamloop.config.instrument import KnobConfig
 from beamloop.edge import trial_read
 from beamloop.model.records import RowFlag
 from beamloop.science import reducer
@@ -105,3 +108,9 @@ def test_a_steered_file_that_cannot_be_read_fails_the_command_and_ends_no_node(t
         assert await hutch.reduced_by(0) == (True, 16)
 
     hutch.run(story)
+
+
+def test_files_can_be_tried_although_a_knob_has_no_upper_limit(tmp_path):
+    cluster = Hutch(tmp_path).cluster
+    instrument = replace(cluster.instrument, knobs={"jet_um": KnobConfig((0, math.inf))})
+    trial_read.try_reading(replace(cluster, instrument=instrument, folder=str(tmp_path / "edge0")))

@@ -18,7 +18,7 @@ READ_WITHIN_S = 120.0
 
 def try_reading(cluster: Cluster) -> None:
     """Blocks. Raises `InputError` unless the files could be read."""
-    command, order = [sys.executable, "-P", "-m", __name__], msgspec.json.encode(cluster)
+    command, order = [sys.executable, "-P", "-m", __name__], msgspec.msgpack.encode(cluster)
     try:
         done = subprocess.run(command, input=order, capture_output=True, timeout=READ_WITHIN_S)
     except subprocess.TimeoutExpired:
@@ -57,7 +57,7 @@ def _read(cluster: Cluster) -> None:
 if __name__ == "__main__":
     with suppress(OSError):  # If memory runs out, the kernel ends this process first.
         Path("/proc/self/oom_score_adj").write_text("1000")
-    wanted = msgspec.json.decode(sys.stdin.buffer.read(), type=Cluster)
+    wanted = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Cluster)
     try:
         _read(wanted)
     except Exception as error:
