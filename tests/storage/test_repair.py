@@ -71,8 +71,9 @@ def test_two_copies_are_back_within_seconds_without_the_link(harm):
     assert site.fewest_copies() == 2
 
 
+@pytest.mark.parametrize("link_down", [False, True])
 def test_a_busy_node_repairs_what_the_archive_lacks_first_and_the_rest_in_a_small_share_of_its_time(
-    monkeypatch,
+    monkeypatch, link_down
 ):
     site = Site(edges=2, archives=2)
     read, choose, reads = Log.read, Log.choose, []
@@ -96,9 +97,10 @@ def test_a_busy_node_repairs_what_the_archive_lacks_first_and_the_rest_in_a_smal
         await site.start()
         await site.beam(4)
         await asyncio.sleep(3)
-        monkeypatch.setattr(
-            Archive, "_wanted_from", lambda *_: BatchSet()
-        )  # It goes on saying what it holds.
+        if link_down:
+            site.world.set_link_down(True)
+        else:  # It goes on saying what it holds.
+            monkeypatch.setattr(Archive, "_wanted_from", lambda *_: BatchSet())
         await site.beam(2)
         await site.flush()
         monkeypatch.setattr(Log, "read", read_while_busy)
@@ -111,6 +113,8 @@ def test_a_busy_node_repairs_what_the_archive_lacks_first_and_the_rest_in_a_smal
 
     site.world.run(story())
     assert site.fewest_copies(whole=False) == 2
+    if link_down:  # The archive's word lapses, so nothing may wait.
+        return
     archived = [(began, ended) for pixels, began, ended in reads if not pixels]
     assert max(ended for pixels, _, ended in reads if pixels) <= archived[0][0]
     assert sum(ended - began for began, ended in archived) < 0.2 * (archived[-1][1] - archived[0][0])
