@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, closing, nullcontext, suppress
 from itertools import repeat
@@ -14,6 +15,7 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.errors import Unreachable
 from beamloop.model.records import Kind, Table
 from beamloop.net.access import folder_of, host_in
+from beamloop.net.host import Host
 from beamloop.sim.beamline.instrument import SimulatedInstrument
 from beamloop.sim.drill.readback import (
     Holding,
@@ -26,13 +28,31 @@ from beamloop.sim.drill.readback import (
 from beamloop.sim.physics.camera import Camera
 from beamloop.sim.record import TRUTH, write_samples
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.client import LogClient, follow
+from beamloop.storage.client import Delivery, LogClient, follow
 from beamloop.storage.offline import Stored, segment_names
 
 _KINDS = (Kind.FRAMES, Kind.OUTCOMES)
 _NODES_AT_ONCE = 4
 _SEGMENTS_A_PROCESS = 16  # Fewer do not repay its start.
 _MOST_PROCESSES = 32
+_TRIES_IN_A_ROW = 5
+
+
+async def whole_log(host: Host, node: Node) -> AsyncIterator[Delivery]:
+    """It takes up again where a full network has broken it off, or the rest would pass for missing copies."""
+    have, failures = BatchSet(), 0
+    while True:
+        try:
+            async with aclosing(follow(host, node, have.copy(), _KINDS)) as deliveries:
+                async for delivery in deliveries:
+                    have.update(BatchSet.of(batch for batch, _ in delivery.batches))
+                    failures = 0
+                    yield delivery
+                    if delivery.caught_up:
+                        return
+        except Unreachable:
+            if (failures := failures + 1) == _TRIES_IN_A_ROW:
+                raise
 
 
 class Tables:
@@ -111,19 +131,12 @@ class Tables:
         with closing(LogClient(host, [node])) as log:
             if (held := (await log.holdings(10.0))[node.name]) is None:
                 return
-            async with aclosing(follow(host, node, BatchSet(), _KINDS)) as deliveries:
-                async for batches, caught_up in deliveries:
-                    holding.read((Stored(*it, it[0] in held.whole) for it in batches), self._sampled)
-                    for batch, records in batches:
-                        keys = keys_of(records.run, records.rows["frame"]).tolist()
-                        if (
-                            records.kind == Kind.FRAMES
-                            and batch in held.whole
-                            and not sampled.isdisjoint(keys)
-                        ):
-                            with_sample.append(batch)
-                    if caught_up:
-                        break
+            async for batches, _ in whole_log(host, node):
+                holding.read((Stored(*it, it[0] in held.whole) for it in batches), self._sampled)
+                for batch, records in batches:
+                    keys = keys_of(records.run, records.rows["frame"]).tolist()
+                    if records.kind == Kind.FRAMES and batch in held.whole and not sampled.isdisjoint(keys):
+                        with_sample.append(batch)
             for batch in with_sample:
                 with suppress(Unreachable):  # It may have been trimmed since.
                     holding.read([Stored(batch, await log.fetch(batch, pixels=True), True)], self._sampled)
