@@ -87,6 +87,33 @@ def test_a_backlog_that_drains_slowly_never_counts_under_the_next_setting(cause,
     assert beamline.under_another_setting() == 0
 
 
+ONLY_THE_BREAKS_GROW = pytest.mark.xfail(
+    strict=True, reason="Series that keep their pace look like punctual ones with longer breaks between them."
+)
+
+
+@pytest.mark.parametrize("most_hz", [70, pytest.param(100, marks=ONLY_THE_BREAKS_GROW)])
+def test_a_backlog_that_grows_over_many_short_series_never_counts_under_the_next_setting(most_hz):
+    beamline = Narrow()
+
+    async def rows():
+        for _ in range(60):
+            await beamline.series(5)
+            await asyncio.sleep(0.01)
+
+    async def story():
+        await beamline.series(200)
+        beamline.most_hz, taking = most_hz, asyncio.create_task(rows())
+        await asyncio.sleep(2.5)
+        beamline.jet_um = 1.0
+        await taking
+        await asyncio.sleep(6)
+        assert sum(it.edge.coverage.included for it in beamline.results) == 500
+
+    beamline.run(story)
+    assert beamline.under_another_setting() == 0
+
+
 def test_late_images_are_shown_with_their_age_and_fresh_again_once_they_are_punctual():
     beamline = Narrow()
 
@@ -220,7 +247,8 @@ def test_a_punctual_stream_is_never_late_however_long_it_runs_and_whatever_the_c
         tell(book, 0, number, clock_pace * number / 10, now)
         (series,) = book.read(now)
     assert series.captured == 20_000
-    assert series.late_below < 15
+    assert series.late_below == 10  # Those that were counted only when their pace was known.
+    assert series.late_s < 0.9
 
 
 def test_triggers_are_punctual_though_a_receiver_is_gone_and_their_second_image_comes_first():

@@ -8,8 +8,9 @@ from random import Random
 import pytest
 
 from beamloop.adapters.dectris import gateway
-from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
+from beamloop.adapters.dectris.protocol import Arming, BookCopy, Noted, ReportSightings, Sighting
 from beamloop.adapters.dectris.series import SeriesBook
+from beamloop.control.instrument import series_id
 from tests.adapters.stream2 import end, image, start
 from tests.adapters.test_dectris import BLANK, Beamline, frames
 
@@ -135,6 +136,76 @@ def test_late_news_of_an_earlier_series_does_not_end_the_running_one(images):
         assert await beamline.counts_when_final() == [[200, 200], *[[1, 1]] * images]
 
     beamline.run(story)
+
+
+@pytest.mark.parametrize("running", [True, False])
+def test_series_that_only_a_paused_gateway_got_never_count_under_a_later_setting(running):
+    beamline = Dealt()
+
+    async def story():
+        beamline.world.pause("standby")
+        await asyncio.sleep(5)
+        beamline.sockets["gateway"].append(start(4))
+        for number in range(200):
+            await asyncio.sleep(0.02)
+            beamline.jet_um = float(number > 100)
+            beamline.sockets["gateway"].append(image(number, BLANK, number / 50, 4))
+        beamline.sockets["gateway"] += [end(4)] * (not running)
+        beamline.world.resume("standby")
+        for series in 1, 2, 3:
+            beamline.sockets["standby"] += [start(series, number_of_images=1), *frames(0, series=series)]
+            await asyncio.sleep(0.2)
+        beamline.sockets["gateway"].append(end(4))
+        await asyncio.sleep(3)
+        assert [it.run for it in beamline.results if it.edge.coverage.included == 1] == [2, 3, 4]
+
+    beamline.run(story)
+    assert {it.run for it in beamline.results if it.kind == "steady" and it.edge.coverage.captured} == {1}
+
+
+def test_a_leader_that_wakes_with_an_earlier_series_does_not_end_the_one_of_a_standby_that_started_meanwhile():
+    beamline = Dealt()
+
+    async def story():
+        await asyncio.sleep(2)
+        beamline.world.kill("standby")
+        beamline.world.pause("gateway")
+        beamline.sockets["gateway"] += [start(1), *frames(*range(5)), end(1)]
+        beamline.world.start("standby")
+        await asyncio.sleep(3)
+        beamline.sockets["standby"].append(start(2))
+        await beamline.deal(range(100), 2)
+        beamline.world.resume("gateway")
+        await beamline.deal(range(100, 300), 2)
+        shown = beamline.seen.current
+        assert (shown.run, shown.kind, shown.edge.stale) == (1, "steady", False)
+        beamline.sockets["gateway"].append(end(2))
+        assert await beamline.counts_when_final() == [[300, 300], [5, 5]]
+
+    beamline.run(story)
+
+
+def test_a_series_that_is_told_again_after_a_later_one_is_not_taken_for_a_reboot():
+    book = SeriesBook(0.25, Random(0), None, 0.0)
+    for now, sighting in enumerate([Sighting("a/7", start=1), Sighting("a/6", images=1, retold=True)]):
+        book.note(ReportSightings(0, [sighting], drained=True), now)
+        assert [it.id for it in book.read(now)] == [series_id("a/7", 1)]
+
+
+def test_a_series_that_was_noted_on_disk_before_it_was_listed_gets_the_id_that_another_gateway_gives_it():
+    copy = BookCopy([Noted(Arming("a/7", "a/7", start=5, listed_as=""), 0)], 1, [])
+    assert [it.id for it in SeriesBook(0.25, Random(0), copy, 0.0).read(0.0)] == [series_id("a/7", 5)]
+
+
+def test_a_series_after_a_reboot_becomes_punctual_though_a_new_socket_has_its_first_image():
+    book = SeriesBook(0.25, Random(0), None, 0.0)
+    book.note(ReportSightings(0, [Sighting("a/7", start=1), Sighting("a/7", end=True)], drained=True), 0.0)
+    book.read(0.0)
+    for number in range(300):
+        sighting = Sighting("b/1", images=1, numbers=(number, number), times_s=(number / 100,) * 2)
+        book.note(ReportSightings(1 - number % 2, [sighting], drained=True), now := 1 + number / 100)
+        newest = book.read(now)[-1]
+    assert (newest.captured, newest.behind_s, newest.misjudged) == (300, 0, False)
 
 
 def test_images_that_a_gateway_still_holds_are_not_missing():

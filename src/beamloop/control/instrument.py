@@ -42,7 +42,7 @@ class Series(msgspec.Struct, frozen=True):
     joined_late: bool = False  # Its frames are numbered from 0, but those before `first_frame` were missed.
     # The worst lateness of the frames counted in the last `BEHIND_KEPT_S`, and of those that may still be on their way.
     behind_s: float = 0.0
-    misjudged: bool = False  # Frames that were counted as punctual have since turned out to be late.
+    misjudged: bool = False  # Its late frames may be older than was believed of frames that are counted.
     rearmed: bool = False  # An earlier arming had the name in its id: see `series_id`.
     # The lowest frame that its sender may yet save, however old. -1: one of a series that is no longer listed.
     unsaved_from: int | None = None

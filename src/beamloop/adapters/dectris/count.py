@@ -52,7 +52,11 @@ class Count:
         if highest >= self.seen:
             self._stood_s += now - origin.seen_at if origin and last_s == self._stamped_s else 0.0
             self._stamped_s, last_s = last_s, last_s + self._stood_s
-            if origin is None or last_s < self._newest.time_s:
+            if (
+                origin is None
+                or last_s < self._newest.time_s
+                or (in_turn and origin is not self._stream.origin)
+            ):
                 unknown = Origin(-math.inf, now - last_s, -math.inf, last_s, now)
                 origin = self._stream.begin(last_s, now) if in_turn else unknown
             self._stream.note(origin, last_s, now)

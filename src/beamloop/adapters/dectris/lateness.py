@@ -59,25 +59,25 @@ class Lateness:
 
     def __init__(self) -> None:
         self.doubted_since = -math.inf  # Minus infinity while no backlog is suspected.
-        self._origin: Origin | None = None
+        self.origin: Origin | None = None  # Of the newest image.
         self._arrivals: deque[_Arrival] = deque()
         self._wary = False
         self._paced_at = self._quiet_after = -math.inf
 
     def begin(self, time_s: float, now: float) -> Origin:
         """For an image whose timestamp does not follow on from those so far. `note` must follow."""
-        offset_s, before = now - time_s, self._origin
+        offset_s, before = now - time_s, self.origin
         last_taken = before.taken_after(before.time_s) if before else -math.inf
-        self._origin = origin = Origin(last_taken - time_s, offset_s, last_taken - time_s, time_s, now)
-        if before and origin.doubt_s <= QUIET_S:
-            # With so short a break, the stream is no later than it was.
+        self.origin = origin = Origin(last_taken - time_s, offset_s, last_taken - time_s, time_s, now)
+        if before is None or origin.doubt_s > QUIET_S:
+            self._doubt(now, wary=before is not None and before.seen_at > last_taken + QUIET_S)
+        elif self._paced(now - _PACE_WINDOW_S):
+            # With so short a break, a stream that keeps its pace is no later than it was.
             recent = [
                 it for it in self._arrivals if it.origin is before and it.at >= before.seen_at - _RECENT_S
             ]
             late_s = min((it.offset_s for it in recent), default=before.latest) - before.taken_after(0.0)
             origin.earliest = max(origin.earliest, offset_s - late_s * (late_s > _JITTER_S))
-        else:
-            self._doubt(now, wary=before is not None and before.seen_at > last_taken + QUIET_S)
         return origin
 
     def note(self, origin: Origin, time_s: float, now: float) -> None:
@@ -95,15 +95,15 @@ class Lateness:
         else:
             origin.refuted = True
             origin.earliest = origin.surely_after if origin.surely_after <= origin.latest else -math.inf
-            if origin is self._origin and origin.doubt_s > QUIET_S:
+            if origin is self.origin and origin.doubt_s > QUIET_S:
                 self._doubt(now, wary=True)
-        if origin is self._origin:
+        if origin is self.origin:
             self._arrivals.append(_Arrival(now, origin, now - time_s))
             self._weigh_pace(origin, now)
 
     def on_empty(self, until: float) -> bool:
         """No socket had anything more by then. Returns whether the stream is quiet."""
-        if (origin := self._origin) and until < origin.seen_at + QUIET_S:
+        if (origin := self.origin) and until < origin.seen_at + QUIET_S:
             return False
         if origin and origin.seen_at > self._quiet_after:
             self._believe_if_paced(origin.seen_at - _PACE_WINDOW_S)
@@ -125,19 +125,24 @@ class Lateness:
             self._believe_if_paced(since)
 
     def _believe_if_paced(self, since: float) -> None:
-        """Nothing is known of the breaks between series, so the changes of pace within each are added up."""
+        for origin in self._paced(since):
+            self.doubted_since, self._wary = -math.inf, False
+            origin.earliest = max(origin.earliest, origin.latest)
+
+    def _paced(self, since: float) -> list[Origin]:
+        """Those of the images that have come since then, if they kept their pace.
+
+        Nothing is known of the breaks between series, so the changes of pace within each are added up.
+        """
         first = max(bisect_right(self._arrivals, since, key=lambda it: it.at) - 1, 0)
         window = groupby(islice(self._arrivals, first, None), lambda it: it.origin)
         arrivals = {origin: np.array([(it.at, it.offset_s) for it in its]) for origin, its in window}
         spans_s = np.array([np.ptp(it[:, 0] - it[:, 1]) for it in arrivals.values()])
         if spans_s.sum() < _LEAST_SPAN_S:
-            return
+            return []
         changes_s = np.array([_promptest_of_quarters(*it.T) for it in arrivals.values()])
         in_all_s = np.ptp(changes_s.sum(axis=0)) / math.sqrt(spans_s.sum() / spans_s.max())
-        if max(in_all_s, np.ptp(changes_s[spans_s.argmax()])) <= _JITTER_S:
-            self.doubted_since, self._wary = -math.inf, False
-            for origin in arrivals:
-                origin.earliest = max(origin.earliest, origin.latest)
+        return [*arrivals] if max(in_all_s, np.ptp(changes_s[spans_s.argmax()])) <= _JITTER_S else []
 
 
 def _promptest_of_quarters(arrivals: Table, offsets_s: Table) -> list[float]:

@@ -25,6 +25,9 @@ class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
     saturation: float = math.inf
     announced: float = math.inf
     header: DetectorHeader | None = None
+    retold: bool = (
+        False  # Another book had it first, so later messages of its socket may have been told before it.
+    )
 
 
 class ReportSightings(Message, frozen=True):
@@ -64,6 +67,7 @@ class Noted(msgspec.Struct, frozen=True):
     run: int | None = None
     ended: bool = False
     reboots: int = 0
+    overdue: bool = False
 
 
 class BookCopy(msgspec.Struct, frozen=True):

@@ -14,6 +14,7 @@ from itertools import chain, groupby
 from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
+from msgspec.structs import replace
 
 from beamloop.adapters.dectris.backlog import Backlog
 from beamloop.adapters.dectris.messages import End, Image, Pixels, Start, parse_message
@@ -169,7 +170,7 @@ class Receiver:
         held, self._held = self._held, []
         for it in held:
             if it.book != known.book:
-                self._held.append(_Held(it.sighting, it.images))
+                self._held.append(_Held(replace(it.sighting, retold=True), it.images))
             elif it.series_id in known.ready:
                 run, saturation = known.ready[it.series_id]
                 for block in _blocks(it.images):

@@ -28,7 +28,6 @@ _AWAIT_STRAGGLERS_S = 1.0  # After `end`.
 _IN_FLIGHT_S = 0.03  # A socket that is still empty after this holds nothing older.
 _RECEIVER_SILENCE_S = 5.0  # Then nothing waits for it.
 _UNFED_S = 0.5  # A receiver that reads reports far more often.
-_WAKING_S = 2.0
 _MAX_REMEMBERED = 20_000  # Series. A socket's queue holds 1,000 messages.
 _REVIEW_S, _REVIEW_FRAMES, _LEAST_SHARE = 1.0, 8, 0.8
 
@@ -48,6 +47,7 @@ class _Entry:
     run: int | None = None
     ended: bool = False
     reboots: int = 0  # How often the detector's series numbers had begun again before it.
+    overdue: bool = False  # It is taken for late news of a series that a listed one has followed.
     received: int = 0
     reviewed: tuple[float, int, int] | None = None  # When, and the counts of seen and received then.
     warnings: dict[str, str] = field(default_factory=dict)
@@ -69,10 +69,8 @@ class _Entry:
 class _Progress:
     """Of one receiver."""
 
-    joined_at: float
     heard_at: float
     drained_at: float = -math.inf
-    woke_at: float = -math.inf  # After a silence. Its socket may seem empty before what was queued comes.
     reached: _Entry | None = None
     unsaved_from: tuple[_Entry, int] | None = None  # It has nothing older, and will get nothing older.
 
@@ -86,19 +84,23 @@ class SeriesBook:
         self._imaged: _Entry | None = None  # The latest series that has images.
         self._entries: list[_Entry] = []
         self._listed = copy.listed  # How many of the entries a reading has shown.
-        # Series that were first heard of after a later one was listed. Those with images follow the running one.
-        self._overdue: list[_Entry] = []
+        self._overdue: list[_Entry] = []  # Those with images follow the running series.
         self._by_id: dict[str, _Entry] = {}
         self._by_key: dict[str, _Entry] = {}
-        self._receivers = {lane: _Progress(now, now) for lane in copy.lanes}
+        self._receivers = {lane: _Progress(now) for lane in copy.lanes}
         for it in copy.entries:
             self._entries.append(entry := self._remember(replace(it.arming), now))
-            entry.run, entry.ended, entry.reboots = it.run, it.ended, it.reboots
+            entry.run, entry.ended, entry.reboots, entry.overdue = it.run, it.ended, it.reboots, it.overdue
             entry.count.note_undated(it.captured, sure=True)
+        self._front: _Entry | None = None  # The newest listed series that is not overdue.
+        for entry in self._entries[: self._listed]:
+            self._list(entry)
         self._catch_up(now)
 
     def copy(self) -> BookCopy:
-        entries = [Noted(it.arming, it.count.seen, it.run, it.ended, it.reboots) for it in self._entries]
+        entries = [
+            Noted(it.arming, it.count.seen, it.run, it.ended, it.reboots, it.overdue) for it in self._entries
+        ]
         return BookCopy(entries, self._listed, list(self._receivers))
 
     @property
@@ -111,9 +113,8 @@ class SeriesBook:
 
     def note(self, report: ReportSightings, now: float) -> SeriesKnown:
         if report.joins or report.lane not in self._receivers:
-            self._receivers[report.lane] = _Progress(now, now)
+            self._receivers[report.lane] = _Progress(now)
         progress = self._receivers[report.lane]
-        progress.woke_at = now if now > progress.heard_at + _UNFED_S else progress.woke_at
         progress.heard_at = now
         if report.drained or report.sightings:
             self._fed_at = now
@@ -143,18 +144,22 @@ class SeriesBook:
                 entry.run = run
 
     def read(self, now: float) -> list[Series]:
-        if self._overdue and (self._entries[self._listed :] or self._entries[-1].ended):
+        if self._overdue and (self._entries[self._listed :] or (self._front and self._front.ended)):
             self._entries[self._listed : self._listed] = [it for it in self._overdue if it.count.seen]
             self._overdue = [it for it in self._overdue if not it.count.seen][-MAX_SERIES:]
         while self._catch_up(now) and self._has_room() and self._is_due(now):
             if self._listed == MAX_SERIES:
                 del self._entries[0]
                 self._listed -= 1
-            if (arming := self._entries[self._listed].arming).listed_as == "":
-                arming.listed_as = series_id(arming.key, arming.start)
+            self._list(self._entries[self._listed])
             self._listed += 1
         unsaved = self._unsaved(now)
         return [self._series(entry, unsaved.get(entry), now) for entry in self._entries[: self._listed]]
+
+    def _list(self, entry: _Entry) -> None:
+        if entry.arming.listed_as == "":
+            entry.arming.listed_as = series_id(entry.arming.key, entry.arming.start)
+        self._front = self._front if entry.overdue else entry
 
     def _awake(self, now: float) -> list[_Progress]:
         return [it for it in self._receivers.values() if it.heard_at >= now - _RECEIVER_SILENCE_S]
@@ -192,7 +197,7 @@ class SeriesBook:
             late_below=count.late_below,
             late_s=count.worst_s,
             behind_s=min(behind_s, UNKNOWN_DELAY_S),
-            misjudged=count.misjudged,
+            misjudged=count.misjudged or entry.overdue,
             warnings=tuple(entry.warnings.values()),
             may_grow=may_grow,
             header=entry.arming.header,
@@ -219,16 +224,16 @@ class SeriesBook:
         return oldest
 
     def _note(self, sighting: Sighting, progress: _Progress, now: float) -> _Entry:
-        entry = self._by_key.get(sighting.key)
+        entry, before = self._by_key.get(sighting.key), None if sighting.retold else progress.reached
         if entry is None or (sighting.start and entry.arming.start not in (0, sighting.start)):
             name = f"{sighting.key}/{sighting.start:x}" if entry else sighting.key
             entry = self._remember(Arming(sighting.key, name, listed_as=""), now)
-            self._enter(entry, progress, now)
-        elif entry in self._overdue and progress.reached in self._entries[self._listed - 1 :]:
-            self._overdue.remove(entry)  # In this socket it follows the newest, so the detector has rebooted.
-            self._entries.append(entry)
-        self._place(entry, progress.reached, bool(sighting.start))
-        progress.reached = entry
+            self._enter(entry, before, now)
+        elif entry.overdue and self._is_current(before):
+            self._take_as_new(entry)
+        self._place(entry, before, bool(sighting.start))
+        if not sighting.retold:
+            progress.reached = entry
         if sighting.start:
             entry.arming.start, entry.arming.header = sighting.start, sighting.header
             entry.arming.saturation, entry.arming.announced = sighting.saturation, sighting.announced
@@ -240,7 +245,7 @@ class SeriesBook:
             entry.reviewed = entry.reviewed or (now, max(entry.count.seen, sighting.numbers[0]), 0)
             entry.received += sighting.images
             entry.active_at, self._quiet = now, False
-            if entry is not self._imaged and entry in self._entries:
+            if entry is not self._imaged and not entry.overdue and entry in self._entries:
                 later = self._entries[self._entries.index(entry) :]
                 self._imaged = self._imaged if self._imaged in later else entry
             entry.count.note(sighting, now, in_turn=entry is self._imaged)
@@ -254,17 +259,28 @@ class SeriesBook:
                 del known[next(iter(known))]
         return entry
 
-    def _enter(self, entry: _Entry, progress: _Progress, now: float) -> None:
-        """A number below the newest listed is news from a receiver that lags, or else the detector has rebooted."""
-        if self._listed:
-            newest, before = self._entries[self._listed - 1], progress.reached
-            entry.reboots = newest.reboots
-            behind = progress.drained_at < newest.known_at or now < progress.woke_at + _WAKING_S
-            lags = behind and progress.joined_at < newest.known_at
-            if lags and entry.turn < newest.turn and (before is None or before.turn < entry.turn):
-                self._overdue.append(entry)
-                return
-        self._entries.append(entry)
+    def _is_current(self, entry: _Entry | None) -> bool:
+        return bool(entry and self._front and not entry.overdue and entry.turn >= self._front.turn)
+
+    def _enter(self, entry: _Entry, before: _Entry | None, now: float) -> None:
+        """A number below the newest listed is news from a receiver that lags, or else the detector has rebooted.
+
+        If some receiver has reached the newest, a series that follows a reboot will come through its socket too.
+        """
+        if front := self._front:
+            entry.reboots = front.reboots
+            lower = entry.turn < front.turn and (before is None or before.turn < entry.turn)
+            entry.overdue = lower and any(self._is_current(it.reached) for it in self._awake(now))
+        (self._overdue if entry.overdue else self._entries).append(entry)
+
+    def _take_as_new(self, entry: _Entry) -> None:
+        """In some socket it follows the newest, so the detector has rebooted."""
+        entry.overdue = False
+        if entry in self._overdue:
+            self._overdue.remove(entry)
+            self._entries.append(entry)
+        elif entry in self._entries[self._listed - 1 : self._listed] and self._front:
+            entry.reboots, self._front = self._front.reboots + 1, entry
 
     def _place(self, entry: _Entry, before: _Entry | None, started: bool) -> None:
         """A quick receiver may have seen a later series first. But in one socket, only a reboot lowers the number."""
