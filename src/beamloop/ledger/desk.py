@@ -1,17 +1,16 @@
 """Answers `ledger.queries`, while this ledger is the one that publishes."""
 
 import asyncio
-import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from functools import partial
-from typing import TypeVar
 
 import numpy as np
 
-from beamloop.errors import BeamloopError, InputError, Refused
+from beamloop.errors import InputError, Refused
 from beamloop.ledger import answers, plots
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.book import Book
+from beamloop.ledger.guard import guarded
 from beamloop.ledger.pages import PLOTS_PAGE
 from beamloop.ledger.queries import (
     MAX_RANGES,
@@ -40,11 +39,6 @@ from beamloop.model.results import FrameList, FrameStory
 from beamloop.net.calls import Router
 from beamloop.storage.client import LogClient
 
-log = logging.getLogger(__name__)
-
-Q = TypeVar("Q")
-A = TypeVar("A")
-
 MAX_PAGES_A_LIST = 120
 HOLDINGS_TIMEOUT_S = 0.3
 PAGE_TIMEOUT_S = 3.0
@@ -63,13 +57,13 @@ class Desk:
         self._active = active
 
     def register(self, router: Router) -> None:
-        router.call(FrameQuery, _guarded(self._frame))
-        router.call(CompareQuery, _guarded(self._compare))
-        router.call(FrameListQuery, _guarded(self._list))
-        router.call(PlotsQuery, _guarded(self._plots))
-        router.call(SummaryQuery, _guarded(self._summary))
-        router.call(StayQuery, _guarded(self._stay))
-        router.call(LatestHitQuery, _guarded(self._latest_hit))
+        router.call(FrameQuery, guarded(self._frame))
+        router.call(CompareQuery, guarded(self._compare))
+        router.call(FrameListQuery, guarded(self._list))
+        router.call(PlotsQuery, guarded(self._plots))
+        router.call(SummaryQuery, guarded(self._summary))
+        router.call(StayQuery, guarded(self._stay))
+        router.call(LatestHitQuery, guarded(self._latest_hit))
 
     async def _frame(self, query: FrameQuery, _: memoryview) -> FrameAnswer:
         self._require_active()
@@ -197,18 +191,3 @@ async def _page(book: Book, number: int) -> Table:
             return await book.loaded_page(number)
     except TimeoutError:
         raise Refused("The ledger's disk is slow. Try again in a moment.") from None
-
-
-def _guarded(answer: Callable[[Q, memoryview], Awaitable[A]]) -> Callable[[Q, memoryview], Awaitable[A]]:
-    """A question changes no count, so a fault in answering one must not end the counting."""
-
-    async def guarded(query: Q, payload: memoryview) -> A:
-        try:
-            return await answer(query, payload)
-        except BeamloopError:
-            raise
-        except Exception as error:
-            log.exception("cannot answer %.200r", query)
-            raise Refused(f"The ledger cannot answer this. Its log has the cause: {error!r}") from error
-
-    return guarded

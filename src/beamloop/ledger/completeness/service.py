@@ -21,6 +21,7 @@ from beamloop.ledger.best_setting import of_same_sample, sample_of
 from beamloop.ledger.book import Book
 from beamloop.ledger.completeness.crystals import SPOTTED, CrystalSample, StretchReader, progress
 from beamloop.ledger.completeness.queries import CompletenessAnswer, CompletenessQuery
+from beamloop.ledger.guard import guarded
 from beamloop.ledger.reading import distance_of
 from beamloop.ledger.summary import beam_time_needed_s, indexed_and_expected
 from beamloop.model.completeness import Aim, Completeness, Prediction, State
@@ -90,7 +91,7 @@ class CompletenessService:
         self._centre_heard_at = host.now()
 
     def register(self, router: Router) -> None:
-        router.call(CompletenessQuery, self._answer)
+        router.call(CompletenessQuery, guarded(self._answer))
         router.call(predicting.AskPredictionJob, self._offer)
         router.call(predicting.AskJobPiece, self._piece)
         router.call(predicting.Predicted, self._take)
