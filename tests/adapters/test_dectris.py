@@ -10,7 +10,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from beamloop.adapters.dectris import gateway
+from beamloop.adapters.dectris import gateway, receiver
 from beamloop.adapters.dectris.messages import End, parse_message
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.detector import DetectorConfig
@@ -142,18 +142,40 @@ def frames(*numbers, series=1):
     return [image(number, BLANK, series=series) for number in numbers]
 
 
+limited_start = partial(start, saturation_value=900)
+
+
+@pytest.fixture
+def saturations(monkeypatch):
+    """Those with which images were offered. Only `start` has one."""
+    seen, limited = set(), receiver._limited
+    monkeypatch.setattr(receiver, "_limited", lambda pixels, it: seen.add(it) or limited(pixels, it))
+    return seen
+
+
 @pytest.mark.parametrize(
     ("messages", "counts"),
     [
-        ([start(), *frames(0), end(), *frames(1, 2)], [[3, 3]]),
-        ([start(), *frames(0, 1, 2), end(), end()], [[3, 3]]),
-        ([*frames(2, 0), end(), start(), *frames(1, 1)], [[3, 3]]),
-        ([start(number_of_images=1_000_000), *frames(*range(7)), end()], [[7, 7]]),
-        ([start(), *frames(0, 1), start(2), *frames(0, 1, 2, series=2), end(2)], [[2, 2], [3, 3]]),
-        ([start(), *frames(0, 1), end(), start(), *frames(0, 1, 2), end()], [[2, 2], [3, 3]]),
-        ([start(), end(), start(2), *frames(0, series=2), end(2)], [[1, 1]]),
+        ([limited_start(), *frames(0), end(), *frames(1, 2)], [[3, 3]]),
+        ([limited_start(), *frames(0, 1, 2), end(), end()], [[3, 3]]),
+        ([*frames(2, 0), end(), limited_start(), *frames(1, 1)], [[3, 3]]),
+        ([limited_start(number_of_images=1_000_000), *frames(*range(7)), end()], [[7, 7]]),
         (
-            [start(), b"", b'{"htype": "dimage-1.0"}', *frames(0), frames(1)[0][:-1], *frames(2), end()],
+            [limited_start(), *frames(0, 1), limited_start(2), *frames(0, 1, 2, series=2), end(2)],
+            [[2, 2], [3, 3]],
+        ),
+        ([limited_start(), *frames(0, 1), end(), limited_start(), *frames(0, 1, 2), end()], [[2, 2], [3, 3]]),
+        ([limited_start(), end(), limited_start(2), *frames(0, series=2), end(2)], [[1, 1]]),
+        (
+            [
+                limited_start(),
+                b"",
+                b'{"htype": "dimage-1.0"}',
+                *frames(0),
+                frames(1)[0][:-1],
+                *frames(2),
+                end(),
+            ],
             [[2, 3]],
         ),
     ],
@@ -168,7 +190,7 @@ def frames(*numbers, series=1):
         "damage",
     ],
 )
-def test_every_image_counts_once_however_the_messages_come(messages, counts):
+def test_every_image_counts_once_however_the_messages_come(messages, counts, saturations):
     beamline = Beamline()
 
     async def story():
@@ -176,7 +198,8 @@ def test_every_image_counts_once_however_the_messages_come(messages, counts):
         assert [pair for pair in await beamline.counts_when_final() if pair[1]] == counts
 
     beamline.run(story)
-    assert np.isnan([*beamline.photon_evs.values()]).all()
+    assert saturations == {900}
+    assert set(np.isnan([*beamline.photon_evs.values()])) == {True}
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -228,12 +251,12 @@ def test_a_second_client_shows_in_the_coverage_and_is_named():
     beamline.run(story)
 
 
-def test_a_further_gateway_shares_the_series_and_its_metadata():
+def test_a_further_gateway_shares_the_series_and_its_metadata(saturations):
     beamline = Beamline()
 
     async def story():
         beamline.start_gateway("further", 2)
-        beamline.queue.append(start())
+        beamline.queue.append(limited_start())
         await beamline.expose(300)
         beamline.queue.append(end())
         assert await beamline.counts_when_final() == [[300, 300]]
@@ -244,7 +267,8 @@ def test_a_further_gateway_shares_the_series_and_its_metadata():
         assert 30 < health.gauges["frames_saved_total"] < 270
 
     beamline.run(story)
-    assert np.isnan([*beamline.photon_evs.values()]).all()
+    assert saturations == {900}
+    assert set(np.isnan([*beamline.photon_evs.values()])) == {True}
 
 
 @pytest.mark.parametrize("encoding", [None, "bslz4", "lz4"])
@@ -268,11 +292,11 @@ def test_counts_over_the_saturation_of_their_series_are_flagged_whoever_takes_th
     assert seen == [*range(890, 901), *[flag] * 9, *[*range(890, 910)] * 3]
 
 
-def test_a_restarted_gateway_carries_on_the_run_and_what_it_held_is_missing():
+def test_a_restarted_gateway_carries_on_the_run_and_what_it_held_is_missing(saturations):
     beamline = Beamline()
 
     async def story():
-        beamline.queue.append(start())
+        beamline.queue.append(limited_start())
         await beamline.expose(300)
         await asyncio.sleep(0.2)
         for name in "edge0", "edge1":
@@ -288,7 +312,8 @@ def test_a_restarted_gateway_carries_on_the_run_and_what_it_held_is_missing():
         assert await beamline.counts_when_final() == [[650, 670]]
 
     beamline.run(story)
-    assert np.isnan([*beamline.photon_evs.values()]).all()
+    assert saturations == {900}
+    assert set(np.isnan([*beamline.photon_evs.values()])) == {True}
 
 
 def harm(world, fault, name):

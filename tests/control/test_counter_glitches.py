@@ -44,6 +44,26 @@ def test_nothing_is_moved_while_the_counter_is_below_the_watermark(size, for_s):
     bench.run(story)
 
 
+@pytest.mark.xfail(strict=True, reason="The numbers that a long glitch has passed have their epoch already.")
+@pytest.mark.parametrize("size", [30 * RATE_HZ, 10**9])
+def test_frames_after_a_long_glitch_count_under_the_setting_that_they_were_taken_at(size):
+    bench = Leaping()
+    bench.check = lambda: None
+
+    async def story():
+        bench.offset = size
+        await asyncio.sleep(2)
+        bench.offset = 0
+        await asyncio.sleep(0.5)
+        bench.instrument.turn("jet_um", 5.0)
+        await asyncio.sleep(3)
+        frame = bench.instrument.series()[0].captured - RATE_HZ
+        epoch = [it for it in bench.map.epochs if it.first_frame <= frame][-1]
+        assert (epoch.kind, epoch.setting["jet_um"]) == ("steady", 5.0)
+
+    bench.run(story)
+
+
 def test_a_counter_that_has_forgotten_its_series_vouches_for_the_age_of_none_of_its_frames():
     bench = Bench()
 

@@ -220,6 +220,25 @@ def test_a_detector_restart_mints_a_run_and_keeps_every_frame(lags, moving):
     bench.run(story)
 
 
+@pytest.mark.parametrize("lags", LAGS)
+@pytest.mark.parametrize("moving", [False, True])
+def test_a_restart_of_a_detector_that_says_that_it_ended_has_a_transition_only_for_a_move(lags, moving):
+    bench = Bench(**lags)
+
+    async def story():
+        await asyncio.sleep(1)
+        if moving:
+            await bench.send(set={"jet_um": 5.0})
+        bench.instrument.end()
+        await asyncio.sleep(lags.get("counter_lag_s", 0))
+        bench.instrument.restart(gap_s=0.1)
+        await asyncio.sleep(2)
+        between = [(1, "transition"), (2, "transition")] * moving
+        assert [(it.run, it.kind) for it in bench.map.epochs] == [(1, "steady"), *between, (2, "steady")]
+
+    bench.run(story)
+
+
 def test_series_that_came_and_went_while_no_agent_looked_each_get_a_run():
     bench = Bench(agents=1)
 

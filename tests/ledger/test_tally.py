@@ -70,6 +70,9 @@ def test_frames_beyond_the_last_reading_of_a_run_join_its_last_epoch_if_that_is_
     epochs = [epoch(0, 0, 50), epoch(1, 0, run=2)]
     tally = tally_of(epochs, mark(0, run=2), frame_records(np.arange(260)))
     assert (included(tally), tally.strays) == ([50, 0], 210)
+    epochs[0] = Epoch(0, "transition", 1, 0, 50, {})
+    tally = tally_of(epochs, mark(0, run=2), frame_records(np.arange(260)))
+    assert (included(tally), tally.strays) == ([50, 0], 210)
     epochs[0] = Epoch(0, "transition", 1, 0, 50, {}, open_ended=True)
     tally = tally_of(epochs, mark(0, run=2), frame_records(np.arange(260)), frame_records([10**12, -5]))
     assert (included(tally), tally.books[0].captured, tally.strays) == ([260, 0], 260, 2)
