@@ -13,3 +13,6 @@ A glitch that outlasts the doubt still spoils its series until the next arming: 
 **Test.** `tests/control/test_counter_glitches.py`.
 
 **Cost.** A real leap is followed 0.4 s later.
+
+**Left open.** The longer glitch is an expected failure in the same file. Giving every doubted step a transition would keep those frames
+from the wrong setting, but a replay that runs faster than its declared rate makes the same steps, and would have no steady epoch.
