@@ -5,7 +5,6 @@ import re
 import subprocess
 from contextlib import closing, contextmanager, suppress
 from datetime import datetime
-from functools import partial
 from ipaddress import ip_address
 
 import pytest
@@ -162,9 +161,9 @@ def test_a_full_etcd_raises_an_alarm_whose_advice_cures_it(tmp_path):
 def test_an_etcd_that_holds_nothing_else_takes_twice_its_quota_in_writes(tmp_path):
     async def story(store):
         for number in range(160):
-            assert await patiently(partial(store.commit, {}, {"key": bytes([number]) * 100_000}))
+            assert await store.commit({}, {"key": bytes([number]) * 100_000})
             await asyncio.sleep(0.03)
-        assert await patiently(partial(store.get, "key")) == bytes([159]) * 100_000
+        assert await store.get("key") == bytes([159]) * 100_000
         assert await alarms_of(stores) == ""
 
     with etcd(tmp_path, "--quota-backend-bytes 8000000") as url:

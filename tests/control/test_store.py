@@ -59,8 +59,8 @@ def test_the_largest_commit_fits_and_a_larger_one_is_refused_before_it_is_sent(s
     writes = {f"k{n:03d}": bytes(MAX_COMMIT_BYTES // MAX_COMMIT_KEYS - 4) for n in range(MAX_COMMIT_KEYS)}
 
     async def story(store):
-        assert await patiently(lambda: store.commit({}, writes))
-        assert await patiently(lambda: store.scan("k")) == writes
+        assert await store.commit({}, writes)
+        assert await store.scan("k") == writes
         with pytest.raises(ValueError, match="over the store's limits"):
             await store.commit({}, writes | {"one more": b""})
 
