@@ -18,12 +18,16 @@ from tests.control.bench import Bench
 
 @pytest.fixture
 def bench(monkeypatch):
-    bench = Bench(
-        more_knobs={"x_mm": KnobConfig((-9.0, 9.0), pv="m")}, readback_lag_s=0.001, move_timeout_s=20.0
-    )
-    fields = {"m.RBV": 0.0, "m.VAL": 0.0, "m.DMOV": 1.0, "m.SET": 0, "m.LLM": -5.0, "m.HLM": 5.0}
-    fields |= {"m.SEVR": 0, "m.SPMG": 3, "m.DISV": 1}
-    fields |= {f"m.{name}": 0 for name in ("STAT", "MSTA", "DISP", "DISA", "STUP", "LVAL")}
+    return bench_with_records(monkeypatch, x_mm="m")
+
+
+def bench_with_records(monkeypatch, **pvs):
+    knobs = {name: KnobConfig((-9.0, 9.0), pv=pv) for name, pv in pvs.items()}
+    bench = Bench(more_knobs=knobs, readback_lag_s=0.001, move_timeout_s=20.0)
+    each = {"RBV": 0.0, "VAL": 0.0, "DMOV": 1.0, "SET": 0, "LLM": -5.0, "HLM": 5.0}
+    each |= {"SEVR": 0, "SPMG": 3, "DISV": 1}
+    each |= dict.fromkeys(("STAT", "MSTA", "DISP", "DISA", "STUP", "LVAL"), 0)
+    fields = {f"{pv}.{name}": value for pv in pvs.values() for name, value in each.items()}
     bench.fields = fields
     bench.written, bench.checking, bench.away = [], asyncio.Event(), set()
 
@@ -49,10 +53,10 @@ def bench(monkeypatch):
             return [fields[name] for name in names]
 
         async def write(self, name, value):
-            if name != "m.PROC":  # That only asks for the status.
+            if not name.endswith(".PROC"):  # That only asks for the status.
                 bench.written.append((name, value))
-            if name == "m.VAL":
-                fields["m.VAL"] = fields["m.RBV"] = value
+            if name.endswith(".VAL"):
+                fields[name] = fields[name.replace(".VAL", ".RBV")] = value
 
     monkeypatch.setattr("beamloop.control.agent.devices.Channels", Record)
     return bench

@@ -22,6 +22,7 @@ from beamloop.net.host import Host
 CHANGES_PER_COMMIT = 8
 RETRY_S = 0.03
 NOTE_EVERY_S = 0.5
+SLOWEST_COMMIT_S = 10.0  # A longer one has met an outage, and says nothing of the next.
 
 
 def _next_commit(waiting: Iterable[Change]) -> tuple[list[Change], dict[str, bytes]]:
@@ -43,6 +44,7 @@ class Committer:
         self, host: Host, lease: Lease, witness: Witness, sequencer: Sequencer, sequence: int, opened: int
     ) -> None:
         self.trouble: str | None = None
+        self.commit_s = 0.0  # What the latest commit took.
         self._host = host
         self._lease = lease
         self._witness = witness
@@ -90,7 +92,7 @@ class Committer:
             if not changes.uncommitted:
                 await self._due.wait()
             self._due.clear()
-            self._begun += 1
+            self._begun, began = self._begun + 1, self._host.now()
             taken, writes = _next_commit(changes.uncommitted)
             if writes:
                 writes[SEQUENCE_KEY] = b"%d" % self._next
@@ -98,7 +100,7 @@ class Committer:
                 self._next += 1
             await self._commit(writes, taken)
             changes.mark_committed(len(taken))
-            self._done += 1
+            self._done, self.commit_s = self._done + 1, min(self._host.now() - began, SLOWEST_COMMIT_S)
             self._committed.set()
             self._committed = asyncio.Event()
 

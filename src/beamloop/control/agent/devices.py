@@ -13,7 +13,7 @@ from beamloop.control.agent.readings import checked_reading, checked_series, che
 from beamloop.control.agent.state import Order
 from beamloop.control.epics.channels import Channels
 from beamloop.control.epics.counter import ImageCount
-from beamloop.control.epics.motors import EpicsMotors, Permit
+from beamloop.control.epics.motors import EpicsMotors, Names, NoteLeft, Permit
 from beamloop.control.instrument import (
     AssignRun,
     CounterReading,
@@ -96,10 +96,6 @@ class Devices:
         )
         return joined, max(self._lags.end, self._epics.lags_end if self._epics else -math.inf)
 
-    @property
-    def has_records(self) -> bool:
-        return self._epics is not None
-
     def stamp_for(self, order: Order) -> str:
         """For its first try, which waits until the gateway answers: any later one cannot tell if it was heard."""
         if not order.targets.keys() & self._gateway_knobs:
@@ -121,9 +117,9 @@ class Devices:
         if self._epics:
             await self._epics.move(by_epics, permit)
 
-    async def stop_records(self, order: Order, permit: Permit) -> None:
+    async def stop_records(self, order: Order, permit: Permit, left: Names | None, note: NoteLeft) -> None:
         if self._epics:
-            await self._epics.stop(order.step, permit)
+            await self._epics.stop(order.step, permit, left, note)
 
     async def stop_gateway(self, term: int, order: Order) -> None:
         await self._tell_gateway(term, order)

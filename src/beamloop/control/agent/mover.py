@@ -26,7 +26,8 @@ RETRY_S = 0.03
 LOOK_EVERY_S = 0.05
 ASK_PREDECESSOR_EVERY_S = 0.2
 SURVEY_EVERY_S = 0.25
-PROOF_WITHIN_S = 1.0
+PROOF_WITHIN_S = 1.0  # Beyond what its commits are known to take.
+COMMITS_A_PROOF = 5  # Two may be under way or waiting, each with its witness entry, and then comes its own.
 CATCH_UP_S, CATCH_UP_POLL_S = 0.3, 0.002
 
 
@@ -140,9 +141,11 @@ class Mover:
         """Neither the gateway nor the records wait for the other. Raises `Unreachable` until both have heard."""
 
         async def stop_records() -> None:
-            if self._sequencer.head.told_records < order.step:
-                await self._devices.stop_records(order, partial(self._permit, order))
-                self._note_told(order)
+            head = self._sequencer.head
+            left = head.unstopped if head.told_records == order.step else None
+            await self._devices.stop_records(
+                order, partial(self._permit, order), left, partial(self._note_told, order)
+            )
 
         stops = stop_records(), self._devices.stop_gateway(self._lease.term, order)
         errors = [it for it in await asyncio.gather(*stops, return_exceptions=True) if it]
@@ -154,7 +157,7 @@ class Mover:
         if order.targets:
             self._note_told(order)
         with suppress(TimeoutError):
-            async with asyncio.timeout(PROOF_WITHIN_S):
+            async with asyncio.timeout(PROOF_WITHIN_S + COMMITS_A_PROOF * self._committer.commit_s):
                 await self._committer.flush()
                 await self._committer.prove_office()
             if self._sequencer.head.order != order.order:
@@ -163,9 +166,10 @@ class Mover:
                 return
         raise Unreachable("The agent's lease was not confirmed in time.")
 
-    def _note_told(self, order: Order) -> None:
-        if self._devices.has_records and self._sequencer.head.told_records < order.step:
-            self._sequencer.head.told_records = order.step
+    def _note_told(self, order: Order, unstopped: tuple[str, ...] = ()) -> None:
+        head = self._sequencer.head
+        if (head.told_records, head.unstopped) != (order.step, unstopped):
+            head.told_records, head.unstopped = order.step, unstopped
             self._sequencer.on_head_changed(self._host.now())
 
     async def _change_reduction(self, order: Order) -> None:

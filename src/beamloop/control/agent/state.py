@@ -63,6 +63,7 @@ class Head(msgspec.Struct):
     move_unix_s: float = 0.0  # When that was accepted, so that a successor does not send one that is stale.
     # The newest order that the motor records may have got, and whether that was its stop.
     told_records: tuple[int, bool] = (0, False)
+    unstopped: tuple[str, ...] = ()  # The knobs whose records that stop has found away.
     recent_changes: tuple[RecentChange, ...] = ()
     permit: Permit = Permit()
 

@@ -190,12 +190,14 @@ class Tenure:
                 if answer.done():
                     continue
                 head = self.sequencer.head
-                order, unix_s, head.move_unix_s = head.order, head.move_unix_s, self._host.unix_time()
+                order, unix_s = head.order, head.move_unix_s
+                if earlier is None:  # A retry changes nothing, and must not wait for a commit.
+                    head.move_unix_s = self._host.unix_time()
                 reply = self.sequencer.decide(
                     command, request.sender, earlier, bool(predecessor), self._host.now()
                 )
-                if head.order == order and head.move:  # The time is that of the move under way.
-                    head.move_unix_s = unix_s
+                if earlier is None and head.order == order and head.move:
+                    head.move_unix_s = unix_s  # That of the move under way.
                     self.sequencer.on_head_changed(self._host.now())
                 await self.committer.flush()
                 self.sequencer.on_decision_committed(self._host.now())

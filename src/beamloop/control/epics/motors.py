@@ -8,6 +8,7 @@ every motion, also those that begin and end between two readings.
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
+from itertools import compress
 
 from beamloop.config.instrument import KnobConfig
 from beamloop.control.epics.channels import Channels
@@ -22,6 +23,10 @@ _READ = (*MOTION_FIELDS, *ALARM_FIELDS)
 
 Permit = Callable[[], Awaitable[None]]
 """Asked just before a write, since a record cannot turn away a deposed agent. It raises unless that may be made."""
+
+Names = tuple[str, ...]
+NoteLeft = Callable[[Names], None]
+"""Hears which records a stop has not reached yet, after each try."""
 
 
 class Motor:
@@ -65,8 +70,7 @@ class EpicsMotors:
         self._boot = f"{host.random.getrandbits(48):x}"
         self._read_at = host.now()
         self._stop: object = None  # The latest one.
-        self._stopped: dict[str, str] = {}  # The records that it is done with, each with its refusal if any.
-        self._missed: set[str] = set()  # Those that it has found away.
+        self._refusals: list[str] = []  # Of the records that it has reached.
 
     @property
     def lags_end(self) -> float:
@@ -114,34 +118,37 @@ class EpicsMotors:
                 raise (Refused if index else Unreachable)(str(error)) from None
             await self._records[name].confirm_target(float(target), former[name])
 
-    async def stop(self, stop: object, permit: Permit) -> None:
-        """Each record gets one `stop` once, however often this is called for it. None waits for another.
+    async def stop(
+        self, stop: object, permit: Permit, left: Names | None = None, note: NoteLeft = lambda _: None
+    ) -> None:
+        """`left` is what an earlier try at this `stop` has noted, by any agent. No record waits for another.
 
         Raises `Unreachable` while any is away. One that has come back is stopped only if it is still moving.
         """
         if stop != self._stop:
-            self._stop, self._stopped, self._missed = stop, {}, set()
-        due = [name for name, it in self._records.items() if name not in self._stopped and it.connected]
-        if due:
+            self._stop, self._refusals = stop, []
+        names = [name for name in self._records if left is None or name in left]
+        if due := [name for name in names if self._records[name].connected]:
             await permit()
-            await asyncio.gather(*map(self._stop_one, due))
-        self._missed = self._records.keys() - self._stopped.keys()
-        if self._missed:
-            raise Unreachable(f"{', '.join(sorted(self._missed))} cannot be told to stop.")
-        if refusals := " ".join(filter(None, self._stopped.values())):
-            raise Refused(refusals)
+        heard = await asyncio.gather(*(self._stop_one(name, again=left is not None) for name in due))
+        note(left := tuple(name for name in names if name not in compress(due, heard)))
+        if left:
+            raise Unreachable(f"{', '.join(left)} cannot be told to stop.")
+        if self._refusals:
+            raise Refused(" ".join(self._refusals))
 
-    async def _stop_one(self, name: str) -> None:
+    async def _stop_one(self, name: str, *, again: bool) -> bool:
+        """Whether the record was reached."""
         record = self._records[name]
         try:
-            if name not in self._missed or await record.is_moving():
+            if not again or await record.is_moving():
                 await record.stop()
                 await record.confirm_stop()
-            self._stopped[name] = ""
         except Refused as error:
-            self._stopped[name] = str(error)
+            self._refusals.append(str(error))
         except Unreachable:
-            pass
+            return False
+        return True
 
     async def _read_sound_records(self) -> dict[str, list[float]]:
         """The `MOTION_FIELDS` of each."""
