@@ -77,6 +77,7 @@ class RowFlag(IntFlag):
     MODULE_DRIFT = (
         64  # A module's pedestal has drifted apart from `offset`. That too is off the stored pixels.
     )
+    FULL_TRIAL = 128  # With ARTEFACTS: two lines and long cell edges were tried too. 0.3.0 never sets it.
 
 
 class Status(IntEnum):
