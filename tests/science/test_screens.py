@@ -7,7 +7,7 @@ import pytest
 from scipy.spatial.transform import Rotation
 
 from beamloop.config.detector import Thresholds
-from beamloop.model.records import PEAK, ROW
+from beamloop.model.records import PEAK, ROW, RowFlag
 from beamloop.science.calibration import Calibration
 from beamloop.science.geometry import EV_ANGSTROM, tiled_geometry
 from beamloop.science.history import Artefacts
@@ -105,6 +105,12 @@ def test_the_steady_knots_of_one_streak_or_two_are_no_hit_but_a_crystal_among_th
     crystals = [np.concatenate([at, rng.uniform(300, 1700, (12, 2))]) for at in blanks]
     hits = are_hits(LARGE, blanks + crystals)
     assert not hits[3:20].any() and hits[20:].all()
+
+
+def test_a_row_of_the_release_before_keeps_the_finding_that_its_results_rest_on():
+    at, rows = np.concatenate([knots(0.3), knots(1.4)]), np.zeros(1, ROW)
+    rows["n_peaks"], rows["flags"] = len(at), (RowFlag.HIT | RowFlag.ARTEFACTS).value
+    assert not Screener(LARGE).screen(rows, LARGE.q(*at.T), None, 12)[0] & Finding.NOT_A_CRYSTAL
 
 
 def test_a_crystal_of_one_pixel_spots_may_stay_for_a_dose_series(rng):

@@ -20,6 +20,7 @@ _ARTEFACT_MEMORY_HITS = 400
 _ENOUGH_ARTEFACTS, _MOST_ARTEFACTS = 2.2, 5.0
 _STANDARD_EV, _CORNER_Q = 9500.0, 0.47  # The second is in 1/angstrom.
 _KEPT_IN_TRIAL = (RowFlag.KNOWN_RINGS | RowFlag.HOT_PIXELS).value
+_RECURS = (RowFlag.ARTEFACTS | RowFlag.FULL_TRIAL).value
 
 
 def _standard_view(geometry: Geometry) -> Geometry:
@@ -54,7 +55,7 @@ class Artefacts:
         q = np.ascontiguousarray(self._geometry.q(peaks["fs"], peaks["ss"]), np.float32)
         self._recent.flag(rows, q, min_peaks)
         trial = rows.copy()
-        trial["flags"] = rows["flags"] & _KEPT_IN_TRIAL | RowFlag.ARTEFACTS.value
+        trial["flags"] = rows["flags"] & _KEPT_IN_TRIAL | _RECURS
         findings = self._screener.screen(trial, q, None, min_peaks)
         score = self._score * math.exp(-np.count_nonzero(rows["n_peaks"]) / _ARTEFACT_MEMORY_HITS)
         for suspect in np.flatnonzero(findings & Finding.NOT_A_CRYSTAL.value)[:4]:
@@ -73,3 +74,4 @@ class Artefacts:
         if score > _ENOUGH_ARTEFACTS:
             rows["flags"] |= RowFlag.ARTEFACTS.value
             self._rings.flag(rows, q, min_peaks)
+        rows["flags"][rows["flags"] & RowFlag.ARTEFACTS.value != 0] |= _RECURS

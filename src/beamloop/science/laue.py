@@ -22,7 +22,7 @@ _STRAYS = 0.1
 
 
 @step()
-def has_rows(q: Array, pixel_q: float, enough_evidence: float, room: Array) -> bool:
+def has_rows(q: Array, pixel_q: float, enough_evidence: float, long_edges: bool, room: Array) -> bool:
     """Whether `q . v` is whole for nearly all peaks, for some `v` across the beam. `room` is (2, MOST_PEAKS)."""
     # Two peaks far apart in direction span the rest, and each pair of whole numbers for them is a trial.
     ax = ay = bx = by = 0.0
@@ -41,7 +41,9 @@ def has_rows(q: Array, pixel_q: float, enough_evidence: float, room: Array) -> b
         )  # Padding fits every trial.
         room[0, i], room[1, i] = (x * by - y * bx) / area, (y * ax - x * ay) / area
     firsts, seconds = load(room, 0), load(room, MOST_PEAKS)
-    longest_a = min(max(_USUAL_A, _MOST_ORDERS / math.hypot(ax, ay)), 1 / (_LEAST_ROW_PIXELS * pixel_q))
+    longest_a = min(
+        max(_USUAL_A, long_edges * _MOST_ORDERS / math.hypot(ax, ay)), 1 / (_LEAST_ROW_PIXELS * pixel_q)
+    )
     reach = int(longest_a * math.hypot(bx, by))
     for h in range(int(longest_a * math.hypot(ax, ay)) + 1):
         for k in range(-reach, reach + 1):

@@ -115,7 +115,8 @@ def _screen(
             found |= Finding.NOT_A_CRYSTAL.value
         elif last > first:
             on_line = _on_a_line(q[first:last], pixel_q, aside[first:last], found & Finding.STREAK.value != 0)
-            if row["flags"] & RowFlag.ARTEFACTS.value and 5 * on_line < 4 * (last - first):
+            full_trial = row["flags"] & RowFlag.FULL_TRIAL.value != 0
+            if full_trial and 5 * on_line < 4 * (last - first):
                 on_line = _on_two_lines(q[first:last], pixel_q, aside[first:last], spare) or on_line
             left = _radii(q[first:last], aside[first:last], radii)
             on_rings, on_ice, fullest = _on_rings(radii[: -(-left // _LANES) * _LANES], left, pixel_q)
@@ -135,7 +136,9 @@ def _screen(
                 on_line and row["flags"] & RowFlag.STREAK.value
             )
             enough = _EVIDENCE_OVER_ICE if plainly_ice else _EVIDENCE_OVER_SALT
-            if nearly_all and not on_line and has_rows(q[first:last], pixel_q, enough, room):
+            # A row is judged by the trials that flagged it, so that a stored result still agrees with it.
+            long_edges = full_trial or not row["flags"] & RowFlag.ARTEFACTS.value
+            if nearly_all and not on_line and has_rows(q[first:last], pixel_q, enough, long_edges, room):
                 found &= ~(Finding.ICE.value | Finding.SALT.value)
             elif nearly_all and (plainly_ice or recurs):
                 found |= Finding.NOT_A_CRYSTAL.value
