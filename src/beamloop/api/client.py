@@ -10,7 +10,7 @@ import secrets
 import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -29,7 +29,7 @@ from beamloop.model.commands import Command, Decision, Reply
 from beamloop.model.completeness import Aim
 from beamloop.model.indexing import Reindex
 from beamloop.model.results import Advice, Result
-from beamloop.model.trials import DEFAULT_MOVES, DEFAULT_SECONDS, Trial, TrialRequest
+from beamloop.model.trials import BEGIN, DEFAULT_MOVES, DEFAULT_SECONDS, Trial, TrialRequest, command_id
 from beamloop.model.user_metrics import UserMetric, UserMetrics
 
 T = TypeVar("T")
@@ -232,6 +232,7 @@ class Client:
         `progress` is called a few times a second, and must return within one. After an exception, such as that of
         Ctrl-C, the trial goes back to the old setting, and `progress` is told so before the exception goes on.
         """
+        stops = self._sender.stops
         fields = {
             "id": secrets.token_hex(6),
             "epoch": self._sender.known_epoch() if epoch is None else epoch,
@@ -242,19 +243,22 @@ class Client:
             "by": self._name,
             "experiment": self._sender.experiment,
         }
+        request = checked(fields, TrialRequest, "trial")
+        begin = Command(command_id(request.id, BEGIN), request.epoch, by=request.by)
 
         def post(path: str, body: object) -> Trial:
-            return decoded(self._transport.request(f"/api/v1/{path}", msgspec.json.encode(body)), Trial)
+            with self._sender.withdrawable(begin, stops) if body is request else nullcontext():
+                return decoded(self._transport.request(f"/api/v1/{path}", msgspec.json.encode(body)), Trial)
 
         def show(trial: Trial) -> None:
             if trial.state == "ended" and trial.epoch is not None:
                 self._sender.note_trial_ended(trial.epoch)
             progress(trial)
 
-        return attend(post, checked(fields, TrialRequest, "trial"), show)
+        return attend(post, request, show)
 
     def retry(self, timeout_s: float = 10.0) -> Reply:
-        """Send the last command again, unchanged. It still applies at most once."""
+        """Send the last command again, unchanged, or go on with a stop. It still applies at most once."""
         return self._sender.retry(timeout_s)
 
     def wait_for_verdict(

@@ -2,7 +2,8 @@
 
 - A command names the epoch that its sender was shown. Only the sender's own commands, and the detector, advance it.
 - A command keeps its id through every retry, so it applies at most once.
-- A stop needs no result, and waits for no other command. It first withdraws those that are undecided.
+- A stop needs no result, and waits for no other command. Whatever was asked for before it and is undecided is from
+  then on sent only as a withdrawal.
 """
 
 import math
@@ -10,9 +11,10 @@ import secrets
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
-from contextlib import suppress
-from typing import Any, TypeVar
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from typing import Any, NamedTuple, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -31,6 +33,22 @@ RETRY_PAUSE_S = 0.05
 NO_EPOCH = -1  # A command against it is rejected, with the number of the current one.
 
 
+class _Stop(NamedTuple):
+    command: Command
+    any_epoch: bool  # Its sender has named none.
+    any_id: bool
+
+
+class _Undecided(NamedTuple):
+    command: Command
+    stops: int  # How many had been asked for when it was.
+
+
+class _Errand(NamedTuple):
+    command: Command
+    go_on: Callable[[float], Reply]  # Until this deadline.
+
+
 class CommandSender:
     """Safe to share between threads, and a signal handler may send a stop.
 
@@ -43,7 +61,9 @@ class CommandSender:
         self._showing = threading.RLock()
         self._shown: dict[str, int] = {}  # By kind: the newest epoch that the caller was shown, or has named.
         self._own: deque[str] = deque(maxlen=MAX_OWN_COMMANDS)  # The ids of accepted commands.
-        self._undecided: dict[str, Command] = {}
+        self._undecided: dict[str, _Undecided] = {}
+        self._errand: _Errand | None = None  # The last command, if it is a stop or has not been sent.
+        self.stops = 0  # How many have been asked for.
         self.experiment = ""  # That of the last result shown. Epochs are numbered anew in each.
         self.moved_from: int | None = None  # The epoch that the last accepted command ended.
         self.last_command: Command | None = None
@@ -78,42 +98,53 @@ class CommandSender:
         command = checked(
             fields | {"id": id or secrets.token_hex(8), "epoch": epoch or 0}, Command, "command"
         )
-        deadline_s, earlier = time.monotonic() + timeout_s, self.last_command
-        if not earlier or earlier.id != id:
-            try:
-                earlier = self._decided(id, deadline_s) if id and epoch is None else None
-            except Unreachable as error:
-                return Reply("unknown", command.id, reason=str(error))
-        if earlier:
-            epoch = earlier.epoch if epoch is None else epoch
-            command = replace(command, epoch=epoch, after=earlier.after, experiment=earlier.experiment)
         if command.stop:
-            return self._stop(command, deadline_s, any_epoch=epoch is None, any_id=id is None)
-        with self._in_turn:
-            return self._send(command if earlier else self._addressed(command, epoch), deadline_s)
+            self.stops += 1
+        return self._issue(command, epoch, id, self.stops, time.monotonic() + timeout_s)
 
     def retry(self, timeout_s: float) -> Reply:
+        stops, deadline_s = self.stops, time.monotonic() + timeout_s
+        if errand := self._errand:
+            return errand.go_on(deadline_s)
         with self._in_turn:
             if self.last_command is None:
                 raise InputError("This client has sent no command, so there is none to retry.")
-            return self._send(self.last_command, time.monotonic() + timeout_s)
+            return self._send(self.last_command, stops, deadline_s)
 
     def pursue(self, reply: Reply) -> Reply:
         """Send its command once more, if that is still undecided."""
-        command = self._undecided.get(reply.id)
-        return self._post(command, 0.0) if command else reply
+        if (errand := self._errand) and errand.command.id == reply.id:
+            return errand.go_on(0.0)
+        undecided = self._undecided.get(reply.id)
+        return self._post(undecided.command, 0.0) if undecided else reply
+
+    @contextmanager
+    def withdrawable(self, command: Command, stops: int) -> Iterator[None]:
+        """For a request that makes the server send `command`. It was asked for after so many `stops`."""
+        self._undecided[command.id] = _Undecided(command, stops)
+        try:
+            if (
+                self._is_overtaken(command)
+                and (reply := self._post(_withdrawal(command), 0.0)).status == "unknown"
+            ):
+                raise Unreachable(reply.reason)
+            yield
+        finally:
+            self._undecided.pop(command.id, None)
 
     def decision(self, command_id: str) -> Decision | None:
         answer = self._transport.request(f"/api/v1/commands/{quote(command_id, safe='')}")
         if answer.status == 404:
             return None
         decision = decoded(answer, Decision)
-        if command := self._undecided.get(command_id):
-            self._note_decided(command, decision.reply)
+        if undecided := self._undecided.get(command_id):
+            self._note_decided(undecided.command, decision.reply)
         return decision
 
     def knows_last_outcome(self) -> bool:
         """It asks, if the last command's reply was `unknown`."""
+        if (errand := self._errand) and not errand.command.stop:
+            return False
         if (last := self.last_command) and last.id in self._undecided:
             with suppress(Unreachable):
                 self.decision(last.id)
@@ -122,6 +153,28 @@ class CommandSender:
     def _note(self, kind: str, epoch: int) -> None:
         with self._showing:
             self._shown = self._shown | {kind: max(epoch, self._shown.get(kind, epoch))}
+
+    def _issue(
+        self, command: Command, epoch: int | None, id: str | None, stops: int, deadline_s: float
+    ) -> Reply:
+        earlier, self._errand = self.last_command, None
+        if not earlier or earlier.id != id:
+            try:
+                earlier = self._decided(id, deadline_s) if id and epoch is None else None
+            except Unreachable as error:
+                if stops == self.stops:
+                    self._errand = _Errand(command, partial(self._issue, command, epoch, id, stops))
+                return Reply("unknown", command.id, reason=str(error))
+        if earlier:
+            epoch = earlier.epoch if epoch is None else epoch
+            command = replace(command, epoch=epoch, after=earlier.after, experiment=earlier.experiment)
+        if command.stop:
+            if epoch is None:
+                command = replace(command, epoch=max(self._shown.values(), default=0))
+            command = replace(command, experiment=command.experiment or self.experiment)
+            return self._stop(_Stop(command, epoch is None, id is None), deadline_s)
+        with self._in_turn:
+            return self._send(command if earlier else self._addressed(command, epoch), stops, deadline_s)
 
     def _decided(self, command_id: str, deadline_s: float) -> Command | None:
         while True:
@@ -144,28 +197,36 @@ class CommandSender:
         after = previous.id if previous and previous.experiment in ("", experiment) else None
         return replace(command, epoch=epoch, experiment=experiment, after=after)
 
-    def _stop(self, stop: Command, deadline_s: float, *, any_epoch: bool, any_id: bool) -> Reply:
-        for command in list(self._undecided.values()):
-            if not command.stop:
-                withdrawal = Command(command.id, command.epoch, by=command.by, withdraw=True)
-                if (reply := self._post(withdrawal, deadline_s)).status == "unknown":
-                    return replace(reply, id=stop.id)
-        stop = replace(stop, experiment=stop.experiment or self.experiment)
-        if not any_epoch:
-            return self._send(stop, deadline_s)
-        if not any_id:  # That id can be spent only once, so another finds out the epoch.
-            reply = self._post(replace(stop, id=secrets.token_hex(8), epoch=NO_EPOCH), deadline_s)
+    def _stop(self, stop: _Stop, deadline_s: float) -> Reply:
+        command = stop.command
+        self._errand = _Errand(command, partial(self._stop, stop))
+        for earlier, _ in list(self._undecided.values()):
+            if (
+                not earlier.stop
+                and (reply := self._post(_withdrawal(earlier), deadline_s)).status == "unknown"
+            ):
+                return replace(reply, id=command.id)
+        if stop.any_epoch and not stop.any_id:
+            # That id can be spent only once, so another finds out the epoch.
+            reply = self._post(replace(command, id=secrets.token_hex(8), epoch=NO_EPOCH), deadline_s)
             if reply.status == "unknown":
-                return replace(reply, id=stop.id)
-            return self._send(replace(stop, epoch=reply.epoch or 0), deadline_s)
-        stop = replace(stop, epoch=max(self._shown.values(), default=0))
-        while (reply := self._send(stop, deadline_s)).epoch not in (None, stop.epoch):
-            stop = replace(stop, id=secrets.token_hex(8), epoch=reply.epoch)
+                return replace(reply, id=command.id)
+            return self._stop(_Stop(replace(command, epoch=reply.epoch or 0), False, False), deadline_s)
+        reply = self._send(command, self.stops, deadline_s)
+        if stop.any_epoch and reply.epoch not in (None, command.epoch):
+            anew = replace(command, id=secrets.token_hex(8), epoch=reply.epoch)
+            return self._stop(stop._replace(command=anew), deadline_s)
         return reply
 
-    def _send(self, command: Command, deadline_s: float) -> Reply:
+    def _is_overtaken(self, command: Command) -> bool:
+        undecided = self._undecided.get(command.id)
+        return undecided is not None and not command.stop and undecided.stops < self.stops
+
+    def _send(self, command: Command, stops: int, deadline_s: float) -> Reply:
         before, self.last_command = self.last_command, command
-        self._undecided[command.id] = command
+        self._undecided[command.id] = _Undecided(
+            command, self._undecided.get(command.id, (command, stops))[1]
+        )
         try:
             return self._post(command, deadline_s)
         except BeamloopError:  # It never reached the log, so nothing may come `after` it.
@@ -174,8 +235,9 @@ class CommandSender:
             raise
 
     def _post(self, command: Command, deadline_s: float) -> Reply:
-        body, urgent = msgspec.json.encode(command), command.stop or command.withdraw
         while True:
+            sent = _withdrawal(command) if self._is_overtaken(command) else command
+            body, urgent = msgspec.json.encode(sent), sent.stop or sent.withdraw
             try:
                 answer = self._transport.request("/api/v1/commands", body, everywhere=urgent)
                 break
@@ -190,13 +252,18 @@ class CommandSender:
         return reply
 
     def _note_decided(self, command: Command, reply: Reply) -> None:
-        command = self._undecided.pop(command.id, command)
+        if undecided := self._undecided.pop(command.id, None):
+            command = undecided.command
         if reply.status != "accepted":
             return
         self._own.append(command.id)
         self.moved_from = max(command.epoch, self.moved_from or 0)
         if command.set or command.step:  # The others may be issued against an epoch that was never shown.
             self._note("steady", command.epoch)
+
+
+def _withdrawal(command: Command) -> Command:
+    return Command(command.id, command.epoch, by=command.by, withdraw=True)
 
 
 def checked(fields: dict[str, Any], kind: type[R], name: str) -> R:
