@@ -129,10 +129,31 @@ def test_a_confirmation_is_of_the_request_that_its_sender_knows(hutch, ana, ben,
     wait_until(lambda: ana.epochs()[-1].kind == "steady")
     ben(nozzle_um=100)
     assert ana.steer(confirm=True).status == "rejected"
-    code, text = run("steer", "--confirm", "nozzle_um=75")
-    assert (code, "nozzle_um=100" in text) == (1, True)
+    for words in (["nozzle_um=75"], ["nozzle_um=75", "--id", "c1"], ["dilution=2"], []):
+        code, text = run("steer", "--confirm", *words)
+        assert (code, "nozzle_um=100" in text) == (1, True)
     code, text = run("steer", "--confirm", "nozzle_um=100")
     assert (code, "You have confirmed nozzle_um=100." in text) == (0, True)
+
+
+def test_a_confirmation_needs_no_value_and_may_be_repeated_by_its_id(hutch, ben, run):
+    for size, words in ((75, []), (100, []), (50, ["nozzle_um=50", "--id", "c1"])):
+        ben(nozzle_um=size)
+        first = run("steer", "--confirm", *words)
+        assert (first[0], f"confirmed nozzle_um={size}" in first[1]) == (0, True)
+        with beamloop.connect(hutch.urls) as viewer:
+            wait_until(lambda: viewer.current().kind == "steady")
+    assert run("steer", "--confirm", *words) == first
+
+
+@pytest.mark.xfail(strict=True, reason="A terminal keeps no memory of the request that its user made.")
+def test_a_bare_confirmation_is_refused_if_a_colleague_has_confirmed_and_asked_anew(ana, ben, run):
+    run("steer", "nozzle_um=75")
+    wait_until(lambda: ana.current().kind == "transition")
+    ana.wait_for_move(ana.steer(confirm=True))
+    wait_until(lambda: ana.current().kind == "steady")
+    ben(nozzle_um=100)
+    assert run("steer", "--confirm")[0] == 1
 
 
 def test_ones_own_request_is_confirmed_without_a_look(hutch, ana):
@@ -187,6 +208,57 @@ def test_a_stop_withdraws_a_move_that_is_still_on_its_way(hutch, ana, lost):
     lost.clear()
     assert beamloop.connect(hutch.urls).steer(jet_um=100, id=move.id, epoch=move.epoch).status == "rejected"
     assert not any(hutch.instrument.orders)
+
+
+@pytest.mark.parametrize("then", ["retry", "wait for the move", "wait for the stop"])
+def test_a_move_stays_withdrawn_though_the_stop_got_no_answer(hutch, ana, then):
+    ana.current()
+    with hutch.without("api0"):
+        move, stop = ana.steer(jet_um=100, timeout_s=0), ana.steer(stop=True, timeout_s=0)
+    assert (move.status, stop.status) == ("unknown", "unknown")
+    with suppress(Refused):
+        ana.retry(60) if then == "retry" else ana.wait_for_move(move if "move" in then else stop, 20)
+    assert (ana.decision(move).state, any(hutch.instrument.orders)) == ("rejected", False)
+
+
+def test_a_command_whose_id_could_not_be_looked_up_is_the_one_that_is_retried(hutch, ana):
+    ana.wait_for_move(ana.steer(jet_um=1))
+    with hutch.without("api0"):
+        assert ana.steer(jet_um=5, id="p2", timeout_s=0).status == "unknown"
+    with pytest.raises(Unreachable):
+        ana.wait_for_verdict(timeout_s=0.5)
+    ana.wait_for_move(reply := ana.retry(60))
+    assert (reply.id, hutch.instrument.orders) == ("p2", [{"jet_um": 1}, {"jet_um": 5}])
+
+
+def test_a_stop_that_is_retried_is_still_meant_for_whatever_moves(hutch, ana):
+    hutch.instrument.move_s = 60
+    ana.steer(jet_um=100)
+    wait_until(lambda: hutch.instrument.targets)
+    with hutch.without("api0"):
+        assert ana.steer(stop=True, timeout_s=0).status == "unknown"
+    reply = ana.retry(60)
+    assert (reply.status, ana.retry()) == ("accepted", reply)
+    wait_until(lambda: hutch.instrument.orders[-1] is None)
+
+
+@pytest.mark.parametrize("slow", ["/sequel", "/trials"])
+@pytest.mark.parametrize("trial", [False, True])
+def test_a_stop_withdraws_what_its_client_was_about_to_send(hutch, ana, monkeypatch, trial, slow):
+    ana.wait_for_move(ana.steer(jet_um=1))
+    wait_until(lambda: (it := ana.current()).kind == "steady" and it.setting["jet_um"] == 1)
+    request, slow = Transport.request, slow if trial else slow.replace("trials", "commands")
+
+    def overtaken(self, path, body=None, **options):
+        if slow in path:
+            monkeypatch.setattr(Transport, "request", request)
+            ana.steer(stop=True)
+        return request(self, path, body, **options)
+
+    monkeypatch.setattr(Transport, "request", overtaken)
+    with suppress(InputError, Refused):
+        ana.try_setting(jet_um=5, max_moves=4) if trial else ana.wait_for_move(ana.steer(jet_um=5))
+    assert [it for it in hutch.instrument.orders if it] == [{"jet_um": 1}]
 
 
 def test_waiting_for_a_move_that_never_arrived_sends_it_again(hutch, ana, lost):

@@ -7,6 +7,7 @@ from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
+from urllib.parse import quote
 
 import typer
 
@@ -15,13 +16,15 @@ from beamloop.api.wording import setting_text
 from beamloop.cli._options import Json, Url, print_json
 from beamloop.config.instrument import REDUCTION_KNOBS
 from beamloop.errors import InputError, Refused, Unreachable
+from beamloop.model.commands import Decision, Reply
 from beamloop.model.indexing import NO_CELL
 
 if TYPE_CHECKING:
     from beamloop.api.client import Client
-    from beamloop.model.commands import Reply
+    from beamloop.model.results import Result
 
 EXIT_CODES = {"accepted": 0, "rejected": 1, "unknown": 3}
+RECENT_EPOCHS = 32
 _FILE_KNOBS = ("geometry", "mask", "calibration")
 _MINUS_SIGNS = re.compile(
     "[\u2010-\u2013\u2212\ufe63\uff0d]"
@@ -63,8 +66,9 @@ def steer(
         instrument = instrument_of(client, command_id) if moves else None
         targets, steps = parse_moves(moves or [], named_knobs(instrument) if instrument else ())
         if confirm:
-            if targets and epoch is None and command_id is None:
-                _require_request(client, targets)
+            with _unknown_if_unreachable(command_id):
+                if (targets or epoch is None) and not (command_id and _decision(client, command_id)):
+                    _require_request(client, targets)
             targets = {}
         unknown = NO_CELL if no_cell else None
         cell_text = cell.read_text(encoding="utf-8-sig", errors="replace") if cell else unknown
@@ -93,8 +97,15 @@ def steer(
 
 
 def instrument_of(client: "Client", command_id: str | None = None) -> Instrument:
-    try:
+    with _unknown_if_unreachable(command_id):
         return client.get("instrument", Instrument)
+
+
+@contextmanager
+def _unknown_if_unreachable(command_id: str | None) -> Iterator[None]:
+    """A command with an id may have been sent before."""
+    try:
+        yield
     except Unreachable as error:
         if command_id is None:
             raise
@@ -118,7 +129,7 @@ def still_accepted() -> Iterator[None]:
         print(f"The command stands, but what came of it cannot be shown. {error}", file=sys.stderr)
 
 
-def say_unless_accepted(client: "Client", reply: "Reply", undone: str) -> None:
+def say_unless_accepted(client: "Client", reply: Reply, undone: str) -> None:
     if reply.status == "rejected":
         print(f"Rejected, and nothing was {undone}. {reply.reason}", file=sys.stderr)
     elif reply.status == "unknown":
@@ -130,20 +141,49 @@ def say_unless_accepted(client: "Client", reply: "Reply", undone: str) -> None:
         print(f"The outcome is unknown. {reply.reason}\n{advice}", file=sys.stderr)
 
 
+def _decision(client: "Client", command_id: str) -> Decision | None:
+    with suppress(InputError):
+        return client.get(f"commands/{quote(command_id, safe='')}", Decision)
+    return None
+
+
+def _request_of(client: "Client", result: "Result") -> Decision | None:
+    """The command for which this epoch has waited on a person."""
+    waits = result.kind == "transition" and any(it.startswith("manual: ") for it in result.warnings)
+    return _decision(client, result.cause) if waits else None
+
+
 def _require_request(client: "Client", fitted: Mapping[str, float | str]) -> None:
     """The confirmation is then issued against the epoch that is looked at here."""
-    setting = client.current().setting
-    asked = {knob: setting.get(knob, "?") for knob in fitted}
-    if asked != fitted:
-        raise Refused(f"Nothing was confirmed. The setting that is asked for now has {setting_text(asked)}.")
+    current = client.current()
+    if (request := _request_of(client, current)) is None:
+        if fitted:
+            raise Refused("Nothing was confirmed. No knob is waiting to be set by hand.")
+        return
+    doubt = ""
+    if not fitted:
+        earlier = (it for it in client.epochs(RECENT_EPOCHS)[::-1] if it.cause != current.cause)
+        before = next(filter(None, (_request_of(client, it) for it in earlier)), None)
+        if not before or before.state != "failed":
+            return
+        doubt = f"The request for {setting_text(before.targets)} was withdrawn. "
+    if fitted != request.targets:
+        raise Refused(
+            f"Nothing was confirmed. {doubt}What is asked for now is {setting_text(request.targets)}. "
+            f"Once that is set, run: beamloop steer --confirm {shlex.join(_as_typed(request.targets))}"
+        )
 
 
-def _say_what_hands_do(client: "Client", reply: "Reply") -> None:
-    decision = client.decision(reply)
-    values = [
+def _as_typed(setting: Mapping[str, float | str]) -> list[str]:
+    return [
         f"{knob}={str(it).removesuffix('.0') if isinstance(it, float) else it}"
-        for knob, it in decision.targets.items()
+        for knob, it in setting.items()
     ]
+
+
+def _say_what_hands_do(client: "Client", reply: Reply) -> None:
+    decision = client.decision(reply)
+    values = _as_typed(decision.targets)
     if not decision.command.confirm:
         print(
             f"Now set {' and '.join(decision.targets)} by hand, then run: beamloop steer --confirm {shlex.join(values)}"
