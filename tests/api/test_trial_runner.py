@@ -310,6 +310,23 @@ def test_the_way_back_needs_no_ledger(bench):
     bench.run(story)
 
 
+@pytest.mark.parametrize(
+    "processes",
+    [1, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="The refused one takes the permit."))],
+)
+def test_of_two_trials_that_are_asked_for_at_once_one_runs(bench, processes):
+    async def story():
+        other = bench.trials if processes == 1 else Trials(bench.services)
+        second = TrialRequest("u", bench.map.current.number, {"jet_um": 6.0}, max_seconds=10)
+        first, refusal = await asyncio.gather(
+            bench.begin(max_seconds=10), other.start(second), return_exceptions=True
+        )
+        assert (first, type(refusal)) == (None, InputError)
+        assert await bench.ended() == ("limit", "old")
+
+    bench.run(story)
+
+
 def test_a_sample_without_a_cell_is_not_tried(bench):
     async def story():
         bench.ledger.lacks_cell = "b"
