@@ -14,4 +14,7 @@ radial profile cannot be shifted, so the page says that they rest on the first g
 
 **Test.** `tests/api/test_dashboard_ages.py`, `test_a_correction_is_named_...`; `tests/ledger/test_corrected_plots.py`.
 
+**Still open.** Those two plots would need every peak of the epoch read and drawn again, which was not attempted.
+`tests/ledger/test_corrected_resolution_plots.py` is expected to fail.
+
 **Cost.** None.
