@@ -15,9 +15,7 @@ that took about 185% of them, and results came every quarter of a second with ag
 3. A stop that is rejected as outdated ends a trial, and is sent again. If that took long, it opened an epoch after the report.
 
 **Fix.** The report waits for such a stop.
-A trial begins on the next fresh result, and is refused if none comes within 2 s. The test's demo is still sized for two
-cores, but may run on all, as does that of the other tests of the page and of Bluesky.
-The test that pauses the centre ends once the backlog is done. No assertion or limit has changed.
+A trial begins on the next fresh result, and is refused if none comes within 2 s. The test itself is unchanged.
 
 **Test.** `tests/api/test_trial_client.py`, `test_a_trial_is_refused_if_results_stay_stale_and_not_if_one_is_late`;
 `tests/api/test_trial_runner.py`, `test_the_report_names_the_epoch_of_a_stop_that_had_to_be_sent_again`.
@@ -25,3 +23,5 @@ The test that pauses the centre ends once the backlog is done. No assertion or l
 **Cost.** The refusal of a trial for stale results takes 2 s.
 
 **Attempts that failed.** The first fix alone left one refusal in 15 tests, right after the centre's return, at a load of 100 on 32 cores.
+The test was then eased, by letting its demo run on all cores and by waiting for the centre's backlog. A model that reviewed this undid both.
+On two busy cores the backlog outlasted that wait's 180 s, and the tests after it passed amid it. The unchanged test passed 15 of 15 in one run at a load of 90.

@@ -6,7 +6,7 @@ from playwright.sync_api import expect, sync_playwright
 
 import beamloop
 from tests.api.hutch import Hutch
-from tests.api.support import Beamline, demo_process, free_address, read_until, use_every_core
+from tests.api.support import Beamline, demo_process, free_address, read_until
 
 
 @pytest.fixture(autouse=True)
@@ -55,7 +55,6 @@ def demo_url(tmp_path_factory):
     address = free_address()
     with demo_process(tmp_path_factory.mktemp("demo"), address.split(":")[1], "--no-tour") as demo:
         read_until(demo, "yield")
-        use_every_core(demo.pid)
         yield f"http://{address}"
 
 

@@ -100,15 +100,6 @@ def children_of(process):
     return [int(pid) for listed in lists for pid in listed.read_text().split()]
 
 
-def use_every_core(pid):
-    """A demo is sized by the cores that it starts on. Kept to two, it has no room for a burst, and turns stale."""
-    for thread in Path(f"/proc/{pid}/task").glob("*"):
-        with suppress(ProcessLookupError, FileNotFoundError):
-            os.sched_setaffinity(int(thread.name), os.sched_getaffinity(0))
-            for child in (thread / "children").read_text().split():
-                use_every_core(child)
-
-
 def read_until(process, words):
     printed = ""
     while words not in printed:

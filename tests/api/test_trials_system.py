@@ -16,7 +16,7 @@ from playwright.sync_api import expect
 import beamloop
 from beamloop.errors import InputError
 from beamloop.model.trials import Trial, command_id, passing_epochs
-from tests.api.support import children_of, demo_process, free_address, read_until, use_every_core, wait_until
+from tests.api.support import children_of, demo_process, free_address, read_until, wait_until
 
 pytestmark = pytest.mark.system
 
@@ -32,7 +32,6 @@ def demo(tmp_path_factory):
     address = free_address()
     with demo_process(tmp_path_factory.mktemp("demo"), address.split(":")[1], "--no-tour") as process:
         read_until(process, "yield")
-        use_every_core(process.pid)
         process.url = f"http://{address}"
         with ThreadPoolExecutor(1) as pool:
             pool.submit(process.stdout.read)
@@ -152,8 +151,6 @@ def test_without_the_compute_centre_it_rests_on_the_hutch(demo, ana):
     finally:
         os.kill(broker, signal.SIGCONT)
     assert (trial.verdict.indexer, trial.verdict.yield_, trial.kept) == ("hutch", "better", "new")
-    # The next test is not to begin amid the burst of hits that the centre has missed.
-    wait_until(lambda: all(it.state == "final" for it in ana.epochs()[:-1]), timeout_s=180)
 
 
 def test_it_goes_back_when_the_process_that_runs_it_is_killed(demo, ana):
