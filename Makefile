@@ -16,6 +16,7 @@ demo: setup
 	$(BIN)/beamloop demo
 
 test: setup
+	$(BIN)/python -m tests.compile_kernels
 	$(BIN)/pytest -q -m 'not system' -n auto --maxprocesses 24 --dist worksteal
 	$(BIN)/pytest -q -m system -n $(SIDE_BY_SIDE) --dist loadfile
 
