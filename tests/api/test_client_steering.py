@@ -12,8 +12,10 @@ from msgspec.structs import replace
 import beamloop
 from beamloop.api.transport import Transport
 from beamloop.cli.main import main
+from beamloop.config.instrument import KnobConfig
 from beamloop.errors import InputError, Refused, Unreachable
 from beamloop.model.results import Advice
+from tests.api.hutch import KNOBS
 from tests.api.support import wait_until
 
 
@@ -362,3 +364,14 @@ def test_a_comparison_ages_while_the_ledger_says_to_try_again(hutch, ana):
 def test_a_token_is_kept_from_plain_http_however_that_is_spelt(scheme):
     with pytest.raises(InputError, match="unencrypted"):
         beamloop.connect(f"{scheme}://control.invalid:8750", token="secret")
+
+
+@pytest.fixture
+def endless_jet(monkeypatch):
+    monkeypatch.setitem(KNOBS, "jet_um", KnobConfig((-float("inf"), float("inf"))))
+
+
+def test_a_knob_without_finite_limits_can_be_moved_from_the_terminal(endless_jet, hutch, run):
+    code, text = run("steer", "jet_um=5000")
+    assert code == 0, text
+    assert hutch.instrument.orders == [{"jet_um": 5000}]

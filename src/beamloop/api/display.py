@@ -1,5 +1,6 @@
 """The routes behind the dashboard's tables and pictures."""
 
+import sys
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Annotated
@@ -27,6 +28,11 @@ from beamloop.model.trials import passing_epochs, trial_behind
 UnixTime = Annotated[float, Query(ge=0, le=1e11)]
 
 
+def _finite(limits: tuple[float, float] | None) -> tuple[float, float] | None:
+    """JSON has no infinity, so the largest number stands for it."""
+    return limits and (max(limits[0], -sys.float_info.max), min(limits[1], sys.float_info.max))
+
+
 def add_display_routes(routes: Routes, services: Services) -> None:
     feed, cluster = services.feed, services.cluster
 
@@ -42,7 +48,7 @@ def add_display_routes(routes: Routes, services: Services) -> None:
     @routes.get("/instrument", Instrument)
     async def instrument() -> Response:
         """The frame rate, and the knobs with their limits."""
-        knobs = {name: knob.limits for name, knob in cluster.instrument.knobs.items()}
+        knobs = {name: _finite(knob.limits) for name, knob in cluster.instrument.knobs.items()}
         manual = [name for name, knob in cluster.instrument.knobs.items() if knob.manual]
         return as_json(Instrument(cluster.detector.rate_hz, knobs, manual))
 

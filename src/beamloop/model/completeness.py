@@ -42,7 +42,7 @@ class Prediction(Snapshot, frozen=True):
     shells: list[Shell]
     growth: list[tuple[int, float]]  # The overall completeness after so many of the crystals used.
     outlook: Outlook
-    crystals_needed: int | None  # In all, to meet both targets in every shell. None if more will not help.
+    crystals_needed: int | None  # In all, to meet both targets. None if more will not help, or too few tell.
 
 
 class Completeness(Snapshot, frozen=True):
