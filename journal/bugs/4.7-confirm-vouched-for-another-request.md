@@ -12,7 +12,11 @@
 **Test.** `tests/api/test_client_steering.py`, `test_a_confirmation_is_of_the_request_that_its_sender_knows`;
 `tests/api/test_dashboard_commands.py`.
 
-**Cost.** A bare `steer --confirm` names nothing, so it is refused if the request before was withdrawn, within the last 32 epochs.
-Otherwise it confirms what is asked for, and prints that. So it can still land on a colleague's request, if the colleague has first confirmed
-one's own: `test_a_bare_confirmation_is_refused_if_a_colleague_has_confirmed_and_asked_anew` is expected to fail. Refusing every bare
-confirmation would break the scripts of 0.3.0.
+A bare `steer --confirm` names nothing. It is refused if an earlier request, within the last 32 epochs, may be meant: one since which this terminal
+has neither asked nor confirmed. A terminal is known by its host and session, with which the ids of such commands begin, so colleagues may share an account.
+`test_terminals_of_one_account_confirm_only_their_own_requests_without_a_value` shows that.
+
+**Cost.** Whoever confirms at a terminal what was asked for elsewhere may have to give the value.
+
+**Attempts that failed.** Refusing only after a withdrawn request missed the colleague who confirms and asks anew. Refusing every bare confirmation
+would break the scripts of 0.3.0.

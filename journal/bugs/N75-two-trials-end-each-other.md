@@ -6,9 +6,10 @@
 
 **Cause.** Each takes the agent's permit before the store has chosen between them, so the refused one may hold it.
 
-**Fix.** In part: an API process begins one trial at a time. Two processes can still race. An agent that kept the permit for the first would
-refuse every trial after a process had died between the two steps.
+**Fix.** Requests take turns, by a key in the store. A turn that has lasted 5 s is taken from its process, which may be dead.
 
-**Test.** `tests/api/test_trial_runner.py`, `test_of_two_trials_that_are_asked_for_at_once_one_runs`, which is expected to fail with two processes.
+**Test.** `tests/api/test_trial_runner.py`, `test_of_two_trials_that_are_asked_for_at_once_one_runs`, with one process and with two.
 
-**Cost.** None.
+**Cost.** Two more commits before a trial, and up to 5 s after a process has died in its turn.
+
+**Attempts that failed.** A lock in each API process left the race between two.

@@ -148,7 +148,6 @@ def test_a_confirmation_needs_no_value_and_may_be_repeated_by_its_id(hutch, ben,
     assert run("steer", "--confirm", *words) == first
 
 
-@pytest.mark.xfail(strict=True, reason="A terminal keeps no memory of the request that its user made.")
 def test_a_bare_confirmation_is_refused_if_a_colleague_has_confirmed_and_asked_anew(ana, ben, run):
     run("steer", "nozzle_um=75")
     wait_until(lambda: ana.current().kind == "transition")
@@ -156,6 +155,28 @@ def test_a_bare_confirmation_is_refused_if_a_colleague_has_confirmed_and_asked_a
     wait_until(lambda: ana.current().kind == "steady")
     ben(nozzle_um=100)
     assert run("steer", "--confirm")[0] == 1
+
+
+def test_terminals_of_one_account_confirm_only_their_own_requests_without_a_value(hutch, run, monkeypatch):
+    def at(terminal, *words):
+        monkeypatch.setattr("os.getsid", lambda _: terminal)
+        return run("steer", *words)[0]
+
+    def shows(kind):
+        with beamloop.connect(hutch.urls) as viewer:
+            wait_until(lambda: viewer.current().kind == kind)
+
+    at(1, "nozzle_um=75")
+    shows("transition")
+    assert at(2, "--confirm") == 0
+    shows("steady")
+    at(2, "nozzle_um=100")
+    shows("transition")
+    assert [at(1, "--confirm"), at(2, "--confirm")] == [1, 0]
+    shows("steady")
+    at(1, "nozzle_um=50")
+    shows("transition")
+    assert at(1, "--confirm") == 0
 
 
 def test_ones_own_request_is_confirmed_without_a_look(hutch, ana):

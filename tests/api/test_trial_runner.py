@@ -310,10 +310,7 @@ def test_the_way_back_needs_no_ledger(bench):
     bench.run(story)
 
 
-@pytest.mark.parametrize(
-    "processes",
-    [1, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="The refused one takes the permit."))],
-)
+@pytest.mark.parametrize("processes", [1, 2])
 def test_of_two_trials_that_are_asked_for_at_once_one_runs(bench, processes):
     async def story():
         other = bench.trials if processes == 1 else Trials(bench.services)
@@ -322,6 +319,17 @@ def test_of_two_trials_that_are_asked_for_at_once_one_runs(bench, processes):
             bench.begin(max_seconds=10), other.start(second), return_exceptions=True
         )
         assert (first, type(refusal)) == (None, InputError)
+        assert await bench.ended() == ("limit", "old")
+
+    bench.run(story)
+
+
+def test_a_process_that_dies_while_it_begins_a_trial_holds_up_the_next_only_for_seconds(bench):
+    async def story():
+        never_left = bench.seen.turn_to_begin()
+        await never_left.__aenter__()
+        async with asyncio.timeout(6):
+            await bench.begin(max_seconds=10)
         assert await bench.ended() == ("limit", "old")
 
     bench.run(story)

@@ -6,7 +6,9 @@ there. It writes before each move, and that write fails if somebody has asked fo
 The witness does not keep these entries, so each process remembers the newest trial, and that never steps back.
 """
 
-from contextlib import aclosing
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import aclosing, asynccontextmanager, suppress
 
 import msgspec
 
@@ -17,9 +19,11 @@ from beamloop.net.host import Host
 
 BUSY_ROUNDING_S = 0.15
 RECALL_AGAIN_S = 5.0
+TURN_S = 5.0  # A process whose turn to begin a trial lasts longer is taken for dead.
+ASK_FOR_TURN_S = 0.1
 
 _NOW = "trial/now/"
-_OWNER, _NEWEST, _HELD = (_NOW + name for name in ("owner", "newest", "held"))
+_OWNER, _NEWEST, _HELD, _TURN = (_NOW + name for name in ("owner", "newest", "held", "turn"))
 _END = _NOW + "end/"  # Followed by a trial's id, since a request may come late, or before its trial.
 
 
@@ -103,6 +107,23 @@ class TrialStore:
         if self.newest and (not trial or _precedes(trial, self.newest)):
             trial = self.newest
         return trial if trial and trial.state == "running" else None
+
+    @asynccontextmanager
+    async def turn_to_begin(self) -> AsyncIterator[None]:
+        """One request at a time, over all processes. A second would take the agent's permit from the first."""
+        word = self._new_word()
+        try:
+            while True:
+                is_overdue = self._host.now() > self._changed_s.get(_TURN, 0.0) + TURN_S
+                if await self._store.commit(
+                    {_TURN: self._copy.get(_TURN) if is_overdue else None}, {_TURN: word}
+                ):
+                    break
+                await asyncio.sleep(ASK_FOR_TURN_S)
+            yield
+        finally:
+            with suppress(Unreachable):
+                await self._store.commit({_TURN: word}, {_TURN: None})
 
     async def begin(self, trial: Trial) -> bytes | None:
         """Returns the owner's name, or None if a trial is running or has had this id."""

@@ -43,7 +43,6 @@ class Trials:
     def __init__(self, services: Services) -> None:
         self._services, self._store = services, services.trial_store
         self._begun: asyncio.Queue[TrialRunner] = asyncio.Queue()  # The store lets only one begin at a time.
-        self._starting = asyncio.Lock()  # A second request would take the permit from the first.
 
     async def run(self) -> NoReturn:
         while True:
@@ -58,7 +57,7 @@ class Trials:
 
     async def start(self, request: TrialRequest) -> Trial:
         """Asking again with the same id gives the same trial."""
-        async with self._starting:
+        async with self._store.turn_to_begin():
             return await self._start(request)
 
     async def _start(self, request: TrialRequest) -> Trial:

@@ -1,7 +1,10 @@
 """`beamloop steer`: ask for a change of setting."""
 
+import os
 import re
+import secrets
 import shlex
+import socket
 import sys
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -10,6 +13,7 @@ from typing import TYPE_CHECKING, Annotated
 from urllib.parse import quote
 
 import typer
+import xxhash
 
 from beamloop.api.documents import Instrument
 from beamloop.api.wording import setting_text
@@ -70,6 +74,9 @@ def steer(
                 if (targets or epoch is None) and not (command_id and _decision(client, command_id)):
                     _require_request(client, targets)
             targets = {}
+        by_hand = confirm or (instrument and {*targets, *steps} & {*instrument.manual})
+        if by_hand and command_id is None:
+            command_id = _terminal() + secrets.token_hex(8)
         unknown = NO_CELL if no_cell else None
         cell_text = cell.read_text(encoding="utf-8-sig", errors="replace") if cell else unknown
         reply = client.steer(
@@ -84,7 +91,7 @@ def steer(
             say_unless_accepted(client, reply, "stopped" if stop else "moved")
         if reply.status == "accepted":
             with still_accepted():
-                if not as_json and (confirm or (instrument and {*targets, *steps} & {*instrument.manual})):
+                if by_hand and not as_json:
                     _say_what_hands_do(client, reply)
                 if targets.keys() & REDUCTION_KNOBS:  # Only the edge nodes can tell whether a file is usable.
                     client.wait_for_move(reply)
@@ -162,16 +169,30 @@ def _require_request(client: "Client", fitted: Mapping[str, float | str]) -> Non
         return
     doubt = ""
     if not fitted:
-        earlier = (it for it in client.epochs(RECENT_EPOCHS)[::-1] if it.cause != current.cause)
-        before = next(filter(None, (_request_of(client, it) for it in earlier)), None)
-        if not before or before.state != "failed":
+        if not (other := _mistaken_for(client, current)):
             return
-        doubt = f"The request for {setting_text(before.targets)} was withdrawn. "
+        doubt = f"The request for {setting_text(other.targets)} is over. "
     if fitted != request.targets:
         raise Refused(
             f"Nothing was confirmed. {doubt}What is asked for now is {setting_text(request.targets)}. "
             f"Once that is set, run: beamloop steer --confirm {shlex.join(_as_typed(request.targets))}"
         )
+
+
+def _mistaken_for(client: "Client", current: "Result") -> Decision | None:
+    """Another request that this terminal's user may have in mind, unless they have confirmed or asked since."""
+    recent = [it for it in client.epochs(RECENT_EPOCHS) if it.epoch < current.epoch]
+    for result in [current, *reversed(recent)]:
+        if result.cause != current.cause and (request := _request_of(client, result)):
+            return request
+        if result.cause.startswith(_terminal()):
+            break
+    return None
+
+
+def _terminal() -> str:
+    """Begins the ids of this terminal's requests and confirmations. Colleagues often share an account."""
+    return xxhash.xxh32_hexdigest(f"{socket.gethostname()} {os.getsid(0)}".encode()) + "-"
 
 
 def _as_typed(setting: Mapping[str, float | str]) -> list[str]:
