@@ -8,7 +8,7 @@ from beamloop.model.epochs import Epoch
 
 MAX_ERROR_S = 2.0  # Longer than the gap between two pulse trains.
 SINCE_LEAP_S = 60.0
-MAX_TIMES = 512  # In one epoch. When they are full, the newest is replaced.
+MAX_TIMES = 512  # In one epoch, since every result carries them. Until it is ended, the newest is replaced.
 
 
 class Dating:
@@ -41,3 +41,11 @@ class Dating:
         frame = max(captured_before, epoch.first_frame)
         earlier = tuple(pair for pair in epoch.frame_times if pair[0] < frame)
         return earlier[: MAX_TIMES - 1] + self.starting_at(frame, captured)
+
+    def overflow(self, epoch: Epoch, frame: int) -> FrameTimes:
+        """If the epoch's times are full, those of an epoch that takes over at `frame`, provided that they are fewer."""
+        later = tuple(pair for pair in epoch.frame_times if pair[0] > frame)
+        unix_s = unix_time_of(epoch.frame_times, frame, self._rate_hz)
+        if unix_s is None or not len(later) + 1 < MAX_TIMES <= len(epoch.frame_times):
+            return ()
+        return (frame, round(unix_s, 3)), *later
