@@ -23,7 +23,7 @@ def end(series=1):
     return _message("end", series)
 
 
-def image(number, frame, time_s=0.0, series=1, encoding=None):
+def image(number, frame, time_s=0.0, series=1, encoding=None, **fields):
     content = frame.tobytes()
     if encoding:
         content = CBORTag(
@@ -31,4 +31,6 @@ def image(number, frame, time_s=0.0, series=1, encoding=None):
         )
     array = CBORTag(40, [frame.shape, CBORTag(_TYPE_TAGS[frame.dtype.name], content)])
     start_time = [round(time_s * TICKS_HZ), TICKS_HZ]
-    return _message("image", series, image_id=number, start_time=start_time, data={"threshold_1": array})
+    return _message(
+        "image", series, image_id=number, start_time=start_time, data={"threshold_1": array}, **fields
+    )

@@ -1,6 +1,7 @@
 """Streams that are late, or only look so, through a whole cluster in virtual time."""
 
 import asyncio
+from datetime import UTC, datetime
 from random import Random
 
 import pytest
@@ -18,6 +19,7 @@ class NarrowLink:
     def __init__(self, *arguments, **options):
         super().__init__(*arguments, **options)
         self.most_hz, self.delay_s, self.free_at, self.taken = 1e6, 0.0, 0.0, []
+        self.clock = None  # Turns the true time into the detector's. None: its images have no `series_date`.
 
     def send(self, message):
         self.queue.append((self.world.now() + self.delay_s, message))
@@ -26,10 +28,13 @@ class NarrowLink:
         self.taken.append(taken := [])
         self.send(start(series := len(self.taken), number_of_images=count))
         began = self.world.now()
+        dated = (
+            {"series_date": datetime.fromtimestamp(round(self.clock(began), 3), UTC)} if self.clock else {}
+        )
         for number in range(count):
             await asyncio.sleep(began + number / rate_hz - self.world.now())
             taken.append((self.world.now(), self.jet_um))
-            self.send(image(number, BLANK, self.world.now() - began, series))
+            self.send(image(number, BLANK, self.world.now() - began, series, **dated))
         self.send(end(series))
 
     def steady(self):
@@ -88,13 +93,17 @@ def test_a_backlog_that_drains_slowly_never_counts_under_the_next_setting(cause,
 
 
 ONLY_THE_BREAKS_GROW = pytest.mark.xfail(
-    strict=True, reason="Series that keep their pace look like punctual ones with longer breaks between them."
+    strict=True, reason="Undated series that keep their pace look like punctual ones with longer breaks."
 )
 
 
-@pytest.mark.parametrize("most_hz", [70, pytest.param(100, marks=ONLY_THE_BREAKS_GROW)])
-def test_a_backlog_that_grows_over_many_short_series_never_counts_under_the_next_setting(most_hz):
+@pytest.mark.parametrize(
+    ("most_hz", "dated"),
+    [(70, False), (70, True), (100, True), (104, True), pytest.param(100, False, marks=ONLY_THE_BREAKS_GROW)],
+)
+def test_a_backlog_that_grows_over_many_short_series_never_counts_under_the_next_setting(most_hz, dated):
     beamline = Narrow()
+    beamline.clock = (lambda time: time + 1e9) if dated else None
 
     async def rows():
         for _ in range(60):
@@ -112,6 +121,33 @@ def test_a_backlog_that_grows_over_many_short_series_never_counts_under_the_next
 
     beamline.run(story)
     assert beamline.under_another_setting() == 0
+
+
+CLOCKS = {
+    "right": lambda time: time + 1e9,
+    "standing": lambda _: 1e9,
+    "whole seconds": lambda time: int(time) + 1e9,
+    "set back": lambda time: time + 1e9 - 3600 * (time > 6),
+    "set forward": lambda time: time + 1e9 + 3600 * (time > 6),
+}
+
+
+@pytest.mark.parametrize("clock", CLOCKS)
+def test_punctual_short_series_stay_fresh_whatever_their_dates(clock):
+    beamline = Narrow()
+    beamline.clock = CLOCKS[clock]
+
+    async def story():
+        await beamline.series(200)
+        for _ in range(30):
+            await beamline.series(20)
+            await asyncio.sleep(0.05)
+            assert not beamline.seen.current.edge.stale
+        assert beamline.world.now() > 7
+        await beamline.counts_when_final()
+
+    beamline.run(story)
+    assert sum(it.edge.coverage.captured for it in beamline.steady() if it.run > 1) == 600
 
 
 def test_late_images_are_shown_with_their_age_and_fresh_again_once_they_are_punctual():
@@ -216,8 +252,10 @@ def test_a_gateway_that_is_stopped_while_a_backlog_drains_slowly_reads_all_of_it
     beamline.run(story)
 
 
-def test_a_gateway_that_keeps_up_with_short_series_stops_at_once(caplog):
+@pytest.mark.parametrize("clock", [None, CLOCKS["right"]])
+def test_a_gateway_that_keeps_up_with_short_series_stops_at_once(caplog, clock):
     beamline = StoppableNarrow()
+    beamline.clock = clock
 
     async def rows():
         while True:

@@ -30,10 +30,10 @@ class Backlog:
         """Only what is fetched from now on can show that nothing is queued."""
         self._doubted_at = now
 
-    def on_image(self, series: str, time_s: float, now: float) -> None:
+    def on_image(self, series: str, time_s: float, date_s: float | None, now: float) -> None:
         self._look(now)
         if self._newest is None or self._newest[0] != series or time_s < self._newest[1].time_s:
-            self._newest = series, self._lateness.begin(time_s, now)
+            self._newest = series, self._lateness.begin(time_s, date_s, now)
         self._lateness.note(origin := self._newest[1], time_s, now)
         self._punctual = now <= origin.taken_after(time_s) + _LATE_S
         if not self._punctual:

@@ -58,7 +58,7 @@ class Count:
                 or (in_turn and origin is not self._stream.origin)
             ):
                 unknown = Origin(-math.inf, now - last_s, -math.inf, last_s, now)
-                origin = self._stream.begin(last_s, now) if in_turn else unknown
+                origin = self._stream.begin(last_s, sighting.series_date_s, now) if in_turn else unknown
             self._stream.note(origin, last_s, now)
             self._newest, self.seen = _Stamp(origin, last_s), highest + 1
             if self._next.origin is None:

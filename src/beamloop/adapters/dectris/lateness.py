@@ -4,6 +4,8 @@ Timestamps count from the start of a series. Its promptest image shows the lates
 not how long that image had waited. That doubt lasts until images come at the pace of their timestamps, which those of a
 backlog do not: for a while, or until the stream falls quiet. Until then, all that is known is that a series began after
 the last image of the one before.
+
+Series that follow each other closely are joined by their dates, so that a delay which grows between them shows too.
 """
 
 import math
@@ -39,6 +41,7 @@ class Origin:
     time_s: float  # Of the newest image.
     seen_at: float
     refuted: bool = False  # Its images were taken for punctual, and later ones showed that they were not.
+    date_s: float | None = None  # Of its series, by the detector's clock.
 
     @property
     def doubt_s(self) -> float:
@@ -46,6 +49,17 @@ class Origin:
 
     def taken_after(self, time_s: float) -> float:
         return min(self.earliest, self.latest) + time_s
+
+    def latest_of_next(self, date_s: float | None, now: float) -> float:
+        """The `latest` of a series with this date, whose first image comes now.
+
+        The detector's clock may be set at any time, and it may wait for a trigger after the date. So dates count only
+        across a short break, and only if they leave room for this series.
+        """
+        if date_s is None or self.date_s is None or date_s - self.date_s <= self.time_s:
+            return math.inf
+        break_s = now - self.seen_at
+        return self.latest + date_s - self.date_s + _CLOCK_DRIFT * break_s if break_s <= QUIET_S else math.inf
 
 
 class _Arrival(NamedTuple):
@@ -64,11 +78,13 @@ class Lateness:
         self._wary = False
         self._paced_at = self._quiet_after = -math.inf
 
-    def begin(self, time_s: float, now: float) -> Origin:
+    def begin(self, time_s: float, date_s: float | None, now: float) -> Origin:
         """For an image whose timestamp does not follow on from those so far. `note` must follow."""
         offset_s, before = now - time_s, self.origin
         last_taken = before.taken_after(before.time_s) if before else -math.inf
-        self.origin = origin = Origin(last_taken - time_s, offset_s, last_taken - time_s, time_s, now)
+        latest = min(offset_s, before.latest_of_next(date_s, now)) if before else offset_s
+        earliest = last_taken - time_s
+        self.origin = origin = Origin(earliest, latest, earliest, time_s, now, date_s=date_s)
         if before is None or origin.doubt_s > QUIET_S:
             self._doubt(now, wary=before is not None and before.seen_at > last_taken + QUIET_S)
         elif self._paced(now - _PACE_WINDOW_S):
@@ -77,7 +93,7 @@ class Lateness:
                 it for it in self._arrivals if it.origin is before and it.at >= before.seen_at - _RECENT_S
             ]
             late_s = min((it.offset_s for it in recent), default=before.latest) - before.taken_after(0.0)
-            origin.earliest = max(origin.earliest, offset_s - late_s * (late_s > _JITTER_S))
+            origin.earliest = max(earliest, min(offset_s - late_s * (late_s > _JITTER_S), latest))
         return origin
 
     def note(self, origin: Origin, time_s: float, now: float) -> None:

@@ -8,6 +8,7 @@ import math
 import re
 from collections.abc import Mapping
 from contextlib import suppress
+from datetime import datetime
 from typing import Annotated, Any, NamedTuple, cast
 
 import cbor2
@@ -84,6 +85,7 @@ class _Image(_Message, tag="image"):
     image_id: Annotated[int, msgspec.Meta(ge=0, lt=1 << 40)]
     start_time: Seconds
     data: Any = None
+    series_date: Any = None
 
 
 class Image(NamedTuple):
@@ -91,6 +93,7 @@ class Image(NamedTuple):
     number: int
     time_s: float  # When its exposure began, from the start of the series.
     pixels: Pixels | InputError  # The frame was captured, even if it cannot be read.
+    series_date_s: float | None = None  # By the detector's own clock.
 
 
 def parse_message(raw: Buffer, channel: str | None = None) -> Start | Image | End:
@@ -113,7 +116,9 @@ def parse_message(raw: Buffer, channel: str | None = None) -> Start | Image | En
         pixels = InputError(
             f"Image {message.image_id} cannot be read: {error}. Check the detector's settings."
         )
-    return Image(message.key, message.image_id, message.start_time[0] / message.start_time[1], pixels)
+    time_s, date = message.start_time[0] / message.start_time[1], message.series_date
+    date_s = date.timestamp() if isinstance(date, datetime) and date.tzinfo else None
+    return Image(message.key, message.image_id, time_s, pixels, date_s)
 
 
 def _number(value: object) -> float:

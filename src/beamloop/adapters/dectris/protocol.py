@@ -22,6 +22,7 @@ class Sighting(msgspec.Struct, frozen=True, omit_defaults=True):
     images: int = 0
     numbers: tuple[int, int] = (0, 0)  # The lowest and highest image id.
     times_s: tuple[float, float] = (0.0, 0.0)  # The earliest and latest timestamp.
+    series_date_s: float | None = None
     saturation: float = math.inf
     announced: float = math.inf
     header: DetectorHeader | None = None

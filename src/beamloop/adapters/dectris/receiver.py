@@ -154,7 +154,7 @@ class Receiver:
         for _, messages in groupby(self._parsed(batch), _kind):
             group = list(messages)
             if isinstance(newest := group[-1], Image):
-                self.backlog.on_image(newest.key, newest.time_s, self._host.now())
+                self.backlog.on_image(newest.key, newest.time_s, newest.series_date_s, self._host.now())
                 self._overload.on_image(newest.key, newest.time_s, self._host.now())
             self._held.append(_Held(self._sighting(group), self._readable(group)))
         unnamed = [it for it in self._held if not it.series_id]
@@ -215,6 +215,7 @@ class Receiver:
             images=len(group),
             numbers=(min(numbers), max(numbers)),
             times_s=(min(times_s), max(times_s)),
+            series_date_s=first.series_date_s,
         )
 
     async def _tell(self, report: ReportSightings) -> SeriesKnown:
