@@ -9,12 +9,12 @@ moved".
 once, as they arrive.
 
 **Fix.** Tiles and the terminal leave out the other epoch's figure until it has the verdict's version. A correction is named.
-Peaks are drawn with the epoch's first geometry, and the powder pattern is shown shifted by the correction. The peakogram and the
-radial profile cannot be shifted, so the page says that they rest on the first geometry.
+When the plots of a corrected epoch are asked for, the ledger reads the peaks of up to about 4,000 of its hits from the edge nodes,
+and draws them with the corrected geometry. The last 16 such pictures are kept.
+
+Shifting the axes mends only the powder pattern, and only if all panels move alike. Rebinning the stored histograms would be wrong
+for frames that have their own photon energy.
 
 **Test.** `tests/api/test_dashboard_ages.py`, `test_a_correction_is_named_...`; `tests/ledger/test_corrected_plots.py`.
 
-**Still open.** Those two plots would need every peak of the epoch read and drawn again, which was not attempted.
-`tests/ledger/test_corrected_resolution_plots.py` is expected to fail.
-
-**Cost.** None.
+**Cost.** A corrected epoch's plots rest on fewer hits, and the first request needs the edge nodes.

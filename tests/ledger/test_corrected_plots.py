@@ -1,28 +1,58 @@
-"""The powder pattern of an epoch that is indexed again lies about the corrected beam centre."""
+"""The plots of an epoch that is indexed again rest on the corrected geometry."""
+
+import dataclasses
+from contextlib import closing
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from beamloop.config.detector import DetectorConfig
-from beamloop.ledger import plots
-from beamloop.ledger.pages import PLOTS
-from beamloop.ledger.reading import Reader
-from beamloop.model.epochs import Epoch
-from beamloop.model.indexing import Indexing
-from beamloop.science.geometry import tiled_geometry
+from beamloop.ledger import redrawing
+from beamloop.ledger.queries import PlotsAnswer, PlotsQuery
+from beamloop.net.calls import Caller
 from beamloop.science.geometry.shifting import shifted
+from beamloop.sim.seeded.standins import GEOMETRY, PEAKS
+from tests.ledger.corrections import Shift
+
+CORRECTIONS = {
+    "centre and distance": shifted(GEOMETRY, (2.0, -1.0, 5.0)),
+    "photon energy": dataclasses.replace(GEOMETRY, photon_ev=1.1 * GEOMETRY.photon_ev),
+}
 
 
-def test_the_powder_pattern_moves_with_a_correction_and_the_other_axes_stay():
-    geometry = tiled_geometry((256, 256), 0.2, 100.0, 9537.0)
-    reader = Reader(geometry, "", DetectorConfig("g", 100.0))
-    reader.geometries = {"corrected": shifted(geometry, (1.0, -2.0, 5.0)).text()}
-    first = Epoch(0, "steady", 1, 0, 100, {})
-    corrected = replace(first, indexing=Indexing(1, geometry="corrected"), superseded=((Indexing(), ""),))
-    before, after = (
-        plots.plots_of(np.zeros(1, PLOTS), it, plots.axes_of(reader, it)) for it in (first, corrected)
-    )
-    assert np.subtract(after.powder.x_range, before.powder.x_range) == pytest.approx([1, 1])
-    assert np.subtract(after.powder.y_range, before.powder.y_range) == pytest.approx([-2, -2])
-    assert after.radial == before.radial
+async def plots_of(shift, epoch):
+    with closing(Caller(shift.world.host("scientist"), f"{await shift.active('ledger')}:1")) as ledger:
+        return (await ledger.call(PlotsQuery(epoch), PlotsAnswer, timeout_s=5)).plots
+
+
+def check(plots, geometry):
+    """Every hit of these shifts has the same peaks."""
+    inverse_d = np.linalg.norm(geometry.q(PEAKS["fs"], PEAKS["ss"]), axis=1)
+    x_mm, y_mm = geometry.xy_mm(PEAKS["fs"], PEAKS["ss"]).T
+    powder, radial, peakogram = plots.powder, plots.radial, plots.peakogram
+    assert plots.frames_drawn > 0
+    for counts, span, values in (
+        (radial.counts, (radial.low, radial.high), inverse_d),
+        (np.sum(peakogram.counts, axis=0), peakogram.x_range, inverse_d),
+        (np.sum(powder.counts, axis=0), powder.x_range, x_mm),
+        (np.sum(powder.counts, axis=1), powder.y_range, y_mm),
+    ):
+        assert sum(counts) == plots.frames_drawn * len(PEAKS)
+        assert list(counts) == list(plots.frames_drawn * np.histogram(values, len(counts), span)[0])
+
+
+@pytest.mark.parametrize(("correction", "about_hits"), [("centre and distance", 4000), ("photon energy", 10)])
+def test_a_peak_lies_where_the_corrected_geometry_puts_it(monkeypatch, correction, about_hits):
+    monkeypatch.setattr(redrawing, "ABOUT_HITS", about_hits)
+
+    async def story(shift):
+        await shift.moves(1, 3)
+        first = next(it for it in (await shift.results()).values() if it.kind == "steady" and it.edge.hits)
+        check(await plots_of(shift, first.epoch), GEOMETRY)
+        assert await shift.reindex(geometry=CORRECTIONS[correction].text())
+        results = await shift.until(lambda it: it[first.epoch].indexing.version)
+        check(plots := await plots_of(shift, first.epoch), CORRECTIONS[correction])
+        hits = results[first.epoch].edge.hits
+        assert plots.frames_drawn == hits if hits < about_hits else plots.frames_drawn < hits
+        assert sum(plots.cell["a"].counts) == results[first.epoch].remote.indexed
+
+    Shift(4, story).play()

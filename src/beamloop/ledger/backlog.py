@@ -130,7 +130,7 @@ class Backlog:
         try:
             async with aclosing(self._edge_log.fetch_many(round_.batches)) as lots:
                 async for found in lots:
-                    for parcel in _parcels_of(found):
+                    for parcel in parcels_of(found):
                         await self._keep(parcel, sorted(round_.pages))
                         self._forget(round_, parcel.batches)
         except BeamloopError as error:  # Nobody awaits this, and what is still wanted is asked for again.
@@ -168,8 +168,8 @@ def _batches_of(page: Table, places: Places) -> list[BatchId]:
     return [BatchId(*name) for name in dict.fromkeys(names)]
 
 
-def _parcels_of(found: list[Tables]) -> Iterator[Parcel]:
-    """Each has about `PEAKS_AT_ONCE` peaks. The run is not needed: the ring takes only the rows that entries name."""
+def parcels_of(found: list[Tables]) -> Iterator[Parcel]:
+    """Each has about `PEAKS_AT_ONCE` peaks. Their run is left at 0, since entries name the rows that count."""
     steps = (np.cumsum([len(tables.peaks) for tables in found]) // PEAKS_AT_ONCE).tolist()
     for _, group in groupby(zip(steps, found, strict=True), itemgetter(0)):
         batches, n_rows, rows, peaks = zip(*(tables for _, tables in group), strict=True)

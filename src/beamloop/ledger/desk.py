@@ -1,7 +1,7 @@
 """Answers `ledger.queries`, while this ledger is the one that publishes."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 import numpy as np
@@ -30,6 +30,7 @@ from beamloop.ledger.queries import (
     SummaryQuery,
 )
 from beamloop.ledger.reading import distance_of
+from beamloop.ledger.redrawing import Redrawing
 from beamloop.ledger.stays import stay_of, with_outcomes
 from beamloop.ledger.summary import summary_of
 from beamloop.model.entries import Mark
@@ -55,6 +56,7 @@ class Desk:
         self._review = accounts.judge.review
         self._log = log
         self._active = active
+        self._redrawing = Redrawing(accounts.tally.reader, log)
 
     def register(self, router: Router) -> None:
         router.call(FrameQuery, guarded(self._frame))
@@ -108,8 +110,14 @@ class Desk:
 
     async def _plots(self, query: PlotsQuery, _: memoryview) -> PlotsAnswer:
         book = self._book(query.epoch, or_open=True)
-        axes = plots.axes_of(self._tally.reader, book.epoch)
-        return PlotsAnswer(plots.plots_of(await _page(book, PLOTS_PAGE), book.epoch, axes))
+        reader, epoch = self._tally.reader, book.epoch
+        corrected = reader.geometry_text(epoch) != reader.geometry_text(epoch.at_version(0))
+        redrawn = await _in_time(self._redrawing.peaks_of(book), "Reading its peaks") if corrected else None
+        drawn = await _page(book, PLOTS_PAGE)
+        if book.epoch.indexing != epoch.indexing:
+            raise Refused(f"Epoch {epoch.number} has just been corrected. Try again.")
+        of_peaks = drawn if redrawn is None else redrawn
+        return PlotsAnswer(plots.plots_of(of_peaks, drawn, epoch, plots.axes_of(reader, epoch)))
 
     async def _summary(self, query: SummaryQuery, _: memoryview) -> SummaryAnswer:
         book = self._book(query.epoch)
@@ -186,8 +194,12 @@ class Desk:
 
 
 async def _page(book: Book, number: int) -> Table:
+    return await _in_time(book.loaded_page(number), "The ledger's disk")
+
+
+async def _in_time(reading: Awaitable[Table], source: str) -> Table:
     try:
         async with asyncio.timeout(PAGE_TIMEOUT_S):
-            return await book.loaded_page(number)
+            return await reading
     except TimeoutError:
-        raise Refused("The ledger's disk is slow. Try again in a moment.") from None
+        raise Refused(f"{source} is slow. Try again in a moment.") from None

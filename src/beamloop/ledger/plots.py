@@ -3,7 +3,7 @@
 Each frame is drawn at most once, when its first record or first lattice arrives. A record that later wins over that one
 is not drawn again: these are pictures, and no count or verdict rests on them.
 
-Peaks are drawn with the epoch's first geometry. After a correction the powder pattern is shown shifted by as much.
+The fold draws peaks with the epoch's first geometry. For a corrected one, see `redrawing`.
 """
 
 import math
@@ -35,27 +35,21 @@ class Axes(NamedTuple):
     across_mm: Range
     inverse_d: Range
     cell: tuple[Range, ...]
-    shift_mm: tuple[
-        float, float
-    ]  # Of the detector across the beam, from the first geometry to the present one.
 
 
 def axes_of(reader: Reader, epoch: Epoch) -> Axes:
-    texts = reader.geometry_text(epoch.at_version(0)), reader.geometry_text(epoch)
-    return _axes(reader, *texts, distance_of(epoch.at_version(0)), reader.cell_of(epoch))
+    return _axes(reader, reader.geometry_text(epoch), distance_of(epoch), reader.cell_of(epoch))
 
 
 @lru_cache(maxsize=16)
-def _axes(reader: Reader, first_text: str, present_text: str, distance_mm: float | None, cell: str) -> Axes:
-    fs, ss = _corners(geometry := reader.geometry_from(first_text))
-    present = reader.geometry_from(present_text)
-    x_mm, y_mm = present.xy_mm(*_corners(present)).mean(axis=0) - geometry.xy_mm(fs, ss).mean(axis=0)
+def _axes(reader: Reader, geometry_text: str, distance_mm: float | None, cell: str) -> Axes:
+    fs, ss = _corners(geometry := reader.geometry_from(geometry_text))
     across_mm = float(np.abs(geometry.xy_mm(fs, ss)).max())
     inverse_d = float(np.linalg.norm(geometry.q(fs, ss, distance_mm), axis=1).max())
     given = (parse_cell(cell) if cell else ANY_CELL).parameters  # Without a cell, nothing is drawn on them.
     spans = [edge * EDGE_SPAN for edge in given[:3]] + [ANGLE_SPAN_DEGREES] * 3
     ranges = tuple((value - span, value + span) for value, span in zip(given, spans, strict=True))
-    return Axes((-across_mm, across_mm), (0.0, inverse_d), ranges, (float(x_mm), float(y_mm)))
+    return Axes((-across_mm, across_mm), (0.0, inverse_d), ranges)
 
 
 def _corners(geometry: Geometry) -> Floats:
@@ -69,7 +63,7 @@ def _corners(geometry: Geometry) -> Floats:
 
 
 def draw_peaks(page: Table, records: Records, reader: Reader, epoch: Epoch) -> None:
-    axes, peaks, epoch = axes_of(reader, epoch), records.details, epoch.at_version(0)
+    axes, peaks = axes_of(reader, epoch), records.details
     q, xy_mm = reader.vectors(records, epoch), reader.geometry_of(epoch).xy_mm(peaks["fs"], peaks["ss"])
     page["frames"] += len(records.rows)
     _draw_peaks(page, q, xy_mm, peaks, axes.across_mm, axes.inverse_d)
@@ -117,14 +111,13 @@ def _bin(value: float, span: Range, bins: int) -> int:
     return min(int(share * bins), bins - 1) if 0 <= share < 1 else -1
 
 
-def plots_of(page: Table, epoch: Epoch, axes: Axes) -> Plots:
-    drawn = page[0]
-    cell = zip(CELL_PARAMETERS, axes.cell, drawn["cell"].tolist(), strict=True)
-    x_range, y_range = ((axes.across_mm[0] + shift, axes.across_mm[1] + shift) for shift in axes.shift_mm)
+def plots_of(of_peaks: Table, of_cells: Table, epoch: Epoch, axes: Axes) -> Plots:
+    drawn = of_peaks[0]
+    cell = zip(CELL_PARAMETERS, axes.cell, of_cells[0]["cell"].tolist(), strict=True)
     return Plots(
         epoch.number,
         int(drawn["frames"]),
-        Histogram2D(x_range, y_range, drawn["powder"].tolist()),
+        Histogram2D(axes.across_mm, axes.across_mm, drawn["powder"].tolist()),
         Histogram(*axes.inverse_d, drawn["radial"].tolist()),
         Histogram2D(axes.inverse_d, LOG_PHOTONS, drawn["peakogram"].tolist()),
         {name: Histogram(*span, counts) for name, span, counts in cell},

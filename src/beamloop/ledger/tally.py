@@ -280,7 +280,7 @@ class Tally:
         self.pages.wrote((book.epoch.number, PLOTS_PAGE))
         if parcel.kind == Kind.FRAMES:
             some = firsts[:: -(-len(firsts) // MAX_HITS_DRAWN)]
-            plots.draw_peaks(drawn, parcel.records(some), self.reader, book.epoch)
+            plots.draw_peaks(drawn, parcel.records(some), self.reader, book.epoch.at_version(0))
             return
         findings, before = book.findings, int(drawn["cell"].sum())
         findings.cells_superseded = False
