@@ -22,6 +22,7 @@ from beamloop.model.epochs import Watermark
 from beamloop.net.calls import Caller, Router
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
+from beamloop.net.stamps import FOUNDED_SUFFIX
 from beamloop.net.wire import Message
 from beamloop.storage.copies import require_name
 from beamloop.storage.placement import in_order_of_preference
@@ -59,6 +60,7 @@ class Kept(Message, frozen=True):
     term: int
     seal: bytes  # Of the store that has claimed `term`, until one of its agents is heard of.
     served_an_agent: bool  # Since this process began. If so, its folder was not put back from a backup since.
+    founded: bool  # The experiment began in this folder.
 
 
 class Outranked(Unreachable):
@@ -89,7 +91,7 @@ class Keeper:
         self._kept: Watermark | None = None
         self._committed_beat = 0
         self._fence = _Fence()
-        self._loaded = self._served_an_agent = False
+        self._loaded = self._served_an_agent = self._founded = False
         self._lines = 0  # That this process has synced. 0: the file's end may be torn, so it is replaced.
         self._turn = asyncio.Lock()
         router.call(KeepWatermark, self._answer)
@@ -118,8 +120,15 @@ class Keeper:
                 await self._raise_fence(_Fence(request.term))
                 await self._raise_to(request)
                 self._served_an_agent = True
-            term, seal = self._fence.term, self._fence.seal
-            return Kept(self._host.name, self._kept, self._committed_beat, term, seal, self._served_an_agent)
+            return Kept(
+                self._host.name,
+                self._kept,
+                self._committed_beat,
+                self._fence.term,
+                self._fence.seal,
+                self._served_an_agent,
+                self._founded,
+            )
 
     async def _raise_fence(self, fence: _Fence) -> None:
         if fence != self._fence:
@@ -142,6 +151,7 @@ class Keeper:
             committed = line.beat - UNCOMMITTED_BEATS if line.committed_beat is None else line.committed_beat
             self._committed_beat = max(self._committed_beat, committed)
         self._fence = next(iter(self._read(FENCE_FILE, _Fence)), _Fence())
+        self._founded = self._host.membership.experiment + FOUNDED_SUFFIX in self._host.disk.sizes()
         self._loaded = True
 
     def _read(self, name: str, kind: type[T]) -> list[T]:

@@ -22,7 +22,7 @@ from beamloop.net.disk import FolderDisk
 from beamloop.net.health import JOINING_GAUGE, Health, HealthRequest
 from beamloop.net.host import Connection, Host
 from beamloop.net.members_file import keep_members_saved
-from beamloop.net.stamps import STAMP_SUFFIX, new_identity, prevailing, stamp_among
+from beamloop.net.stamps import FOUNDED_SUFFIX, STAMP_SUFFIX, new_identity, prevailing, stamp_among
 
 log = logging.getLogger(__name__)
 
@@ -69,7 +69,10 @@ def found_if_alone(cluster: Cluster, node: Node) -> None:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX)
             if not hutch_experiments_here(cluster):
-                disk.replace(new_identity(cluster.experiment_path, secrets.token_bytes(6)) + STAMP_SUFFIX)
+                identity = new_identity(cluster.experiment_path, secrets.token_bytes(6))
+                for edge in cluster.nodes("edge")[:1]:
+                    FolderDisk(folder_of(cluster, edge.name)).replace(identity + FOUNDED_SUFFIX)
+                disk.replace(identity + STAMP_SUFFIX)
         finally:
             os.close(lock)
 
@@ -87,6 +90,7 @@ class _Joining:
         self._heard: dict[str, str] = {}  # The experiment of each peer that answers. Empty if it knows none.
         self._tried: set[str] = set()
         self._disk_trouble = ""
+        self._founding = False
         self._began = host.now()
 
     async def run(self) -> None:
@@ -110,6 +114,7 @@ class _Joining:
                 if (experiment := prevailing(self._heard)) and self._will_last(experiment):
                     return experiment
                 if self._may_found():
+                    self._founding = True
                     return new_identity(self._host.membership.badge.data, self._host.random.randbytes(6))
             await asyncio.sleep(ASK_EVERY_S / 10)
 
@@ -146,6 +151,8 @@ class _Joining:
         """Whether the node may go on. One that stores nothing need not wait for a failing disk."""
         host = self._host
         try:
+            if self._founding:
+                await host.offload(host.disk.replace, experiment + FOUNDED_SUFFIX)
             if not stamp_among(await host.offload(host.disk.sizes), self._node.name):
                 await host.offload(host.disk.replace, experiment + STAMP_SUFFIX)
         except OSError as error:

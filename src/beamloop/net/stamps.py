@@ -2,6 +2,9 @@
 
 The identity is in the name, so a flipped bit in a file or a full disk cannot change it. A node writes its stamp before
 any data. So a folder with data and no stamp is from a release before 0.3.
+
+The first edge node's folder also gets `IDENTITY.founded` when the identity is drawn. Nothing else tells a new
+experiment from one that has lost all of its records.
 """
 
 import re
@@ -13,6 +16,7 @@ from pathlib import Path, PurePosixPath
 from beamloop.errors import InputError
 
 STAMP_SUFFIX = ".experiment"
+FOUNDED_SUFFIX = ".founded"
 _UPGRADED = "-upgraded-"
 _DATA_FILE = re.compile(r".*\.(segment|ledger)|control\.sqlite|etcd|watermark")
 

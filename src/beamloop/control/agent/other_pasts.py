@@ -30,14 +30,14 @@ async def caught_up_with_archive(host: Host, edges: Sequence[Node], archives: Se
     with closing(LogClient(host, archives)) as centre, closing(LogClient(host, edges)) as hutch:
         fewest, until = float("inf"), host.now() + SILENT_FOR_S
         while host.now() < until:
-            if all(answers := list((await centre.holdings()).values())):
-                lacking = BatchSet.union(it.batches for it in answers if it)
-                if lacking:
-                    lacking -= BatchSet.union(it.batches for it in (await hutch.holdings()).values() if it)
-                if not of_streams(lacking, lambda stream: stream_kind(stream) == Kind.WITNESS):
-                    return True
+            answers = (await centre.holdings()).values()
+            if lacking := BatchSet.union(it.batches for it in answers if it):
+                lacking -= BatchSet.union(it.batches for it in (await hutch.holdings()).values() if it)
+            if of_streams(lacking, lambda stream: stream_kind(stream) == Kind.WITNESS):
                 if len(lacking) < fewest:
                     fewest, until = len(lacking), host.now() + STALLED_FOR_S
+            elif all(answers):
+                return True
             await asyncio.sleep(ASK_EVERY_S)
     return False
 

@@ -9,6 +9,9 @@ earlier terms, and what the witness holds after that is all that will ever be co
 
 A store that shows no loss can do without one edge node. One that does cannot: the node that holds the other copy may
 have lost its disk too, and would not know.
+
+If neither the store nor the witness has anything, the experiment is new or the hutch has lost all. Unless it is known to
+be new, the archive is waited for: a fresh start would use its runs again, and set its whole past apart.
 """
 
 import logging
@@ -34,6 +37,10 @@ log = logging.getLogger(__name__)
 
 MAX_PATIENCE_S = 5.0  # With a slow edge node that it cannot do without.
 CLAIM_KEY = "agent/claim"  # The seal for which the leases' floor was last raised.
+AWAITS_ARCHIVE = (
+    "The hutch has none of this experiment's epochs, so it waits for the archive to give them back. Bring the link "
+    "and the archive nodes up. To take data without them, run `beamloop experiment new NAME`."
+)
 
 
 class Restorer:
@@ -51,7 +58,11 @@ class Restorer:
         testimony, silent = await witness.gather(self._patience_s)
         held = await self._held(testimony, silent)
         if self._whole_past is None:
-            self._whole_past = await self._knows_whole_past()
+            whole_past = await self._knows_whole_past()
+            is_new = any(witness.founded.values()) and testimony.watermark is None
+            if not (whole_past or is_new or testimony.last or SEQUENCE_KEY in held):
+                raise Unreachable(AWAITS_ARCHIVE)
+            self._whole_past = whole_past
         if (floor := await self._claim(held, testimony)) is None:
             return
         await witness.fence(floor, self.seal)
@@ -99,9 +110,9 @@ class Restorer:
         lacking, last = testimony.after(int(sequence or 0)), testimony.last
         mark = newest(testimony.watermark, *map(_watermark_in, (held, *(it.writes for it in lacking))))
         run_floor = max(testimony.run_floor, int(held.get(RUN_FLOOR_KEY, 0)))
-        if last and not self._whole_past:
+        if (last or sequence) and not self._whole_past:
             run = max(run_floor, mark.run if mark else 0)
-            run_floor = highest_possible_run(run, last.unix_s, self._host.unix_time())
+            run_floor = highest_possible_run(run, last.unix_s if last else 0.0, self._host.unix_time())
         if lacking:
             # Only the last can be one whose saving was never finished. Later entries will rest on it.
             await self._witness.save(lacking[-1])

@@ -95,7 +95,7 @@ class Testimony:
         if lost := [number for number in wanted if number not in chain]:
             raise Corrupt(
                 f"{len(lost)} changes to the epoch map are in neither the control store nor the edge nodes that "
-                "answer. Start every edge node. If their disks are gone too, begin again with a new `data` folder."
+                "answer. Start every edge node and the archive. If none has them, begin a new experiment."
             )
         return [chain[number] for number in wanted]
 

@@ -1,0 +1,133 @@
+"""A hutch that has lost its records, but has its identity, begins nothing anew. A new experiment needs no link."""
+
+import asyncio
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from beamloop.archive import node as archive
+from beamloop.control import agent_node
+from beamloop.control.store import open_store
+from beamloop.deploy.joining import found_if_alone
+from beamloop.net.access import folder_of, membership_of
+from beamloop.net.stamps import FOUNDED_SUFFIX, STAMP_SUFFIX, stamp_among
+from beamloop.sim.seeded.strangers import run_stamped
+from beamloop.sim.store import run_store
+from tests.control.bench import Bench
+from tests.control.test_one_history import CENTRE, HUTCH, alarms_of, stored_map
+
+EDGES = "edge0", "edge1", "edge2"
+
+
+class Site(Bench):
+    """Its nodes join their experiment as real ones do."""
+
+    def __init__(self):
+        super().__init__(archives=2)
+
+    def up(self, *names):
+        programs = {"store": run_store, "agent": agent_node.run, "edge": self.edge, "archive": archive.run}
+        for node in map(self.cluster.named, names):
+            program = partial(run_stamped, self.world, programs[node.role], cluster=self.cluster, node=node)
+            self.world.start(node.name, program)
+
+    def arm(self):
+        """With a gateway that has been restarted."""
+        self.world.kill("instrument")
+        self.instrument.restart()
+        newest = len(self.instrument.armings) - 1
+        self.instrument.series = lambda: type(self.instrument).series(self.instrument)[newest:]
+        self.world.start("instrument", self.instrument.serve)
+
+    @property
+    def run_given(self):
+        return self.instrument.armings[-1].run
+
+    async def epochs(self):
+        return (await stored_map(open_store(self.world.host("reader"), self.cluster))).epochs
+
+    async def take_a_run(self):
+        self.up(*HUTCH, *CENTRE)
+        self.arm()
+        await asyncio.sleep(5)
+        self.instrument.turn("jet_um", 1.0)
+        await asyncio.sleep(5)
+        assert self.run_given == 1
+        return await self.epochs()
+
+    def lose_hutch(self, stamped):
+        stamp = stamp_among(self.world.disks["archive0"].files, "archive0") + STAMP_SUFFIX
+        for name in CENTRE:
+            self.world.kill(name)
+        for name in HUTCH:
+            self.world.wipe(name)
+        for name in stamped:
+            self.world.rollback(name, {stamp: b""})
+        self.arm()
+
+
+@pytest.mark.parametrize("back", [CENTRE, CENTRE[:1]], ids=["both archive nodes", "one archive node"])
+@pytest.mark.parametrize("stamped", [EDGES, ["agent1"]], ids=["copied to the edge", "left on an agent"])
+def test_a_recovery_that_starts_with_the_link_down_waits_for_the_archive(stamped, back):
+    site = Site()
+
+    async def story():
+        before = await site.take_a_run()
+        site.lose_hutch(stamped)
+        site.up(*HUTCH)
+        await asyncio.sleep(30)
+        assert site.run_given is None
+        assert "waits for the archive" in str(await alarms_of(site, "agent0"))
+        site.up(*back)
+        await asyncio.sleep(20)
+        assert site.run_given > 1
+        assert (await site.epochs())[: len(before) - 1] == before[:-1]
+        assert await alarms_of(site, "agent0") == ()
+
+    site.world.run(story())
+
+
+def test_an_old_store_among_empty_edge_nodes_uses_no_run_again():
+    site = Site()
+
+    async def story():
+        await site.take_a_run()
+        backup = site.world.disks["store0"].snapshot()
+        site.arm()
+        await asyncio.sleep(5)
+        assert site.run_given == 2
+        site.lose_hutch(EDGES)
+        site.world.rollback("store0", backup)
+        site.up(*HUTCH)
+        await asyncio.sleep(15)
+        assert site.run_given > 2
+
+    site.world.run(story())
+
+
+@pytest.mark.parametrize("false_start", [False, True])
+def test_a_new_experiment_starts_with_the_link_down(false_start):
+    site = Site()
+
+    async def story():
+        if false_start:
+            site.up("store0", *EDGES)
+            await asyncio.sleep(5)
+            for name in "store0", *EDGES:
+                site.world.power_loss(name)
+        site.up(*HUTCH)
+        site.arm()
+        await asyncio.sleep(6)
+        assert site.run_given == 1
+
+    site.world.run(story())
+
+
+def test_whoever_founds_a_hutch_of_one_machine_says_so_in_the_first_edge_nodes_folder(tmp_path):
+    cluster = Site().cluster
+    nodes = tuple(replace(it, machine="one") for it in cluster.node)
+    cluster = replace(cluster, node=nodes, folder=str(tmp_path))
+    found_if_alone(cluster, cluster.named("agent0"))
+    mark = membership_of(cluster, "edge0").experiment + FOUNDED_SUFFIX
+    assert list(tmp_path.glob(f"*/*/*{FOUNDED_SUFFIX}")) == [folder_of(cluster, "edge0") / mark]
