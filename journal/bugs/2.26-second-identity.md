@@ -8,10 +8,13 @@ drew a second identity.
 **Cause.** The stamp was written only at a start. And a store node took the identity from the founder alone, which asks
 only most store nodes before it draws.
 
-**Fix.** A node looks for its stamp four times a second. Only edge nodes take the founder's word alone, and it asks all
+**Fix.** A node looks for its stamp four times a second, and keeps a spare that is not empty and has another suffix. That
+stands in if the stamp is deleted while the node is down, or left out of a copy. Only edge nodes take the founder's word alone, and it asks all
 of those. The founder's case waits for a stamp that is now never written, so it was rerun without that wait.
 
 **Test.** `tests/deploy/test_joining.py`.
 
-**Cost.** A node that is killed within 0.25 s of being emptied, or whose stamp is deleted while it is down, is still
-refused with an alarm.
+**Cost.** One more small file in each folder. A node that is killed within 0.25 s of being emptied, or that loses both
+files but not its data, is refused with an alarm.
+
+**Tried.** Giving such a folder its neighbours' identity was dropped unbuilt: it would take in any other beam time's folder too.

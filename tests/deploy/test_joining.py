@@ -196,9 +196,14 @@ def test_a_folder_that_was_copied_over_another_is_refused():
         stamp_among(["b.experiment", "0-1.segment", "a.experiment"], "edge0")
 
 
-@pytest.mark.xfail(strict=True, reason="Data without a stamp is taken for that of release 0.2.")
 def test_a_folder_that_was_copied_without_its_stamp_stays_in_its_experiment(tmp_path):
-    for name in "edge0/ours.experiment", "edge1/0-1.segment", "edge1/term":
-        (tmp_path / "data" / name).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / "data" / name).touch()
-    assert membership_of(replace(CLUSTER, folder=str(tmp_path)), "edge1").experiment == "ours"
+    async def story(site):
+        await site.start(*HUTCH)
+        (folder := tmp_path / "data/edge1").mkdir(parents=True)
+        for name, content in {**site.world.disks["edge1"].snapshot(), "0-1.segment": b"BLOG"}.items():
+            if content and not name.endswith(".experiment"):
+                (folder / name).write_bytes(content)
+        copied = membership_of(replace(CLUSTER, folder=str(tmp_path)), "edge1")
+        assert {copied.experiment} == site.stamps("edge0")
+
+    told(story)

@@ -22,7 +22,14 @@ from beamloop.net.disk import FolderDisk
 from beamloop.net.health import JOINING_GAUGE, Health, HealthRequest
 from beamloop.net.host import Connection, Host
 from beamloop.net.members_file import keep_members_saved
-from beamloop.net.stamps import FOUNDED_SUFFIX, STAMP_SUFFIX, new_identity, prevailing, stamp_among
+from beamloop.net.stamps import (
+    FOUNDED_SUFFIX,
+    SPARE_SUFFIX,
+    STAMP_SUFFIX,
+    new_identity,
+    prevailing,
+    stamp_among,
+)
 
 log = logging.getLogger(__name__)
 
@@ -48,14 +55,16 @@ async def as_member(role: Run, host: Host, cluster: Cluster, node: Node, **keywo
 
 async def _keep_stamped(host: Host) -> NoReturn:
     """Somebody may empty the folder. With new data and no stamp, it would pass for one from before 0.3."""
-    stamp = host.membership.experiment + STAMP_SUFFIX
+    experiment = host.membership.experiment
+    stamps = {experiment + STAMP_SUFFIX: b"", experiment + SPARE_SUFFIX: b"\n"}
     while True:
         await asyncio.sleep(STAMP_EVERY_S)
-        with suppress(OSError):
-            try:
-                await host.offload(host.disk.read, stamp)
-            except FileNotFoundError:
-                await host.offload(host.disk.replace, stamp)
+        for name, content in stamps.items():
+            with suppress(OSError):
+                try:
+                    await host.offload(host.disk.read, name)
+                except FileNotFoundError:
+                    await host.offload(host.disk.replace, name, content)
 
 
 def found_if_alone(cluster: Cluster, node: Node) -> None:

@@ -3,19 +3,22 @@
 The identity is in the name, so a flipped bit in a file or a full disk cannot change it. A node writes its stamp before
 any data. So a folder with data and no stamp is from a release before 0.3.
 
+A running node keeps a spare, `IDENTITY.spare-stamp`. It is not empty, so it outlasts a copy that skips empty files.
+
 The first edge node's folder also gets `IDENTITY.founded` when the identity is drawn. Nothing else tells a new
 experiment from one that has lost all of its records.
 """
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path, PurePosixPath
 
 from beamloop.errors import InputError
 
 STAMP_SUFFIX = ".experiment"
+SPARE_SUFFIX = ".spare-stamp"
 FOUNDED_SUFFIX = ".founded"
 _UPGRADED = "-upgraded-"
 _DATA_FILE = re.compile(r".*\.(segment|ledger)|control\.sqlite|etcd|watermark")
@@ -39,15 +42,19 @@ def _readable(data: str) -> str:
     return re.sub(r"[^A-Za-z0-9_]+", "-", PurePosixPath(data).name)[:64].replace("upgraded", "up") or "data"
 
 
-def stamp_among(names: Iterable[str], place: object) -> str:
+def stamp_among(names: Collection[str], place: object) -> str:
     """The experiment that a folder with these files belongs to. Empty if it has no stamp."""
-    found = sorted(name.removesuffix(STAMP_SUFFIX) for name in names if name.endswith(STAMP_SUFFIX))
+    found = _before(STAMP_SUFFIX, names) or _before(SPARE_SUFFIX, names)
     if len(found) > 1:
         raise InputError(
             f"{place} holds files of the experiments {' and '.join(found)}, so one folder was copied over another. "
             "Restore it into an empty folder."
         )
     return found[0] if found else ""
+
+
+def _before(suffix: str, names: Iterable[str]) -> list[str]:
+    return sorted(name.removesuffix(suffix) for name in names if name.endswith(suffix))
 
 
 def files_in(folder: Path) -> list[str]:
