@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from beamloop.control.agent.devices import Devices
 from tests.control.bench import Bench
 
 
@@ -55,9 +56,6 @@ def test_a_move_that_arrives_while_its_agent_is_paused_has_not_timed_out():
     bench.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="A successor cannot tell whether the gateway had the move before it restarted."
-)
 def test_a_move_outlasts_the_loss_of_both_its_agent_and_its_gateway():
     bench = Bench()
 
@@ -70,3 +68,40 @@ def test_a_move_outlasts_the_loss_of_both_its_agent_and_its_gateway():
         assert (await bench.settled(0)).setting["jet_um"] == 5.0
 
     bench.run(story)
+
+
+def lose_both_at_the_sending(bench, monkeypatch, *, heard):
+    """The move is accepted while the gateway is away. It and the agent are replaced as it is sent."""
+    move = Devices.move
+
+    async def last_act(devices, *arguments):
+        monkeypatch.undo()
+        if heard:
+            await move(devices, *arguments)
+        asyncio.get_running_loop().call_soon(replace_both, devices._host.name)
+        await asyncio.Future()
+
+    def replace_both(agent):
+        bench.world.kill(agent)
+        bench.world.kill("instrument")
+        bench.world.start("instrument")
+
+    async def story():
+        monkeypatch.setattr(Devices, "move", last_act)
+        bench.world.kill("instrument")
+        await asyncio.sleep(0.1)
+        await bench.send(set={"jet_um": 5.0})
+        bench.world.start("instrument")
+        await bench.settled(0)
+
+    bench.run(story)
+    return [targets for _, targets in bench.instrument.actuations]
+
+
+def test_a_move_that_had_to_wait_for_its_gateway_is_not_sent_twice(monkeypatch):
+    assert lose_both_at_the_sending(Bench(), monkeypatch, heard=True) == [{"jet_um": 5.0}]
+
+
+@pytest.mark.xfail(strict=True, reason="A successor finds the same as if the gateway had heard the move.")
+def test_a_move_is_made_though_agent_and_gateway_are_lost_as_it_is_sent(monkeypatch):
+    assert lose_both_at_the_sending(Bench(), monkeypatch, heard=False) == [{"jet_um": 5.0}]

@@ -130,11 +130,15 @@ class Mover:
         elif order.targets.keys() & REDUCTION_KNOBS:
             await self._change_reduction(order)
         else:
-            if (
-                order.order > self._stamped_order
-            ):  # Nobody has sent it, so a gateway that has restarted may take it.
+            # If nobody has sent it, a gateway that has restarted may take it.
+            if head.move_withheld or order.order > self._stamped_order:
                 head.move_stamp = self._devices.stamp_for(order)
                 order, self._stamped_order = order._replace(stamp=head.move_stamp), order.order
+            if head.move_withheld:
+                head.move_withheld = False
+                self._sequencer.on_head_changed(self._host.now())
+                await self._committer.flush()
+                raise Unreachable("It may have been stopped or become overdue during that commit.")
             await self._devices.move(self._lease.term, order, partial(self._permit, order))
 
     async def _stop(self, order: Order) -> None:

@@ -194,6 +194,7 @@ class Sequencer:
             self._correct(planned[0], command.id, now)
         if self.head.order > order and (move := self.head.move):
             self._accepted_in, self.head.move_stamp = self.changes.newest + 1, self._stamp
+            self.head.move_withheld = not self._readback
             self._rests.expect(move.targets)
             if not self.steady or command.confirm:
                 self._begin_move(move)

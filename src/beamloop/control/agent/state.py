@@ -60,6 +60,8 @@ class Head(msgspec.Struct):
     order: int = 0
     move: Decision | None = None  # The command under way.
     move_stamp: str = ""  # Of the knobs, when that was accepted.
+    # The knobs were silent then. So it is sent only after a commit that clears this, and any agent may give it a stamp.
+    move_withheld: bool = False
     move_unix_s: float = 0.0  # When that was accepted, so that a successor does not send one that is stale.
     # The newest order that the motor records may have got, and whether that was its stop.
     told_records: tuple[int, bool] = (0, False)
