@@ -7,13 +7,17 @@ every move cost the longest lag.
 
 **Cause.** Any new series ends the outdated epoch. And a stamp that changes in a gap of over 0.1 s may be any knob's.
 
-**Fix.** None. The frames are saved and counted, and are only left out of verdicts.
+**Fix.** Of the slow gateway only. The gap was taken from asking for one reading to the answer to the next, so it held
+two round trips. A gateway says by its own clock when it read, so the gap is what really went unseen, and its limit is
+still 0.1 s. A gateway that is further than about 70 ms away, or whose `read` itself is slow, still costs the longest lag:
+that long can hide another knob's motion.
 
-**Test.** `tests/control/test_slow_changes.py` has both as expected failures.
+**Test.** `tests/control/test_slow_changes.py`, which has the new series as an expected failure.
 
-**Cost.** None.
+**Cost.** Two numbers more in a reading.
 
 **Tried.** The new run was given a steady epoch with the old setting until the change was loaded. That kept the frames,
 and was undone: scripts wait for the next steady epoch after an accepted command, as the manual tells them, and would
-take that one for the new setting. A longer gap for slow gateways would let a move hide more of another knob's motion.
-Both trade a lost frame for a wrong answer.
+take that one for the new setting. No other kind of epoch is left: an epoch belongs to one run, a series gets its run only
+with an epoch, and without a run nothing is saved. So those frames stay in a transition, where they are saved and counted.
+A longer gap for slow gateways would let a move hide more of another knob's motion.

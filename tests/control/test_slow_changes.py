@@ -37,9 +37,6 @@ def test_a_new_series_does_not_send_a_whole_load_to_a_transition(tmp_path, monke
     hutch.run(story)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="With a gateway that takes over 20 ms to answer, a move costs the longest lag."
-)
 def test_a_gateway_that_answers_slowly_costs_no_settled_frames(monkeypatch):
     bench, read = Bench(), Devices._read_gateway
 

@@ -3,6 +3,7 @@
 A simulator, a replay or a gateway registers `serve_counter` and `serve_knobs` on its router.
 """
 
+import asyncio
 import secrets
 from collections.abc import Callable, Collection, Sequence
 from typing import Protocol, TypeAlias
@@ -92,6 +93,7 @@ class KnobReading(Message, frozen=True):
     tentative: bool = (
         False  # At rest, but perhaps only pausing. If it lasts, the epoch starts when the rest did.
     )
+    read_between: tuple[float, float] | None = None  # By the gateway's own clock. `serve_knobs` fills it in.
 
 
 class MoveKnobs(Message, frozen=True):
@@ -150,8 +152,9 @@ def serve_knobs(router: Router, knobs: Knobs) -> None:
 
     async def answer_read(request: ReadKnobs, _: memoryview) -> KnobReading:
         fence(request.term)
-        reading = knobs.read()
-        return msgspec.structs.replace(reading, stamp=start + reading.stamp)
+        now = asyncio.get_running_loop().time
+        began, reading = now(), knobs.read()
+        return msgspec.structs.replace(reading, stamp=start + reading.stamp, read_between=(began, now()))
 
     async def answer_move(request: MoveKnobs, _: memoryview) -> Done:
         nonlocal newest_order

@@ -28,7 +28,7 @@ class GatewayLags:
         self._stamps: set[str] = set()  # The new ones since the last rest.
         self._furthest: dict[str, float] = {}  # How far each knob has been from there.
         self._left: dict[str, float] = {}  # The stamps of earlier rests, and when each was left.
-        self.stamp, self._asked_at = stamp, -math.inf  # Of the latest reading.
+        self.stamp, self._read_from = stamp, -math.inf  # Of the latest reading.
 
     def order(self, knobs: Collection[str], now: float) -> None:
         self._ordered = set(knobs)
@@ -39,9 +39,11 @@ class GatewayLags:
 
     def see(self, reading: KnobReading, span: Span) -> None:
         now, new_stamp = span.received, reading.stamp != self._rest.stamp
-        if reading.stamp != self.stamp and now - self._asked_at > LONGEST_GAP_S:
+        # The gateway's own times leave out the way there and back. They fall if it is restarted on another clock.
+        began, ended = reading.read_between or span
+        if reading.stamp != self.stamp and not 0 <= ended - self._read_from <= LONGEST_GAP_S:
             self.suspect(reading.values, now)
-        self.stamp, self._asked_at = reading.stamp, span.sent
+        self.stamp, self._read_from = reading.stamp, began
         self._left = self._still_shown(self._left, span)
         if new_stamp and reading.stamp in self._left:  # Lagging readings overtake each other.
             if not reading.moving:
