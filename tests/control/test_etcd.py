@@ -99,18 +99,49 @@ def test_an_old_disk_that_makes_a_majority_is_served_to_nobody(tmp_path):
     stores.run(story)
 
 
-def test_a_member_that_outlives_the_rollback_of_both_others_never_serves_its_own_past(tmp_path):
-    """Plain etcd confirms its reads with the new leader, but answers them from a history that is gone."""
+async def hold_an_election(stores):
+    """store1 is to lead, or store0 if it does."""
+
+    async def ask(name, path, **request):
+        folder_open = os.open(folder(stores, name) / "etcd", os.O_RDONLY)
+        gateway = Gateway(["http://localhost"], socket=f"/proc/self/fd/{folder_open}/client:0")
+        try:
+            return await gateway.call(f"maintenance/{path}", request, dict)
+        finally:
+            await gateway.close()
+            os.close(folder_open)
+
+    async def attempt():
+        states = {name: await ask(name, "status") for name in stores.names}
+        ids = {name: it["header"]["member_id"] for name, it in states.items()}
+        leader = next((name for name, it in states.items() if it.get("leader") == ids[name]), "store0")
+        await ask(leader, "transfer-leadership", targetID=ids["store0" if leader == "store1" else "store1"])
+
+    await patiently(attempt)
+
+
+@pytest.mark.parametrize("term_is_used_again", [False, True])
+def test_a_member_that_outlives_the_rollback_of_both_others_never_serves_its_own_past(
+    tmp_path, term_is_used_again
+):
+    """Plain etcd confirms its reads with the new leader, but answers them from a history that is gone.
+
+    The test stands in for the agent. It writes past the seal that any long stall brings, and fills the store again if
+    the old member wins an election, which leaves no quorum until the cluster is founded anew.
+    """
     stores = RealStores("etcd", tmp_path, witnessed=True)
 
-    async def story(store):
+    async def story(_):
+        store = stores.client(restoring=True)
         await opened(stores)
         await put(store, value=b"old")
         await stores.all_serving()
         await asyncio.sleep(1)
         for name in ("store0", "store1"):
             back_up(stores, name)
-        for _ in range(300):
+        if term_is_used_again:
+            await hold_an_election(stores)
+        for _ in range(30 if term_is_used_again else 300):
             await put(store, value=b"lost")
         await stores.stop("store0", "store1")
         member = etcd_of(stores, "store2")
@@ -123,12 +154,16 @@ def test_a_member_that_outlives_the_rollback_of_both_others_never_serves_its_own
             Store(host, [stores.cluster.named(name).address], restoring=True) for name in ("store0", "store2")
         )
         await patiently(partial(first.commit, {}, {SEAL_KEY: None, "value": b"new"}))
+        for _ in range(80 * term_is_used_again):  # Until the new log is the longer one.
+            await put(first, other=b"")
         os.kill(member, signal.SIGCONT)
         async with asyncio.timeout(60):
             while True:
                 with suppress(Unreachable):
-                    assert await survivor.get("value") == b"new"
-                    break
+                    if (held := await survivor.scan("")).keys() != {SEAL_KEY}:
+                        assert held["value"] == b"new"
+                        break
+                    await first.commit({"value": None}, {SEAL_KEY: None, "value": b"new"})
                 await asyncio.sleep(0.1)
         first.close()
         survivor.close()

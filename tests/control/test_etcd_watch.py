@@ -6,8 +6,8 @@ from contextlib import suppress
 import pytest
 
 from beamloop.control.store.etcd.database import DOUBT_S, EtcdDatabase
-from beamloop.control.store.etcd.gateway import Event, Header, Pair, Range, Status
-from beamloop.errors import Unreachable
+from beamloop.control.store.etcd.gateway import Event, Header, Pair, Range, Status, Transaction
+from beamloop.errors import Refused, Unreachable
 from beamloop.sim.virtual import World
 
 COMMITS = [(b"p/a", b"1"), (b"p/a", b"2"), (b"p/b", b"3"), (b"p/a", b"4")]
@@ -45,7 +45,7 @@ def test_a_member_that_applies_no_write_has_no_quorum_even_if_no_peer_vouches_fo
             return await super().call(path, request)
 
     async def nobody():
-        return False
+        return None
 
     world = World()
     host = world.host("store")
@@ -58,6 +58,37 @@ def test_a_member_that_applies_no_write_has_no_quorum_even_if_no_peer_vouches_fo
             await database.vouched_for()
         await asyncio.sleep(2 * DOUBT_S)
         assert database.without_quorum_s > DOUBT_S
+
+    world.run(story())
+
+
+@pytest.mark.parametrize("own", ["the same", "another key", "fewer commits"])
+def test_a_node_is_vouched_for_only_if_its_member_has_the_same_history(own):
+    class Member(FlawedEtcd):
+        def __init__(self, history):
+            super().__init__([])
+            self.history = history
+
+        def move_on(self):
+            pass
+
+        async def call(self, path, request, *_):
+            if path == "kv/txn":
+                return Transaction(succeeded=True)
+            if self.history == "fewer commits":
+                raise Unreachable("etcd answered 400: mvcc: required revision is a future revision")
+            held = await super().call(path, request)
+            return Range(held.header, held.kvs + [Pair(b"p/lost", b"", 1)] * (self.history == "another key"))
+
+    world = World()
+    peer = EtcdDatabase(world.host("peer"), Member("the same"), "p", None)
+    database = EtcdDatabase(world.host("store"), Member(own), "p", peer.digest)
+
+    async def story():
+        vouched = False
+        with suppress(Refused):
+            vouched = await database.vouched_for()
+        assert vouched == (own == "the same") == ("another history" not in database.damage)
 
     world.run(story())
 

@@ -10,8 +10,8 @@ earlier terms, and what the witness holds after that is all that will ever be co
 A store that shows no loss can do without one edge node. One that does cannot: the node that holds the other copy may
 have lost its disk too, and would not know.
 
-If neither the store nor the witness has anything, the experiment is new or the hutch has lost all. Unless it is known to
-be new, the archive is waited for: a fresh start would use its runs again, and set its whole past apart.
+If neither the store nor the witness has anything, the experiment is new or the hutch has lost all. Unless it is known
+to be new, the archive is waited for: a fresh start would use its runs again, and set its whole past apart.
 """
 
 import logging

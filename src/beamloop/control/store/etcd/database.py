@@ -7,6 +7,8 @@ the tip that this node knows, so that none can make a new one and hide the loss.
 
 A node that has been without a quorum for `DOUBT_S` cannot know which disks the next one is made of. If they are
 older than its own, its member still confirms reads, but applies no commit. So it must apply one to be vouched for.
+Those disks may also have used a term and places in the log again. Its member then takes them for its own, and applies
+later commits to another past. So it must also hold the same revision of every key as the node that vouches for it.
 
 The first commit adds the entries' format under a key of its own. Entries without that key are of format 1, which
 lacks only checksums.
@@ -18,12 +20,16 @@ from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
 from typing import Any, NoReturn
 
+import msgspec
+import xxhash
+
 from beamloop.control.store.etcd.gateway import TIMEOUT_S, Gateway, Range, Status, Transaction
 from beamloop.control.store.etcd.values import checked, with_checksum
 from beamloop.control.store.protocol import Writes
 from beamloop.control.store.table import Table
 from beamloop.errors import BeamloopError, Corrupt, InputError, Refused, Unreachable
 from beamloop.net.host import Host
+from beamloop.net.wire import Message
 
 log = logging.getLogger(__name__)
 
@@ -32,18 +38,31 @@ PROBE_EVERY_S = 0.2
 PROBE_TIMEOUT_S = 0.7
 FORMAT_VERSION, _EARLIER_FORMAT = b"2", b"1"
 _TIP, _FORMAT = "tip", "format"
+_OTHER_PAST = "Its etcd member has another history than the others."
+
+
+class AskDigest(Message, frozen=True):
+    pass
+
+
+class Digest(Message, frozen=True):
+    """Of the keys that a member held at this revision, and of when each was written."""
+
+    revision: int
+    value: bytes
 
 
 class EtcdDatabase:
     def __init__(
-        self, host: Host, gateway: Gateway, prefix: str, vouched_for: Callable[[], Awaitable[bool]]
+        self, host: Host, gateway: Gateway, prefix: str, vouched_for: Callable[[], Awaitable[Digest | None]]
     ) -> None:
+        """`vouched_for` gives the present digest of another node that has no doubt, if there is one."""
         self.table = Table()
         self.revision = 0  # Of the newest commit in the table.
         self.leads = False  # Whether the member that it talks to is etcd's leader.
         self.usable = True  # Cleared while the member could form a quorum alone.
         self.slow = False  # Set while other nodes would serve clients much faster.
-        self.damage = ""  # Set while the member that it talks to holds an entry that fails its checksum.
+        self.damage = ""  # Set while the member that it talks to has a bad entry, or another history.
         self._vouched_for = vouched_for
         self.trouble = "etcd has not answered yet."
         self._host = host
@@ -70,8 +89,25 @@ class EtcdDatabase:
 
     async def vouched_for(self) -> bool:
         """A member that applies nothing could not apply a seal either, so that is found out in any case."""
-        vouched = not self._stepped_back and await self._vouched_for()
-        return await self._prove_hearing() and vouched and not self._stepped_back
+        if not await self._prove_hearing() or self._stepped_back:
+            return False
+        if (theirs := await self._vouched_for()) is None:
+            return False
+        if await self.digest(theirs.revision) != theirs:
+            self._give_up_member(_OTHER_PAST)
+            raise Refused(self.damage)
+        return not self._stepped_back
+
+    async def digest(self, revision: int = 0) -> Digest:
+        """By default at the present revision. Its value is empty for one that the member has not reached."""
+        request = self._whole | {"keys_only": True, "revision": revision}
+        try:
+            held = await self._gateway.call("kv/range", request, Range)
+        except Unreachable as error:
+            if "future revision" not in str(error):
+                raise
+            return Digest(revision, b"")
+        return Digest(revision or held.header.revision, xxhash.xxh3_128_digest(msgspec.json.encode(held.kvs)))
 
     def trust(self) -> None:
         self._doubted = self._stepped_back = False
@@ -186,13 +222,17 @@ class EtcdDatabase:
             with suppress(Refused, Unreachable):
                 await self._load_and_follow()
         except Corrupt as error:
-            damage = (
-                f"{error} Replace that etcd member, or delete all keys under the prefix to have them rebuilt."
-            )
-            if damage != self.damage:
-                log.error("%s", error)
-            self.damage = damage
-            self._gateway.move_on()
+            self._give_up_member(str(error))
+        self._reload.set()
+
+    def _give_up_member(self, reason: str) -> None:
+        damage = (
+            f"{reason} Replace that etcd member, or delete all keys under the prefix to have them rebuilt."
+        )
+        if damage != self.damage:
+            log.error("%s", reason)
+        self.damage = damage
+        self._gateway.move_on()
         self._reload.set()
 
     async def _load_and_follow(self) -> None:

@@ -7,7 +7,7 @@ from functools import partial
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.instrument import StoreConfig
-from beamloop.control.store.etcd.database import DOUBT_S, EtcdDatabase
+from beamloop.control.store.etcd.database import DOUBT_S, AskDigest, Digest, EtcdDatabase
 from beamloop.control.store.etcd.gateway import Gateway
 from beamloop.control.store.etcd.housekeeping import Housekeeper
 from beamloop.control.store.etcd.member import AdmitMember, OwnMember
@@ -51,8 +51,12 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) ->
         async def standing(_: AskStanding, __: memoryview) -> Standing:
             return member.standing() if member else Standing(node.name, doubted=database.doubted())
 
+        async def digest(_: AskDigest, __: memoryview) -> Digest:
+            return await database.digest()
+
         StoreServer(database, router, host.random, witnessed=witnessed)
         router.call(AskStanding, standing)
+        router.call(AskDigest, digest)
         answer_health(router, lambda: _health(database, housekeeper))
         if member:
             router.call(AdmitMember, member.admit)

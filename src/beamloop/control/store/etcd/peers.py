@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import TypeVar
 
 from beamloop.config.cluster import Node
+from beamloop.control.store.etcd.database import AskDigest, Digest
 from beamloop.control.store.etcd.membership import AskStanding, Standing
 from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller
@@ -35,8 +36,9 @@ class Peers:
 
         return [it for it in await asyncio.gather(*map(ask, self._callers.values())) if it]
 
-    async def vouch(self) -> bool:
-        return any(not standing.doubted for standing in await self.standings())
+    async def vouch(self) -> Digest | None:
+        trusted = [standing.name for standing in await self.standings() if not standing.doubted]
+        return await self.call(trusted[0], AskDigest(), Digest) if trusted else None
 
     def close(self) -> None:
         for caller in self._callers.values():
