@@ -91,7 +91,7 @@ class Agent:
         committer = Committer(host, lease, self._witness, sequencer, sequence, opened)
         self._tenure = Tenure(host, self._store, lease.term, self._devices, sequencer, committer)
         try:
-            await self._tenure.run(Mover(host, cluster, lease, self._devices, sequencer, committer))
+            await self._tenure.run(cluster, Mover(host, cluster, lease, self._devices, sequencer, committer))
         finally:
             self._tenure = None
 

@@ -24,7 +24,7 @@ from beamloop.control.agent import corrections
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import CommandLog
 from beamloop.control.agent.evidence import CaptureTimes, Span, differing, unmoved
-from beamloop.control.agent.leaps import BEYOND_RANGE, FALLEN, MAX_FRAME, Leaps
+from beamloop.control.agent.leaps import AHEAD, BEYOND_RANGE, FALLEN, MAX_FRAME, Leaps
 from beamloop.control.agent.recent_changes import moves_words, show, told_since, with_change
 from beamloop.control.agent.rests import Rests
 from beamloop.control.agent.rules import Turn
@@ -91,6 +91,18 @@ class Sequencer:
     @property
     def steady(self) -> bool:
         return self.timeline.epoch is not None and self.timeline.epoch.kind == "steady"
+
+    @property
+    def doubted_from(self) -> tuple[int, int] | None:
+        """The run and the last count that was believed, while a step of the counter is not."""
+        return (self.timeline.run, self.timeline.counts.captured) if self._leaps.doubting else None
+
+    @property
+    def counter_trouble(self) -> str | None:
+        return AHEAD if self._leaps.refuted else None
+
+    def on_frame_saved(self, frame: int, now: float) -> None:
+        self._leaps.note_saved(frame + 1 - self.timeline.counts.captured, now)
 
     def watermark(self, now: float) -> Watermark | None:
         readback = {} if self.steady else self._readback
@@ -364,6 +376,8 @@ class Sequencer:
             counts.retract()
         counts.add(Span(span.sent - late_s, span.received), series.captured)
         redated = self.timeline.date(captured_before)
+        if redated and not (self.steady and self.head.move):
+            self.timeline.make_room_for_dates()
         checked = self.timeline.note_header(series.header)
         if (series.warnings and self.timeline.warn(series.warnings)) or redated or checked:
             self._write(span.received)

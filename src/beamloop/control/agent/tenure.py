@@ -14,7 +14,7 @@ import msgspec
 from beamloop.config.cluster import Cluster
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control import epoch_map
-from beamloop.control.agent import rules
+from beamloop.control.agent import rules, saved_frames
 from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.command_log import blocked_notice
 from beamloop.control.agent.committer import Committer
@@ -98,10 +98,11 @@ class Tenure:
         devices.resume_from(sequencer.head.readback, sequencer.head.stamp)
         self._commands: asyncio.Queue[_Waiting] = asyncio.Queue(MAX_WAITING_COMMANDS)
 
-    async def run(self, mover: Mover) -> None:
+    async def run(self, cluster: Cluster, mover: Mover) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(mover.keep_surveying())
             tasks.create_task(self._keep_reading(mover))
+            tasks.create_task(saved_frames.keep_asking(self._host, cluster, self.sequencer))
             tasks.create_task(self._keep_deciding(mover))
             tasks.create_task(self.committer.keep_committing())
             tasks.create_task(self.committer.keep_noting())
@@ -156,6 +157,7 @@ class Tenure:
         if listed and listed[-1].id not in sequencer.head.runs and await self._waited_for_survey(mover):
             return await self._read_counter(mover)
         sequencer.on_counter(listed, span)
+        self._note("step", sequencer.counter_trouble)
         return True
 
     async def _waited_for_survey(self, mover: Mover) -> bool:

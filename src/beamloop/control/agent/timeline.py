@@ -127,6 +127,14 @@ class Timeline:
         self.epoch = self._unwritten[epoch.number] = msgspec.structs.replace(epoch, frame_times=times)
         return True
 
+    def make_room_for_dates(self) -> None:
+        """An epoch whose list of clock times is full goes on as a new one, as after a new arming."""
+        if (epoch := self.epoch) and (times := self._dating.overflow(epoch, self.frame)):
+            self.begin(msgspec.structs.replace(epoch, cause="restart") if epoch.kind == "steady" else epoch)
+            self.epoch = self._unwritten[epoch.number + 1] = msgspec.structs.replace(
+                self.epoch, frame_times=times
+            )
+
     def doubt_distance(self) -> bool:
         """Note that the open transition's frames may be from another distance than its own. True if that is news."""
         epoch = self.epoch
