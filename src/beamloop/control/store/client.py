@@ -5,7 +5,6 @@ After a failure, the first store node that proves to have a quorum is used.
 """
 
 import asyncio
-from collections import defaultdict
 from collections.abc import AsyncGenerator, Sequence
 
 from beamloop.config.cluster import Cluster
@@ -31,6 +30,7 @@ from beamloop.storage.hedge import first_success
 PATIENCE_S = 0.4
 PATIENCE_ALONE_S = 2.0  # With no other node to try.
 MAX_PATIENCE_S = 4.0
+BYTES_A_PATIENCE = 64 << 10  # A request gets `PATIENCE_S` once more for each, up to `MAX_PATIENCE_S`.
 RETRY_S = 0.03
 _SILENT = "The control store is not answering"
 
@@ -59,8 +59,8 @@ class Store:
             address: Caller(host, address) for address in host.random.sample(addresses, len(addresses))
         }
         self._chosen: str | None = None
-        least_s = PATIENCE_S if len(addresses) > 1 else PATIENCE_ALONE_S
-        self._patience: defaultdict[object, _Patience] = defaultdict(lambda: _Patience(least_s))
+        self._least_s = PATIENCE_S if len(addresses) > 1 else PATIENCE_ALONE_S
+        self._patiences: dict[tuple[object, float], _Patience] = {}
 
     async def get(self, key: str) -> bytes | None:
         return (await self.read(keys=(key,))).get(key)
@@ -70,7 +70,8 @@ class Store:
         return await self.read(prefixes=prefixes)
 
     async def read(self, *, keys: Sequence[str] = (), prefixes: Sequence[str] = ()) -> dict[str, bytes]:
-        packet = await self._exchange(StoreRead(tuple(keys), tuple(prefixes), self._restoring), StoreEntries)
+        request = StoreRead(tuple(keys), tuple(prefixes), self._restoring)
+        packet = await self._exchange(request, StoreEntries, MAX_COMMIT_BYTES if prefixes else 0)
         return {key: value for key, value in ENTRIES.decode(packet.payload).items() if value is not None}
 
     async def commit(self, expected: Writes, writes: Writes) -> bool:
@@ -79,7 +80,7 @@ class Store:
         if max(len(expected), len(writes)) > MAX_COMMIT_KEYS or size > MAX_COMMIT_BYTES:
             raise ValueError(f"A commit of {len(writes)} keys and {size} bytes is over the store's limits.")
         packet = await self._exchange(
-            StoreCommit(dict(expected), dict(writes), self._restoring), StoreCommitted
+            StoreCommit(dict(expected), dict(writes), self._restoring), StoreCommitted, size
         )
         return expect(packet, StoreCommitted).applied
 
@@ -117,10 +118,15 @@ class Store:
         for caller in self._callers.values():
             caller.close()
 
-    async def _exchange(self, request: Message, reply: type[Message]) -> Packet:
+    def _patience(self, kind: object, size: int = 0) -> _Patience:
+        """Each size has its own, or quick answers to small requests would keep that of large ones from growing."""
+        least_s = min(self._least_s + size // BYTES_A_PATIENCE * PATIENCE_S, MAX_PATIENCE_S)
+        return self._patiences.setdefault((kind, least_s), _Patience(least_s))
+
+    async def _exchange(self, request: Message, reply: type[Message], size: int) -> Packet:
         address = await self._choose()
         try:
-            return await self._ask(address, request, reply, self._patience[type(request)])
+            return await self._ask(address, request, reply, self._patience(type(request), size))
         except (Unreachable, Refused, Corrupt) as error:
             self._leave(address)
             raise Unreachable(f"{_SILENT}: {error}") from None
@@ -144,7 +150,7 @@ class Store:
             probe = StoreRead(restoring=self._restoring)
             self._chosen, _ = await first_success(
                 list(self._callers),
-                lambda address: self._ask(address, probe, StoreEntries, self._patience[address]),
+                lambda address: self._ask(address, probe, StoreEntries, self._patience(address)),
                 RETRY_S,
                 _SILENT,
             )
