@@ -8,15 +8,13 @@ const CHARTS = ["powder", "peakogram", "radial", "cell"];
 const CELL_NAMES = { a: "a (Å)", b: "b (Å)", c: "c (Å)", alpha: "α (°)", beta: "β (°)", gamma: "γ (°)" };
 const RINGS_A = [20, 10, 6, 4, 3, 2.5, 2, 1.7, 1.5, 1.2, 1];
 
-export function setUpDiffraction(newestEpoch, cards) {
+export function setUpDiffraction(newestEpoch) {
   const clear = (why) => {
     clearHit(why);
-    byId("detector-note").hidden = true;
     for (const id of CHARTS) showEmpty(byId(id), why);
   };
   const load = (epoch) => Promise.allSettled([get(`epochs/${epoch}/hit`), get(`epochs/${epoch}/plots`)]);
   function show([hit, plots]) {
-    byId("detector-note").hidden = !cards.get(+chosen())?.result.indexing.version;
     if (hit.value) showHit(hit.value);
     else clearHit(hit.reason.message);
     if (plots.value) showPlots(plots.value);

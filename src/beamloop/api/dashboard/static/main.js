@@ -125,7 +125,7 @@ function whileInView(id, refresh) {
 if (sessionStorage.newExperiment) say("mixed", "Another experiment has begun at this address. The page now shows that one.");
 sessionStorage.removeItem("newExperiment");
 
-const refreshDiffraction = setUpDiffraction(newestEpoch, cards);
+const refreshDiffraction = setUpDiffraction(newestEpoch);
 const refreshTimeline = setUpTimeline(cards, newestFrameS);
 setInterval(redraw, REDRAW_MS);
 document.addEventListener("visibilitychange", redraw);
