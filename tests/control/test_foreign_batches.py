@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import closing
+from functools import partial
 
 import numpy as np
 import pytest
@@ -12,7 +13,7 @@ from beamloop.net.experiment import Membership
 from beamloop.storage import writer
 from beamloop.storage.batch import Batch
 from beamloop.storage.protocol import CopyFromArchive
-from beamloop.storage.signatures import marked
+from beamloop.storage.signatures import marked, short_signature
 from tests.control.test_signed_witness import EDGES, HUTCH, SigningBench
 
 
@@ -44,7 +45,7 @@ CASES = {
 @pytest.mark.parametrize("case", CASES)
 def test_what_the_archive_gives_back_is_checked(case):
     bench, (records, opener, taken) = SigningBench(), CASES[case]
-    batch = Batch.of(BatchId(marked(opener, records.kind), 0), [records])
+    batch = Batch.of(BatchId(marked(opener, records.kind), 0), [records], partial(short_signature, opener))
 
     async def story():
         with closing(Caller(bench.world.host("centre"), "edge0:1")) as caller:
@@ -57,6 +58,7 @@ def test_what_the_archive_gives_back_is_checked(case):
 def test_frames_of_an_earlier_release_still_come_back(monkeypatch):
     bench = SigningBench(archives=2)
     monkeypatch.setattr(writer, "marked", lambda _, stream: stream)
+    monkeypatch.setattr(writer, "short_signature", lambda *_: 0)
 
     async def story():
         batch = await bench.storages["edge0"].writer.save([hit()])
@@ -69,7 +71,6 @@ def test_frames_of_an_earlier_release_still_come_back(monkeypatch):
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="The centre can add batches to a stream that the hutch has opened.")
 def test_the_centre_cannot_add_frames_to_a_stream_that_it_knows():
     bench = SigningBench()
 
@@ -79,5 +80,19 @@ def test_the_centre_cannot_add_frames_to_a_stream_that_it_knows():
         with closing(Caller(bench.world.host("centre"), "edge0:1")) as caller:
             await caller.call(CopyFromArchive(), Done, *batch.parts(), timeout_s=1)
         assert batch.header.id not in bench.storages["edge0"].log.batches
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("fs", [50.0, 60.0], ids=["as it was", "with another peak"])
+def test_a_signature_holds_only_for_what_was_signed(fs):
+    bench, name = SigningBench(), BatchId(marked(HUTCH, Kind.FRAMES), 0)
+    signature = Batch.of(name, [hit()], partial(short_signature, HUTCH)).header.signature
+    batch = Batch.of(name, [hit(fs)], lambda *_: signature).trimmed()
+
+    async def story():
+        with closing(Caller(bench.world.host("centre"), "edge0:1")) as caller:
+            await caller.call(CopyFromArchive(), Done, *batch.parts(), timeout_s=1)
+        assert (name in bench.storages["edge0"].log.batches) == (fs == 50.0)
 
     bench.run(story)

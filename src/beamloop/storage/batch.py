@@ -21,7 +21,7 @@ VERSION = 1
 MAGIC = b"BLOG"
 MAX_BATCH_BYTES = 200 << 20
 
-_FIELDS = struct.Struct("<4sHB?qqqIII4xQQ")
+_FIELDS = struct.Struct("<4sHB?qqqIIIIQQ")
 HEADER_BYTES = _FIELDS.size + 8
 # The fields that a reader of tables needs, and the header's checksum.
 _READ_FIELDS = struct.Struct("<4sHBxqqqIII4xQ8x8s")
@@ -41,6 +41,7 @@ class Header(NamedTuple):
     row_bytes: int
     detail_bytes: int
     pixel_bytes: int  # In this copy.
+    signature: int  # Of the edge node that saved it. 0 before release 0.4.
     table_checksum: int
     pixel_checksum: int
 
@@ -92,7 +93,9 @@ class Batch(NamedTuple):
     stored: tuple[Buffer, ...]  # All of it, in as few parts as it came in.
 
     @classmethod
-    def of(cls, batch: BatchId, pieces: Sequence[Records]) -> "Batch":
+    def of(
+        cls, batch: BatchId, pieces: Sequence[Records], sign: Callable[[Header, Buffer], int] | None = None
+    ) -> "Batch":
         """Join pieces of one kind and run. Their pixels are not copied."""
         rows = [as_bytes(np.ascontiguousarray(piece.rows)) for piece in pieces]
         details = [as_bytes(np.ascontiguousarray(piece.details)) for piece in pieces]
@@ -100,9 +103,10 @@ class Batch(NamedTuple):
         table = b"".join(rows + details)
         sizes = [sum(map(len, parts)) for parts in (rows, details, pixels)]
         kind, run = pieces[0].kind, pieces[0].run
-        header = Header(
-            kind, True, *batch, run, sizes[0], sizes[1], sizes[2], checksum_of([table]), checksum_of(pixels)
-        )
+        checksums = checksum_of([table]), checksum_of(pixels)
+        header = Header(kind, True, *batch, run, sizes[0], sizes[1], sizes[2], 0, *checksums)
+        if sign:
+            header = header._replace(signature=sign(header, table))
         return cls(header, table, pixels, (header.pack(), table, *pixels))
 
     @classmethod

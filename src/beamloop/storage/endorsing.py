@@ -4,8 +4,8 @@ So all that lies in an edge log came from the hutch, and its readers check nothi
 signature, and those from before a change of secret have a void one. An edge node that starts with such batches saves
 their digests in an endorsement, which is a signed witness batch like any other.
 
-Frames and outcomes are too many to sign, so their streams are marked instead, and unmarked ones are endorsed alike.
-That keeps another experiment's out. It does not keep the centre from making up batches in a stream that it knows.
+Frames and outcomes are too many to list, so those without a valid signature are endorsed by stream. A stream's mark
+says whether its batches have one. The centre could make up batches only in a stream that had to be endorsed.
 """
 
 import asyncio
@@ -20,7 +20,14 @@ from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, BatchId, Kind,
 from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.log import Log
-from beamloop.storage.signatures import DIGEST_BYTES, digest_of, digest_of_stream, is_signed, marked
+from beamloop.storage.signatures import (
+    DIGEST_BYTES,
+    digest_of,
+    digest_of_stream,
+    is_signed,
+    marked,
+    short_signature,
+)
 from beamloop.storage.soundness import is_sound
 from beamloop.storage.streams import of_streams, stream_kind
 from beamloop.storage.writer import Writer
@@ -96,8 +103,9 @@ class Endorser:
         stream = batch.header.stream
         if batch.header.kind == Kind.WITNESS:
             return None if self._is_signed(batch) else digest_of(batch.header.id, batch.records())
-        is_ours = stream == marked(self._membership, stream) or stream in self._log.batches.bounds
-        return None if is_ours else digest_of_stream(stream)
+        is_ours = batch.header.signature == short_signature(self._membership, batch.header, batch.table)
+        is_earlier = stream != marked(self._membership, stream) and stream in self._log.batches.bounds
+        return None if is_ours or is_earlier else digest_of_stream(stream)
 
     def alarms(self) -> list[str]:
         lasting = self._refused_at > self._refusing_since + ALARM_AFTER_S

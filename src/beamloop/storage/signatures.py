@@ -1,6 +1,7 @@
 """The signature of a witness batch, which is its `details`. The edge node that saves the batch makes it.
 
 It covers the experiment and the batch's id, so a batch cannot be passed off as another's or under another id.
+Other batches have a short one in their header. It can only be guessed at an edge node, which raises an alarm.
 """
 
 import hashlib
@@ -11,6 +12,8 @@ import numpy as np
 
 from beamloop.model.records import DETAIL_TYPE, BatchId, Kind, Records
 from beamloop.net.experiment import Membership
+from beamloop.net.wire import Buffer
+from beamloop.storage.batch import Header
 
 DIGEST_BYTES = 32
 _MARK_SHIFT = 47  # The 16 bits of a stream from here up are its mark.
@@ -29,6 +32,14 @@ def marked(membership: Membership, stream: int) -> int:
     """This stream, with its highest bits replaced by a signature of the others."""
     rest = stream % (1 << _MARK_SHIFT)
     return int.from_bytes(membership.signature(digest_of_stream(rest))[:2]) << _MARK_SHIFT | rest
+
+
+def short_signature(membership: Membership, header: Header, table: Buffer) -> int:
+    """Of all that a copy without pixels keeps."""
+    head = struct.pack(
+        "<qqqBIQ", *header.id, header.run, header.kind, header.row_bytes, header.pixel_checksum
+    )
+    return int.from_bytes(membership.signature(b"batch %b%b" % (head, table))[:4])
 
 
 def signed(membership: Membership, batch: BatchId, records: Records) -> Records:

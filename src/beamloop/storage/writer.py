@@ -13,6 +13,7 @@ import math
 from collections.abc import Sequence
 from contextlib import suppress
 from enum import Enum, auto
+from functools import partial
 
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.model.records import BatchId, Kind, Records
@@ -23,7 +24,7 @@ from beamloop.storage.hedge import abandon
 from beamloop.storage.log import Log
 from beamloop.storage.peers import TRANSFER_TIMEOUT_S, Peer, Peers
 from beamloop.storage.protocol import AskPulse, Pulse
-from beamloop.storage.signatures import marked, signed
+from beamloop.storage.signatures import marked, short_signature, signed
 from beamloop.storage.streams import new_stream
 
 # Counted from this node's own sync, so that a stall of storage that all nodes share does not multiply the
@@ -95,10 +96,11 @@ class Writer:
         if pieces[0].kind == Kind.WITNESS:
             (whole,) = pieces
             pieces = [signed(self._host.membership, name, whole)]
+        sign = partial(short_signature, self._host.membership)
         if sum(len(piece.bulk) for piece in pieces) > HASH_IN_PLACE_BYTES:
-            batch = await self._host.offload(Batch.of, name, pieces)
+            batch = await self._host.offload(Batch.of, name, pieces, sign)
         else:
-            batch = Batch.of(name, pieces)
+            batch = Batch.of(name, pieces, sign)
         await self.store([batch if pixels else batch.trimmed()])
         return name
 
