@@ -8,11 +8,14 @@
 
 **Fix.** Any step of 2 s beyond the time that has passed must last for 0.65 s. If the counter is rising below the watermark even so, the epoch gets a warning and moves are rejected.
 
-A glitch that outlasts the doubt still spoils its series until the next arming: the numbers have their epoch, and a boundary that was shown never moves. A knob that is turned by hand meanwhile cannot be placed.
+A longer glitch is caught by a second witness. During the doubt the agent asks the edge nodes for the newest frame that they have saved. While that keeps rising, and has made no such step itself, the counter is not believed. An honest counter is believed at the latest when its last frame is saved: by then that frame has either made the step, or time allows it.
 
 **Test.** `tests/control/test_counter_glitches.py`.
 
-**Cost.** A real leap is followed 0.4 s later.
+**Cost.** A real leap is followed 0.4 s later, or once the frames before it have stopped arriving. Two small calls to each edge node ten times a second, during a doubt only.
 
-**Left open.** The longer glitch is an expected failure in the same file. Giving every doubted step a transition would keep those frames
-from the wrong setting, but a replay that runs faster than its declared rate makes the same steps, and would have no steady epoch.
+**Left open.** A glitch of over 0.65 s during which no frame is saved, and one of under 2 s of frames. In both, all that can be
+observed is the same as for a real step, or a pulse train, which must be followed. The first is an expected failure in the same file.
+
+- Giving every doubted step a transition would keep those frames from the wrong setting. But a replay that runs faster than its declared rate makes the same steps, and would have no steady epoch.
+- Believing a step only once a frame confirms it would leave lost bursts out of `captured`, and a counter that is far on at the first start would never get its run.

@@ -6,9 +6,9 @@
 
 **Cause.** An epoch keeps one pair of frame and time for each pause, and had room for 16.
 
-**Fix.** In part: it has room for 512. Every result carries the list, so it needs a bound. Beyond it, only the frames
-since the latest pause have their right time. Ending the epoch there was rejected, since clock times are to decide nothing.
+**Fix.** It has room for 512. Every result carries the list, so it needs a bound. When it is full, the epoch goes on as a new one
+of the same kind and setting, as it would after a new arming. Clock times thus place that boundary, but never a frame's setting.
 
-**Test.** `tests/control/test_dating.py`, with an expected failure for 600 pauses.
+**Test.** `tests/control/test_dating.py`.
 
-**Cost.** Up to 10 KB more in each result of an epoch that has so many pauses.
+**Cost.** Up to 10 KB more in each result of an epoch that has so many pauses, and a new epoch after 17 minutes of them at the soonest.

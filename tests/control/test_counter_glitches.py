@@ -2,10 +2,26 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 
+from beamloop.storage.client import LogClient
 from tests.control.bench import RATE_HZ, Bench
 from tests.control.test_leaps import Leaping
+from tests.ledger.hutch import frame_records
+
+
+def start_lane(bench, offset=lambda: 0):
+    """Twenty times a second it saves the newest frames, under their true numbers plus `offset()`."""
+
+    async def lane(host):
+        log = LogClient(host, bench.cluster.nodes("edge"))
+        while True:
+            await asyncio.sleep(0.05)
+            captured = bench.instrument.armings[-1].captured(bench.world.now()) + offset()
+            await log.save(frame_records(captured - np.arange(3, 0, -1), hit=False))
+
+    bench.world.start("lane", lane)
 
 
 @pytest.mark.parametrize(("size", "for_s"), [(30 * RATE_HZ, 0.1), (30 * RATE_HZ, 0.5), (10**9, 0.5)])
@@ -44,13 +60,20 @@ def test_nothing_is_moved_while_the_counter_is_below_the_watermark(size, for_s):
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="The numbers that a long glitch has passed have their epoch already.")
+NOTHING_REFUTES_IT = pytest.mark.xfail(
+    strict=True, reason="While no frame is saved, a glitch looks like a real step of the counter."
+)
+
+
+@pytest.mark.parametrize("saving", [True, pytest.param(False, marks=NOTHING_REFUTES_IT)])
 @pytest.mark.parametrize("size", [30 * RATE_HZ, 10**9])
-def test_frames_after_a_long_glitch_count_under_the_setting_that_they_were_taken_at(size):
+def test_frames_after_a_long_glitch_count_under_the_setting_that_they_were_taken_at(size, saving):
     bench = Leaping()
     bench.check = lambda: None
 
     async def story():
+        if saving:
+            start_lane(bench)
         bench.offset = size
         await asyncio.sleep(2)
         bench.offset = 0
@@ -60,6 +83,42 @@ def test_frames_after_a_long_glitch_count_under_the_setting_that_they_were_taken
         frame = bench.instrument.series()[0].captured - RATE_HZ
         epoch = [it for it in bench.map.epochs if it.first_frame <= frame][-1]
         assert (epoch.kind, epoch.setting["jet_um"]) == ("steady", 5.0)
+
+    bench.run(story)
+
+
+def test_a_move_during_a_long_glitch_gets_its_frames_though_an_edge_node_is_paused():
+    bench = Leaping()
+    bench.check = lambda: Bench.check(bench)
+
+    async def story():
+        start_lane(bench)
+        bench.world.pause("edge0")
+        await asyncio.sleep(3)
+        bench.offset = 30 * RATE_HZ
+        await asyncio.sleep(5)
+        assert bench.map.watermark.lag_s > 4.5
+        assert (await bench.send(set={"jet_um": 5.0})).status == "accepted"
+        await asyncio.sleep(5)
+        bench.offset = 0
+        await asyncio.sleep(1)
+        current = bench.map.current
+        assert (current.kind, current.setting["jet_um"]) == ("steady", 5.0)
+        assert current.first_frame < bench.map.watermark.frame <= bench.instrument.series()[0].captured
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("size", [30 * RATE_HZ, 10**9])
+def test_a_step_that_the_frames_make_too_is_followed_at_once(size):
+    bench = Leaping()
+    bench.check = lambda: None
+
+    async def story():
+        start_lane(bench, lambda: bench.offset)
+        await asyncio.sleep(1)
+        bench.offset = size
+        await bench.until(lambda: bench.map.watermark.frame > size, within_s=0.8)
 
     bench.run(story)
 

@@ -1,21 +1,53 @@
 """Clock times of an epoch in which the detector pauses often."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
+from beamloop.control.agent import dating
 from beamloop.control.agent.dating import MAX_ERROR_S, Dating
 from beamloop.model.clock_time import unix_time_of
 from beamloop.model.epochs import Epoch
+from tests.control.bench import RATE_HZ, Bench
 
-TOO_MANY = pytest.mark.xfail(strict=True, reason="An epoch keeps the clock times of 511 pauses.")
 
-
-@pytest.mark.parametrize("triggers", [300, pytest.param(600, marks=TOO_MANY)])
-def test_every_trigger_has_its_clock_time(triggers):
-    now = [0.0]
-    dating, epoch = Dating(lambda: now[0], 100.0), Epoch(0, "steady", 1, 0, None, {}, frame_times=((0, 0.0),))
+def test_one_epoch_has_the_clock_times_of_hundreds_of_triggers():
+    now, triggers = [0.0], 500
+    clock, epoch = Dating(lambda: now[0], 100.0), Epoch(0, "steady", 1, 0, None, {}, frame_times=((0, 0.0),))
     for trigger in range(triggers):
         now[0] = 5.0 * trigger + 0.1
-        epoch = replace(epoch, frame_times=dating.corrected(epoch, 10 * trigger, 10 * trigger + 10))
+        epoch = replace(epoch, frame_times=clock.corrected(epoch, 10 * trigger, 10 * trigger + 10))
+    assert not clock.overflow(epoch, 10 * triggers)
     for trigger in range(triggers):
         assert abs(unix_time_of(epoch.frame_times, 10 * trigger, 100.0) - 5.0 * trigger) <= MAX_ERROR_S
+
+
+@pytest.mark.parametrize("readback_lag_s", [0.0, 4.0])
+@pytest.mark.parametrize("kind", ["steady", "transition"])
+def test_every_trigger_has_its_clock_time(monkeypatch, kind, readback_lag_s):
+    """The room for times is made small, so that the triggers fill it twice."""
+    monkeypatch.setattr(dating, "MAX_TIMES", 6)
+    bench, triggered_at = Bench(agents=1, edges=0, readback_lag_s=readback_lag_s), []
+    bench.instrument.extra = lambda series: replace(series, captured=10 * len(triggered_at))
+    bench.check = lambda: None  # The truth knows nothing of the pauses.
+
+    async def story():
+        if kind == "transition":
+            bench.instrument.move_s = 100
+            bench.instrument.turn("jet_um", 5.0)
+        await asyncio.sleep(10)
+        first = bench.map.current
+        for _ in range(14):
+            triggered_at.append(bench.world.now())
+            await asyncio.sleep(3)
+        await asyncio.sleep(readback_lag_s)
+        epochs = bench.map.epochs[first.number :]
+        for trigger, unix_s in enumerate(triggered_at):
+            epoch = [it for it in epochs if it.first_frame <= 10 * trigger][-1]
+            assert abs(unix_time_of(epoch.frame_times, 10 * trigger, RATE_HZ) - unix_s) <= MAX_ERROR_S
+        assert len(epochs) <= 5
+        assert all((it.kind, it.setting) == (kind, first.setting) for it in epochs)
+        assert all(len(it.frame_times) <= dating.MAX_TIMES for it in epochs)
+
+    bench.run(story)
