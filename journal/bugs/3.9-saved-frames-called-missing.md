@@ -13,3 +13,9 @@ A timestamp on each `caught_up` was rejected: the flag is as old as the queue th
 **Test.** `tests/ledger/test_missing.py`, and `test_images_that_a_gateway_still_holds_are_not_missing` in `tests/adapters/test_dectris_series.py`.
 
 **Cost.** `missing` and `final` come up to 0.5 s later, and wait for repair after a node's death. With two nodes silent they wait until one returns or is retired. Each pledge costs one call to every edge node.
+
+**Found again.** The model that reran the burst's case on a starved machine got `final` with 3,216 of 8,000 frames "missing". The ledger
+ignored `unsaved_from` once the watermark was 5 s old, as it is when the gateway is starved or full, or the agent is away. The book did the same for
+a receiver that was silent for 5 s. The watermark's word stands for ten minutes, and a receiver's for 20 s. Some limit must stay, since a dead
+gateway looks like a paused one and must not hold `final` up for ever. The test is `tests/adapters/test_dectris_held_images.py`. After a gateway's
+death, `missing` and `final` come 15 s later, or when another serves the counter.

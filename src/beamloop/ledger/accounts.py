@@ -25,6 +25,8 @@ from beamloop.storage.batchset import BatchSet
 UNKNOWN_AGE_S = 86_400.0
 PLAUSIBLE_AHEAD_S = 10.0  # No frame is this far ahead of a counter that was read lately.
 READ_LATELY_S = 5.0
+# What a gateway last said that it holds stands for this long. One that is full cannot say more until it can save.
+HELD_FOR_S = 600.0
 SAVING_SLACK_S = 1.0  # A frame resent at the last moment still has to be saved and reported.
 
 
@@ -80,7 +82,8 @@ class Accounts:
         """Frames before this can no longer be sent. None while this ledger knows itself to be behind."""
         if not self.following.caught_up():
             return None
-        place, mark = self.clock.captured_before(self._host.now() - self._expiry_s), self._recent_watermark()
+        place = self.clock.captured_before(self._host.now() - self._expiry_s)
+        mark = self._watermark_within(HELD_FOR_S)
         return min(place, Place(*mark.unsaved_from)) if place and mark and mark.unsaved_from else place
 
     def age_s(self, epoch: int) -> float:
@@ -94,18 +97,14 @@ class Accounts:
     def stray_alarms(self) -> tuple[str, str]:
         """Only a fresh counter proves that a sender is ahead of it. Otherwise it is the map that is behind."""
         ahead = ""
-        if (mark := self._recent_watermark()) and mark.lag_s < READ_LATELY_S:
+        if (mark := self._watermark_within(READ_LATELY_S)) and mark.lag_s < READ_LATELY_S:
             margin = round(PLAUSIBLE_AHEAD_S * self.tally.grid.rate_hz)
             ahead = self.tally.alarm_ahead(Place(mark.run, mark.captured + margin))
         return ahead, self.tally.aside.alarm_passed()
 
-    def _recent_watermark(self) -> Watermark | None:
+    def _watermark_within(self, seconds: float) -> Watermark | None:
         heard_at = self.map.heard_at
-        return (
-            self.map.watermark
-            if heard_at is not None and self._host.now() < heard_at + READ_LATELY_S
-            else None
-        )
+        return self.map.watermark if heard_at is not None and self._host.now() < heard_at + seconds else None
 
     def _take(self, lot: Lot) -> None:
         self.batches_taken += len(lot.batches)

@@ -26,7 +26,8 @@ _UNSEEN_LAG_S = 0.03  # What the promptest image is taken to need from its expos
 _AWAIT_START_S = 0.5  # Then frames go on with the geometry's `max_adu`.
 _AWAIT_STRAGGLERS_S = 1.0  # After `end`.
 _IN_FLIGHT_S = 0.03  # A socket that is still empty after this holds nothing older.
-_RECEIVER_SILENCE_S = 5.0  # Then nothing waits for it.
+_RECEIVER_SILENCE_S = 5.0  # Then no series waits for it.
+_RECEIVER_GONE_S = 20.0  # Then what it held may be called missing.
 _UNFED_S = 0.5  # A receiver that reads reports far more often.
 _MAX_REMEMBERED = 20_000  # Series. A socket's queue holds 1,000 messages.
 _REVIEW_S, _REVIEW_FRAMES, _LEAST_SHARE = 1.0, 8, 0.8
@@ -161,8 +162,8 @@ class SeriesBook:
             entry.arming.listed_as = series_id(entry.arming.key, entry.arming.start)
         self._front = self._front if entry.overdue else entry
 
-    def _awake(self, now: float) -> list[_Progress]:
-        return [it for it in self._receivers.values() if it.heard_at >= now - _RECEIVER_SILENCE_S]
+    def _awake(self, now: float, within_s: float = _RECEIVER_SILENCE_S) -> list[_Progress]:
+        return [it for it in self._receivers.values() if it.heard_at >= now - within_s]
 
     def _catch_up(self, now: float) -> bool:
         """Returns whether every image of the listed series is counted."""
@@ -217,7 +218,7 @@ class SeriesBook:
     def _unsaved(self, now: float) -> dict[_Entry, int]:
         """The oldest image that some receiver may yet save. -1: it is of a series before all that are listed."""
         oldest: dict[_Entry, int] = {}
-        for entry, number in filter(None, (it.unsaved_from for it in self._awake(now))):
+        for entry, number in filter(None, (it.unsaved_from for it in self._awake(now, _RECEIVER_GONE_S))):
             if entry.run is not None and entry not in self._entries:
                 entry, number = self._entries[0], -1
             oldest[entry] = min(oldest.get(entry, number), number)
