@@ -12,7 +12,7 @@ HOME_SILENT_S = 1.0  # This ends the rest.
 
 
 class AwayWindow:
-    """How many blocks may be unanswered at all other nodes together.
+    """How many bytes may be unanswered at all other nodes together.
 
     The path to them may be far slower than the one home, and second copies share it. So it gets only what it has shown
     that it can carry in time. A path that is full, and still takes next to nothing off the home node, only starves the
@@ -27,8 +27,8 @@ class AwayWindow:
         self._saved_at_home: deque[float] = deque(maxlen=FUTILE_RATIO)  # When the newest few were.
         self._rest_until = -math.inf
 
-    def admits(self, unanswered_blocks: int, now: float) -> bool:
-        self._limited = unanswered_blocks >= max(1, self._size_bytes // self.block_bytes)
+    def admits(self, unanswered_bytes: int, now: float) -> bool:
+        self._limited = unanswered_bytes > max(self._size_bytes - self.block_bytes, 0)
         resting = now < self._rest_until and now - self._saved_at_home[-1] < HOME_SILENT_S
         return not (self._limited or resting)
 

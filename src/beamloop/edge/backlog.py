@@ -17,12 +17,12 @@ Depth is counted within each of a few parts of a period, since the end of one lo
 import math
 from bisect import insort
 from collections import OrderedDict, deque
-from collections.abc import Iterator
-from itertools import chain, islice, pairwise, takewhile
+from collections.abc import Callable, Iterator
+from itertools import accumulate, chain, islice, pairwise, takewhile
 
 from beamloop.edge.block import Block
-from beamloop.edge.pace import PACE_OVER_S, Pace
 from beamloop.model.entries import SLICE_S
+from beamloop.storage.pace import PACE_OVER_S, Pace
 
 # A tenth of it is more than half a slice. It steps through pulse trains of 10 Hz by the golden ratio, so every part of
 # a train is kept equally often.
@@ -30,6 +30,8 @@ PERIOD_S = 0.3618
 # These step well through such trains too. They serve a pattern of tags that would keep in step with the first.
 OTHER_PERIODS_S = 0.3382, 0.3724, 0.3276, 0.3586, 0.3414, 0.3732, 0.3268
 OPENING_S = 0.8 * SLICE_S
+# Where frames go to the lanes in runs, the opening may fall on one lane, which could not save it in time alone.
+RECORDS_OPENING_S = 1.5 * SLICE_S
 # A stretch shorter than this does nothing for freshness. So one that has got this share of the way is finished first.
 FRESH_STRETCH_S, NEARLY_SHARE = 0.56 * SLICE_S, 0.5
 # A lane that saves more than the openings keeps a stretch of each such part of a period, so that its frames wait less.
@@ -39,6 +41,7 @@ URGENT_SHARE, LAST_MOMENT_SHARE = 0.5, 0.8  # Of the resend window.
 # While blocks are being lost, one this close to the end of its window goes last, since the work may be in vain.
 TOO_LATE_S, TOO_LATE_SHARE = 0.25, 0.1
 ENOUGH_S = 0.05  # Of work at hand, so that the next stage never waits for the one before.
+HOPELESS_FACTOR = 1.25  # A backlog is beyond saving if even so many times the present pace would not do.
 OVERLOADED_AFTER_S = 1.0
 QUIET_S = 1.0
 RECENT_S = 1.0  # With capacity to spare, blocks that are younger go before the oldest.
@@ -66,9 +69,11 @@ def _work_of(block: Block) -> int:
 class Backlog:
     """Blocks that wait for one kind of work, each for at most `window_s`. `rate_hz` is the detector's."""
 
-    def __init__(self, window_s: float, rate_hz: float, period_s: float = PERIOD_S) -> None:
+    def __init__(
+        self, window_s: float, rate_hz: float, period_s: float = PERIOD_S, opening_s: float = OPENING_S
+    ) -> None:
         self.window_s = window_s
-        self._period_frames, self._opening_frames = period_s * rate_hz, OPENING_S * rate_hz
+        self._period_frames, self._opening_frames = period_s * rate_hz, opening_s * rate_hz
         self._enough_frames = FRESH_STRETCH_S * rate_hz
         self._periods: list[Period] = []  # Those that have a block, in order.
         self._blocks: dict[Period, OrderedDict[int, Block]] = {}
@@ -76,7 +81,7 @@ class Backlog:
         # By ticket: the period, and how many frames into it the block ends.
         self._places: dict[int, tuple[Period, float]] = {}
         self._added, self._added_work, self._taken_work = Pace(), Pace(), Pace()
-        self._work = 0  # Of all that wait.
+        self._work: dict[Period, int] = {}  # Of those that wait.
         self._arriving: Period = (0, 0)  # Of the block that was added last.
         self._taken: deque[tuple[float, int]] = deque()  # When lately, and how many blocks were left.
         self._done_at = self._lost_at = self._losing_since = -math.inf
@@ -102,13 +107,13 @@ class Backlog:
         self._arriving = period
         if period not in self._blocks:
             insort(self._periods, period)
-            self._blocks[period] = OrderedDict()
+            self._blocks[period], self._work[period] = OrderedDict(), 0
         self._blocks[period][block.ticket] = block
         self._places[block.ticket] = period, int(block.info["frame"][-1]) - period[1] * self._period_frames
         self._parts.setdefault(self._part_of(block.ticket), OrderedDict())[block.ticket] = block
         self._added.note(at := max(block.queued_at, block.offered_at))
         self._added_work.note(at, _work_of(block))
-        self._work += _work_of(block)
+        self._work[period] += _work_of(block)
 
     def discard(self, ticket: int) -> None:
         if ticket in self._places:
@@ -116,9 +121,9 @@ class Backlog:
             if not self._parts[part]:
                 del self._parts[part]
             period, _ = self._places.pop(ticket)
-            self._work -= _work_of(self._blocks[period].pop(ticket))
+            self._work[period] -= _work_of(self._blocks[period].pop(ticket))
             if not self._blocks[period]:
-                del self._blocks[period]
+                del self._blocks[period], self._work[period]
                 self._periods.remove(period)
 
     def take(self, now: float, *, overloaded: bool = False) -> Block:
@@ -186,13 +191,24 @@ class Backlog:
         return self.losing(now) and self._lost_at > self._losing_since + OVERLOADED_AFTER_S
 
     def _beyond_saving(self, now: float) -> bool:
-        """Whether a surge has left more than a whole window could clear. New blocks would be lost behind it too."""
-        return self.gaining(now) and self._work > self.window_s * self._taken_work.per_s(now) > 0
+        """Whether a surge has left so much that blocks would be lost even if all new ones waited for it."""
+        best_per_s = HOPELESS_FACTOR * self._taken_work.per_s(now)
+        return self.gaining(now) and best_per_s > 0 and not self._clears(best_per_s, self._last_of, now)
+
+    def _clears(self, work_per_s: float, due: Callable[[Period], Block], now: float) -> bool:
+        """Whether, oldest first and at this pace, every period would be done within the window of its `due` block."""
+        ahead = accumulate(self._work[period] for period in self._periods)
+        return all(
+            work <= work_per_s * (due(period).offered_at + self.window_s - now)
+            for period, work in zip(self._periods, ahead, strict=True)
+        )
 
     def _newest_first(self, now: float) -> bool:
         oldest_s = now - self.oldest.offered_at
         if oldest_s < LIVE_S:
             return False
+        if self._clears(self._taken_work.per_s(now) - self._added_work.per_s(now), self._first_of, now):
+            return True
         since, left_then = self._taken[0] if self._taken else (now, len(self))
         to_clear_s = len(self) * (now - since) / max(len(self._taken), 1)
         if oldest_s + to_clear_s < URGENT_SHARE * self.window_s:

@@ -16,12 +16,12 @@ from functools import partial
 from operator import attrgetter
 
 from beamloop.edge.away import AwayWindow
-from beamloop.edge.backlog import QUIET_S, Backlog, period_for
+from beamloop.edge.backlog import OPENING_S, QUIET_S, RECORDS_OPENING_S, Backlog, period_for
 from beamloop.edge.block import Block
 from beamloop.edge.in_flight import InFlightLimit, Load
-from beamloop.edge.pace import Pace
 from beamloop.edge.packing import Packed
 from beamloop.edge.protocol import LaneState
+from beamloop.storage.pace import Pace
 
 HOME = 0  # The first in the lane's order of preference.
 LEAST_PATIENCE_S = 0.2
@@ -103,7 +103,7 @@ class Outbox:
         self._limits: defaultdict[int, InFlightLimit] = defaultdict(InFlightLimit)  # By node.
         # Too old to send again, but a node may yet save them. Each with the time at which it is given up.
         self._awaited: dict[int, tuple[Block, float]] = {}
-        self._lost_at = self._calm_at = -math.inf
+        self._lost_at = self._calm_at = self._narrow_at = -math.inf
         self._edge_full_until = self._sent_unreduced_at = self._short_of_cpu_at = -math.inf
 
     @property
@@ -149,7 +149,7 @@ class Outbox:
 
     def note_crossing(self, node: int, now: float) -> None:
         """The node's second copies are on their way, over a network that is full."""
-        self._limits[node].crossing_at = now
+        self._limits[node].crossing_at = self._narrow_at = now
 
     def take_to_reduce(self, now: float) -> Block | None:
         """Hand it back with `reduced`. Once records are being dropped unsent, only as many are made as can go."""
@@ -199,7 +199,7 @@ class Outbox:
             return []
         healthy = self.healthy_nodes(now)
         best = min(healthy, default=HOME)
-        away = sum(len(channel.unanswered) for channel in self.channels if channel.node != HOME)
+        away = sum(it.sizes[ticket] for it in self.channels if it.node != HOME for ticket in it.unanswered)
         held = defaultdict[int, Load](Load)
         for channel in self.channels:
             held[channel.node] = held[channel.node].plus(len(channel.sizes), sum(channel.sizes.values()))
@@ -228,7 +228,7 @@ class Outbox:
                 channel.unanswered[block.ticket] = now
                 channel.sizes[block.ticket] = size_bytes = self._bytes_to_send(block)
                 held[channel.node] = held[channel.node].plus(1, size_bytes)
-                away += channel.node != HOME
+                away += size_bytes * (channel.node != HOME)
                 assigned.append((channel, block))
         return assigned
 
@@ -399,12 +399,15 @@ class Outbox:
 
         With small frames and many hits it is little more, and the nodes may have processor time that the lane has not.
         With few hits it pays only if the lane lacks threads, and not processors. With large frames it never does.
+        On a network that has lately been full, one raw block would hold up the records of many.
         """
         if (
             self._again
             or (self._fresh and not self._records_wait(channel, now))
             or not self.reducer_behind(now)
         ):
+            return False
+        if not channel.same_machine and now < self._narrow_at + RAW_LATELY_S:
             return False
         if not (channel.same_machine and self._large_blocks()):
             return True
@@ -438,7 +441,8 @@ class Outbox:
         waiting = sorted([*self._to_reduce, *self._fresh], key=attrgetter("ticket"))
         pace = self._rate_hz, period_for(self._rate_hz, self._pattern_frames)
         self._to_reduce = Backlog(self._window_s, *pace)
-        self._fresh = Backlog(self._fresh_window_s, *pace)
+        opening_s = RECORDS_OPENING_S if self._reducing else OPENING_S
+        self._fresh = Backlog(self._fresh_window_s, *pace, opening_s)
         for block in waiting:
             self._queue(block, now)
 

@@ -148,8 +148,8 @@ class Peers:
         known = {peer.node.name: peer.holdings.batches for peer in recent if peer.holdings}
         return known if len(known) == len(recent) else None
 
-    def shun(self, name: str) -> None:
-        self.by_name[name].shunned_until = self._host.now() + SHUN_S
+    def shun(self, name: str, for_s: float = SHUN_S) -> None:
+        self.by_name[name].shunned_until = self._host.now() + for_s
 
     async def run(self) -> None:
         await self.by_name.run_each(self._poll)

@@ -27,9 +27,13 @@ class Precedence:
         return self._host.now() < self._short_until
 
     @property
-    def archive_should_wait(self) -> bool:
+    def archive_can_wait(self) -> bool:
         """Not once half of the disk cannot be trimmed: a full disk would cost every frame."""
-        return self.short and bool(self._space.pinned_share < 0.5)
+        return bool(self._space.pinned_share < 0.5)
+
+    @property
+    def archive_should_wait(self) -> bool:
+        return self.short and self.archive_can_wait
 
     def note_shortage(self) -> None:
         self._short_until = self._host.now() + SHORTAGE_LASTS_S

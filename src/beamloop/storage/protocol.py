@@ -153,3 +153,4 @@ class Holdings(Message, frozen=True):
     clock_s: float = 0.0  # The node's own.
     device: str = ""  # Names its file system among those of its machine.
     unreached: tuple[str, ...] = ()  # Of an archive node: the edge nodes that do not answer it.
+    copied_per_s: float = 0.0  # The bytes of its second copies that partners have lately confirmed.

@@ -43,11 +43,12 @@ from beamloop.storage.streams import stream_kind
 from beamloop.storage.tables import FetchTables, pack_tables
 from beamloop.storage.upkeep import Upkeep
 from beamloop.storage.volumes import LOADED_VOLUMES
-from beamloop.storage.writer import Writer
+from beamloop.storage.writer import ASK_EVERY_S, Writer
 
 TIME_LEFT_ALARM_S = 900.0
 # In a shortage. Exports and backfill have few calls under way, so this slows them, and is too short for them to hedge.
 READERS_WAIT_S = 0.1
+PULL_WAITS_S = 1.0  # At most, for second copies that are late.
 MAX_FETCH_BYTES = 32 << 20  # A reply ends with the batch that passes this.
 
 
@@ -66,6 +67,7 @@ class Storage:
         self._drain = Drain(self.log, self.peers)
         self._endorser = None if node.role == "archive" else Endorser(self.log, self.writer)
         self._frame_index = FrameIndex(self.log)
+        self._pulls_turn = asyncio.Lock()
         self.pulling = False
         self.unreached: tuple[str, ...] = ()
         self.opened = asyncio.Event()
@@ -185,6 +187,10 @@ class Storage:
         return Fetched(), [part for batch in batches for part in batch.parts()]
 
     async def _pull(self, request: PullBatches, _: memoryview) -> Answer:
+        async with self._pulls_turn:  # The archive hears of a full network only after it has asked for much.
+            until = self._host.now() + PULL_WAITS_S
+            while self.writer.late and self.log.precedence.archive_can_wait and self._host.now() < until:
+                await asyncio.sleep(ASK_EVERY_S)
         batches = await self.log.read(BatchSet.of(request.batches), pixels=True, max_bytes=MAX_FETCH_BYTES)
         return Pulled(), [part for batch in batches for part in batch.parts()]
 
@@ -215,6 +221,7 @@ class Storage:
             clock_s=self._host.now(),
             device=self.log.space.device,
             unreached=self.unreached,
+            copied_per_s=self.writer.copied.per_s(self._host.now()),
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:

@@ -10,7 +10,7 @@ network is full, and more copies would only make that last.
 import asyncio
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from enum import Enum, auto
 from functools import partial
@@ -22,6 +22,7 @@ from beamloop.storage.batch import Batch
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.hedge import abandon
 from beamloop.storage.log import Log
+from beamloop.storage.pace import PACE_OVER_S, Pace
 from beamloop.storage.peers import TRANSFER_TIMEOUT_S, Peer, Peers
 from beamloop.storage.protocol import AskPulse, Pulse
 from beamloop.storage.signatures import marked, short_signature, signed
@@ -38,7 +39,8 @@ ASK_EVERY_S = 0.04  # While a copy is late.
 # A partner that answers nothing for this long has stopped too. A full network drops packets, and TCP sends them again
 # after 0.2 s.
 PULSE_WITHIN_S, NARROW_PULSE_WITHIN_S = 0.08, 0.7
-NARROW_LASTS_S = 1.0
+LATE_LASTS_S, NARROW_LASTS_S = 0.2, 1.0
+NARROW_SHUN_S = 10.0
 COPY_TIMEOUT_S = 5.0
 MAX_PARTNERS_TRIED = 12
 HASH_IN_PLACE_BYTES = 1 << 20
@@ -62,6 +64,9 @@ class Writer:
         self._peers = peers
         self.under_way = BatchSet()
         self.crossing_at = -math.inf  # When a late copy was last found to be still on its way.
+        self._late_at = -math.inf  # The same, on the first sign of it.
+        self._narrow_since = -math.inf
+        self.copied = Pace()  # The bytes of second copies that were confirmed.
         self._copy_s = 0.0  # How much longer than this node's own sync a second copy has lately taken.
         self._pulses: dict[Peer, asyncio.Task[Pulse | None]] = {}
         self._streams = {
@@ -80,6 +85,11 @@ class Writer:
     def narrow(self) -> bool:
         """Whether second copies have lately had to wait for the network."""
         return self._host.now() < self.crossing_at + NARROW_LASTS_S
+
+    @property
+    def late(self) -> bool:
+        """Whether a second copy has just been found to be still on its way."""
+        return self._host.now() < self._late_at + LATE_LASTS_S
 
     @property
     def sync_s(self) -> float:
@@ -131,7 +141,7 @@ class Writer:
             for batch in batches:
                 self.under_way.discard(batch.header.id)
 
-    def _next_partner(self, copies: _Copies) -> Peer | None:
+    def _next_partner(self, copies: Collection[Peer]) -> Peer | None:
         untried = (
             peer for name in self._peers.partners() if (peer := self._peers.by_name[name]) not in copies
         )
@@ -157,10 +167,9 @@ class Writer:
             await asyncio.wait([*running, pulse := self._pulse(partner)], return_when=asyncio.FIRST_COMPLETED)
             if pulse.done() and not newest.done():
                 before, delay = delay, self._judge(partner, pulse.result(), began)
-                if (
-                    before == delay == _Delay.NETWORK
-                ):  # One such answer may only have overtaken the confirmation.
-                    self.crossing_at = self._host.now()
+                # One such answer may only have overtaken the confirmation.
+                if before == delay == _Delay.NETWORK:
+                    self._note_crossing(partner)
         return None
 
     def _judge(self, partner: Peer, pulse: Pulse | None, began: float) -> _Delay:
@@ -176,12 +185,22 @@ class Writer:
         elif pulse.waited_s > late_s / 2:
             delay = _Delay.DISK if overdue else _Delay.NONE
         else:
-            delay = _Delay.NETWORK
+            delay, self._late_at = _Delay.NETWORK, now
         if delay == _Delay.STOPPED:
             partner.stopped_at = now
-        if overdue or delay == _Delay.STOPPED:  # Even the way to another may be wider.
+        if delay in (_Delay.DISK, _Delay.STOPPED):
             self._peers.shun(partner.node.name)
         return delay
+
+    def _note_crossing(self, partner: Peer) -> None:
+        """Later batches go another way only if it is much wider. Two nodes that share a partner halve its link."""
+        now = self._host.now()
+        self._narrow_since, self.crossing_at = self._narrow_since if self.narrow else now, now
+        if now > self._narrow_since + PACE_OVER_S / 2:
+            other = self._next_partner([partner])
+            if other and other.holdings and other.holdings.copied_per_s > 2 * self.copied.per_s(now):
+                self._peers.shun(partner.node.name, NARROW_SHUN_S)
+                self._narrow_since = now
 
     @property
     def _pulse_within_s(self) -> float:
@@ -210,5 +229,6 @@ class Writer:
             self._peers.shun(partner.node.name)
             raise
         partner.copied_at = self._host.now()
+        self.copied.note(partner.copied_at, sum(map(len, parts)))
         if not prompt:
             self._copy_s += 0.2 * (partner.copied_at - began - self._log.sync_s - self._copy_s)
