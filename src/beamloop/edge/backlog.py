@@ -73,7 +73,8 @@ class Backlog:
         self, window_s: float, rate_hz: float, period_s: float = PERIOD_S, opening_s: float = OPENING_S
     ) -> None:
         self.window_s = window_s
-        self._period_frames, self._opening_frames = period_s * rate_hz, opening_s * rate_hz
+        self._period_frames, self._opening_frames = period_s * rate_hz, OPENING_S * rate_hz
+        self._ahead_frames = opening_s * rate_hz  # So much of each period goes ahead of the oldest blocks.
         self._enough_frames = FRESH_STRETCH_S * rate_hz
         self._periods: list[Period] = []  # Those that have a block, in order.
         self._blocks: dict[Period, OrderedDict[int, Block]] = {}
@@ -145,6 +146,8 @@ class Backlog:
                 return block
             if overloaded:
                 return self._shallowest(now)
+        if overloaded and (block := self._first_live(now)):
+            return block
         if not (overloaded or self._newest_first(now)):
             return self._oldest_in_time(now)
         if (newest := self._periods[-1]) >= self._arriving:
@@ -216,7 +219,7 @@ class Backlog:
         gaining = len(self) <= left_then + 1 and not self.losing(now)
         if gaining and oldest_s > LAST_MOMENT_SHARE * self.window_s:
             return False
-        opening_end = self._periods[-1][1] * self._period_frames + self._opening_frames
+        opening_end = self._periods[-1][1] * self._period_frames + self._ahead_frames
         return bool(self._first_of(self._periods[-1]).info["frame"][0] < opening_end)
 
     def _take(self, block: Block, now: float) -> Block:
@@ -224,6 +227,16 @@ class Backlog:
         self._taken.append((now, len(self)))
         self._taken_work.note(now, _work_of(block))
         return block
+
+    def _first_live(self, now: float) -> Block | None:
+        """The first of the latest few periods, if all of them can be done in a moment. They then keep their order."""
+        first, spare = None, LIVE_S * self._taken_work.per_s(now)
+        for period in reversed(self._periods):
+            block, spare = self._first_of(period), spare - self._work[period]
+            if spare < 0 or now - block.offered_at > min(RECENT_S, URGENT_SHARE * self.window_s):
+                break
+            first = block
+        return first
 
     def _nearly_enough(self) -> Block | None:
         """The next block of the period that has just ended, if a few more would make its stretch count as fresh."""
