@@ -32,6 +32,8 @@ class SimulatedInstrument:
         self.origin_s = math.inf  # The host's time at the first frame.
         self.ready_lanes: dict[int, bool] = {}
         self.finished_lanes: dict[int, bool] = {}
+        self.dismissed = False  # Set it to make the lanes stop sending.
+        self.acknowledged_s = -math.inf  # When a frame last was.
         self.on_order: Callable[[str, Knobs], None] = lambda command, targets: None
         self.on_move: Callable[[Move], None] = lambda move: None
         self.on_delivery: Callable[[Table], None] = lambda deliveries: None
@@ -109,8 +111,11 @@ class SimulatedInstrument:
 
     async def _answer_lane(self, request: AskHorizon, payload: memoryview) -> Horizon:
         self.ready_lanes[request.lane], self.finished_lanes[request.lane] = request.ready, request.finished
-        self.on_delivery(np.frombuffer(payload, DELIVERY))
+        self.on_delivery(deliveries := np.frombuffer(payload, DELIVERY))
+        self.acknowledged_s = float(np.fmax.reduce(deliveries["acked_t"], initial=self.acknowledged_s))
         now_s = self.now_s()
         self._horizon_s = max(self._horizon_s, now_s + self._lookahead_s)
         phases = [p for p in self.truth.phases[request.known_phases :] if p.start_s < self._horizon_s]
-        return Horizon(now_s if math.isfinite(now_s) else None, self._horizon_s, phases, self.runs)
+        return Horizon(
+            now_s if math.isfinite(now_s) else None, self._horizon_s, phases, self.runs, self.dismissed
+        )

@@ -68,8 +68,8 @@ class SimulatedLane:
         """Until cancelled."""
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._lane.run())
-                tasks.create_task(keep_trying(self._follow_instrument))
+                sending = tasks.create_task(self._lane.run())
+                tasks.create_task(keep_trying(partial(self._follow_instrument, sending)))
                 await self._lane.ready()
                 self._ready = True
                 while True:
@@ -86,7 +86,7 @@ class SimulatedLane:
     def _now_s(self) -> float:
         return self._host.now() + self._clock_offset_s
 
-    async def _follow_instrument(self) -> None:
+    async def _follow_instrument(self, sending: asyncio.Task[None]) -> None:
         while True:
             reports = self._unreported[:]
             finished = self._dispatch.finished and not self._lane.unsettled_blocks
@@ -98,6 +98,8 @@ class SimulatedLane:
                 timeout_s=1.0,
             )
             del self._unreported[: len(reports)]
+            if horizon.dismissed:
+                sending.cancel()
             self._runs = horizon.runs
             for phase in horizon.phases:
                 self._truth.add(phase)

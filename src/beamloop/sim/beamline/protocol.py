@@ -22,3 +22,4 @@ class Horizon(Message, frozen=True):
     until_s: float  # No phase will start before this, other than those known by now.
     phases: list[Phase]  # Those after `known_phases`.
     runs: list[int]  # Of each series that has been given one.
+    dismissed: bool = False  # The drill is over, so the lane gives up what it still holds.

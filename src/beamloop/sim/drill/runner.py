@@ -27,8 +27,10 @@ from beamloop.sim.site import Secrets, StoreKind, is_site, scenario_nodes, write
 from beamloop.sim.stage import Progress, Stage, staged
 
 PROCESS_BYTES = 150 << 20
-SETTLE_AFTER_FAULT_S = (
-    5.0  # For a node to come back and find out what it lacks, before the drain may end early.
+# For a node to come back and find out what it lacks, before the drain may end early.
+SETTLE_AFTER_FAULT_S = 5.0
+COUNTED_WITHIN_S = (
+    3.0  # Of the last acknowledgement. Batches that were on their way then are in the results too.
 )
 
 
@@ -107,6 +109,7 @@ async def _perform(stage: Stage, out: Path, progress: Progress, with_faults: boo
             parts = (audience, watch, Clients(cue, audience.apis), faults)
             running = [tasks.create_task(part.run()) for part in parts if part]
             await _wait_for_end(cue, audience, watch, faults, progress)
+            await _dismiss_lanes(cue)
             for task in running:
                 task.cancel()
         for crash in rig.crashes:
@@ -136,6 +139,14 @@ async def _wait_for_end(
         idle_since_s = min(idle_since_s, cue.now_s()) if idle else math.inf
         if historian.polled_s > idle_since_s + 0.5 and _all_done(historian.epochs, captured):
             return
+
+
+async def _dismiss_lanes(cue: Cue) -> None:
+    """A backlog that was still being saved would be in the recount, and not in the last results."""
+    instrument = cue.instrument
+    instrument.dismissed = sending = not instrument.finished
+    while sending and cue.now_s() < instrument.acknowledged_s + COUNTED_WITHIN_S:
+        await asyncio.sleep(0.1)
 
 
 def _all_done(epochs: Sequence[Result], captured: int) -> bool:
