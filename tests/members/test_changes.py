@@ -37,7 +37,7 @@ def node_of(name):
 class ChangingSite(Site):
     def __init__(self, sealed=False, **keywords):
         super().__init__(**keywords)
-        self.sealed = sealed
+        self.sealed, self.stewards = sealed, {}
         control = map(node_of, ("store0", "agent0", "agent1"))
         self.cluster = replace(self.cluster, node=(*self.cluster.node, *control))
 
@@ -90,6 +90,7 @@ class ChangingSite(Site):
             await store_node.run(host, cluster, node, file=VirtualFile(host.disk))
         else:
             steward, router = Steward(host, self.cluster, ExitStack()), Router()
+            self.stewards[node.name] = steward
             steward.register(router)
             hear_members(router, host)
             answer_health(router, lambda: Health(members=members.known, progress=steward.progress))

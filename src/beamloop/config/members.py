@@ -39,11 +39,14 @@ class Member(msgspec.Struct, frozen=True):
     ] = ()  # Whose records lay on it too when it began to leave. They stay.
     # It was silent when it began to leave, and nobody has said that its power is off. It may not know that it has left.
     may_run: bool = False
+    in_place_of: Node | None = (
+        None  # The cluster file's line when it was added again. A later edit of that counts.
+    )
 
     @property
     def rank(self) -> tuple[int, int, bytes]:
         """Of two entries for one name, the greater counts."""
-        return self.turn, self.stage, msgspec.json.encode((self.node, self.earlier_experiments, self.may_run))
+        return self.turn, self.stage, msgspec.json.encode(self)
 
 
 class MemberList(msgspec.Struct, frozen=True):
@@ -73,7 +76,10 @@ class MemberList(msgspec.Struct, frozen=True):
         """`nodes`, which are a cluster file's, and then the others that were ever added in one of their roles."""
         roles, names = {node.role for node in nodes}, {node.name for node in nodes}
         added = (entry.node for entry in self.entries)
-        return [*nodes, *(node for node in added if node.role in roles and node.name not in names)]
+        return [
+            *map(self._as_added, nodes),
+            *(node for node in added if node.role in roles and node.name not in names),
+        ]
 
     def read(self, nodes: Sequence[Node]) -> list[Node]:
         """Those whose logs must be read in place of those of `nodes`."""
@@ -87,9 +93,13 @@ class MemberList(msgspec.Struct, frozen=True):
         """With every node that was ever added or retired."""
         names = {node.name for node in cluster.node}
         added = (entry.node for entry in self.entries if entry.node.name not in names)
-        return replace(cluster, node=(*cluster.node, *added))
+        return replace(cluster, node=(*map(self._as_added, cluster.node), *added))
 
     def applied_to(self, cluster: Cluster) -> Cluster:
         """With only the nodes whose logs are read."""
         nodes = self.with_all(cluster).node
         return replace(cluster, node=tuple(node for node in nodes if self.stage(node.name).is_read))
+
+    def _as_added(self, listed: Node) -> Node:
+        entry = self.entry(listed.name)
+        return entry.node if entry and entry.in_place_of == listed else listed

@@ -30,7 +30,7 @@ def to_run(cluster: Cluster, known: MemberList) -> Cluster:
         node
         for node in known.with_all(cluster).node
         if known.stage(node.name) != Stage.RETIRED
-        or node in cluster.node
+        or any(node.name == listed.name for listed in cluster.node)
         or _has_batches(folder_of(cluster, node.name))
     )
     return replace(cluster, node=tuple(nodes))

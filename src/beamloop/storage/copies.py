@@ -55,7 +55,11 @@ def held_twice(holdings: Iterable[BatchSet]) -> BatchSet:
     return Census().take({str(place): held for place, held in enumerate(holdings)}).twice
 
 
-def held_apart(holdings: Mapping[str, BatchSet], nodes: Sequence[Node]) -> BatchSet:
-    """In two racks of `nodes`, or on two of them if they all share one."""
-    several = len({*(racks := racks_of(nodes)).values()}) > 1
-    return held_twice((by_rack(holdings, racks) if several else holdings).values())
+def places_of(nodes: Sequence[Node], devices: Mapping[str, str]) -> dict[str, str]:
+    """Where two copies must differ, by name: the racks of `nodes`, or the nodes themselves if they all share one."""
+    racks = racks_of(nodes, devices)
+    return racks if len({*racks.values()}) > 1 else {node.name: node.name for node in nodes}
+
+
+def held_apart(holdings: Mapping[str, BatchSet], places: Mapping[str, str]) -> BatchSet:
+    return held_twice(by_rack(holdings, places).values())

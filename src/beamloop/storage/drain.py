@@ -14,7 +14,7 @@ from beamloop.errors import BeamloopError
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.copies import held_apart
 from beamloop.storage.log import Log
-from beamloop.storage.peers import POLL_S, Peer, Peers
+from beamloop.storage.peers import POLL_S, Peer, Peers, places_among
 from beamloop.storage.placement import in_order_of_preference
 from beamloop.storage.repair import ARCHIVED_CHUNK_BYTES
 
@@ -45,18 +45,17 @@ class Drain:
                 await self._members.changed_from(known)
             await asyncio.sleep(POLL_S)
             await self._peers.asked_again()
-            staying = [it for name, it in self._peers.by_name.items() if known.stage(name) == Stage.ACTIVE]
-            if self._peers.vouched_for(staying) is not None:
+            if self._peers.vouched_for(staying := self._peers.staying()) is not None:
                 await self._round(staying)
 
     async def _round(self, staying: list[Peer]) -> None:
         """Gives each batch that needs it one more copy. Pixels go along unless the archive has them twice."""
-        nodes, answers = [peer.node for peer in staying], {it: it.holdings for it in staying if it.answering}
+        places, answers = places_among(staying), {it: it.holdings for it in staying if it.answering}
         whole = {peer: holdings.whole for peer, holdings in answers.items() if holdings}
         held = {peer: holdings.batches for peer, holdings in answers.items() if holdings}
 
         def twice(holdings: dict[Peer, BatchSet]) -> BatchSet:
-            return held_apart({peer.node.name: its for peer, its in holdings.items()}, nodes)
+            return held_apart({peer.node.name: its for peer, its in holdings.items()}, places)
 
         # The archive tells a retired node nothing.
         archived = BatchSet.union(holdings.archived for holdings in answers.values() if holdings)
@@ -65,7 +64,7 @@ class Drain:
         self._left = len(with_pixels) + len(without)
         async with asyncio.TaskGroup() as copies:
             for wanted, holdings, pixels in ((with_pixels, whole, True), (without, held, False)):
-                for taker, share in _shares(wanted, holdings):
+                for taker, share in _shares(wanted, holdings, places):
                     copies.create_task(self._copy(share, taker, pixels))
 
     async def _copy(self, wanted: BatchSet, taker: Peer, pixels: bool) -> None:
@@ -81,12 +80,15 @@ class Drain:
                     await asyncio.sleep(BUSY_REST_S)
 
 
-def _shares(wanted: BatchSet, holdings: dict[Peer, BatchSet]) -> Iterator[tuple[Peer, BatchSet]]:
+def _shares(
+    wanted: BatchSet, holdings: dict[Peer, BatchSet], places: dict[str, str]
+) -> Iterator[tuple[Peer, BatchSet]]:
     """What a peer holds goes to the partner that it would choose itself, unless that one has it too."""
     takers = {peer.node: peer for peer in holdings if peer.accepting}
     for holder, held in holdings.items():
         partners = in_order_of_preference(holder.node, [peer.node for peer in holdings])
-        taker = next(filter(None, map(takers.get, partners)), None)
+        apart = (it for it in partners if places[it.name] != places[holder.node.name])
+        taker = next(filter(None, map(takers.get, apart)), None)
         if taker and (share := (wanted & held) - holdings[taker]):
             yield taker, share
         wanted -= held

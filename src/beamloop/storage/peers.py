@@ -14,7 +14,7 @@ from beamloop.net.host import Host
 from beamloop.net.members import ByNode
 from beamloop.net.wire import Buffer
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.copies import WORD_LASTS_S, OtherNode, ask_holdings
+from beamloop.storage.copies import WORD_LASTS_S, OtherNode, ask_holdings, places_of
 from beamloop.storage.placement import in_order_of_preference, racks_of
 from beamloop.storage.protocol import CopyBatches, CopyFromArchive, Holdings
 from beamloop.storage.space import Space
@@ -89,6 +89,11 @@ class Peer:
             caller.close()
 
 
+def places_among(peers: Sequence[Peer]) -> dict[str, str]:
+    devices = {peer.node.name: peer.holdings.device for peer in peers if peer.holdings}
+    return places_of([peer.node for peer in peers], devices)
+
+
 class Peers:
     def __init__(self, host: Host, node: Node, nodes: Sequence[Node], space: Space) -> None:
         self._host, self._node, self._members = host, node, host.membership.members
@@ -129,6 +134,9 @@ class Peers:
         return [
             (peer.node, peer.holdings) for peer in self.by_name.values() if peer.answering and peer.holdings
         ]
+
+    def staying(self) -> list[Peer]:
+        return [it for name, it in self.by_name.items() if self._members.known.stage(name) == Stage.ACTIVE]
 
     def keepers(self) -> list[Peer]:
         """Those whose copies count as second ones, best first."""

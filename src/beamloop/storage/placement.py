@@ -1,7 +1,7 @@
 """Which nodes should stand in for, or keep second copies for, which. A machine with no rack is a rack of its own."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from beamloop.config.cluster import Node, machine_of
 
@@ -12,11 +12,17 @@ def separation(one: Node, other: Node) -> tuple[bool, bool]:
     return one.rack != other.rack if one.rack and other.rack else machines_differ, machines_differ
 
 
-def racks_of(nodes: Sequence[Node]) -> dict[str, str]:
-    """What each node may be lost together with, by name. Nodes that share one machine and have no rack stand alone."""
+def racks_of(nodes: Sequence[Node], devices: Mapping[str, str] | None = None) -> dict[str, str]:
+    """What each node may be lost together with, by name.
+
+    Nodes that share one machine and have no rack stand alone, but archive nodes go by their `devices` if those differ.
+    """
     declared = {machine_of(node): node.rack for node in nodes if node.rack}
     if not declared and len({*map(machine_of, nodes)}) == 1:
-        return {node.name: node.name for node in nodes}
+        known = {node.name: (devices or {}).get(node.name) for node in nodes if node.role == "archive"}
+        disks = {name: f"the file system {device}" for name, device in known.items() if device}
+        by_disk = {node.name: disks.get(node.name, node.name) for node in nodes}
+        return by_disk if len({*by_disk.values()}) > 1 else {node.name: node.name for node in nodes}
     return {node.name: node.rack or declared.get(machine_of(node), machine_of(node)) for node in nodes}
 
 

@@ -58,6 +58,7 @@ class MembersTold(Message, frozen=True):
     writing: bool = False  # It has taken batches that it does not report yet.
     earlier_experiments: tuple[str, ...] = ()
     listening: bool = True  # On every port that it needs.
+    hung: bool = False  # Its disk is, so it can neither take a batch nor give one.
 
 
 def hear_members(
@@ -68,9 +69,16 @@ def hear_members(
     async def answer(request: TellMembers | AskMembers, _: memoryview) -> MembersTold:
         if isinstance(request, TellMembers):
             members.learn(request.members)
-        room, writing = (_room_of(log), log.writing) if log else (None, False)
+        room, writing, hung = (_room_of(log), log.writing, bool(log.hung)) if log else (None, False, False)
         return MembersTold(
-            host.name, members.known, members.saved, room, writing, members.earlier_experiments, listening()
+            host.name,
+            members.known,
+            members.saved,
+            room,
+            writing,
+            members.earlier_experiments,
+            listening(),
+            hung,
         )
 
     router.call(TellMembers, answer)

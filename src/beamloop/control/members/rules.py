@@ -11,7 +11,7 @@ from beamloop.control.members.protocol import MembersTold, RetireNode, Room
 from beamloop.errors import InputError, Refused
 from beamloop.model.addresses import is_host, split_address
 from beamloop.storage.batchset import BatchSet
-from beamloop.storage.copies import held_apart
+from beamloop.storage.copies import held_apart, places_of
 from beamloop.storage.placement import racks_of
 from beamloop.storage.protocol import Holdings
 
@@ -32,7 +32,8 @@ def added(cluster: Cluster, known: MemberList, node: Node) -> Member:
     namesake = next((other for other in everyone.node if other.name == node.name), None)
     stage = known.stage(node.name)
     # One that is in no cluster file may return at another address, such as after a typing slip.
-    may_move = stage == Stage.RETIRED and namesake not in cluster.node
+    listed = next((other for other in cluster.node if other.name == node.name), None)
+    may_move = stage == Stage.RETIRED and not listed
     if namesake and (namesake.role != node.role or not (may_move or namesake.address == node.address)):
         raise InputError(
             f"The name {node.name} belongs to the {namesake.role} node at {namesake.address}. Choose another."
@@ -53,19 +54,22 @@ def added(cluster: Cluster, known: MemberList, node: Node) -> Member:
             )
     if namesake is None:
         replace(everyone, node=(*everyone.node, node))  # It checks the name.
-    elif stage <= Stage.ACTIVE:
-        return entry or Member(namesake, stage)
-    turn = entry.turn + 1 if entry else 1
-    if namesake and stage.is_leaving:
-        return Member(namesake, Stage.JOINING, turn)
-    if namesake and namesake.address == node.address:  # It stands where it stood, unless it is said not to.
+    elif namesake.address == node.address:  # It stands where it stood, unless it is said not to.
         node = replace(
-            node,
+            node if may_move else namesake,
             machine=node.machine or namesake.machine,
             rack=node.rack or namesake.rack,
             disk_gib=node.disk_gib or namesake.disk_gib,
         )
-    return Member(node if may_move or namesake is None else namesake, Stage.INVITED, turn)
+    if namesake and stage <= Stage.ACTIVE:
+        if node != namesake:
+            raise InputError(
+                f"{node.name} is in the cluster already, with another machine, rack or quota. To change those, retire "
+                "it first."
+            )
+        return entry or Member(namesake, stage)
+    turn = entry.turn + 1 if entry else 1
+    return Member(node, Stage.JOINING if stage.is_leaving else Stage.INVITED, turn, in_place_of=listed)
 
 
 def _port(address: str) -> tuple[str, int]:
@@ -86,7 +90,10 @@ def retired(cluster: Cluster, known: MemberList, request: RetireNode, answers: A
         return replace(entry, stage=Stage.RETIRED)
     if entry.stage > Stage.DRAINING or (entry.stage == Stage.DRAINING and not dead):
         return entry
-    if dead and name in answers:
+    hung = name in answers and answers[name].hung
+    if hung and not dead:
+        raise Refused(f"The disk of {name} hangs, so it cannot be drained. Mend that, or add --dead.")
+    if dead and name in answers and not hung:
         raise Refused(f"{name} answers, so it is not dead. Leave out --dead.")
     if not dead and name not in answers:
         raise Refused(f"{name} does not answer. Start it, or add --dead if its records are gone for good.")
@@ -112,13 +119,8 @@ def retired(cluster: Cluster, known: MemberList, request: RetireNode, answers: A
             f"{name} also holds a copy of {', '.join(entry.earlier_experiments)}, and only the running experiment is "
             "drained. Move or delete those first, as docs/operating.md says, or give --keep-disk."
         )
-    racks = racks_of(tier)
-    if (
-        node.rack
-        and not request.one_rack
-        and len(left := {racks[it] for it in staying}) == 1
-        and left != {node.rack}
-    ):
+    racks = racks_of(tier, {name: told.room.device for name, told in answers.items() if told.room})
+    if not request.one_rack and len(left := {racks[it] for it in staying}) == 1 and left != {racks[name]}:
         raise Refused(
             f"That would leave every {node.role} node in {left.pop()}, whose loss would take both copies. Add a node "
             "in another rack first, or accept that with --one-rack."
@@ -175,9 +177,10 @@ def short_of_copies(
     """
     kept = {node.name: answers[node.name] for node in staying if node.name in answers}
     existing = earlier & BatchSet.union(held.batches for held in answers.values())
-    twice = held_apart({holder: held.batches for holder, held in kept.items()}, staying)
+    places = places_of(staying, {holder: held.device for holder, held in kept.items()})
+    twice = held_apart({holder: held.batches for holder, held in kept.items()}, places)
     if (leaving := answers.get(name)) is None:
         return existing - twice
     archived = BatchSet.union(held.archived for held in kept.values())
-    whole_twice = held_apart({holder: held.whole for holder, held in kept.items()}, staying)
+    whole_twice = held_apart({holder: held.whole for holder, held in kept.items()}, places)
     return ((existing | leaving.batches) - twice) | (leaving.whole - archived - whole_twice)

@@ -142,7 +142,12 @@ class Steward:
             return Progress(f"{', '.join(unaware)} to hear of the change")
         if entry.stage == Stage.JOINING:
             return Progress()
-        if node.name in answers and answers[node.name].writing:
+        if (told := answers.get(node.name)) and told.hung:
+            if entry.stage != Stage.DEAD:
+                return Progress(
+                    f"the disk of {node.name}, which hangs. If it has failed, retire it with --dead"
+                )
+        elif told and told.writing:
             return Progress("its last writes")
         return await self._draining(entry, known)
 
@@ -152,7 +157,9 @@ class Steward:
         staying = [it.name for it in known.active(tier)]
         # Two that answer are proof enough for what a live node holds. What a dead one held, only all can tell.
         if silent := [it for it in (staying if entry.stage == Stage.DEAD else [name]) if it not in held]:
-            return Progress(f"{', '.join(silent)} to answer")
+            return Progress(
+                f"{', '.join(silent)} to answer" + ", or to be retired too" * (name not in silent)
+            )
         everything = BatchSet.union(it.batches for it in held.values())
         earlier = self._earlier.setdefault(entry, everything)
         left = rules.short_of_copies(name, earlier, held, known.active(tier))
