@@ -199,6 +199,41 @@ def test_a_stop_needs_no_result(hutch, ana, run, more):
     wait_until(lambda: hutch.instrument.orders[-1] is None)
 
 
+@pytest.mark.parametrize("moving", [True, False])
+def test_a_stop_ends_although_each_reply_is_outrun_by_a_new_series(hutch, ana, monkeypatch, moving):
+    hutch.instrument.move_s = 60
+    if moving:
+        ana.steer(jet_um=100)
+        wait_until(lambda: hutch.instrument.targets)
+    request, sent = Transport.request, []
+
+    def after_a_new_series(self, path, *more, **options):
+        if path.endswith("/commands"):
+            assert len(sent) < 3
+            sent.append(run := hutch.map.current.run)
+            hutch.instrument.disarm()
+            hutch.instrument.arm()
+            wait_until(lambda: hutch.map.current.run > run)
+        return request(self, path, *more, **options)
+
+    monkeypatch.setattr(Transport, "request", after_a_new_series)
+    reply = ana.steer(stop=True)
+    if moving:
+        wait_until(lambda: hutch.instrument.orders[-1] is None)
+    assert reply.status == "accepted" or (not moving and "Nothing is moving" in reply.reason)
+
+
+def test_whoever_waits_for_a_move_goes_on_with_a_stop_that_got_no_answer(hutch, ana):
+    hutch.instrument.move_s = 60
+    move = ana.steer(jet_um=100)
+    wait_until(lambda: hutch.instrument.targets)
+    hutch.stop("api0")
+    assert ana.steer(stop=True, timeout_s=0).status == "unknown"
+    hutch.start("api0")
+    with pytest.raises(Refused, match="stopped"):
+        ana.wait_for_move(move, timeout_s=20)
+
+
 def test_a_stop_does_not_wait_for_an_address_that_hangs(hutch, ana):
     hutch.instrument.move_s = 60
     ana.steer(jet_um=100)

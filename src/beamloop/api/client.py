@@ -303,7 +303,7 @@ class Client:
     def wait_for_move(self, reply: Reply, timeout_s: float = 300.0) -> None:
         """Wait until the move has settled. Raises `Refused` if it was rejected or failed.
 
-        While the reply is `unknown`, the command is sent again under its id.
+        While the reply is `unknown`, the command is sent again under its id. So is a stop that got no answer.
         """
         deadline_s = time.monotonic() + timeout_s
         while True:
@@ -317,6 +317,7 @@ class Client:
                 if decision and decision.state in ("rejected", "failed"):
                     failure = decision.failure and f"The move failed. {decision.failure}"
                     raise Refused(failure or decision.reply.reason)
+            self._sender.pursue_stop()
             if time.monotonic() >= deadline_s:
                 raise Unreachable(
                     f"Command {reply.id} has not settled within {timeout_s:g} s. See `beamloop status`."

@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from beamloop.api.documents import MAX_OWN_COMMANDS, Sequel
 from beamloop.api.transport import Transport, decoded, refusal
 from beamloop.errors import BeamloopError, InputError, Unreachable
-from beamloop.model.commands import Command, Decision, Reply
+from beamloop.model.commands import NOTHING_MOVES, Command, Decision, Reply
 from beamloop.model.results import Result
 from beamloop.model.trials import TrialRequest
 
@@ -63,6 +63,7 @@ class CommandSender:
         self._own: deque[str] = deque(maxlen=MAX_OWN_COMMANDS)  # The ids of accepted commands.
         self._undecided: dict[str, _Undecided] = {}
         self._errand: _Errand | None = None  # The last command, if it is a stop or has not been sent.
+        self._stop_unheard = False
         self.stops = 0  # How many have been asked for.
         self.experiment = ""  # That of the last result shown. Epochs are numbered anew in each.
         self.moved_from: int | None = None  # The epoch that the last accepted command ended.
@@ -117,6 +118,11 @@ class CommandSender:
             return errand.go_on(0.0)
         undecided = self._undecided.get(reply.id)
         return self._post(undecided.command, 0.0) if undecided else reply
+
+    def pursue_stop(self) -> None:
+        """Go on with the last command, if that is a stop whose sender has given up waiting."""
+        if self._stop_unheard and (errand := self._errand) and errand.command.stop:
+            errand.go_on(0.0)
 
     @contextmanager
     def withdrawable(self, command: Command, stops: int) -> Iterator[None]:
@@ -198,6 +204,12 @@ class CommandSender:
         return replace(command, epoch=epoch, experiment=experiment, after=after)
 
     def _stop(self, stop: _Stop, deadline_s: float) -> Reply:
+        self._stop_unheard = False
+        reply = self._try_to_stop(stop, deadline_s)
+        self._stop_unheard = reply.status == "unknown"
+        return reply
+
+    def _try_to_stop(self, stop: _Stop, deadline_s: float) -> Reply:
         command = stop.command
         self._errand = _Errand(command, partial(self._stop, stop))
         for earlier, _ in list(self._undecided.values()):
@@ -211,10 +223,12 @@ class CommandSender:
             reply = self._post(replace(command, id=secrets.token_hex(8), epoch=NO_EPOCH), deadline_s)
             if reply.status == "unknown":
                 return replace(reply, id=command.id)
-            return self._stop(_Stop(replace(command, epoch=reply.epoch or 0), False, False), deadline_s)
+            aimed = replace(command, epoch=reply.epoch or 0, across_series=True)
+            return self._stop(_Stop(aimed, False, False), deadline_s)
         reply = self._send(command, self.stops, deadline_s)
-        if stop.any_epoch and reply.epoch not in (None, command.epoch):
-            anew = replace(command, id=secrets.token_hex(8), epoch=reply.epoch)
+        is_needless = (reply.reason or "").startswith(NOTHING_MOVES)
+        if stop.any_epoch and reply.epoch not in (None, command.epoch) and not is_needless:
+            anew = replace(command, id=secrets.token_hex(8), epoch=reply.epoch, across_series=True)
             return self._stop(stop._replace(command=anew), deadline_s)
         return reply
 

@@ -6,6 +6,8 @@ import msgspec
 
 from beamloop.model.indexing import Reindex
 
+NOTHING_MOVES = "Nothing is moving"  # Begins the rejection of a stop that is not worth sending again.
+
 
 class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Exactly one of `set`, `step`, `stop`, `confirm`, `reindex` and `withdraw` is given."""
@@ -23,6 +25,9 @@ class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     reindex: Reindex | None = None
     # Takes back the command with this id. The reply is that command's: a rejection, unless it was accepted before.
     withdraw: bool = False
+    across_series: bool = (
+        False  # With `stop`: epochs in which nobody has moved anything do not make it outdated.
+    )
 
 
 class Reply(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -77,7 +77,7 @@ class CommandLog:
             if command.withdraw:
                 raise InputError("Its sender withdrew it before it was decided.")
             self._head.permit.check(command)
-            targets = self._targets(command, rules.check_turn(command, turn))
+            targets = self._targets(command, ended := rules.check_turn(command, turn))
             cell = rules.cell_of(command, targets)
             reindexed = plan(command.reindex) if command.reindex else {}
         except InputError as error:
@@ -108,7 +108,7 @@ class CommandLog:
             state: Literal["started", "accepted"] = "started" if command.confirm else "accepted"
             head.move = decision = self._log(command, sender, reply, state, targets)
         words = command_words(decision, head.setting)
-        head.recent_changes = with_change(head.recent_changes, command.epoch, words)
+        head.recent_changes = with_change(head.recent_changes, ended.number, words)
         return reply
 
     def order_due(self, now: float, *, at_rest: bool) -> Order | None:

@@ -12,7 +12,7 @@ from beamloop.control import reduction
 from beamloop.control.instrument import Setting
 from beamloop.control.readable import MAX_CELL_BYTES, distance_in, storable_cell
 from beamloop.errors import InputError
-from beamloop.model.commands import Command, Decision
+from beamloop.model.commands import NOTHING_MOVES, Command, Decision
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import NO_CELL, Reindex
 from beamloop.model.trials import trial_behind
@@ -54,7 +54,10 @@ def check_size(command: Command) -> None:
 
 def same_content(first: Command, second: Command) -> bool:
     """A withdrawal stands for whatever has its id."""
-    same = msgspec.structs.replace(first, by=second.by, after=second.after) == second
+    same = (
+        msgspec.structs.replace(first, by=second.by, after=second.after, across_series=second.across_series)
+        == second
+    )
     return same or first.withdraw or second.withdraw
 
 
@@ -69,7 +72,11 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
         raise InputError("Give exactly one of `set`, `step`, `stop`, `confirm` and `reindex`.")
     if (epoch := turn.epoch) is None:
         raise InputError("There is no epoch yet. Arm the detector first.")
-    if command.epoch != epoch.number:
+    # A detector that is armed again and again could outdate each stop before its sender had heard of the last.
+    carried_over = (
+        command.stop and command.across_series and command.epoch < epoch.number and not turn.changes
+    )
+    if command.epoch != epoch.number and not carried_over:
         problem = "is outdated" if command.epoch < epoch.number else "has not begun"
         raise InputError(
             f"Epoch {command.epoch} {problem}: the current epoch is {epoch.number}. {turn.changes}"
@@ -89,7 +96,7 @@ def check_turn(command: Command, turn: Turn) -> Epoch:
         )
     # Between two moves of a trial, a stop has the next one to prevent.
     if epoch.kind == "steady" and command.stop and turn.still and not trial_behind(epoch.cause):
-        raise InputError(f"Nothing is moving in epoch {epoch.number}, so there is nothing to stop.")
+        raise InputError(f"{NOTHING_MOVES} in epoch {epoch.number}, so there is nothing to stop.")
     return epoch
 
 

@@ -64,9 +64,9 @@ export async function stop() {
   clearTimeout(slow);
   let reply;
   // The epoch on show may be an old one, or another cluster's, and a stop is meant for whatever moves now.
-  while (((reply = await decide(command, line)).epoch ?? command.epoch) !== command.epoch) {
+  while (((reply = await decide(command, line)).epoch ?? command.epoch) !== command.epoch && !reply.reason?.startsWith("Nothing is moving")) {
     forget(command);
-    command = newCommand({ epoch: reply.epoch, stop: true });
+    command = newCommand({ epoch: reply.epoch, stop: true, across_series: true });
   }
   stopping = false;
   forget(command);
