@@ -21,7 +21,9 @@ from tests.control.stores import RealStores, needs_etcd, patiently
 from tests.releases.test_opening import RELEASES, expected, exported_hits, folder, run  # noqa: F401
 
 pytestmark = pytest.mark.system
-newest_release = pytest.mark.parametrize("folder", RELEASES[-1:], ids=lambda path: path.name, indirect=True)
+before_identities = pytest.mark.parametrize(
+    "folder", RELEASES[2:3], ids=lambda path: path.name, indirect=True
+)
 
 
 def while_the_next_runs(cluster_file, check):
@@ -37,7 +39,7 @@ def while_the_next_runs(cluster_file, check):
     asyncio.run(serve())
 
 
-@newest_release
+@before_identities
 def test_an_earlier_experiment_is_exported_while_the_next_runs(folder, expected):  # noqa: F811
     def check():
         run(folder, "export", "--experiment", "default")
@@ -48,7 +50,7 @@ def test_an_earlier_experiment_is_exported_while_the_next_runs(folder, expected)
     while_the_next_runs(folder / "cluster.toml", check)
 
 
-@newest_release
+@before_identities
 def test_one_that_lies_on_several_machines_is_served_from_each(folder, expected):  # noqa: F811
     cluster = read_cluster(folder / "cluster.toml")
     write_cluster(replace(cluster, data="data-b"), folder / "b.toml")
@@ -94,6 +96,6 @@ def test_a_stopped_etcd_member_is_read_alone_on_other_ports(tmp_path):
         return {path: path.read_bytes() for path in tmp_path.glob("data/store1/**/*") if path.is_file()}
 
     stores.run(write)
-    before = files()
+    before = files(), (tmp_path / "data/store1").stat().st_mtime_ns  # The folder may be full or read-only.
     asyncio.run(read())
-    assert files() == before
+    assert (files(), (tmp_path / "data/store1").stat().st_mtime_ns) == before

@@ -5,11 +5,13 @@ import shutil
 import socket
 from contextlib import closing
 from pkgutil import resolve_name
+from types import SimpleNamespace
 
 import pytest
 import uvloop
 
 from beamloop.control.instrument import MoveKnobs
+from beamloop.control.keeping import Keepers, KeepWatermark
 from beamloop.control.steering import SubmitCommand
 from beamloop.control.store.protocol import StoreCommit
 from beamloop.deploy.layout import free_addresses
@@ -104,3 +106,13 @@ def test_a_socket_that_is_closed_or_belongs_to_another_is_not_taken_for_roots():
                 assert not local_user.is_own_user(*ends)
         assert not local_user.is_own_user(*ends)
         assert not local_user.is_own_user(listener.getsockname(), ("127.0.0.1", 1))
+
+
+def test_the_centre_may_ask_for_the_watermark_but_not_raise_it():
+    asked = []
+
+    async def call(_, request):
+        asked.append(type(request))
+
+    uvloop.run(Keepers.ask(SimpleNamespace(_call=call), "edge0"))
+    assert [least_rank(kind) for kind in (*asked, KeepWatermark)] == [Rank.CENTRE, Rank.HUTCH]

@@ -41,9 +41,13 @@ T = TypeVar("T")
 
 
 class KeepWatermark(Message, frozen=True):
-    watermark: Watermark | None  # None only asks.
+    watermark: Watermark | None
     term: int | None = None  # Of the agent that is about to commit.
     committed_beat: int = 0  # Of the newest watermark that the store is known to hold.
+
+
+class AskKept(Message, frozen=True):
+    """It changes nothing, so whoever exports may send it."""
 
 
 class FenceAgents(Message, frozen=True):
@@ -95,9 +99,10 @@ class Keeper:
         self._lines = 0  # That this process has synced. 0: the file's end may be torn, so it is replaced.
         self._turn = asyncio.Lock()
         router.call(KeepWatermark, self._answer)
+        router.call(AskKept, self._answer)
         router.call(FenceAgents, self._answer)
 
-    async def _answer(self, request: KeepWatermark | FenceAgents, _: memoryview) -> Kept:
+    async def _answer(self, request: KeepWatermark | AskKept | FenceAgents, _: memoryview) -> Kept:
         keeps = isinstance(request, KeepWatermark) and (request.watermark or request.term is not None)
         if keeps and (reason := self._host.membership.members.refusal(self._host.name)):
             raise Refused(reason)
@@ -107,13 +112,15 @@ class Keeper:
         except OSError as error:
             raise Refused(f"Its disk fails: {error}") from None
 
-    async def _take(self, request: KeepWatermark | FenceAgents) -> Kept:
+    async def _take(self, request: KeepWatermark | AskKept | FenceAgents) -> Kept:
         async with self._turn:
             if not self._loaded:
                 await self._host.offload(self._load)
             if isinstance(request, FenceAgents):
                 if request.term > self._fence.term or self._fence == _Fence():
                     await self._raise_fence(_Fence(request.term, request.seal))
+            elif isinstance(request, AskKept):
+                pass
             elif request.term is None:
                 await self._raise_to(request)
             elif request.term >= self._fence.term:
@@ -232,7 +239,7 @@ class Keepers:
             wanted -= len(answers)
 
     async def ask(self, name: str) -> Kept:
-        return await self._call(name, KeepWatermark(None))
+        return await self._call(name, AskKept())
 
     async def fence(self, name: str, term: int, seal: bytes) -> Kept:
         return await self._call(name, FenceAgents(term, seal))

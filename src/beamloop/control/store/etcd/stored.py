@@ -51,7 +51,7 @@ async def serve_stored(host: Host, cluster: Cluster, node: Node) -> None:
 async def _entries(host: Host, cluster: Cluster, node: Node) -> dict[str, bytes]:
     folder, prefix = folder_of(cluster, node.name), cluster.store.prefix.encode()
     with (
-        tempfile.TemporaryDirectory(prefix="reading-", dir=folder) as copy,
+        tempfile.TemporaryDirectory(prefix="beamloop-etcd-") as copy,
         closing(EtcdProcess(cluster, node, Path(copy))) as process,
     ):
         await host.offload(shutil.copytree, folder / "etcd/data", Path(copy, "etcd/data"))
