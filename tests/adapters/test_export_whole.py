@@ -186,6 +186,19 @@ def test_a_folder_takes_only_one_of_two_old_beam_times_that_share_an_identity(fo
     assert exported_hits(folder / "export") == expected["hits"]
 
 
+@pytest.mark.parametrize("words", [[], ["--no-pixels"]])
+def test_a_folder_does_not_take_an_epoch_of_another_past_under_the_same_number(folder, words):
+    run(folder, "export", *words)
+    if words:
+        path = folder / "export/epoch_0002.stream"
+        path.write_text(path.read_text().replace("header/int/run = 1", "header/int/run = 7"))
+    else:
+        with h5py.File(folder / "export/epoch_0002.cxi", "r+") as file:
+            file["entry_1/beamloop/run"][()] = 7
+    with pytest.raises(AssertionError, match="another past"):
+        run(folder, "export", *words)
+
+
 def test_a_slow_task_does_not_replace_the_files_of_a_later_indexing_version(folder):
     run(folder, "export")
     for path in folder.glob("export/.progress/0*.json"):

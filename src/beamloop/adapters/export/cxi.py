@@ -51,6 +51,11 @@ def frames_in(path: Path) -> Array:
         return np.asarray(file[f"{_OURS}/frame"])
 
 
+def run_in(path: Path) -> int:
+    with require("h5py", "files").File(path) as file:
+        return int(file[f"{_OURS}/run"][()])
+
+
 class _Sink(io.FileIO):
     """HDF5 cannot close a file after a failed write, and may crash. So it is told of none, and its caller is."""
 

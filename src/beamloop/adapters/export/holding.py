@@ -7,9 +7,11 @@ from pathlib import Path
 
 import numpy as np
 
-from beamloop.adapters.export.cxi import frames_in
+from beamloop.adapters.export.cxi import frames_in, run_in
+from beamloop.errors import InputError
 from beamloop.science.photons import Array
 
+_RUN_LINE = re.compile(rb"header/int/run = (\d+)\n")
 _FRAME_LINE = re.compile(rb"header/int/frame = (-?\d+)\n")
 
 
@@ -20,6 +22,16 @@ def frames_held(paths: Iterable[Path]) -> Array:
         with suppress(OSError, KeyError):
             found.append(frames_in(path) if path.suffix == ".cxi" else _frames_in_stream(path))
     return np.unique(np.concatenate(found))
+
+
+def run_held(path: Path) -> int | None:
+    """Of a CXI file or a stream. None if it cannot be opened."""
+    with suppress(OSError, KeyError, InputError):
+        if path.suffix == ".cxi":
+            return run_in(path)
+        with path.open("rb") as file:
+            return next((int(match[1]) for match in map(_RUN_LINE.fullmatch, file) if match), None)
+    return None
 
 
 def _frames_in_stream(path: Path) -> Array:

@@ -1,10 +1,15 @@
 """An export's folder belongs to one experiment. Files have the same names in all, so another's would replace them."""
 
+import re
+from collections.abc import Sequence
 from pathlib import Path
 
+from beamloop.adapters.export.holding import run_held
 from beamloop.adapters.export.receipts import Receipts
+from beamloop.adapters.export.render import TRANSITIONS
 from beamloop.adapters.export.source import Source
 from beamloop.errors import InputError
+from beamloop.model.epochs import Epoch
 from beamloop.net.stamps import STAMP_SUFFIX, files_in, is_upgraded, stamp_among
 
 
@@ -28,4 +33,16 @@ async def require_same_origin(folder: Path, experiment: str, source: Source) -> 
         if stored and not stored & exported:
             raise InputError(
                 f"{folder} belongs to another beam time from before 0.3. Choose another folder with --out."
+            )
+
+
+def require_same_past(folder: Path, epochs: Sequence[Epoch]) -> None:
+    """After a backup is put back, the numbers of epochs are used again. Those of runs never are."""
+    runs = {epoch.number: epoch.run for epoch in epochs}
+    for path in (*folder.glob("epoch_*"), *folder.glob(f"{TRANSITIONS}/epoch_*")):
+        match = re.fullmatch(r"epoch_(\d+)(_\d+)?\.(cxi|stream)", path.name)
+        if match and (run := runs.get(int(match[1]))) is not None and run_held(path) not in (None, run):
+            raise InputError(
+                f"{path} is of another past: its run is {run_held(path)}, and that epoch is now in run {run}. "
+                "Choose another folder with --out."
             )

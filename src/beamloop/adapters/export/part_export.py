@@ -55,6 +55,7 @@ class PartExporter:
                 self._pixels,
                 part.end_frame,
                 BatchSet.union(held.values()),
+                part.epoch.run,
             )
             ahead = older and not part.divided and older.basis.end_frame > part.end_frame
             if older and (ahead or older.basis.version > basis.version):

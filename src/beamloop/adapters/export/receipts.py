@@ -20,6 +20,7 @@ class Basis(msgspec.Struct, frozen=True):
     pixels: bool
     end_frame: int
     batches: BatchSet  # All that may have had rows of it. An id never names other content.
+    run: int | None = None
 
     def serves(self, other: "Basis") -> bool:
         """Whether the same hits would give the files that `other` asks for."""
@@ -55,6 +56,8 @@ class Receipts:
         """None also if one of its files has gone or has been cut."""
         with suppress(FileNotFoundError, msgspec.DecodeError):
             receipt = msgspec.json.decode(self._path(part, "json").read_bytes(), type=Receipt)
+            if receipt.basis.run not in (None, part.epoch.run):  # An epoch without hits, of another past.
+                return None
             if all((self._folder / name).stat().st_size == size for name, size in receipt.files.items()):
                 return receipt
         return None

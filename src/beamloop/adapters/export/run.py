@@ -18,7 +18,7 @@ import msgspec
 from beamloop.adapters.export import receipts
 from beamloop.adapters.export.folder import locked, put, whole_file
 from beamloop.adapters.export.helpers import open_helpers
-from beamloop.adapters.export.ownership import claim_folder, require_same_origin
+from beamloop.adapters.export.ownership import claim_folder, require_same_origin, require_same_past
 from beamloop.adapters.export.part_export import PartExporter
 from beamloop.adapters.export.receipts import Receipt
 from beamloop.adapters.export.source import Source
@@ -70,6 +70,7 @@ async def export(
             try:
                 claim_folder(folder, snapshot.host.membership.experiment)
                 await require_same_origin(folder, snapshot.host.membership.experiment, source)
+                require_same_past(folder, epochs)
                 exporter = PartExporter(source, folder, pixels, stack.enter_context(open_helpers()), progress)
                 _write_tables(source, listed, folder)
                 done, failures = await _export_parts(exporter, parts, pixels, progress)
