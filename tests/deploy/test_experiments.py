@@ -12,11 +12,13 @@ import sys
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from beamloop.adapters.export.ownership import claim_folder
 from beamloop.cli.main import main
-from beamloop.config.file import read_cluster
+from beamloop.config.file import read_cluster, write_cluster
 from beamloop.config.instrument import StoreConfig
+from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control.store.etcd.node import prefix_of
 from beamloop.deploy.experiments import check_one_experiment, chosen_cluster
 from beamloop.deploy.joining import found_if_alone
@@ -139,6 +141,39 @@ def test_an_earlier_experiment_is_not_started_without_its_nodes(run, tmp_path, m
     monkeypatch.setattr("beamloop.deploy.members.discover", lambda *_: asyncio.sleep(0))
     assert "keeps its records on edge0" in run("up")[1]
     assert kept.read_bytes() == before
+
+
+@pytest.fixture
+def up(run, monkeypatch):
+    """Returns what `up` says, short of starting anything."""
+    monkeypatch.setattr("beamloop.deploy.process.run_process", lambda *_: print("Started"))
+    monkeypatch.setattr("beamloop.deploy.members.discover", lambda *_: asyncio.sleep(0))
+    return lambda *words: run("up", *words)[1]
+
+
+@pytest.mark.parametrize("damage", [lambda _: b"", lambda text: text.replace(b"role", b"rnle")])
+def test_a_damaged_copy_of_the_cluster_file_keeps_nothing_from_starting(up, tmp_path, damage):
+    collect(tmp_path)
+    (tmp_path / "data/.cluster.toml").write_bytes(damage((tmp_path / "cluster.toml").read_bytes()))
+    assert "Started" in up()
+
+
+@pytest.mark.parametrize("role", ["worker", "broker"])
+def test_a_machine_that_has_missed_a_retirement_starts_on_the_saved_file(up, tmp_path, monkeypatch, role):
+    cluster = read_cluster(file := tmp_path / "cluster.toml")
+    nodes = [replace(it, machine="apart") if it.role == role else it for it in cluster.node]
+    retired = replace(cluster.named("edge0"), name="edge9", address="127.0.0.1:9")
+    (tmp_path / "data").mkdir(exist_ok=True)
+    write_cluster(replace(cluster, node=(*nodes, retired)), tmp_path / "data/.cluster.toml")
+    write_cluster(replace(cluster, node=tuple(nodes)), file)
+    answers = [(), (), [Member(retired, Stage.RETIRED)] * (role != "worker")]
+
+    async def discover(host, _):
+        host.membership.members.learn(MemberList(tuple(answers.pop(0))))
+
+    monkeypatch.setattr("beamloop.deploy.members.discover", discover)
+    monkeypatch.setattr("beamloop.cli.up.MEMBERS_EVERY_S", 0)
+    assert "Started" in up("--machine", "apart")
 
 
 def test_a_name_is_not_used_again_although_this_machine_has_deleted_its_data(run, tmp_path):

@@ -24,9 +24,10 @@ def up(
     """Start this machine's nodes, and start again any that ends. Ctrl-C stops them all."""
     import asyncio
     import sys
+    import time
 
     from beamloop.config.cluster import machine_of
-    from beamloop.deploy.experiments import check_one_experiment, keep_cluster_file, require_its_nodes
+    from beamloop.deploy.experiments import check_one_experiment, keep_cluster_file, lack_of_nodes
     from beamloop.deploy.machine import is_here, nodes_on
     from beamloop.deploy.members import present_members, to_run
     from beamloop.deploy.process import run_process
@@ -42,11 +43,20 @@ def up(
         members.learn(asyncio.run(present_members(cluster)))
         nodes = nodes_on(to_run(cluster, members.known), machine)
     check_one_experiment(supervisor.cluster)
-    try:
-        require_its_nodes(cluster, members.known)
-    except InputError:  # They may have been retired while this machine was off.
-        members.learn(asyncio.run(present_members(cluster)))
-        require_its_nodes(cluster, members.known)
+
+    def learn_of_retirements() -> str:
+        """Nodes may have been retired while this machine was off. Returns which are still lacking."""
+        if lack_of_nodes(cluster, members.known):
+            members.learn(asyncio.run(present_members(cluster)))
+        return lack_of_nodes(cluster, members.known)
+
+    # A worker may not ask which nodes are retired, and has no use for any.
+    if any(node.role != "worker" for node in nodes) and (lack := learn_of_retirements()):
+        if all(node in nodes for node in cluster.nodes("edge")):
+            raise InputError(lack)
+        print(f"{lack}\nWaiting for an edge node that knows them to be retired.", flush=True)
+        while learn_of_retirements():
+            time.sleep(MEMBERS_EVERY_S)
 
     async def supervise() -> None:
         async with supervisor, asyncio.TaskGroup() as tasks:

@@ -1,6 +1,8 @@
 """Reading and writing the cluster file."""
 
+import os
 import re
+import shutil
 import tomllib
 from collections.abc import Sequence
 from pathlib import Path
@@ -45,7 +47,23 @@ def read_cluster(path: Path) -> Cluster:
 
 def write_cluster(cluster: Cluster, path: Path) -> None:
     """Relative paths in `cluster` will be read as relative to the file."""
-    path.write_bytes(msgspec.toml.encode(cluster))
+    replace_file(path, msgspec.toml.encode(cluster))
+
+
+def replace_file(path: Path, content: bytes) -> None:
+    """Neither a full disk nor a loss of power leaves it cut short."""
+    target = path.resolve()
+    draft = target.with_name(f".{target.name}.{os.getpid()}.new")
+    try:
+        with draft.open("wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        if target.exists():
+            shutil.copymode(target, draft)
+        draft.replace(target)
+    finally:
+        draft.unlink(missing_ok=True)
 
 
 def write_nodes(nodes: Sequence[Node], path: Path) -> None:
@@ -64,6 +82,6 @@ def write_nodes(nodes: Sequence[Node], path: Path) -> None:
     else:
         edited = msgspec.toml.encode(tomllib.loads(text) | {"node": nodes})
     try:
-        path.write_bytes(edited)
+        replace_file(path, edited)
     except OSError as error:
         raise InputError(f"Cannot write {path}: {error.strerror}.") from None

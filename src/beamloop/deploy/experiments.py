@@ -6,6 +6,7 @@ Each function sees only this machine's part of an experiment.
 import datetime
 import fcntl
 import json
+import logging
 import os
 import re
 import shutil
@@ -16,12 +17,14 @@ import msgspec
 from msgspec.structs import replace
 
 from beamloop.config.cluster import DEFAULT_EXPERIMENT, EXPERIMENTS_FOLDER, Cluster
-from beamloop.config.file import read_cluster, write_cluster, write_nodes
+from beamloop.config.file import read_cluster, replace_file, write_cluster, write_nodes
 from beamloop.config.members import MemberList
 from beamloop.deploy.members import nodes_in_service
 from beamloop.errors import InputError
 from beamloop.net.access import experiments_here, members_here
 from beamloop.net.stamps import files_in, prevailing
+
+log = logging.getLogger(__name__)
 
 KEPT_FILE = ".cluster.toml"  # The cluster file that the experiment last ran with.
 _KEY = r"""^[ \t]*(["']?){}\1[ \t]*=[ \t]*("[^"]*"|'[^']*'|\[[^\]]*\])"""
@@ -48,20 +51,20 @@ def chosen_cluster(cluster_file: Path, name: str | None) -> Cluster:
 
 def keep_cluster_file(cluster: Cluster) -> None:
     with suppress(OSError):  # Without it, today's file stands in.
-        write_cluster(cluster, draft := cluster.experiment_folder / f"{KEPT_FILE}.new")
-        draft.replace(draft.with_name(KEPT_FILE))
+        write_cluster(cluster, cluster.experiment_folder / KEPT_FILE)
 
 
-def require_its_nodes(cluster: Cluster, known: MemberList) -> None:
-    """On nodes that came after it, an earlier experiment would call all its frames lost."""
+def lack_of_nodes(cluster: Cluster, known: MemberList) -> str:
+    """Why it must not start, if so. On later nodes, an earlier experiment would call all its frames lost."""
     ran_with = _as_it_ran(cluster, cluster.experiment)
     listed = {node.name for node in known.with_all(cluster).node}
     keepers = (node for node in nodes_in_service(ran_with, known) if node.role in ("edge", "archive"))
     if lacking := [node.name for node in keepers if node.name not in listed]:
-        raise InputError(
+        return (
             f"The experiment {cluster.experiment} keeps its records on {', '.join(lacking)}, which the cluster file "
             f"lacks. Copy their lines from {cluster.experiment_folder / KEPT_FILE}. To do without a node, retire it."
         )
+    return ""
 
 
 def check_one_experiment(cluster: Cluster) -> None:
@@ -92,12 +95,11 @@ def start_next(cluster_file: Path, name: str) -> Cluster:
         if not (current.experiment_folder / KEPT_FILE).exists():
             keep_cluster_file(current)
         target = cluster_file.resolve()
-        draft = target.with_name(f".{target.name}.new")  # A full disk must not leave the file cut short.
+        draft = target.with_name(f".{target.name}.next")  # The nodes and the name change together.
         try:
             shutil.copy(target, draft)
             write_nodes(nodes_in_service(current, members_here(current)), draft)
-            draft.write_bytes(_naming(draft.read_bytes().decode("utf-8-sig"), current, name).encode())
-            draft.replace(target)
+            replace_file(target, _naming(draft.read_bytes().decode("utf-8-sig"), current, name).encode())
         except OSError as error:
             raise InputError(f"Cannot write {cluster_file}: {error.strerror}.") from None
         finally:
@@ -172,7 +174,10 @@ def _naming(text: str, current: Cluster, name: str) -> str:
 def _as_it_ran(current: Cluster, name: str) -> Cluster:
     cluster = replace(current, experiment=name)
     if (kept := cluster.experiment_folder / KEPT_FILE).is_file():
-        cluster = read_cluster(kept)
+        try:
+            cluster = read_cluster(kept)
+        except InputError as error:
+            log.warning("Today's cluster file stands in for the one that was kept. %s", error)
     return replace(
         cluster, experiment=name, data=current.data, folder=current.folder, credentials=current.credentials
     )
