@@ -30,5 +30,34 @@ peaks. Some are the true lattice, held 3 to 5% off by the restraint towards the 
 Other bars were tried on the old indexer's answers. A log ratio of 3 let a fifth of the false lattices through, and 5 about 8%. With 5 plus 0.2 a peak, the
 last row fell to 37.
 
-**Open:** a given cell with a doubled edge indexes every crystal, with even indices only. We did not refuse that, since a weak still of a crystal with a
-pseudo-translation looks the same, and would be lost. The expected failure is `a_cell_with_a_doubled_edge_gives_no_false_lattice`.
+## A given cell with a doubled edge
+
+It indexed every crystal, with even indices only. `indexing/absences.py` refuses a lattice if the indices along one edge are nearly all multiples of two or three,
+and the other peaks lie no nearer their points than strays would. A cell that only leaves out the centering is still accepted, since its edges and indices are right.
+
+| Peak lists | Indexed before | After |
+|---|---|---|
+| LD91 with c doubled, and tripled, of 300 | 300; 300 | 10; 9 |
+| 60 of CPV with every edge doubled, in lattices | 90 | 1 |
+| Thaumatin's two frames with c doubled; 80 subsets of their peaks | 2; 23 | 0; 12 |
+| Simulated 58 x 58 x 150 with c doubled, sharp and rough, of 100 | 100; 75 | 0; 0 |
+| CPV and LD91 with their own cells, right | 241; 294 | 241; 294 |
+| The right cell, with an odd l in 30% of the peaks, sharp and rough | 100; 99 | 100; 98 |
+| In 10% | 100; 99 | 89; 86 |
+| In 3% | 100; 99 | 73; 43 |
+
+The last rows are the cost, and no rule for one frame avoids it: such a still has exactly the peaks of the smaller cell. It is left unindexed, like one that does not
+show its long edge. `a_still_that_shows_no_odd_index_is_indexed_with_its_true_cell` is an expected failure.
+
+Counting odd indices alone failed on real thaumatin, where 10 to 27% of the peaks stray as far as the next point of the doubled lattice. They lie on its rows, so they also
+beat strays. What tells them is that they avoid the points themselves.
+
+## Short lists
+
+A third of the false LD91 lattices were the true one, held part of the way by the restraint towards the given cell. A lattice that is strained by over 1.2% is
+refitted with a restraint four times as loose, and the evidence chooses. False lattices fell from 79 to 56 in 1,200, and right ones rose from 162 to 194. Real thaumatin, whose
+given cell is 1.4% off, takes 4 ms in place of 2. Lists that need no refit take the same time as before.
+
+**Open:** the others fit by chance, in lists of 11 to 51 peaks. Refusing every lattice whose freed fit moves by 1.5% removed 30 of 75, but cost 65 of 87 right ones
+under a wrong centre. Refusing edges that are over 5% off removed 24, and every right one. The expected failure is
+`short_lists_of_a_cell_that_shares_two_edges_get_no_false_lattice`.

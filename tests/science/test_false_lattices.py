@@ -100,9 +100,61 @@ def test_a_centre_that_is_off_by_a_spacing_gives_no_strained_lattice():
     assert false_lattices(LONG, frames) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="Peak positions alone never contradict a cell with a doubled edge.")
 def test_a_cell_with_a_doubled_edge_gives_no_false_lattice():
     assert false_lattices(replace(THAUMATIN, c=300), stills(THAUMATIN, 20)) <= 1
+
+
+def test_a_cell_with_a_tripled_edge_gives_no_false_lattice():
+    assert false_lattices(replace(THAUMATIN, c=450), stills(THAUMATIN, 20)) <= 1
+
+
+def test_real_thaumatin_is_not_indexed_with_a_doubled_edge(shared):
+    indexer = Indexer(replace(THAUMATIN, c=304))
+    assert [indexer.index(it.q()) for it in patterns.thaumatin(shared / "data")] == [[], []]
+
+
+def test_one_sharp_peak_with_an_odd_index_vouches_for_the_cell():
+    indexer, random, right = Indexer(THAUMATIN), np.random.default_rng(3), 0
+    for _ in range(40):
+        q, truth = patterns.crystal(random, THAUMATIN, 120, cell_error=0.005)
+        odd = np.rint(q @ truth[2]) % 2 == 1
+        right += any(is_correct(it.basis, [truth]) for it in indexer.index([*q[~odd], q[odd][0]]))
+    assert right >= 37
+
+
+def test_a_cell_that_leaves_out_the_centering_is_indexed():
+    centred = Cell.from_space_group((93, 110, 130, 90, 90, 90), "I222")
+    indexer = Indexer(replace(centred, centering="P"))
+    assert all(is_correct(indexer.index(q)[0].basis, [truth]) for q, truth in stills(centred, 20))
+
+
+def test_a_centre_that_is_far_off_seldom_strains_a_lattice():
+    frames = [(it.q(), truth) for pixels in (12, 20) for it, truth in off_centre(LONG, pixels)]
+    assert false_lattices(LONG, frames) <= 3
+
+
+@pytest.fixture
+def false_in_short_real_lists(shared):
+    """Of 300, given a cell whose shortest edge is 15% too long."""
+    cell = read_cell(shared / "data/cell/ld91.cell")
+    with np.load(shared / "data/peaks/ld91.npz") as data:
+        frames = [(q[:n], bases[0]) for q, n, bases in zip(data["Q"], data["NP"], data["A"], strict=True)]
+    return false_lattices(replace(cell, c=1.15 * cell.c), frames)
+
+
+def test_a_lattice_is_seldom_held_between_its_own_cell_and_the_given_one(false_in_short_real_lists):
+    assert false_in_short_real_lists <= 18
+
+
+@pytest.mark.xfail(strict=True, reason="Along one row, a few peaks can fit another spacing by chance.")
+def test_short_lists_of_a_cell_that_shares_two_edges_get_no_false_lattice(false_in_short_real_lists):
+    assert false_in_short_real_lists == 0
+
+
+@pytest.mark.xfail(strict=True, reason="Such a still has exactly the peaks of a cell of half the length.")
+def test_a_still_that_shows_no_odd_index_is_indexed_with_its_true_cell():
+    ((q, truth),) = stills(THAUMATIN, 2)[1:]
+    assert Indexer(THAUMATIN).index(q[np.rint(q @ truth[2]) % 2 == 0])
 
 
 def test_a_second_form_that_differs_only_in_its_long_edge_is_found():

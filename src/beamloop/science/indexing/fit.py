@@ -19,6 +19,9 @@ from beamloop.science.indexing.algebra import Floats, determinant, eliminate, in
 from beamloop.science.jit import kernel
 
 _SHIFT_SIGMA = 2e-4  # In 1/angstrom: an error of the beam centre.
+# A centre that is far off puts the origin at a neighbouring lattice point, which need not lie on the Ewald sphere.
+_FREE_SHIFT_SIGMA = 2e-3
+_FREE_CELL_FACTOR = 4.0
 _DEPTH_SIGMA = 0.005  # Strain along the beam: an error of the distance.
 _LEAST_WIDTH = 5e-5  # In 1/angstrom.
 _ROUNDS = 6  # With every peak. Before those, each round takes in half as many again.
@@ -27,11 +30,15 @@ _HOPELESS = (-math.inf, -math.inf, -13.0, -7.0, -3.0, -3.0, -math.inf)
 TAIL = 5  # Degrees of freedom of the errors' Student distribution, whose density at 0 is:
 PEAK_DENSITY = math.gamma((TAIL + 3) / 2) / math.gamma(TAIL / 2) / (TAIL * math.pi) ** 1.5
 
+RESTRAINED, FREE_ORIGIN, FREE_CELL = range(3)
+
 
 class Errors(NamedTuple):
     """How the peaks miss a lattice."""
 
-    misses: Floats  # Of each peak, from its lattice point.
+    hkl: Floats  # Of each peak's lattice point.
+    misses: Floats  # Of each peak, from that point.
+    densities: Floats  # How many times likelier each peak's place is for a member than for a stray.
     normals: Floats  # Of the Ewald sphere, at each peak.
     sharpness: Floats  # A peak's squared widths are the frame's, divided by this.
     noise: Floats  # The width along the sphere, the width across it, and the share.
@@ -39,7 +46,7 @@ class Errors(NamedTuple):
 
 @kernel()
 def fit(
-    q: Floats, n_trusted: int, start: Floats, reduced: Floats, strain_modes: Floats
+    q: Floats, n_trusted: int, start: Floats, reduced: Floats, strain_modes: Floats, freedom: int
 ) -> tuple[Floats, float, npt.NDArray[np.bool_], Errors]:
     """The refined basis, its evidence, which peaks more likely than not belong to it, and their errors.
 
@@ -47,14 +54,15 @@ def fit(
     """
     turn = _rotation(product(_transposed(inverse(reduced)), start))
     ideal = inverse(product(reduced, turn))
-    prior, prior_log_determinant = _prior(strain_modes, turn)
+    prior, prior_log_determinant = _prior(strain_modes, turn, freedom)
     affine = np.zeros((4, 3))
     first_change = product(_transposed(inverse(ideal)), inverse(start))
     for i in range(3):
         for j in range(3):
             affine[i, j] = first_change[i, j]
     width = 0.04 * determinant(ideal) ** (1 / 3)
-    errors = Errors(np.empty((len(q), 3)), np.empty((len(q), 3)), np.empty(len(q)), np.empty(3))
+    n, shape = len(q), (len(q), 3)
+    errors = Errors(np.empty(shape), np.empty(shape), np.empty(n), np.empty(shape), np.empty(n), np.empty(3))
     errors.noise[0], errors.noise[1], errors.noise[2] = width, width, 0.5
     members, system = np.zeros(len(q)), np.empty((12, 13))
     n, rounds, evidence = n_trusted, 0, 0.0
@@ -98,15 +106,16 @@ def _rotation(m: Floats) -> Floats:
 
 
 @kernel()
-def _prior(strain_modes: Floats, turn: Floats) -> tuple[Floats, float]:
+def _prior(strain_modes: Floats, turn: Floats, freedom: int) -> tuple[Floats, float]:
     """The precision of the twelve unknowns, as the right half of a 12 x 24 array, and the log det of its inverse."""
     system = np.zeros((12, 24))
     back = _transposed(inverse(turn))
+    scale = _FREE_CELL_FACTOR**2 if freedom == FREE_CELL else 1.0
     for mode in range(len(strain_modes)):
         strain = product(back, product(strain_modes[mode], turn))
         for i in range(9):
             for j in range(9):
-                system[i, j] += strain[i // 3, i % 3] * strain[j // 3, j % 3]
+                system[i, j] += scale * strain[i // 3, i % 3] * strain[j // 3, j % 3]
     for i, j in (1, 3), (2, 6), (5, 7):  # Rotations, by about a radian.
         system[i, i] += 1
         system[j, j] += 1
@@ -115,6 +124,8 @@ def _prior(strain_modes: Floats, turn: Floats) -> tuple[Floats, float]:
     system[8, 8] += _DEPTH_SIGMA**2
     system[9, 9] = system[10, 10] = _SHIFT_SIGMA**2
     system[11, 11] = 1e-14
+    if freedom == FREE_ORIGIN:
+        system[9, 9] = system[10, 10] = system[11, 11] = _FREE_SHIFT_SIGMA**2
     for i in range(12):
         system[i, 12 + i] = 1
     return system, eliminate(system)
@@ -145,7 +156,7 @@ def _weigh(
             hkl[i] = np.rint(
                 basis[i, 0] * (q[peak, 0] - affine[3, 0])
                 + basis[i, 1] * (q[peak, 1] - affine[3, 1])
-                + basis[i, 2] * q[peak, 2]
+                + basis[i, 2] * (q[peak, 2] - affine[3, 2])
             )
             normal[i] = wavelength_a * q[peak, i] + (i == 2)
         scale = 1 / math.sqrt(normal[0] ** 2 + normal[1] ** 2 + normal[2] ** 2)
@@ -159,11 +170,12 @@ def _weigh(
         sharpness = 1 / (0.6 + 0.4 * square / mean_square)
         errors.sharpness[peak] = sharpness
         for i in range(3):
-            errors.misses[peak, i], errors.normals[peak, i] = miss[i], normal[i]
+            errors.hkl[peak, i], errors.misses[peak, i], errors.normals[peak, i] = hkl[i], miss[i], normal[i]
         off_across = sharpness * (miss[0] * normal[0] + miss[1] * normal[1] + miss[2] * normal[2]) ** 2
         off_along = sharpness * (miss[0] ** 2 + miss[1] ** 2 + miss[2] ** 2) - off_across
         tail = 1 / (1 + (along * off_along + across * off_across) / TAIL)
         density = height * sharpness * math.sqrt(sharpness) * tail ** ((TAIL + 3) // 2)
+        errors.densities[peak] = density / share
         log_ratio += math.log(1 - share + density)
         members[peak] = density / (1 - share + density)
         weight = members[peak] * tail * (TAIL + 3) / TAIL

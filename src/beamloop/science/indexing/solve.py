@@ -6,8 +6,9 @@ A whole hit is one call. Steering these steps from Python took longer than the s
 import numpy as np
 import numpy.typing as npt
 
+from beamloop.science.indexing.absences import has_a_multiplied_edge
 from beamloop.science.indexing.algebra import Floats, dot, inverse, product
-from beamloop.science.indexing.fit import fit
+from beamloop.science.indexing.fit import FREE_CELL, FREE_ORIGIN, RESTRAINED, fit
 from beamloop.science.indexing.illusions import is_illusion, is_part_of_another_lattice
 from beamloop.science.indexing.lattice import Tables
 from beamloop.science.indexing.rows import beats_chance_along_every_row
@@ -17,6 +18,7 @@ from beamloop.science.jit import kernel
 MIN_EVIDENCE = 7.0
 _ECHO_RADIANS = 0.05
 _LEAST_LEFT_OVER = 7  # Fewer unexplained peaks cannot show that they belong to the same crystal.
+_TELLING_STRAIN = 0.012  # A lattice that is strained by more may be held back by the fit's restraints.
 _UNEXPLAINED, _OF_AN_ECHO = -1, -2
 
 # The efforts, from the least on. Each takes the peaks at the lowest resolution, which allow the coarsest grid.
@@ -82,7 +84,7 @@ def _search(
                     best = k if counts[k] > counts[best] else best
                 if certain or counts[best] < MIN_PEAKS - 1:
                     break
-                evidence = _improve(q, n_chosen, starts[best], lattice, evidence, basis, members)
+                evidence = _improve(q, n_chosen, starts[best], lattice, RESTRAINED, evidence, basis, members)
                 certain = evidence > 0 and counts[best] > 0.6 * n_chosen and _count(members) > 0.75 * len(q)
                 counts[best] = 0
             if certain:
@@ -94,8 +96,23 @@ def _search(
         _copy(basis, first)
         for other in range(len(lattice.relabellings)):
             start = product(lattice.relabellings[other], first)
-            evidence = _improve(q, len(q), start, lattice, evidence, basis, members)
+            evidence = _improve(q, len(q), start, lattice, RESTRAINED, evidence, basis, members)
+        if _strain(basis, lattice.reduced) > _TELLING_STRAIN:
+            _copy(basis, first)
+            for freedom in FREE_ORIGIN, FREE_CELL:
+                evidence = _improve(q, len(q), first, lattice, freedom, evidence, basis, members)
     return evidence > 0
+
+
+@kernel()
+def _strain(basis: Floats, given: Floats) -> float:
+    """The largest relative change of an edge, or half the largest change of an angle."""
+    most = 0.0
+    for i in range(3):
+        for j in range(i + 1):
+            change = dot(basis[i], basis[j]) - dot(given[i], given[j])
+            most = max(most, abs(change) / 2 / np.sqrt(dot(given[i], given[i]) * dot(given[j], given[j])))
+    return most
 
 
 @kernel()
@@ -104,18 +121,23 @@ def _improve(
     n_trusted: int,
     start: Floats,
     lattice: Tables,
+    freedom: int,
     best_evidence: float,
     best_basis: Floats,
     best_members: npt.NDArray[np.bool_],
 ) -> float:
     """If the refined `start` is a crystal and beats the best, it takes its place. Returns the evidence of the best."""
-    basis, evidence, members, errors = fit(q, n_trusted, start, lattice.reduced, lattice.strain_modes)
+    basis, evidence, members, errors = fit(
+        q, n_trusted, start, lattice.reduced, lattice.strain_modes, freedom
+    )
     # The evidence takes peaks to be independent. Those of a foreign or misoriented lattice are not, and can pile up a
     # little each: a fit must do better than that.
     needed = MIN_EVIDENCE + max(min(len(q), 200) / 5, 1.6 * (_count(members) - 10))
     if not evidence > max(needed, best_evidence) or is_illusion(q, members, basis):
         return best_evidence
     if not beats_chance_along_every_row(basis, errors):
+        return best_evidence
+    if has_a_multiplied_edge(basis, lattice.to_conventional, errors):
         return best_evidence
     _copy(basis, best_basis)
     for peak in range(len(q)):
