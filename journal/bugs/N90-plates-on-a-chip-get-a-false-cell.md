@@ -1,15 +1,24 @@
-# N90: plates on a chip get a false cell (open)
+# N90: plates on a chip got a false cell
 
 - **Found by** a model that tested the changes to the indexer, and had not written them.
 - **How it showed:** `replay` without a cell, on 40 clean stills of hexagonal 70 x 70 x 280 with c about 12° from the beam, gave a triclinic
   70 x 70 x 111 that indexed 9 of them. Given the true cell, the indexer gets such stills right.
-- **Cause:** The search guesses a whole lattice from each single still, and such a still shows few layers along c. We infer that a guess with the right plane and a
-  false third vector fits stills of one tilt. A cell is offered once it indexes 6% of the hits, as a second form must be.
-- **Extent:** Eight simulated sets of that cell, 12° or 24° from the beam, gave five false cells, one empty answer and two right cells. Six sets of
-  226 x 226 x 113 gave three, two and one. The false cells indexed 3 to 22 of 40.
-- **No fix was built.** A higher share would lose real second forms, and would not have stopped 22 of 40. A fix would keep the plane that the guesses agree on, and
-  search for the third vector over all stills at once.
-- **Test:** `science/oriented_plates`, an expected failure.
+- **Cause:** The search for long vectors can afford only the 24 to 36 innermost peaks, which show few layers along c. A guess with the right plane and a
+  false third vector fits up to a third of the stills by chance, and a cell was offered once it indexed 6% of the hits.
+- **Fix:** `cell_search/third_vector.py` takes the two best vectors of a still, and finds the third from all its peaks by Fourier transforms. And no cell is
+  offered unless it indexes 40% of the hits that show any lattice, or all forms together two thirds.
+- **Test:** `science/oriented_plates`.
+- **Cost:** A search takes up to twice as long. A sample whose true cell indexes under 40% of its periodic hits gets no cell.
 
-**A lead:** one of 25 simulated sets with several lattices a frame gave 58 x 116 x 150 for 58 x 58 x 150. Every guess that was tested was a supercell, and
-nothing looks for absences over all the crystals. It was seen in `find_cells` only, and has no test.
+| Simulated sets of 40 plates | Right | No cell | False |
+|---|---|---|---|
+| 30 sets of five cells, 60 peaks a still, tilted by 3 to 17°: before | 15 | 7 | 8 |
+| After | 30 | 0 | 0 |
+| 20 sets of five cells, 14 to 45 rough peaks: with the third vector alone | 8 | 0 | 12 |
+| With the share too | 8 | 12 | 0 |
+
+In one of the eight, three of the five stills that the true cell left were named as a second form. The advice asks for four, so it would not have been shown.
+Adding the transforms of all stills would probably find more of the rough sets. It was not built.
+
+**A lead:** one of 25 simulated sets with several lattices a frame gave 58 x 116 x 150 for 58 x 58 x 150, and was not run again. The indexer refuses such a cell since
+[7.6](7.6-two-shared-edges-give-a-false-lattice.md).

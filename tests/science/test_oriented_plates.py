@@ -12,14 +12,18 @@ from tests.science import patterns
 PLATE = Cell.from_space_group((70, 70, 280, 90, 90, 120), "P6122")
 
 
+def plates(cell, sizes, *look):
+    random, drawn = np.random.default_rng(0), []
+    for n in sizes:
+        spin = Rotation.from_rotvec([0, 0, random.uniform(0, 6.3)])
+        basis = cell.basis @ (spin * Rotation.from_rotvec(random.normal(0, 0.15, 3))).as_matrix()
+        drawn.append((patterns.peaks_of(random, cell, basis, n, *look), basis))
+    return drawn
+
+
 @pytest.fixture(scope="module")
 def stills():
-    random, drawn = np.random.default_rng(0), []
-    for _ in range(30):
-        spin = Rotation.from_rotvec([0, 0, random.uniform(0, 6.3)])
-        basis = PLATE.basis @ (spin * Rotation.from_rotvec(random.normal(0, 0.15, 3))).as_matrix()
-        drawn.append((patterns.peaks_of(random, PLATE, basis, 60, 5.0), basis))
-    return drawn
+    return plates(PLATE, [60] * 30, 5.0)
 
 
 def test_plates_are_indexed_with_their_cell(stills):
@@ -28,7 +32,20 @@ def test_plates_are_indexed_with_their_cell(stills):
     assert right >= 28
 
 
-@pytest.mark.xfail(strict=True, reason="No single still shows a long edge that lies near the beam.")
 def test_the_cell_of_plates_is_found(stills):
     found = find_cells([patterns.on_detector(q, 100.0) for q, _ in stills], 0.1)
     assert [patterns.is_same_lattice(it.cell, PLATE) for it in found] == [True]
+
+
+def test_a_few_rough_stills_of_plates_get_no_false_cell():
+    """Their peaks miss the Ewald sphere by up to a quarter of the long edge's spacing."""
+    stills = plates(PLATE, range(15, 45), 3.5, 1e-3, 3e-4)
+    found = find_cells([patterns.on_detector(q, 100.0) for q, _ in stills], 0.1)
+    assert all(patterns.is_same_lattice(it.cell, PLATE) for it in found)
+
+
+def test_three_forms_that_are_equally_common_are_found():
+    random = np.random.default_rng(1)
+    cells = [Cell(a, b, c, 80, 85, 75) for a, b, c in ((40, 50, 60), (45, 66, 80), (57, 72, 95))]
+    lists = [patterns.crystal(random, cell, 50, 2.5, cell_error=0)[0] for cell in cells * 15]
+    assert [it.indexed for it in find_cells([patterns.on_detector(q, 100.0) for q in lists], 0.1)] == [15] * 3

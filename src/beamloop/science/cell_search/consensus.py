@@ -34,6 +34,7 @@ _AGREEING_GUESSES = 3  # Once this many frames have given the best cell, no more
 _CONVINCING_SHARE = 0.3  # Of the frames that a cell is tested on.
 _CONVINCING_CRYSTALS = 6  # Fewer must also explain most of their peaks.
 _LEAST_SHARE = 0.06  # Of the hits. Fewer may be the luck of a wrong cell.
+_SHARE_FOR_ONE, _SHARE_FOR_ALL = 0.4, 2 / 3  # Of the hits that show a lattice.
 
 
 class FoundCell(NamedTuple):
@@ -56,9 +57,10 @@ def find_cells(patterns: Sequence[Pattern], pixel_mm: float, known: Sequence[Cel
         return []
     estimate = estimate_geometry(left, Indexer(guess, max_crystals=1), pixel_mm)
     correction_mm = estimate.correction_mm if estimate else NO_SHIFT
-    left = [Pattern(it.positions_mm + correction_mm, it.per_angstrom) for it in left]
+    left = hits = [Pattern(it.positions_mm + correction_mm, it.per_angstrom) for it in left]
     earlier = [each for cell in known for each in index_all(left, Indexer(cell, max_crystals=1))]
     found: list[FoundCell] = []
+    n_known = len(hits) - len(without(hits, earlier))
     while len(left := without(left, earlier)) >= fewest and len(found) < MOST_CELLS:
         if (known or found) and not (guess := _best_guess(left, trust_centre=bool(estimate))):
             break
@@ -69,7 +71,18 @@ def find_cells(patterns: Sequence[Pattern], pixel_mm: float, known: Sequence[Cel
             break
         found.append(FoundCell(cell, len(indexed), len(patterns), correction_mm))
         earlier += indexed
+    if found and not _account_for(hits, [n_known, *(it.indexed for it in found)], Indexer(found[0].cell)):
+        return []
     return sorted(found, key=lambda each: -each.indexed)
+
+
+def _account_for(hits: list[Pattern], counts: list[int], indexer: Indexer) -> bool:
+    """Whether cells that index so many are those of the sample.
+
+    If the search has missed a long edge, cells with the two others still fit up to a third of the stills by chance.
+    """
+    periodic = sum(in_threads(indexer.has_any_lattice, [it.q() for it in hits]))
+    return max(counts) >= _SHARE_FOR_ONE * periodic or sum(counts) >= _SHARE_FOR_ALL * periodic
 
 
 def _best_guess(patterns: list[Pattern], *, trust_centre: bool) -> Cell | None:

@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 
+from beamloop.science.cell_search.third_vector import third_vectors
 from beamloop.science.indexing.algebra import Floats
 from beamloop.science.indexing.lattice import reduced_basis
 from beamloop.science.indexing.survey import likely_vectors
@@ -29,9 +30,12 @@ _RULES = {
 
 
 def guess_lattice(q: Floats, longest_a: float) -> Floats | None:
-    """A reduced basis, as rows in the lab, from a search for vectors up to `longest_a`."""
+    """A reduced basis, as rows in the lab, from a search for two or three vectors up to `longest_a`."""
     q = q[np.argsort((q**2).sum(axis=1))[:_MOST_PEAKS]]
-    if len(q) < FEWEST_PEAKS or len(vectors := _distinct_vectors(q, longest_a)) < 3:
+    if len(q) < FEWEST_PEAKS or len(vectors := _distinct_vectors(q, longest_a)) < 2:
+        return None
+    vectors = np.concatenate([vectors, _polished(q, third_vectors(q, vectors[:2], SHELLS_A[-1]))[0]])
+    if len(vectors) < 3:
         return None
     triples = np.array(list(itertools.combinations(range(len(vectors)), 3)))
     indices = np.rint(turns := vectors @ q.T)
