@@ -7,4 +7,5 @@
   Dividing by their area would be wrong for frames that the facility has corrected, and nothing tells those apart.
 - **Test:** `science/hidden_spots::the_double_pixels_between_chips_make_no_peaks_and_are_stored`, for both layouts.
 - **Cost:** A second table of gains for such detectors. A spot on a seam, about one in 60 on a JUNGFRAU, is placed up to 1.5 pixels aside, and a faint one is lost.
-  A geometry that gives a whole raw module as one panel shows no seams.
+- **A whole module as one panel** shows no gaps. It is known by its size: 512 x 1024 pixels of 75 µm, which no detector without such seams has. The test is
+  `science/detector_faults::the_double_pixels_of_a_jungfrau_module_given_as_one_panel_make_no_hit`, and the cost is the same.

@@ -64,7 +64,6 @@ def test_a_crystal_whose_spots_light_one_pixel_may_stay_for_good(rng):
     assert last_found(rng, lambda: mean, 400, lone_pixels=True).min() >= 12
 
 
-@pytest.mark.xfail(strict=True, reason="Wide pixels are known only by the gaps between panels.")
 def test_the_double_pixels_of_a_jungfrau_module_given_as_one_panel_make_no_hit(rng):
     geometry, area = tiled_geometry((512, 1024), 0.075, 100, PHOTON_EV), np.ones((512, 1024))
     area[255:257] *= 2
@@ -83,7 +82,6 @@ def test_a_very_bright_background_that_is_mottled_by_a_twentieth_makes_no_hit(rn
     assert len(Reducer(geometry).find_peaks([frame])[0]) < 12
 
 
-@pytest.mark.xfail(strict=True, reason="The brighter stretches of a broad ring pass for broad spots.")
 def test_broad_rings_of_uneven_brightness_give_few_false_peaks(rng):
     geometry = detector(512)
     y, x = np.indices(geometry.shape) - 255.5

@@ -22,6 +22,7 @@ _REACH = 4  # In blocks, from the middle one.
 _RIM = _REACH - 1  # Where the boxes of 3 x 3 blocks lie that the middle box is compared with.
 _LEAST_RIM_BOXES = 15  # Of 24.
 _LEAST_CONTRAST = 0.25  # Of the background. A mottled one, or an uneven response, makes lower islands.
+_OVER_A_RING = 1.5
 _EXCESS, _MEAN, _VARIANCE, _COUNT, _TOP = range(5)
 
 
@@ -182,8 +183,24 @@ def _is_island(sums: Array, level: float, highest: float, sigmas: float) -> bool
     return (
         2 * rise > _over(sums, 1, level)
         and rise > _LEAST_CONTRAST * (_box(sums, 0, 0, 1, _MEAN) + under)
+        and _over(sums, 1, _OVER_A_RING * _height_of_ring(sums)) > 0
         and exceeds(rise, _box(sums, 0, 0, 1, _VARIANCE) + under, sigmas)
     )
+
+
+@step()
+def _height_of_ring(sums: Array) -> float:
+    """How far the radial background in the middle lies over that on two opposite sides, for each pixel.
+
+    A ring of uneven brightness has islands of its own, up to about that far over its mean.
+    """
+    middle, highest = _box(sums, 0, 0, 1, _MEAN) / max(_box(sums, 0, 0, 1, _COUNT), 1.0), 0.0
+    for down, across in (0, _RIM), (_RIM, 0), (_RIM, _RIM), (_RIM, -_RIM):
+        one, other = _box(sums, down, across, 1, _COUNT), _box(sums, -down, -across, 1, _COUNT)
+        if one and other:
+            sides = _box(sums, down, across, 1, _MEAN) / one + _box(sums, -down, -across, 1, _MEAN) / other
+            highest = max(highest, middle - sides / 2)
+    return highest
 
 
 @step()

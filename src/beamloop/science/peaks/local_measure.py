@@ -79,10 +79,12 @@ def measure_locally(
         return Shape.NOTHING, 0.0, 0.0, 0.0
     # A plane passes under the crest of a ring, and under the bright side of an edge.
     sloping = x_slope**2 + y_slope**2 > _LEAST_SLOPE**2 * max(scatter, level)
-    on_an_edge, (x_outwards, y_outwards) = rough and sloping, _outwards(radial, row, column)
+    # An edge that lies a few pixels aside leaves no slope, but a ring may end there all the same.
+    over_an_end = 0.0 if not rough else _OVER_AN_END if sloping else 1.0
+    x_outwards, y_outwards = _outwards(radial, row, column)
     level += max(
-        _height_of_line(patch, x_outwards, y_outwards, on_an_edge),
-        _height_of_line(patch, x_slope, y_slope, on_an_edge) if sloping else 0.0,
+        _height_of_line(patch, x_outwards, y_outwards, over_an_end),
+        _height_of_line(patch, x_slope, y_slope, over_an_end) if sloping else 0.0,
     )
     _take_off(pixels, level, x_slope, y_slope, _noise(level, scatter, count, _ROUGH_NEAR), patch)
     if not stands_out(patch, top_y, top_x, sigmas + _CLEAR_SIGMAS):
@@ -193,10 +195,10 @@ def _outwards(radial: Array, row: int, column: int) -> tuple[float, float]:
 
 
 @step()
-def _height_of_line(patch: Patch, x_across: float, y_across: float, may_end: bool) -> float:
+def _height_of_line(patch: Patch, x_across: float, y_across: float, over_an_end: float) -> float:
     """How far above the plane lies the line through the centre that is at right angles to this direction.
 
-    Light on one side only is another spot's, unless an edge is near at which the line may end.
+    Light on one side only is another spot's, unless the line may end here. It then counts `over_an_end` times.
     """
     x, half_width = places() - FAR, _HALF_WIDTH * math.hypot(x_across, y_across)
     excesses = counts = excesses_ahead = counts_ahead = variances = filled(0)
@@ -219,5 +221,5 @@ def _height_of_line(patch: Patch, x_across: float, y_across: float, may_end: boo
     if 0 < n_ahead < count:
         one, other = total(excesses_ahead) / n_ahead, total(excesses - excesses_ahead) / (count - n_ahead)
         doubt = 2 * math.sqrt(total(variances)) / count
-        height = _OVER_AN_END * max(one, other) if may_end else min(height, min(one, other) + doubt)
+        height = over_an_end * max(one, other) if over_an_end else min(height, min(one, other) + doubt)
     return float(max(height, 0.0))

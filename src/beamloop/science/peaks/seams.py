@@ -11,9 +11,25 @@ from beamloop.science.masks import Mask
 
 # From centre to centre, in pixels. Panels that touch give 1, and the gaps between sensors are wider.
 _LEAST_STEP, _MOST_STEP = 2.4, 4.6
+_CHIP, _MODULE, _PIXEL_MM = 256, (512, 1024), 0.075  # Of a JUNGFRAU.
 
 
 def wide_pixels(geometry: Geometry) -> Mask:
+    return _between_panels(geometry) | _within_modules(geometry)
+
+
+def _within_modules(geometry: Geometry) -> Mask:
+    """A panel of exactly a JUNGFRAU module's raw pixels holds all its chips. Filling the gaps makes it larger."""
+    wide = np.zeros(geometry.shape, bool)
+    for panel in geometry.panels:
+        module = wide[panel.area]
+        if sorted(module.shape) == sorted(_MODULE) and abs(1000 / panel.pixels_per_m / _PIXEL_MM - 1) < 0.01:
+            for side in module, module.T:
+                side[_CHIP - 1 : -1 : _CHIP] = side[_CHIP::_CHIP] = True
+    return wide
+
+
+def _between_panels(geometry: Geometry) -> Mask:
     """Those on both sides of a border between panels, where the geometry leaves room for their extra width."""
     panels, wide = geometry.panel_map, np.zeros(geometry.shape, bool)
     pixel_mm = np.array([1000 / panel.pixels_per_m for panel in geometry.panels])
