@@ -7,6 +7,8 @@
 - **Fix:** A detector that is not flat and square to the beam is viewed at the geometry's distance. A steady line vouches for itself. Once artefacts recur, two lines
   that hold four peaks in five are set aside.
 - **Test:** `science/screens::salt_on_a_tilted_detector_is_no_hit` and `::the_steady_knots_of_one_streak_or_two_are_no_hit_but_a_crystal_among_them_is`.
-- **Still open:** `::salt_on_a_tilted_detector_that_has_moved_is_no_hit` is an expected failure, and no fix was tried. A reducer does not know the epoch's distance, and at a tilt
-  of 15 degrees it would need it to about 2%.
+- **Once the detector has moved,** the geometry's distance gives no rings. `science/ring_distance.py` finds the distance at which the latest peaks crowd on rings, and the
+  reducer takes it up. With tilts of 0.5 to 30° and distances of 70 to 200 mm, 1 to 7 of 200 frames of salt count. It does not seek distances at which the corners lie beyond 68°,
+  so 30° at 70 mm failed. The test is `::salt_on_a_tilted_detector_that_has_moved_is_no_hit`. It costs nothing on a flat detector, and about 0.2 ms a hit at 15°.
+  Only the flags of new rows change, so a recount of stored ones agrees.
 - **Cost:** A search for two lines in each hit at the edge, and in flagged ones at the ledger.

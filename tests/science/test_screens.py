@@ -77,11 +77,17 @@ def test_salt_on_a_tilted_detector_is_no_hit(rng):
     assert are_hits(tilted(), [salt(rng, tilted()) for _ in range(60)]).sum() <= 8
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Edge nodes know only the geometry's distance, at which these are no rings."
-)
 def test_salt_on_a_tilted_detector_that_has_moved_is_no_hit(rng):
     assert are_hits(tilted(), [salt(rng, tilted(), 150.0) for _ in range(60)], 150.0).sum() <= 8
+
+
+def test_salt_among_crystals_is_no_hit_soon_after_a_detector_with_a_step_moves(rng):
+    near, far = (flat := tiled_geometry((2048, 2048), 0.075, 150, PHOTON_EV, (2, 1))).panels
+    geometry = replace(flat, panels=(near, replace(far, offset_m=0.01)))
+    before = [salt(rng, geometry) for _ in range(100)]
+    after = [rng.uniform(300, 1700, (30, 2)) if n % 4 else salt(rng, geometry, 90.0) for n in range(200)]
+    hits = are_hits(geometry, before + after, 90.0)[100:].reshape(-1, 4)
+    assert not hits[25:, 0].any() and hits[:, 1:].all()
 
 
 @pytest.mark.xfail(

@@ -6,12 +6,14 @@ has just started errs towards counting frames. The kernels keep the GIL, which i
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
 from beamloop.model.records import RowFlag, Table
 from beamloop.science.geometry import Geometry
 from beamloop.science.geometry.layout import PHOTON_EV
+from beamloop.science.ring_distance import RingDistance
 from beamloop.science.rings import KnownRings, RecentRadii
 from beamloop.science.screening import Finding, Screener
 
@@ -40,23 +42,39 @@ def _standard_view(geometry: Geometry) -> Geometry:
     return own.supplied(photon_ev=float(np.clip(photon_ev, *PHOTON_EV)))
 
 
+class _View(NamedTuple):
+    """What holds for one assumed distance."""
+
+    geometry: Geometry
+    screener: Screener
+    rings: KnownRings
+    recent: RecentRadii
+
+
+def _new_view(geometry: Geometry) -> _View:
+    screener = Screener(geometry := _standard_view(geometry))
+    pixel_q = screener.view(None)[0]
+    return _View(geometry, screener, KnownRings(pixel_q), RecentRadii(pixel_q))
+
+
 class Artefacts:
     """Notices when different hits keep having nearly all their peaks on rings, or on a line."""
 
     def __init__(self, geometry: Geometry) -> None:
-        self._geometry = _standard_view(geometry)
-        self._screener = Screener(self._geometry)
-        self._rings = KnownRings(self._screener.view(None)[0])
-        self._recent = RecentRadii(self._screener.view(None)[0])
+        self._view = _new_view(geometry)
+        self._distance = RingDistance(self._view.geometry)
         self._score = 0.0
         self._last_suspect = np.zeros(0, complex)
 
     def flag_recurring(self, rows: Table, peaks: Table, min_peaks: int) -> None:
-        q = np.ascontiguousarray(self._geometry.q(peaks["fs"], peaks["ss"]), np.float32)
-        self._recent.flag(rows, q, min_peaks)
+        if (distance_mm := self._distance.follow(rows, peaks)) is not None:
+            self._view = _new_view(self._view.geometry.supplied(distance_mm))
+        geometry, screener, rings, recent = self._view
+        q = np.ascontiguousarray(geometry.q(peaks["fs"], peaks["ss"]), np.float32)
+        recent.flag(rows, q, min_peaks)
         trial = rows.copy()
         trial["flags"] = rows["flags"] & _KEPT_IN_TRIAL | _RECURS
-        findings = self._screener.screen(trial, q, None, min_peaks)
+        findings = screener.screen(trial, q, None, min_peaks)
         score = self._score * math.exp(-np.count_nonzero(rows["n_peaks"]) / _ARTEFACT_MEMORY_HITS)
         for suspect in np.flatnonzero(findings & Finding.NOT_A_CRYSTAL.value)[:4]:
             if trial["flags"][suspect] & RowFlag.HOT_PIXELS.value:
@@ -69,9 +87,9 @@ class Artefacts:
             streak = bool(findings[suspect] & Finding.STREAK.value)
             score, self._last_suspect = score + (streak or not seen_before), places
             if not seen_before and not streak:
-                self._rings.learn(q[own])
+                rings.learn(q[own])
         self._score = min(score, _MOST_ARTEFACTS)
         if score > _ENOUGH_ARTEFACTS:
             rows["flags"] |= RowFlag.ARTEFACTS.value
-            self._rings.flag(rows, q, min_peaks)
+            rings.flag(rows, q, min_peaks)
         rows["flags"][rows["flags"] & RowFlag.ARTEFACTS.value != 0] |= _RECURS
