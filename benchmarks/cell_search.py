@@ -1,9 +1,9 @@
 """How often the cell is found from 100 hits, and in how much time on up to 8 cores.
 
-    python -m benchmarks.cell_search [--trials 10] [--only NAME ...] [--centre-px N] [--distance SHARE] [--seed N]
+    python -m benchmarks.cell_search [--real FOLDER] [--trials 10] [--only NAME ...] [--centre-px N] [--distance SHARE]
 
 Each trial draws a new cell and new hits. Of the made-up hits, 30% have no lattice, a fifth of the others have two
-crystals, and a fifth of every crystal's peaks are spurious. The real ones are read from ../shared/data, if it is there.
+crystals, and a fifth of every crystal's peaks are spurious. Real hits are added from the folder that `--real` names.
 """
 
 import argparse
@@ -13,9 +13,9 @@ from functools import partial
 
 import numpy as np
 
-from beamloop.science.cell import Cell, read_cell
+from beamloop.science.cell import Cell
 from beamloop.science.cell_search import find_cells
-from benchmarks.indexing import DATA
+from benchmarks import real_peaks
 from tests.science import patterns
 
 HITS, DISTANCE_MM, PIXEL_MM = 100, 100.0, 0.11
@@ -40,12 +40,9 @@ def made_up(random, *lattices):
     return cells, [hit(random, cells[-(random.random() < 0.3)]) for _ in range(HITS)]
 
 
-def real(random, name):
-    with np.load(DATA / f"peaks/{name}.npz") as data:
-        frames = [q[:count] for q, count in zip(data["Q"], data["NP"], strict=True)]
-    return [read_cell(DATA / f"cell/{name}.cell")], [
-        frames[i] for i in random.permutation(len(frames))[:HITS]
-    ]
+def real(random, folder, name):
+    cell, frames = real_peaks.read(folder, name)
+    return [cell], [frames[i][0] for i in random.permutation(len(frames))[:HITS]]
 
 
 def no_lattice(random):
@@ -53,10 +50,10 @@ def no_lattice(random):
     return [], [random.choice(kinds)(random, int(np.exp(random.uniform(2.5, 5.3)))) for _ in range(HITS)]
 
 
-def workloads(random):
-    if DATA.is_dir():
-        yield from ((name, partial(real, random, name)) for name in ("cpv", "ld91"))
-        yield "thaumatin", lambda: ([THAUMATIN], [pattern.q() for pattern in patterns.thaumatin(DATA)])
+def workloads(random, folder):
+    if folder:
+        yield from ((name, partial(real, random, folder, name)) for name in real_peaks.DISTANCES_MM)
+        yield "thaumatin", lambda: ([THAUMATIN], [pattern.q() for pattern in patterns.thaumatin(folder)])
     yield from ((bravais, partial(made_up, random, bravais)) for bravais in patterns.BRAVAIS)
     yield "two-forms", partial(made_up, random, None, None)
     yield "no-lattice", partial(no_lattice, random)
@@ -66,6 +63,7 @@ def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
+    real_peaks.add_option(parser)
     parser.add_argument("--trials", type=int, default=10)
     parser.add_argument("--only", nargs="*", default=[""], help="beginnings of workload names")
     parser.add_argument("--centre-px", type=float, default=0, help="how far off the beam centre is")
@@ -79,7 +77,7 @@ def main():
     )
     error_mm[2] = options.distance * DISTANCE_MM
     find_cells([patterns.on_detector(q, DISTANCE_MM) for q in made_up(random, "tP")[1]], PIXEL_MM)
-    for name, draw in workloads(random):
+    for name, draw in workloads(random, options.real):
         right, times_s = 0, []
         for _ in range(options.trials * name.startswith(tuple(options.only))):
             cells, frames = draw()

@@ -1,9 +1,9 @@
 """How well a wrong beam centre and distance are measured, and how often a right geometry is corrected.
 
-    python -m benchmarks.geometry_refinement [--trials 20] [--hits 200] [--only NAME] [--seed N]
+    python -m benchmarks.geometry_refinement [--real FOLDER] [--trials 20] [--hits 200] [--only NAME] [--seed N]
 
-Each trial draws its hits and its error afresh. The real peaks are read from ../shared/data, and left out if that is
-absent. Their errors are measured from the authors' geometry, which is not perfect either.
+Each trial draws its hits and its error afresh. Real peaks are added from the folder that `--real` names.
+Their errors are measured from the authors' geometry, which is not perfect either.
 """
 
 import argparse
@@ -12,10 +12,10 @@ import time
 
 import numpy as np
 
-from beamloop.science.cell import Cell, read_cell
+from beamloop.science.cell import Cell
 from beamloop.science.geometry_refinement import estimate_geometry
 from beamloop.science.indexing import Indexer
-from benchmarks.indexing import DATA
+from benchmarks import real_peaks
 from tests.science import patterns
 
 MADE_UP = {  # The cell, the distance and the pixel.
@@ -27,16 +27,15 @@ MADE_UP = {  # The cell, the distance and the pixel.
 ERRORS = {"right": (0, 0), "centre": (15, 0), "distance": (0, 0.06), "both": (15, 0.04)}
 
 
-def workloads(random, hits):
+def workloads(random, hits, folder):
     """A name, the cell, the distance, the pixel, and a function that draws the vectors of some hits."""
-    for name, distance_mm in (("cpv", 100.3), ("ld91", 105.0)) if DATA.is_dir() else ():
-        with np.load(DATA / f"peaks/{name}.npz") as data:
-            frames = [q[:count] for q, count in zip(data["Q"], data["NP"], strict=True)]
+    for name, distance_mm in real_peaks.DISTANCES_MM.items() if folder else ():
+        cell, frames = real_peaks.read(folder, name)
 
         def real(frames=frames):
-            return [frames[i] for i in random.permutation(len(frames))[:hits]]
+            return [frames[i][0] for i in random.permutation(len(frames))[:hits]]
 
-        yield name, read_cell(DATA / f"cell/{name}.cell"), distance_mm, 0.11, real
+        yield name, cell, distance_mm, 0.11, real
     for name, (cell, distance_mm, pixel_mm) in MADE_UP.items():
 
         def made_up(cell=cell):
@@ -76,6 +75,7 @@ def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
+    real_peaks.add_option(parser)
     parser.add_argument("--trials", type=int, default=20)
     parser.add_argument("--hits", type=int, default=200)
     parser.add_argument("--only", default="")
@@ -83,7 +83,7 @@ def main():
     options = parser.parse_args()
     print(f"seed {options.seed}. Errors after the correction are the median and the worst.")
     random = np.random.default_rng(options.seed)
-    for name, cell, distance_mm, pixel_mm, draw in workloads(random, options.hits):
+    for name, cell, distance_mm, pixel_mm, draw in workloads(random, options.hits, options.real):
         (indexer := Indexer(cell)).warm_up()
         for kind, most in ERRORS.items() if name.startswith(options.only) else ():
             trials = [

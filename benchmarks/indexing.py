@@ -1,9 +1,9 @@
 """The indexer on one core: time for a frame, and how many answers are right.
 
-    python -m benchmarks.indexing [--peer "indexamajig --xgandalf-fast-execution"] [--frames 100] [--seed N]
+    python -m benchmarks.indexing [--peer "indexamajig --xgandalf-fast-execution"] [--real FOLDER] [--frames 100]
 
 A peer is any indexer plug-in with its options. It gets the same frames, in the same run. Made-up frames are drawn
-afresh each time; the real ones are read from ../shared/data, and left out if that is absent.
+afresh each time. Real ones are added from the folder that `--real` names.
 """
 
 import argparse
@@ -11,16 +11,15 @@ import secrets
 import shlex
 import time
 from contextlib import contextmanager
-from pathlib import Path
 
 import numpy as np
 
 from beamloop.refine.plugin import load_plugin
-from beamloop.science.cell import Cell, read_cell
+from beamloop.science.cell import Cell
 from beamloop.science.indexing import Indexer
+from benchmarks import real_peaks
 from tests.science import patterns
 
-DATA = Path(__file__).parents[2] / "shared/data"
 LARGE_CENTRED = {
     "I23": (106.1, 106.1, 106.1, 90, 90, 90),
     "F432": (182, 182, 182, 90, 90, 90),
@@ -38,15 +37,10 @@ def builtin(cell, options):
     yield lambda q: [crystal.basis for crystal in indexer.index(q)]
 
 
-def workloads(random, n):
+def workloads(random, n, folder):
     """A name, the cell to give the indexer, and for each frame its vectors and true bases."""
-    for name in ("cpv", "ld91") if DATA.is_dir() else ():
-        with np.load(DATA / f"peaks/{name}.npz") as data:
-            frames = [
-                (q[:count].astype(float), bases)
-                for q, count, bases in zip(data["Q"], data["NP"], data["A"], strict=True)
-            ]
-        yield name, read_cell(DATA / f"cell/{name}.cell"), frames
+    for name in real_peaks.DISTANCES_MM if folder else ():
+        yield name, *real_peaks.read(folder, name)
     cells = {name: Cell.from_space_group(edges, name) for name, edges in LARGE_CENTRED.items()}
     for name, cell in cells.items():
         drawn = (
@@ -83,13 +77,16 @@ def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
+    real_peaks.add_option(parser)
     parser.add_argument("--peer", action="append", default=[])
     parser.add_argument("--frames", type=int, default=100)
     parser.add_argument("--only", nargs="*", default=[""], help="beginnings of workload names")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
     arguments = parser.parse_args()
     print(f"seed {arguments.seed}")
-    for name, cell, frames in workloads(np.random.default_rng(arguments.seed), arguments.frames):
+    for name, cell, frames in workloads(
+        np.random.default_rng(arguments.seed), arguments.frames, arguments.real
+    ):
         for indexer in ("builtin", *arguments.peer) if name.startswith(tuple(arguments.only)) else ():
             first, *options = shlex.split(indexer)
             plugin = builtin if first == "builtin" else load_plugin(first)
