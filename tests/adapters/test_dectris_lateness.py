@@ -92,6 +92,32 @@ def test_a_backlog_that_drains_slowly_never_counts_under_the_next_setting(cause,
     assert beamline.under_another_setting() == 0
 
 
+@pytest.mark.parametrize(
+    ("images", "most_hz", "next_after_s"),
+    [(50, 1e6, 0.15), (1, 1e6, 0.15), (10, 115, 2.0), (10, 115, 0.15), (30, 105, 2.0)],
+)
+def test_a_short_series_that_was_held_up_never_counts_under_the_next_setting(images, most_hz, next_after_s):
+    beamline = Narrow()
+
+    async def story():
+        await beamline.series(100)
+        await asyncio.sleep(1)
+        beamline.stalled, beamline.most_hz = True, most_hz
+        await beamline.series(images)
+        beamline.jet_um = 1.0
+        await asyncio.sleep(2)
+        beamline.stalled = False
+        await beamline.until(lambda: not beamline.queue)
+        await asyncio.sleep(next_after_s)
+        beamline.most_hz = 1e6
+        await beamline.series(500)
+        await beamline.counts_when_final()
+
+    beamline.run(story)
+    assert beamline.under_another_setting() == 0
+    assert beamline.steady()[-1].edge.coverage.captured > 100
+
+
 ONLY_THE_BREAKS_GROW = pytest.mark.xfail(
     strict=True, reason="Undated series that keep their pace look like punctual ones with longer breaks."
 )

@@ -163,6 +163,34 @@ def test_series_that_only_a_paused_gateway_got_never_count_under_a_later_setting
     assert {it.run for it in beamline.results if it.kind == "steady" and it.edge.coverage.captured} == {1}
 
 
+@pytest.mark.parametrize("restarts", [True, False], ids=["the leader restarts", "`end` is lost"])
+def test_series_of_a_paused_gateway_are_saved_in_transitions_though_no_book_has_seen_the_last_end(restarts):
+    beamline = Dealt()
+
+    async def story():
+        beamline.world.pause("standby")
+        await asyncio.sleep(5)
+        beamline.sockets["gateway"].append(start(4))
+        for number in range(200):
+            await asyncio.sleep(0.02)
+            beamline.jet_um = float(number > 50)
+            beamline.sockets["gateway"].append(image(number, BLANK, number / 50, 4))
+        beamline.sockets["gateway"] += [end(4)] * restarts
+        await asyncio.sleep(2)
+        if restarts:
+            beamline.world.kill("gateway")
+            beamline.world.start("gateway")
+            await asyncio.sleep(3)
+        beamline.world.resume("standby")
+        for series in 1, 2, 3:
+            beamline.sockets["standby"] += frames(0, series=series)
+            await asyncio.sleep(0.2)
+        await beamline.until(lambda: sum(it.edge.coverage.included for it in beamline.results) == 203)
+
+    beamline.run(story)
+    assert {it.run for it in beamline.results if it.kind == "steady" and it.edge.coverage.captured} == {1}
+
+
 def test_a_leader_that_wakes_with_an_earlier_series_does_not_end_the_one_of_a_standby_that_started_meanwhile():
     beamline = Dealt()
 

@@ -92,6 +92,10 @@ class Count:
     def misjudged(self) -> bool:
         return bool(self._newest.origin and self._newest.origin.refuted)
 
+    @property
+    def in_doubt(self) -> bool:
+        return self._newest.origin is None or self._newest.origin.doubt_s > QUIET_S
+
     def waiting_s(self, now: float) -> float:
         """How late the images that have come, and are not counted, are by now."""
         return max(self._next.delay_s(now) - self._allowed_s, 0.0) if self.captured < self.seen else 0.0

@@ -12,7 +12,7 @@ import math
 from bisect import bisect_right
 from collections import deque
 from dataclasses import dataclass
-from itertools import groupby, islice
+from itertools import compress, groupby, islice
 from typing import NamedTuple
 
 import numpy as np
@@ -25,7 +25,7 @@ PATIENCE_S = 2.0  # A doubt that lasts longer is most likely a real backlog.
 
 _CLOCK_DRIFT = 2e-4  # The most that the detector's clock is taken to differ in pace from ours.
 _PACE_WINDOW_S, _WARY_PACE_WINDOW_S = 0.8, 3.0  # The second after a backlog, which may be draining slowly.
-_JITTER_S = 0.015  # Of the promptest image of a quarter of the window.
+_JITTER_S = 0.015  # Of the promptest image of a quarter of the window. A shorter span gets less.
 _SURPRISE_S = 0.04  # An image that is this much prompter than was believed possible refutes the belief.
 _RECENT_S = 0.05
 _LEAST_SPAN_S = 0.05  # Images that were taken within less look the same however they come.
@@ -148,17 +148,26 @@ class Lateness:
     def _paced(self, since: float) -> list[Origin]:
         """Those of the images that have come since then, if they kept their pace.
 
-        Nothing is known of the breaks between series, so the changes of pace within each are added up.
+        Nothing is known of the breaks between series, so the changes of pace within each are added up. A series speaks
+        for itself and for those that follow it, never for the one before, which may have ended a backlog.
         """
         first = max(bisect_right(self._arrivals, since, key=lambda it: it.at) - 1, 0)
         window = groupby(islice(self._arrivals, first, None), lambda it: it.origin)
         arrivals = {origin: np.array([(it.at, it.offset_s) for it in its]) for origin, its in window}
-        spans_s = np.array([np.ptp(it[:, 0] - it[:, 1]) for it in arrivals.values()])
-        if spans_s.sum() < _LEAST_SPAN_S:
+        if not arrivals:
             return []
+        spans_s = np.cumsum([np.ptp(it[:, 0] - it[:, 1]) for it in arrivals.values()])
         changes_s = np.array([_promptest_of_quarters(*it.T) for it in arrivals.values()])
-        in_all_s = np.ptp(changes_s.sum(axis=0)) / math.sqrt(spans_s.sum() / spans_s.max())
-        return [*arrivals] if max(in_all_s, np.ptp(changes_s[spans_s.argmax()])) <= _JITTER_S else []
+        worst_s = np.maximum(
+            np.ptp(changes_s.cumsum(axis=0), axis=1), np.maximum.accumulate(np.ptp(changes_s, axis=1))
+        )
+        # Steps from one image to the next vary by jitter alone, and not by a steady change of pace.
+        scatter_s = np.sqrt(
+            np.cumsum([np.diff(it[:, 1]).var() if len(it) > 1 else 0 for it in arrivals.values()])
+        )
+        allowed_s = np.minimum(_JITTER_S * spans_s / _PACE_WINDOW_S + 2 * scatter_s, _JITTER_S)
+        paced = (spans_s >= _LEAST_SPAN_S) & (worst_s <= allowed_s)
+        return list(compress(arrivals, paced)) if paced[-1] else []
 
 
 def _promptest_of_quarters(arrivals: Table, offsets_s: Table) -> list[float]:

@@ -25,6 +25,7 @@ LEAST_LAG_S = 0.1
 _UNSEEN_LAG_S = 0.03  # What the promptest image is taken to need from its exposure to here.
 _AWAIT_START_S = 0.5  # Then frames go on with the geometry's `max_adu`.
 _AWAIT_STRAGGLERS_S = 1.0  # After `end`.
+_AWAIT_END_S = 10.0  # After a series' last image. Its `end` may be lost, and overdue images must be saved.
 _IN_FLIGHT_S = 0.03  # A socket that is still empty after this holds nothing older.
 _RECEIVER_SILENCE_S = 5.0  # Then no series waits for it.
 _RECEIVER_GONE_S = 20.0  # Then what it held may be called missing.
@@ -145,7 +146,8 @@ class SeriesBook:
                 entry.run = run
 
     def read(self, now: float) -> list[Series]:
-        if self._overdue and (self._entries[self._listed :] or (self._front and self._front.ended)):
+        over = (front := self._front) and (front.ended or now > front.active_at + _AWAIT_END_S)
+        if self._overdue and (self._entries[self._listed :] or over):
             self._entries[self._listed : self._listed] = [it for it in self._overdue if it.count.seen]
             self._overdue = [it for it in self._overdue if not it.count.seen][-MAX_SERIES:]
         while self._catch_up(now) and self._has_room() and self._is_due(now):
@@ -189,6 +191,8 @@ class SeriesBook:
         behind_s = count.behind_s(now, quiet=self._quiet or entry is not self._imaged)
         if is_last:
             behind_s = max([behind_s, *(it.count.waiting_s(now) for it in self._entries[self._listed :])])
+        # Such a one may be overdue too: a book that has seen no image of the higher one takes it to follow a reboot.
+        out_of_turn = any(it.number > entry.number for it in self._entries[: self._entries.index(entry)])
         return Series(
             entry.listed_as,
             entry.arming.first_frame,
@@ -198,7 +202,7 @@ class SeriesBook:
             late_below=count.late_below,
             late_s=count.worst_s,
             behind_s=min(behind_s, UNKNOWN_DELAY_S),
-            misjudged=count.misjudged or entry.overdue,
+            misjudged=count.misjudged or entry.overdue or (out_of_turn and count.in_doubt),
             warnings=tuple(entry.warnings.values()),
             may_grow=may_grow,
             header=entry.arming.header,
