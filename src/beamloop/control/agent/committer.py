@@ -128,25 +128,25 @@ class Committer:
     async def _commit(self, writes: dict[str, bytes], taken: list[Change]) -> None:
         """A watermark is dated only once the one before has landed or never will. Followers' ages rest on that."""
         unsettled = False
+        # A try may have landed unheard, so no later one goes back to an older watermark.
+        mark, made_at = (taken[-1].watermark, taken[-1].made_at) if taken else (None, 0.0)
         while True:
             with suppress(Unreachable):
                 if unsettled:
                     await self._lease.commit({})
                 unsettled = True
-                mark = await self._watermark(taken)
-                await self._lease.commit(writes | map_writes([], mark))
-                self._newest = (self._next - 1, mark) if mark else self._newest
+                if len(taken) < len(self._sequencer.changes.uncommitted):
+                    await self._keep(
+                        None
+                    )  # The present one may lie beyond a boundary that is not in this commit.
+                else:
+                    await self._keep(present := self._sequencer.watermark(now := self._host.now()))
+                    mark, made_at = present, now
+                dated = mark and replace(mark, lag_s=mark.lag_s + self._host.now() - made_at)
+                await self._lease.commit(writes | map_writes([], dated))
+                self._newest = (self._next - 1, dated) if dated else self._newest
                 return
             await asyncio.sleep(RETRY_S)
-
-    async def _watermark(self, taken: list[Change]) -> Watermark | None:
-        """The present one, unless it may lie beyond a boundary that is not part of this commit."""
-        if len(taken) < len(self._sequencer.changes.uncommitted):
-            mark, made_at = (taken[-1].watermark, taken[-1].made_at) if taken else (None, 0.0)
-            await self._keep(None)
-        else:
-            await self._keep(mark := self._sequencer.watermark(made_at := self._host.now()))
-        return mark and replace(mark, lag_s=mark.lag_s + self._host.now() - made_at)
 
     async def _keep(self, mark: Watermark | None) -> None:
         """It precedes every commit and follows its entry, so an agent that is fenced off has witnessed all it did."""
