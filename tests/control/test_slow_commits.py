@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tests.control import test_unfenced
+from tests.control.stores import patiently
 
 
 @pytest.fixture
@@ -72,5 +73,25 @@ def test_a_successor_finishes_a_stop_only_for_the_record_that_was_away(bench, st
         bench.away.clear()
         await asyncio.sleep(1)
         assert bench.written == [("m.STOP", 1), *[("n.STOP", 1)] * still_moving]
+
+    bench.run(story)
+
+
+def test_a_stop_reaches_the_records_however_slow_the_stores_disk_is(bench):
+    async def story():
+        bench.instrument.move_s = 30.0
+        await bench.send(set={"jet_um": 5.0})
+        await asyncio.sleep(1)
+        bench.world.kill({"agent0": "agent1", "agent1": "agent0"}[await bench.active_agent()])
+        bench.world.host("store0").disk.sync_s = 0.4
+        bench.world.host("ledger").spawn(keep_committing())
+        await asyncio.sleep(3)
+        await bench.send(stop=True)
+        await bench.until(lambda: len(bench.written) == 2, within_s=15)
+        assert sorted(bench.written) == [("m.STOP", 1), ("n.STOP", 1)]
+
+    async def keep_committing():
+        while True:
+            await patiently(lambda: bench.store.commit({}, {"result": b""}))
 
     bench.run(story)

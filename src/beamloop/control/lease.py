@@ -7,6 +7,7 @@ request.
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import NoReturn
@@ -28,6 +29,8 @@ SUSPECT_S = 0.15  # After this much silence, a standby looks whether the holder 
 
 # A restored store may have forgotten terms, so it starts them again this far above the highest that is known.
 _TERMS_SKIPPED = 10_000
+_COMMITS_TO_TAKE_OVER = 2  # At least: one takes the lease, and one confirms it.
+_COMMITS_TIMED = 3
 _NOBODY = ""
 FLOOR_KEY = PREFIX + "/floor"
 
@@ -78,10 +81,15 @@ class Lease:
         self._beat = holder.beat
         self._turn = asyncio.Lock()
         self._renewed_at = host.now()
+        self._commits_s = deque([0.0], maxlen=_COMMITS_TIMED)
 
     def unexpired(self) -> bool:
-        """Whether no standby can have taken over yet. For where nothing can be fenced: a pause may follow at once."""
-        return self._host.now() < self._renewed_at + EXPIRY_S
+        """Whether no standby can have acted yet. For where nothing can be fenced: a pause may follow at once.
+
+        A standby must commit several times before it acts, so a slow store gives more time. The quickest of the latest
+        commits says how slow that is, since a pause of this process makes one look long.
+        """
+        return self._host.now() < self._renewed_at + EXPIRY_S + _COMMITS_TO_TAKE_OVER * min(self._commits_s)
 
     async def commit(self, writes: Writes) -> None:
         """Write while still the holder, or raise `Deposed`.
@@ -105,6 +113,7 @@ class Lease:
                 expected = {self._key: msgspec.json.encode(self._holder)}
                 if await self._store.commit(expected, {**writes, self._key: msgspec.json.encode(renewed)}):
                     self._holder, self._renewed_at = renewed, sent_at
+                    self._commits_s.append(self._host.now() - sent_at)
                     return
                 entry = await self._store.get(self._key)
                 if entry is None or (holder := holder_in(entry)).token != self._holder.token:
