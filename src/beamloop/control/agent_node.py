@@ -9,8 +9,10 @@ from beamloop.config.cluster import Cluster, Node
 from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.mover import Mover
+from beamloop.control.agent.other_pasts import caught_up_with_archive
 from beamloop.control.agent.readings import require_numeric_distance
-from beamloop.control.agent.restoring import Restorer
+from beamloop.control.agent.restoring import MAX_PATIENCE_S, Restorer
+from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.tenure import Tenure, resume
 from beamloop.control.agent.witness import Witness
 from beamloop.control.epoch_map import RATE_KEY, require_rate
@@ -90,10 +92,23 @@ class Agent:
             sequencer.on_cell_file(self._cell, host.now())
         committer = Committer(host, lease, self._witness, sequencer, sequence, opened)
         self._tenure = Tenure(host, self._store, lease.term, self._devices, sequencer, committer)
+        mover = Mover(host, cluster, lease, self._devices, sequencer, committer)
         try:
-            await self._tenure.run(cluster, Mover(host, cluster, lease, self._devices, sequencer, committer))
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._hear_other_past(sequencer))
+                await self._tenure.run(cluster, mover)
         finally:
             self._tenure = None
+
+    async def _hear_other_past(self, sequencer: Sequencer) -> None:
+        edges, archives = self._cluster.nodes("edge"), self._cluster.nodes("archive")
+        while sequencer.other_past.last_run and sequencer.other_past.version is None:
+            with suppress(Unreachable):
+                if await caught_up_with_archive(self._host, edges, archives):
+                    testimony, _ = await self._witness.gather(MAX_PATIENCE_S)
+                    sequencer.other_past = sequencer.other_past._replace(
+                        version=testimony.highest_version_apart
+                    )
 
     async def _read_ahead(self) -> None:
         """So that a restore has little of the witness left to read, and another past is noticed."""

@@ -72,6 +72,13 @@ def revision_writes(order: int, revisions: list[Revision]) -> dict[str, bytes]:
     return {f"{_REVISION_PREFIX}{order:09d}": msgspec.json.encode(revisions)}
 
 
+def highest_version_in(writes: dict[str, bytes]) -> int:
+    """Of the indexing versions that these writes give to epochs."""
+    lists = (value for key, value in writes.items() if key.startswith(_REVISION_PREFIX))
+    revisions = (it for value in lists for it in msgspec.json.decode(value, type=list[Revision]))
+    return max((it.indexing.version for it in revisions), default=0)
+
+
 def inherited_indexer_writes(indexer: Indexer) -> dict[str, bytes]:
     return {_INDEXER_KEY: msgspec.json.encode(indexer)}
 

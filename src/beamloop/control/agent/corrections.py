@@ -5,6 +5,8 @@ before it. It applies to all epochs with that geometry or indexer, and to those 
 A command that names its epochs changes only those, and only by what it gives. Either way they get the indexer in force.
 An offer names those that are known to have its fault, and the later ones join them that were taken alike.
 A camera length or photon energy replaces one old value too, and epochs that had another keep theirs.
+
+An outcome names only its version. So an epoch that another past may share leaves out the versions that that has used.
 """
 
 from collections import defaultdict
@@ -43,6 +45,30 @@ class Correction(NamedTuple):
     geometries: dict[str, str]  # The texts that they name.
 
 
+class OtherPast(NamedTuple):
+    """What the hutch may have forgotten, if it has ever started without the archive."""
+
+    last_run: int = 0  # That it may share.
+    version: int | None = None  # The highest that it has used. None until the archive has been heard.
+
+    def next_versions(self, epoch: Epoch) -> range:
+        """Only the last is indexed with."""
+        used = self.version if 0 < epoch.run <= self.last_run else 0
+        if used is None:
+            raise InputError(
+                f"Epoch {epoch.number} is from before the hutch started without the archive, which may hold outcomes "
+                "that the hutch has forgotten. Try again once every archive node answers, or name only later epochs."
+            )
+        if (used := max(used, epoch.indexing.version)) == MAX_VERSION:
+            raise InputError(
+                f"Epoch {epoch.number} has been indexed again {MAX_VERSION} times, which is the most."
+            )
+        return range(epoch.indexing.version + 1, used + 2)
+
+
+_NO_OTHER_PAST = OtherPast()
+
+
 class _Target(NamedTuple):
     """A corrected geometry."""
 
@@ -51,7 +77,13 @@ class _Target(NamedTuple):
     gives: tuple[str, ...] = ()  # Those of `VALUES` that it is meant to set.
 
 
-def plan(request: Reindex, cluster: Cluster, catalogue: Catalogue, cell_on_file: str) -> Correction:
+def plan(
+    request: Reindex,
+    cluster: Cluster,
+    catalogue: Catalogue,
+    cell_on_file: str,
+    other_past: OtherPast = _NO_OTHER_PAST,
+) -> Correction:
     """Raises `InputError` if it cannot be done, or would change nothing."""
     epochs = catalogue.epochs
     named = None if request.epochs is None else _named(request.epochs, epochs)
@@ -97,21 +129,19 @@ def plan(request: Reindex, cluster: Cluster, catalogue: Catalogue, cell_on_file:
     with_geometry, with_cell = ({it.number for it in each} for each in (new_geometry, new_cell))
     groups, texts = defaultdict[tuple[Indexing, str], list[int]](list), dict[str, str]()
     for epoch in (epochs[number] for number in sorted({it.number for it in chosen})):
-        if epoch.indexing.version == MAX_VERSION:
-            raise InputError(
-                f"Epoch {epoch.number} has been indexed again {MAX_VERSION} times, which is the most."
-            )
-        indexing = replace(
-            epoch.indexing, version=epoch.indexing.version + 1, indexer=current.indexing.indexer
-        )
+        versions = other_past.next_versions(epoch)
+        indexing = replace(epoch.indexing, indexer=current.indexing.indexer)
         if target and epoch.number in with_geometry:
             if (name := geometry_name(epoch)) not in texts:
                 texts[name] = _text_for(epoch, target, values, catalogue)
             indexing = replace(indexing, geometry=content_name(texts[name].encode()), layout=target.layout)
-        groups[indexing, cell if epoch.number in with_cell else epoch.cell].append(epoch.number)
+        its_cell = cell if epoch.number in with_cell else epoch.cell
+        for version in versions:
+            groups[replace(indexing, version=version), its_cell].append(epoch.number)
     if not groups:
         raise InputError(NOTHING_TO_DO)
     revisions = [Revision(tuple(numbers), *key) for key, numbers in groups.items()]
+    revisions.sort(key=lambda it: it.indexing.version)
     geometries = {content_name(text.encode()): text for text in texts.values()}
     sizes = [len(packed) for it in geometries.items() for packed in geometry_writes(*it).values()]
     sizes += [len(it.cell) for it in revisions]

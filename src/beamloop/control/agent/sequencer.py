@@ -63,6 +63,7 @@ class Sequencer:
         self.timeline = timeline
         self.catalogue = catalogue
         self.changes = Changes()
+        self.other_past = corrections.OtherPast(timeline.run_floor)
         self._cluster = cluster
         self._config = config = cluster.instrument
         self._log = CommandLog(cluster, head, agent, now)
@@ -198,7 +199,8 @@ class Sequencer:
         planned: list[corrections.Correction] = []
 
         def plan(request: Reindex) -> dict[int, int]:
-            planned.append(corrections.plan(request, self._cluster, self.catalogue, self.head.cell_on_file))
+            cell = self.head.cell_on_file
+            planned.append(corrections.plan(request, self._cluster, self.catalogue, cell, self.other_past))
             return {number: it.indexing.version for it in planned[0].revisions for number in it.epochs}
 
         reply = self._log.decide(command, sender, turn, earlier, now, plan)

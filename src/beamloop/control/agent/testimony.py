@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from beamloop.control.epoch_map import WATERMARK_KEY
+from beamloop.control.epoch_map import WATERMARK_KEY, highest_version_in
 from beamloop.control.keeping import newest
 from beamloop.control.lease import restored_between
 from beamloop.errors import Corrupt
@@ -74,6 +74,13 @@ class Testimony:
         if self._set_apart is None:
             self._set_apart = self._chain().set_apart
         return self._set_apart
+
+    @property
+    def highest_version_apart(self) -> int:
+        """The highest indexing version that another past has used."""
+        ours = {entry.place for entry in self._chain().entries.values()}
+        apart = (entry for place, entry in self._entries.items() if self.set_apart and place not in ours)
+        return max((highest_version_in(entry.writes) for entry in apart), default=0)
 
     def add(self, entry: Entry) -> None:
         if entry.opened != self.last_opened:
