@@ -6,13 +6,14 @@
 
 **Cause.** Only witness batches were checked when they came back.
 
-**Fix.** The highest 16 bits of a stream sign the rest, and the edge takes back only such streams, or those that it has
-endorsed. This is a fix in part: the centre can still make up batches in a stream that it knows, and makes the outcomes
-anyway.
+**Fix.** The edge node that saves a batch puts 32 bits of a signature into four unused bytes of its header, and the edge takes
+back only batches that have it. The highest 16 bits of a stream sign the rest, and so say that its batches are signed. Other
+streams, from 0.3.0 or from before a change of secret, are endorsed as a whole, and the centre could still add to those. It
+makes the outcomes anyway, so nothing can protect them from it.
 
-**Test.** `tests/control/test_foreign_batches.py`, with the expected failure.
+**Test.** `tests/control/test_foreign_batches.py`.
 
-**Cost.** A stream has 37 random bits in place of 53. Frames of 0.3.0 whose edge copies were all lost before the upgrade
-need `trust-archive`.
+**Cost.** An HMAC of each batch's rows and peaks: 7 µs for a small batch, and 0.9 µs for each kB more, timed alone on one core. A stream
+has 37 random bits in place of 53. Frames of 0.3.0 whose edge copies were all lost before the upgrade need `trust-archive`.
 
-**Tried.** A signature for each batch of frames needs a new batch format, and was not built.
+**Tried.** Marking only the streams kept other experiments out, but let the centre make up batches in a stream that it knew.
