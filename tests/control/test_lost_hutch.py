@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from beamloop.archive import node as archive
 from beamloop.control import agent_node
+from beamloop.control.agent import witness
 from beamloop.control.store import open_store
 from beamloop.deploy.joining import found_if_alone
 from beamloop.net.access import folder_of, membership_of
@@ -131,3 +132,34 @@ def test_whoever_founds_a_hutch_of_one_machine_says_so_in_the_first_edge_nodes_f
     found_if_alone(cluster, cluster.named("agent0"))
     mark = membership_of(cluster, "edge0").experiment + FOUNDED_SUFFIX
     assert list(tmp_path.glob(f"*/*/*{FOUNDED_SUFFIX}")) == [folder_of(cluster, "edge0") / mark]
+
+
+def test_a_backup_is_not_opened_before_the_agent_has_read_what_a_late_edge_node_got_back(monkeypatch):
+    site, follow = Site(), witness.follow
+
+    async def slowly(host, node, *arguments):
+        await asyncio.sleep(0.1 * (node.name == "edge0"))
+        async for delivery in follow(host, node, *arguments):
+            yield delivery
+
+    async def story():
+        await site.take_a_run()
+        backup = {name: site.world.disks[name].snapshot() for name in HUTCH}
+        site.arm()
+        await asyncio.sleep(5)
+        before = await site.epochs()
+        for name in HUTCH:
+            site.world.kill(name)
+            site.world.rollback(name, backup[name])
+        site.arm()
+        # So the archive gives all to edge0, and no second copy is made.
+        site.world.partition(EDGES[1:], ["edge0", *CENTRE])
+        monkeypatch.setattr(witness, "follow", slowly)
+        site.up(*(name for name in HUTCH if name != "edge0"))
+        await asyncio.sleep(1.5)
+        site.up("edge0")
+        await asyncio.sleep(15)
+        assert site.run_given == 3
+        assert (await site.epochs())[: len(before) - 1] == before[:-1]
+
+    site.world.run(story())

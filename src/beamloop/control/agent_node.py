@@ -11,7 +11,7 @@ from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.mover import Mover
 from beamloop.control.agent.other_pasts import caught_up_with_archive
 from beamloop.control.agent.readings import require_numeric_distance
-from beamloop.control.agent.restoring import MAX_PATIENCE_S, Restorer
+from beamloop.control.agent.restoring import Restorer
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.tenure import Tenure, resume
 from beamloop.control.agent.witness import Witness
@@ -101,11 +101,10 @@ class Agent:
             self._tenure = None
 
     async def _hear_other_past(self, sequencer: Sequencer) -> None:
-        edges, archives = self._cluster.nodes("edge"), self._cluster.nodes("archive")
         while sequencer.other_past.last_run and sequencer.other_past.version is None:
             with suppress(Unreachable):
-                if await caught_up_with_archive(self._host, edges, archives):
-                    testimony, _ = await self._witness.gather(MAX_PATIENCE_S)
+                if await caught_up_with_archive(self._host, self._cluster, self._witness):
+                    testimony, _ = await self._witness.gather()
                     sequencer.other_past = sequencer.other_past._replace(
                         version=testimony.highest_version_apart
                     )

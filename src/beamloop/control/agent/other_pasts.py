@@ -6,16 +6,14 @@ its runs must not be used again. Nobody knows how many there were, so those that
 """
 
 import asyncio
-from collections.abc import Sequence
 from contextlib import closing
 
-from beamloop.config.cluster import Node
+from beamloop.config.cluster import Cluster
+from beamloop.control.agent.witness import Witness
 from beamloop.control.readable import RUN_LIMIT
-from beamloop.model.records import Kind
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
-from beamloop.storage.streams import of_streams, stream_kind
 
 SILENT_FOR_S = 3.0
 STALLED_FOR_S = 15.0
@@ -25,15 +23,20 @@ UNKNOWN_TIME_S = 86_400.0
 HIGHEST_FLOOR = RUN_LIMIT - (1 << 25)
 
 
-async def caught_up_with_archive(host: Host, edges: Sequence[Node], archives: Sequence[Node]) -> bool:
-    """Whether the edge nodes have all that the archive holds of the witness. It waits while they are getting it."""
+async def caught_up_with_archive(host: Host, cluster: Cluster, witness: Witness) -> bool:
+    """Whether this agent has read all that the archive holds of the witness. It waits while the edge gets that."""
+    edges, archives = cluster.nodes("edge"), cluster.nodes("archive")
     with closing(LogClient(host, archives)) as centre, closing(LogClient(host, edges)) as hutch:
         fewest, until = float("inf"), host.now() + SILENT_FOR_S
         while host.now() < until:
             answers = (await centre.holdings()).values()
-            if lacking := BatchSet.union(it.batches for it in answers if it):
-                lacking -= BatchSet.union(it.batches for it in (await hutch.holdings()).values() if it)
-            if of_streams(lacking, lambda stream: stream_kind(stream) == Kind.WITNESS):
+            archived = BatchSet.union(it.batches for it in answers if it)
+            if witness.unread(archived):
+                await witness.gather()
+            if witness.unread(archived):
+                lacking = archived - BatchSet.union(
+                    it.batches for it in (await hutch.holdings()).values() if it
+                )
                 if len(lacking) < fewest:
                     fewest, until = len(lacking), host.now() + STALLED_FOR_S
             elif all(answers):

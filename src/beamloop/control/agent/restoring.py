@@ -87,10 +87,9 @@ class Restorer:
         return held
 
     async def _knows_whole_past(self) -> bool:
-        edges, archives = self._cluster.nodes("edge"), self._cluster.nodes("archive")
-        if not archives or any(self._witness.served_an_agent.values()):
+        if not self._cluster.nodes("archive") or any(self._witness.served_an_agent.values()):
             return True
-        return await caught_up_with_archive(self._host, edges, archives)
+        return await caught_up_with_archive(self._host, self._cluster, self._witness)
 
     async def _claim(self, held: dict[str, bytes], testimony: Testimony) -> int | None:
         """The term above which this opening counts on. The store has it before any edge node is fenced with it."""

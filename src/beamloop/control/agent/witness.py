@@ -19,6 +19,7 @@ from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, Kind, Records
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient, follow
+from beamloop.storage.streams import of_streams, stream_kind
 
 __all__ = ["SEQUENCE_KEY", "Entry", "Testimony", "Witness", "as_records"]
 
@@ -60,6 +61,10 @@ class Witness:
     async def gather(self, patience_s: float = WAIT_FOR_ALL_S) -> tuple[Testimony, str | None]:
         """Reads all edge nodes but at most one, so one of any two copies. Also returns the name of that one."""
         return self._testimony, await self._with_most(self._read_all, patience_s)
+
+    def unread(self, batches: BatchSet) -> BatchSet:
+        """Those of them that belong to the witness, and that `gather` has not brought."""
+        return of_streams(batches, lambda stream: stream_kind(stream) == Kind.WITNESS) - self._read
 
     async def fence(self, term: int, seal: bytes) -> None:
         """All edge nodes but at most one refuse lower terms from now on, so no such agent can commit again.
