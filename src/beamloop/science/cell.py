@@ -169,7 +169,20 @@ def _from_pdb(record: str) -> Cell:
         structure = gemmi.read_pdb_string(record + "\n")
     except RuntimeError as error:
         raise InputError(f"The CRYST1 record is malformed ({error}).") from None
-    return Cell.from_space_group(structure.cell.parameters, structure.spacegroup_hm)
+    # The format is read by columns, and whatever lies across them is cut without a word.
+    typed, parameters, group = record[6:].split(), structure.cell.parameters, structure.spacegroup_hm
+    numbers = [float(word) for word in typed[:6] if re.fullmatch(r"\+?\d+(\.\d*)?", word)]
+    if (
+        len(numbers) < 6
+        or not np.allclose(numbers, parameters)
+        or not group
+        or group[0] != "".join(typed[6:])[:1]
+    ):
+        raise InputError(
+            "The CRYST1 record must have six numbers with decimal points and then a space group, in the columns of "
+            "'CRYST1   79.100   79.100   38.200  90.00  90.00  90.00 P 43 21 2'."
+        )
+    return Cell.from_space_group(parameters, group)
 
 
 def _from_lines(text: str) -> Cell:
