@@ -20,6 +20,7 @@ Setting: TypeAlias = dict[str, float | str]
 
 MAX_SERIES = 32  # In one reading. Later ones wait until the agent has given these their runs.
 BEHIND_KEPT_S = 0.15
+_UNREAD_S = 3600.0  # Nobody knows how long series have waited before the first reading.
 _START = "/start:"
 
 
@@ -113,16 +114,47 @@ class Knobs(Protocol):
     def stop(self, command: str) -> None: ...
 
 
+class _Window:
+    """The series of one reading. Those that had no room in an earlier one are late by the time that they waited."""
+
+    def __init__(self) -> None:
+        self._read_at: float | None = None
+        # By id: the last reading from before it began, and its count when it last had no room.
+        self._waited: dict[str, tuple[float, int]] = {}
+
+    def over(self, listed: Sequence[Series], now: float) -> tuple[Series, ...]:
+        with_run = max((n for n, series in enumerate(listed) if series.run is not None), default=-1)
+        first = max(min(with_run, len(listed) - MAX_SERIES), 0)
+        before = now - _UNREAD_S if self._read_at is None else self._read_at
+        waited = {it.id: self._waited[it.id] for it in listed[first:] if it.id in self._waited}
+        for series in listed[first + MAX_SERIES :]:
+            waited[series.id] = waited.get(series.id, (before, 0))[0], series.captured
+        self._read_at, self._waited = now, waited
+        behind_s = max(
+            (now - waited[it.id][0] for it in listed[with_run + 1 :] if it.id in waited), default=0.0
+        )
+
+        def marked(series: Series) -> Series:
+            since, late_below = waited.get(series.id, (now, 0))
+            return msgspec.structs.replace(
+                series,
+                late_below=max(series.late_below, late_below),
+                late_s=max(series.late_s, now - since),
+                behind_s=max(series.behind_s, behind_s),
+            )
+
+        return tuple(map(marked, listed[first : first + MAX_SERIES]))
+
+
 def serve_counter(
     router: Router, read: Callable[[], Sequence[Series]], assign: Callable[[str, int], None]
 ) -> None:
     """`assign(series id, run)` is called for each series that `read` lists without a run."""
 
+    window = _Window()
+
     async def answer_read(_: ReadCounter, __: memoryview) -> CounterReading:
-        listed = read()
-        with_run = max((n for n, series in enumerate(listed) if series.run is not None), default=len(listed))
-        first = max(min(with_run, len(listed) - MAX_SERIES), 0)
-        return CounterReading(tuple(listed[first : first + MAX_SERIES]))
+        return CounterReading(window.over(read(), asyncio.get_running_loop().time()))
 
     async def answer_assign(request: AssignRun, _: memoryview) -> Done:
         if any(series.id == request.series and series.run is None for series in read()):
