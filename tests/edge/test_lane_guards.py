@@ -143,10 +143,8 @@ def test_a_lane_reduces_no_more_blocks_at_once_than_it_has_cores():
     assert len(busy) == 2
 
 
-@pytest.mark.xfail(
-    strict=True, reason="A node that falls silent before it dies is not held against the block."
-)
-def test_a_block_that_freezes_nodes_before_they_die_is_given_up_after_three(monkeypatch):
+@pytest.mark.parametrize("frozen_s", [0.6, 3.0])
+def test_a_block_that_freezes_nodes_before_they_die_is_given_up_after_three(monkeypatch, frozen_s):
     site, deaths, send = Site(), [], VirtualConnection.send
     world = site.world
 
@@ -158,7 +156,7 @@ def test_a_block_that_freezes_nodes_before_they_die_is_given_up_after_three(monk
         if isinstance(message, FrameBlock) and not world.mute(name := connection.peer.host):
             deaths.append(name)
             world.pause(name)
-            world.loop.call_later(0.6, restart, name, context=world.network.outside)
+            world.loop.call_later(frozen_s, restart, name, context=world.network.outside)
         send(connection, message, *payload, **call)
 
     monkeypatch.setattr(VirtualConnection, "send", send_and_freeze)
@@ -170,6 +168,33 @@ def test_a_block_that_freezes_nodes_before_they_die_is_given_up_after_three(monk
 
     world.run(story())
     assert len(deaths) <= 3
+
+
+@pytest.mark.parametrize("fault", ["all freeze and die", "the lane is cut off"])
+def test_silence_that_no_block_has_caused_costs_none(fault):
+    site = Site()
+    world, names = site.world, [node.name for node in site.edges]
+
+    async def story():
+        await site.start(lanes=1, window_s=10)
+        beam = asyncio.create_task(site.beam(6))
+        await asyncio.sleep(0.5)
+        if fault == "the lane is cut off":
+            world.partition(["detector"], names)
+            await asyncio.sleep(4)
+            world.heal()
+        else:
+            for name in names:
+                world.pause(name)
+            await asyncio.sleep(0.8)
+            for name in names:
+                world.kill(name)
+                world.start(name)
+        await beam
+        await site.flush()
+
+    world.run(story())
+    assert not site.lost
 
 
 def send_through_a_reducer_that_crashes():

@@ -42,6 +42,7 @@ _BLOCK_BYTES = 1024  # What a reduced block takes besides its payload.
 USUAL_RATE_HZ = 1000.0  # Until a node has told the detector's.
 ANSWER_AWAITED_S = 2.0  # For a block that aged out while a node had it.
 MOST_DEATHS = 3
+ARRIVES_S = 0.1  # What is heard from a node so soon after a block was sent says nothing of that block.
 # A block's last try waits for a calm, so that nodes that go down together or one after another count as no more than
 # two deaths. A calm lasts this many times the gap between the latest lost connections, within these bounds.
 GAPS_A_CALM, LEAST_CALM_S, MOST_CALM_S = 4, 0.25, 1.0
@@ -77,6 +78,10 @@ class Channel:
 
     def holds(self, ticket: int) -> bool:
         return ticket in self.sizes
+
+    def silenced_by(self, ticket: int) -> bool:
+        """Whether the node has that block, and has said nothing since it got it."""
+        return self.heard_at < self.unanswered.get(ticket, self.overdue.get(ticket, -math.inf)) + ARRIVES_S
 
 
 class Outbox:
@@ -278,16 +283,16 @@ class Outbox:
             self._calm_at = max(self._calm_at, now + max(calm_s, LEAST_CALM_S))
         deadly = []
         for ticket in [*channel.unanswered, *channel.overdue]:
-            if not by_lane and ticket in channel.unanswered and (block := self._raw.get(ticket)):
+            blamed = not by_lane and (ticket in channel.unanswered or channel.silenced_by(ticket))
+            if blamed and (block := self._raw.get(ticket)):
                 (node, died_at), block.last_death = block.last_death, (channel.node, now)
                 # A node has several connections, and its death closes one after the other.
                 block.deaths += node != channel.node or now > died_at + LEAST_CALM_S
-                if block.on_last_try:
+                if block.on_last_try and ticket in channel.unanswered:
                     deadly.append(block)
                     self.remove(ticket)
-                elif block.deaths >= MOST_DEATHS - 1 and ticket not in self._suspects:
-                    self._suspects.append(ticket)
-                    self._again.pop(ticket, None)
+                else:
+                    self._hold_if_suspect(block, now)
             self._enqueue(ticket)
         return deadly
 
@@ -300,7 +305,12 @@ class Outbox:
             busy_s = SATURATED_PATIENCE_S if limit.saturated else MOST_PATIENCE_S
             deadline = now - (self.patience_s if silent else busy_s)
             for ticket in [ticket for ticket, sent_at in channel.unanswered.items() if sent_at < deadline]:
+                block = self._raw.get(ticket) if channel.silenced_by(ticket) else None
+                if block and block.on_last_try:
+                    continue  # The node speaks again, or its connection ends.
                 channel.overdue[ticket] = channel.unanswered.pop(ticket)
+                if block:
+                    self._hold_if_suspect(block, now)
                 self._enqueue(ticket)
 
     def age_out(self, now: float) -> list[Block]:
@@ -351,6 +361,16 @@ class Outbox:
             self._again.pop(ticket, None)
         return block
 
+    def _hold_if_suspect(self, block: Block, now: float) -> None:
+        """A node that has fallen silent may be dying, as while it dumps core."""
+        silenced = {
+            it.node for it in self.channels if block.ticket in it.overdue and it.silenced_by(block.ticket)
+        }
+        if block.deaths + len(silenced) >= MOST_DEATHS - 1 and block.ticket not in self._suspects:
+            self._suspects.append(block.ticket)
+            self._again.pop(block.ticket, None)
+            self._lost_at = now
+
     def _release_a_suspect(self, now: float) -> None:
         """One at a time, so that the others are cleared. It waits for nodes that may be about to die anyway."""
         while self._suspects and self._suspects[0] not in self.blocks:
@@ -359,7 +379,7 @@ class Outbox:
             block = self.blocks[self._suspects[0]]
             calm = now >= self._calm_at and all(it.heard_at > self._lost_at for it in self.channels)
             if calm or now >= block.offered_at + SUSPECT_HELD_SHARE * self._window_s:
-                block.on_last_try = True
+                block.on_last_try = block.deaths >= MOST_DEATHS - 1
                 self._enqueue(self._suspects.popleft())
 
     def _has_room(self, node: int, best: int, held: dict[int, Load], now: float) -> bool:
