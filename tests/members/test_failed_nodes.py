@@ -21,6 +21,7 @@ def test_a_node_whose_disk_hangs_is_retired_as_dead():
         with pytest.raises(Refused, match="add --dead"):
             await site.change(RetireNode("edge2"))
         await site.retire("edge2", dead=True)
+        assert site.world.hosts["agent0"].membership.members.known.entry("edge2").undrained
 
     site.world.run(story())
     assert site.copies_on("edge0", "edge1") == 2

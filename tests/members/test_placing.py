@@ -1,6 +1,7 @@
 """Changes of nodes keep the two copies apart, by racks, machines and the archive's disks."""
 
 import asyncio
+from contextlib import nullcontext
 
 import pytest
 from msgspec.structs import replace
@@ -80,3 +81,12 @@ def test_another_rack_for_a_node_in_service_is_not_dropped_in_silence():
     assert rules.added(cluster_of([listed]), NONE, node_of("edge1")).node == listed
     with pytest.raises(InputError, match="retire it first"):
         rules.added(cluster_of([listed]), NONE, replace(listed, rack="A"))
+
+
+@pytest.mark.parametrize(("last_gib", "fits"), [(0.5, False), (2, True)])
+def test_the_room_that_counts_is_that_of_two_racks(last_gib, fits):
+    nodes = [replace(node_of(f"edge{n}"), rack=rack) for n, rack in enumerate("AABB")]
+    rooms = [Room(int(gib * 2**30), 2**29) for gib in (9, 9, 9, last_gib)]
+    told = {it.name: MembersTold(it.name, NONE, NONE, room) for it, room in zip(nodes, rooms, strict=True)}
+    with nullcontext() if fits else pytest.raises(Refused, match="keep the two apart"):
+        assert rules.retired(cluster_of(nodes), NONE, RetireNode("edge2"), told).stage == Stage.DRAINING

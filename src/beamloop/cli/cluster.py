@@ -67,7 +67,7 @@ def retire(
     from beamloop.control.members.protocol import RetireNode
 
     begun = _change(cluster_file, RetireNode(name, dead, powered_off, one_rack, keep_disk), wait)
-    if wait and (dead or powered_off or begun.entry.may_run):
+    if wait and (dead or powered_off or begun.entry.undrained):
         print(
             f"{name} is retired. Keep its disk: it did not answer, so it may hold frames that no other node has. "
             "If it can be started again, it hands those over."

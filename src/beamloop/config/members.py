@@ -39,9 +39,14 @@ class Member(msgspec.Struct, frozen=True):
     ] = ()  # Whose records lay on it too when it began to leave. They stay.
     # It was silent when it began to leave, and nobody has said that its power is off. It may not know that it has left.
     may_run: bool = False
+    undrained: bool = False  # It was retired as dead, so its disk may hold what no other does.
     in_place_of: Node | None = (
         None  # The cluster file's line when it was added again. A later edit of that counts.
     )
+
+    @property
+    def keep_disk(self) -> bool:
+        return self.undrained or self.may_run or bool(self.earlier_experiments)
 
     @property
     def rank(self) -> tuple[int, int, bytes]:

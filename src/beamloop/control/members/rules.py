@@ -112,7 +112,7 @@ def retired(cluster: Cluster, known: MemberList, request: RetireNode, answers: A
                 f"{silent[0]} was retired in silence too. If the two are only cut off, they go on acknowledging frames "
                 f"that nobody would read. Switch {name} off, and then give --powered-off in place of --dead."
             )
-        return replace(entry, stage=Stage.DEAD, may_run=may_run)
+        return replace(entry, stage=Stage.DEAD, may_run=may_run, undrained=True)
     _check_room(tier, staying, answers)
     if entry.earlier_experiments and not request.keep_disk:
         raise Refused(
@@ -135,15 +135,23 @@ def _check_room(tier: Sequence[Node], staying: Sequence[str], answers: Answers) 
             f"There is no word from {', '.join(silent)}. Start that first, or retire it with --dead."
         )
     needed = SPARE_ROOM * sum(room.pinned_bytes for room in rooms.values())
-    disks = defaultdict[tuple[str, str], list[Room]](list)
-    for node in tier:
-        if node.name in staying:
-            disks[machine_of(node), rooms[node.name].device or node.name].append(rooms[node.name])
-    usable = sum(_usable_bytes(sharing, needed / COPIES) for sharing in disks.values())
-    if usable < needed:
+    nodes = [node for node in tier if node.name in staying]
+    places = places_of(nodes, {name: room.device for name, room in rooms.items()})
+
+    def usable_in(*chosen: str) -> float:
+        disks = defaultdict[tuple[str, str], list[Room]](list)
+        for node in nodes:
+            if places[node.name] in chosen:
+                disks[machine_of(node), rooms[node.name].device or node.name].append(rooms[node.name])
+        return sum(_usable_bytes(sharing, needed / COPIES) for sharing in disks.values())
+
+    # No rack is of use for more than one copy either.
+    apart = sum(min(usable_in(place), needed / COPIES) for place in sorted({*places.values()}))
+    if (usable := min(usable_in(*places.values()), apart)) < needed:
         raise Refused(
             f"Two copies of everything need {needed / 2**30:.3g} GiB, with some to spare, and "
-            f"{', '.join(staying)} can take only {usable / 2**30:.3g} GiB of that. Add a node first."
+            f"{', '.join(staying)} can take only {usable / 2**30:.3g} GiB of that and keep the two apart. "
+            "Add a node first."
         )
 
 
