@@ -13,5 +13,7 @@
 
 - An asymmetry within one crystal's errors still counts as symmetry: 0.13% with peaks to 2 Å, and 0.25% with peaks to 3 Å. Labelling by half of the peaks and
   measuring with the others was not built: errors of the geometry, and crystals that really differ, are the same in both halves.
+  We then compared the scatter of a - b with that of the angle between them, which has the same errors. For 79.0 x 79.1 it is 0.150% against 0.099%, so it shows. But tetragonal crystals
+  whose edges vary by 0.09% give 0.153% against 0.100%, and fifty of each could be told apart in one try of eight. That would only trade this wrong lattice type for the opposite one.
 - The axes cannot be fixed from positions. Crystals that have the given cell got its axes in 700 of 700 stills of 40 peaks, and 694 of 700 of 15. But if edges vary by more
   than they differ, a crystal with a > b has exactly the peaks of one with a < b, turned by 90°. Only intensities tell them apart.

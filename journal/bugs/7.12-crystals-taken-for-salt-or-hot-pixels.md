@@ -10,3 +10,4 @@
   and against the opposite mistake `::stuck_clusters_of_any_heights_are_not_taken_for_sharp_spots`.
 - **Cost:** About twice the trials for a frame of salt. With `lone_pixels`, twelve or more hot pixels are learnt in 250 frames, not 12. A stored record can gain
   its hit mark, so `ledger/reading.py` has a new version. Spots that light one pixel only are still hot after 250 sightings: the pixels hold nothing that tells them apart.
+  Frames of such a crystal and of stuck pixels in the same places are the same frames. A test for a lattice would not settle it, since bad pixels often lie on the grid of a detector's chips.
