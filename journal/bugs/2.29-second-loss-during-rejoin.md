@@ -10,4 +10,7 @@
 
 **Test.** `tests/control/test_membership.py`.
 
+**Reruns.** The case allows 5 s. It took 4.0 s on etcd 3.5.16 beside one other cluster, and 5.5 s on 3.4.23 with its four cores
+shared by four clusters and a test run.
+
 **Cost.** A voter that is only paused for that long during a rejoin also costs a rebuild from the witness.

@@ -19,6 +19,7 @@ Forcing exactly one election showed a wrong answer, which has [a file of its own
 **Fix.** A doubted node proves that its member applies writes whatever its peers say. The test stands in for the agent: it
 writes past a seal, and fills a store that holds nothing but its seal. Any other value than the new one still fails it.
 
-**Test.** `tests/control/test_etcd.py` and `test_etcd_watch.py`.
+**Test.** `tests/control/test_etcd.py` and `test_etcd_watch.py`. On 3.5.16, beside two clusters on four cores, both forms of the
+test then passed 25 runs of 25.
 
 **Cost.** None.
