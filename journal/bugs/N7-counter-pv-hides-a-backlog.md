@@ -5,5 +5,4 @@
 - **Cause:** The PV was joined to the newest listed series, though it counted a later one. The raised count hid that the frames were late.
 - **Fix:** The PV is tied to a series only at a moment when the gateway is punctual with it.
 - **Test:** `control/counter_pv_series::the_pv_of_a_later_series_does_not_hide_a_backlog`.
-- **Cost:** An agent that takes over while the detector's link is away across an arming can still tie the wrong series, since nothing then tells the
-  two apart.
+- **Cost:** None. N121 has the rule that replaced this one.
