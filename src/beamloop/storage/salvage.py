@@ -12,6 +12,7 @@ from typing import NoReturn
 import numpy as np
 
 from beamloop.errors import BeamloopError
+from beamloop.model.records import Records
 from beamloop.storage.batch import select_rows
 from beamloop.storage.log import Log
 from beamloop.storage.peers import POLL_S, Peers
@@ -37,16 +38,23 @@ class Salvage:
             for batch, remains in found.items():
                 with suppress(BeamloopError):
                     if not any(batch in its for its in held):
+                        self._log.remains[batch] = spoilt = await self._save_sound(remains)
                         if len(answers) < len(self._peers.by_name):
-                            continue  # A silent node may have all of it.
-                        await self._save(remains)
+                            continue  # A silent node may have their pixels.
+                        await self._save_rows(spoilt.records)
                     del self._log.remains[batch]
 
-    async def _save(self, remains: Remains) -> None:
+    async def _save_sound(self, remains: Remains) -> Remains:
+        """Returns the rest. It does not wait for silent nodes, since the remains would end with this process."""
         sound, spoilt = np.flatnonzero(remains.sound).tolist(), np.flatnonzero(~remains.sound).tolist()
-        if sound:
-            await self._writer.save([select_rows(remains.records, sound)])
-        if spoilt:
-            await self._writer.save([select_rows(remains.records, spoilt)], pixels=False)
-            frames = remains.records.rows["frame"][spoilt].tolist()
-            log.error("frames %s of run %d have lost their pixels", frames, remains.records.run)
+        if not sound:
+            return remains
+        await self._writer.save([select_rows(remains.records, sound)])
+        return Remains(select_rows(remains.records, spoilt), remains.sound[spoilt])
+
+    async def _save_rows(self, records: Records) -> None:
+        if len(records.rows):
+            await self._writer.save([records], pixels=False)
+            log.error(
+                "frames %s of run %d have lost their pixels", records.rows["frame"].tolist(), records.run
+            )
