@@ -14,6 +14,10 @@ another. The parity's checksum of each page tells which are which.
 
 **Cost.** None while nothing is damaged.
 
-**What failed, and what is left.** The pixels in the bad sectors are gone with both copies, and so is a batch whose
-table is hit. Archive nodes do not salvage, since only the hutch may make batches. The remains do not outlast a restart.
-The scrub still takes 1% of the time, so damage can lie unnoticed for as long as a sweep takes.
+The sound frames first waited for every node's answer too. With a dead partner that is neither replaced nor retired, they
+were then only in memory, and a restart lost them. They are saved at once, since a frame may lie in several batches.
+
+**What is left.** The pixels in the bad sectors are gone with both copies, and so is a batch whose table is hit. Nothing
+can bring those back. The rows of the spoilt frames wait in memory while a node is silent: saved without pixels, they
+could win over a whole copy that returns. Archive nodes do not salvage, since only the hutch may make batches. The scrub
+takes 1% of the time, so damage can lie unnoticed for as long as a sweep takes.

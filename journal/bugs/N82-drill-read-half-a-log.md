@@ -15,5 +15,7 @@ part that it had.
 
 **Cost.** A node that dies while it is read delays the record by some seconds.
 
-**What is left.** The last results are taken before the logs are read. If lanes are still sending then, the recount is
-ahead of them and the check fails. It errs only towards failing, and docs/drills.md says so.
+**The recount.** It failed for another reason, on every run of `narrow_network.py` and on 0.3.0 too. The drill was wrong
+and the pipeline right: the last results were taken while lanes still saved their backlog, and the logs were read after
+that. At the end of the drain the instrument dismisses such lanes, and the results are taken 3 s after the last
+acknowledgement. A drill whose lanes have finished ends when it did. `tests/sim/test_dismissing_lanes.py` shows it.
