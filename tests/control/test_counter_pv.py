@@ -22,16 +22,16 @@ from beamloop.control.instrument import Series
     ids=["counts nothing", "counts its share", "only lags", "was reset"],
 )
 def test_a_pv_that_counts_only_what_its_ioc_receives_is_named(pv_at, warns):
-    count, warnings = ImageCount(lag_s=0.3), set()
+    count, warnings = ImageCount(lag_s=0.3, rate_hz=100), set()
     for tick in range(100):
-        for series in count.join(pv_at(tick), (Series("a", 0, 10 * tick),), Span(tick / 10, tick / 10)) or ():
+        for series in count.join(pv_at(tick), (Series("a", 0, 10 * tick),), Span(tick / 10, tick / 10)):
             assert series.captured == 10 * tick
             warnings.update(series.warnings)
     assert ["counter_pv" in warning for warning in warnings] == [True] * warns
 
 
 def test_a_series_that_the_gateway_joined_midway_is_not_counted_twice_over():
-    book, count = SeriesBook(0.1, Random(0), None, 0.0), ImageCount(lag_s=0.1)
+    book, count = SeriesBook(0.1, Random(0), None, 0.0), ImageCount(lag_s=0.1, rate_hz=500)
     for tick in range(100):
         now, first = tick / 50, 5000 + 10 * tick
         sighting = Sighting(

@@ -4,19 +4,19 @@ import pytest
 
 from beamloop.control.agent.evidence import Span
 from beamloop.control.epics.counter import ImageCount
-from beamloop.control.instrument import Series
+from beamloop.control.instrument import Series, series_id
 
 
 def readings(story, seconds, lag_s=0.3):
     """`story(t)` gives the PV's value and the gateway's list, or None while the gateway is silent."""
-    count = ImageCount(lag_s)
+    count = ImageCount(lag_s, rate_hz=100)
     told = ((tick / 20, story(tick / 20)) for tick in range(20 * seconds))
-    return [joined for t, it in told if it and (joined := count.join(*it, Span(t, t)))]
+    return [count.join(*it, Span(t, t)) for t, it in told if it]
 
 
 def test_series_that_follow_each_other_within_the_lag_are_all_listed():
     listed = readings(lambda t: (0, tuple(Series(str(n), 0, 20) for n in range(int(t / 0.25) + 1))), 5)
-    assert {joined[-1].id for joined in listed} == {str(n) for n in range(1, 20)}
+    assert {joined[-1].id for joined in listed} == {str(n) for n in range(20)}
 
 
 def test_frames_that_never_reach_the_gateway_are_counted_until_the_pv_is_reset():
@@ -50,3 +50,40 @@ def test_a_reset_that_falls_into_a_gap_in_the_readings_adds_nothing_to_the_last_
 def test_series_are_listed_but_not_vouched_for_while_the_pv_is_silent():
     [series] = readings(lambda t: (None, (Series("a", 0, 7),)), 1)[0]
     assert series.captured == 7 and series.behind_s > 1
+
+
+@pytest.mark.parametrize("ended", [False, True])
+@pytest.mark.parametrize("images", [0, 4, 12, 25, 200])
+@pytest.mark.parametrize("updates_hz", [4, 100])
+def test_a_series_never_gets_the_count_of_the_next_which_the_gateway_has_not_heard_of(
+    images, ended, updates_hz
+):
+    def story(t):
+        next_at, shown_t = images / 100 + 0.02, int(t * updates_hz) / updates_hz
+        pv = min(int(100 * shown_t), images) if shown_t < next_at else int(100 * (shown_t - next_at))
+        return pv, (Series(series_id("a", 1), 0, min(int(100 * t), images), ended=ended and t > next_at),)
+
+    assert readings(story, 6)[-1][-1].captured == images
+
+
+def test_an_agent_that_takes_over_while_the_stream_is_away_does_not_believe_the_pv():
+    assert readings(lambda t: (500 + round(100 * t), (Series("a", 0, 222),)), 5)[-1][-1].captured == 222
+
+
+@pytest.mark.parametrize("old_count", [700, 1500])
+def test_the_first_answers_of_an_ioc_that_wakes_are_not_believed(old_count):
+    def story(t):
+        pv = None if t < 2 else old_count if t < 2.2 else round(100 * t)
+        return pv, (Series("b", 0, round(100 * t)),)
+
+    assert readings(story, 4)[-1][-1].captured == 395
+
+
+def test_a_counter_that_only_names_the_series_has_the_pvs_count_or_none_that_it_vouches_for():
+    def story(t):
+        return None if 2 < t < 3 else 5 + round(10 * t), (Series("a", 0, 0),)
+
+    listed = readings(story, 5)
+    for tick, [series] in enumerate(listed):
+        assert series.behind_s or series.captured == story(tick / 20)[0]
+    assert not listed[20][0].behind_s and not listed[-1][0].behind_s

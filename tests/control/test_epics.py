@@ -192,7 +192,7 @@ def test_the_motion_of_a_record_hides_no_nudge_of_a_gateways_knob(beamline):
         serve_knobs(router, valve)
         knobs = {"distance_mm": KNOBS["distance_mm"], "valve": KnobConfig((0.0, 9.0), lag_s=600.0)}
         config = InstrumentConfig("unused:1", next(free_addresses()), knobs, readback_lag_s=0.02)
-        devices = Devices(host, config)
+        devices = Devices(host, config, 100.0)
         async with host.listen(config.motors, router), devices.connected():
             before = (await patiently(lambda: devices.read_knobs(1)))[1]
             await devices.move(1, Order(1, "far", {"distance_mm": 100.0}, ""), permitted)

@@ -211,13 +211,12 @@ def test_a_target_past_the_records_own_limits_moves_no_knob_at_all(bench):
 
 
 def test_the_image_counter_is_believed_only_for_the_series_that_it_counts():
-    count = ImageCount(lag_s=0.1)
+    count = ImageCount(lag_s=0.1, rate_hz=10)
 
     def captured(time, images, *listed):
-        joined = count.join(images, listed, Span(time, time))
-        return joined and joined[-1].captured
+        return count.join(images, listed, Span(time, time))[-1].captured
 
-    assert captured(0.0, 40, Series("a", 100, 110)) is None
+    assert captured(0.0, 40, Series("a", 100, 110)) == 110
     assert captured(0.2, 50, Series("a", 100, 125)) == 150
     assert captured(0.3, 2, Series("a", 100, 125)) == 150
     assert captured(0.4, 90, Series("a", 100, 125)) == 150

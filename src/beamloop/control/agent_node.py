@@ -56,7 +56,7 @@ class Agent:
         self._sealed_store = stack.enter_context(closing(open_store(host, cluster, restoring=True)))
         self._witness = stack.enter_context(closing(Witness(host, cluster.nodes("edge"))))
         self._steward = Steward(host, cluster, stack)
-        self._devices = Devices(host, cluster.instrument)
+        self._devices = Devices(host, cluster.instrument, cluster.detector.rate_hz)
         # Each epoch keeps its cell. Without the file here, epochs follow whichever one the ledger has.
         self._cell = NO_CELL
         if cluster.indexing.cell is not None:

@@ -55,6 +55,11 @@ def series_id(name: str, start: int) -> str:
     return f"{name}{_START}{start:x}"
 
 
+def is_of_a_stream(series: Series) -> bool:
+    """Whether its counter learns of a later series only when that arrives."""
+    return _START in series.id
+
+
 def twin_of(series: Series, known: Collection[str]) -> str | None:
     """The newest of the `known` ids that another counter has given to the same arming."""
     name, marked, start = series.id.rpartition(_START)

@@ -1,6 +1,5 @@
 """The agent's end of the instrument: a gateway, EPICS, or both. `Unreachable` means that a call may be repeated."""
 
-import asyncio
 import math
 from collections import deque
 from collections.abc import AsyncIterator
@@ -29,11 +28,10 @@ from beamloop.net.calls import Caller, Done
 from beamloop.net.host import Host
 
 TIMEOUT_S = 0.5
-REREAD_S = 0.005
 
 
 class Devices:
-    def __init__(self, host: Host, config: InstrumentConfig) -> None:
+    def __init__(self, host: Host, config: InstrumentConfig, rate_hz: float) -> None:
         self._host = host
         self._config = config
         self._counters = deque(Caller(host, address) for address in config.counters)
@@ -42,7 +40,7 @@ class Devices:
         self._lags = GatewayLags(config, {}, "")
         self._gateway_answers = False
         self.images_trouble: str | None = None
-        self._images = ImageCount(config.counter_lag_s)
+        self._images = ImageCount(config.counter_lag_s, rate_hz)
         self._channels: Channels | None = None
         self._epics: EpicsMotors | None = None
 
@@ -69,13 +67,10 @@ class Devices:
     async def read_counter(self) -> tuple[Series, ...]:
         if self._channels is None or self._config.counter_pv is None:
             return await self._list_series()
-        while True:
-            sent = self._host.now()
-            images = await self._read_images(self._channels, self._config.counter_pv)
-            listed = await self._list_series()
-            if (joined := self._images.join(images, listed, Span(sent, self._host.now()))) is not None:
-                return joined
-            await asyncio.sleep(REREAD_S)
+        sent = self._host.now()
+        images = await self._read_images(self._channels, self._config.counter_pv)
+        listed = await self._list_series()
+        return self._images.join(images, listed, Span(sent, self._host.now()))
 
     async def assign(self, series: str, run: int) -> None:
         await self._counters[0].call(AssignRun(series, run), Done, timeout_s=TIMEOUT_S)
