@@ -8,7 +8,8 @@
 
 **Fix.** A number under which two different frames arrived enters no rate, verdict or best setting. That does not depend on order, and leaves the rest of the epoch its verdict.
 
-The strays still count in `edge.hits`, under the warning `identity`. Only their arrival tells them from the real frames, and a choice by arrival would let a recount, an export and two ledgers disagree.
+The strays still count in `edge.hits`, under the warning `identity`. Only their arrival tells them from the real frames, and a choice by arrival would let a recount, an export and two ledgers disagree. Letting the blank win a dispute needs no order, but is no cure: a stray blank would then take a real, acknowledged hit out of
+the count and the export, and `edge.hits` would fall. The records of the two cases are the same, so no rule on records is right in both.
 
 **Test.** `tests/ledger/test_disputed_frames.py`, with an expected failure for `edge.hits`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Every series begins at image 0, so the first frame never has to fall.
 
-Lost *last* images stay uncounted. `number_of_images` is no count, since series are cut short as a matter of course, and `end` carries none. A series of 7 of 10 images and one that lost its last 3 are the same bytes. `counter_pv` closes that gap.
+Lost *last* images stay uncounted. `number_of_images` is no count, since series are cut short as a matter of course, and `end` carries none. A series of 7 of 10 images and one that lost its last 3 are the same bytes. Counting up to `number_of_images` when `end` is missing too would list frames that were never taken whenever an aborted series loses its `end`, and `captured` can never fall again. `counter_pv` closes that gap.
 
 **Test.** `tests/adapters/test_dectris_series.py`, with an expected failure for the last images.
 

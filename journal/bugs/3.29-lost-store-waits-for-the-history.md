@@ -10,4 +10,7 @@ the whole history says what viewers may have seen of the earlier epochs.
 **Fix.** None, and none was tried. It needs the published results in the two-copy log, or an API that can serve the
 current epoch while it refuses the earlier ones. Results are marked stale meanwhile, so it costs time and no right answer.
 
+The smallest design that was found saves changed results and their `Progress` to that log now and then, so that a lost store looks like one that was rolled back,
+which `History.covers_forgotten` handles. It needs a new stored format, and every restore of the store would read those records too. It was not built.
+
 **Test.** An expected failure in `tests/ledger/test_lost_store.py`.
