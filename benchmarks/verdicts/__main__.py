@@ -1,6 +1,7 @@
 import argparse
 import math
 import os
+import re
 import secrets
 import sys
 from concurrent.futures import ProcessPoolExecutor
@@ -41,6 +42,7 @@ SUITES = {
 }
 ALLOWED_SHARE, REMADE_SHARE = 0.05, 0.01
 LATE_S, STEP_S = 15.0, 3.0
+DEADLINES_S = 2, 3, 5, 6
 
 
 def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
@@ -50,9 +52,13 @@ def speed_row(case: Case, changes: list[Change]) -> tuple[str, bool]:
         if times_s:
             median, p95, p99, judged = np.quantile(times_s, [0.5, 0.95, 0.99, case.quantile], method="higher")
             cells.append(f"{metric.rstrip('_')} {median:.2f} / {p95:.2f} / {p99:.2f} s")
+            late = (f"{np.mean(np.array(times_s) > by_s):.1%}" for by_s in DEADLINES_S)
+            cells[-1] += f" (late {' / '.join(late)})"
             if never := sum(map(math.isinf, times_s)):
                 cells[-1] += f" ({never} never)"
-            met &= case in SIZES or math.isfinite(judged if case.start.longest_s else p99)
+            met &= case.name in {it.name for it in SIZES} or math.isfinite(
+                judged if case.start.longest_s else p99
+            )
             if case.targets_s and metric != "index_rate":
                 met &= judged <= case.targets_s[metric == "yield_"]
     wrong = np.mean([bool(change.wrong) for change in changes])
@@ -90,7 +96,10 @@ def main() -> int:
     parser.add_argument(
         "--trace", type=Path, action="append", default=[], help="a run's hits, for the real suites"
     )
-    parser.add_argument("--only", default="", help="the cases whose name contains this")
+    parser.add_argument(
+        "--only", default="", help="the cases whose name has a match of this regular expression"
+    )
+    parser.add_argument("--stays", type=float, help="seconds, in place of each case's own")
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
     parser.add_argument("--shard", default="0/1", help="I/N: every Nth case, from number I")
     parser.add_argument("--centre-only", action="store_true", help="index nothing at the hutch")
@@ -103,7 +112,8 @@ def main() -> int:
         help="fold, schedule and index at the hutch even where only the jet is tested, which takes five times as long",
     )
     options = parser.parse_args()
-    print(f"seed {options.seed}. Times are median / p95 / p99. Metrics: {' / '.join(METRICS)}.", flush=True)
+    print(f"seed {options.seed}. Metrics: {' / '.join(METRICS)}.")
+    print(f"Times are median / p95 / p99, and late is after {DEADLINES_S} s.", flush=True)
     for speed, trust in map(trace_cases, options.trace):
         REAL_SPEED.append(speed)
         REAL_TRUST.append(trust)
@@ -114,10 +124,15 @@ def main() -> int:
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         jobs = []
         cases = [
-            (suite, case) for suite in options.suites for case in SUITES[suite] if options.only in case.name
+            (suite, case)
+            for suite in options.suites
+            for case in SUITES[suite]
+            if re.search(options.only, case.name)
         ]
         shard, shards = map(int, options.shard.split("/"))
         for suite, case in cases[shard::shards]:
+            if options.stays:
+                case = replace(case, start=replace(case.start, seconds=options.stays, longest_s=0.0))
             runs = range(math.ceil(options.changes * case.share / case.changes_a_run))
             how = options.seed, not options.centre_only, options.every_look, not options.whole_ledger
             jobs.append((suite, case, [pool.submit(play, case, run, *how) for run in runs]))

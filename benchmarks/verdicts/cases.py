@@ -54,6 +54,15 @@ def dip(setting: Setting, _: np.random.Generator) -> Setting:
     return replace(setting, upset=-0.69)
 
 
+def start_off(setting: Setting, _: np.random.Generator) -> Setting:
+    return replace(setting, upset_sigma=0.3)
+
+
+def other_knob(setting: Setting, _: np.random.Generator) -> Setting:
+    """A knob that upsets the jet takes turns with one that does not."""
+    return replace(setting, upset=-0.92 - setting.upset)
+
+
 def twofold_and_rough(setting: Setting, random: np.random.Generator) -> Setting:
     return roughen(twofold_hits(setting, random), random)
 
@@ -140,6 +149,9 @@ REAL_SPEED = [
 ]
 REAL_TRUST = [
     *(Case(name, jet) for name, (jet, _, _) in REAL_JETS.items()),
+    Case("10% over 18 s", _real(slow_sigma=0.1, slow_tau_s=18.0)),
+    Case("97% over 26 ms, at 1 kHz", _real(sigma=0.97, tau_s=0.026), hit_probs=(0.3,), rate_hz=1000),
+    Case("50% over 2 s, at 120 Hz", _real(sigma=0.5, tau_s=2), hit_probs=(0.15, 0.3, 0.47), rate_hz=120),
     Case("38% over 18 s, moves of 7 s", _real(**_LCLS, move_s=7.0, longest_s=30)),
     Case("16% over 29 s, steps, moves of 7 s", _real(**_EUXFEL, step_gap_s=120, move_s=7.0, longest_s=30)),
     Case(
@@ -259,11 +271,21 @@ ODD_JETS = {
     "a nozzle that clogs": _jet(clog=0.05),
     "a raster": _jet(raster_s=2),
 }
+# The first few such moves of a shift are just like changes, so these are played in shifts of 50.
+_LONG_UPSETS = [
+    Case("two knobs in turn, one down to 0.4 for 2 s", _jet(upset_shape="holds", upset_s=(2, 2)), other_knob),
+    Case("halved for 5 to 7 s", _jet(**_DIP, upset_shape="holds", upset_s=(5, 7))),
+    Case("halved, back over 6 s", _jet(**_DIP, upset_s=(6, 6))),
+    Case("sinks to half by 1.5 s, and back", _jet(**_DIP, upset_shape="swells", upset_s=(1.5, 1.5))),
+    Case("halved, back over 3 s, on 38% over 18 s", _jet(**_DIP, **_LCLS, upset_s=(3, 3))),
+]
 ODD_TRUST = [
+    *(replace(case, changes_a_run=50) for case in _LONG_UPSETS),
     *(Case(name, jet) for name, jet in ODD_JETS.items()),
     Case("on or off, stays of 2.5 s", _jet(flicker_s=0.1, seconds=2.5), hit_probs=(0.2,), rate_hz=2000),
     Case("the same yield, behind the dip", _jet(**_DIP), more_hits_only, hit_probs=_BELOW_HALF),
     Case("the first move to halve it for a moment", _jet(), dip, **_FIRST),
+    Case("the first move to start it off by 30%", _jet(upset_s=(1, 3)), start_off, **_FIRST),
     Case("20% over 4 s, afresh", _jet(sigma=0.2, tau_s=4, afresh=True)),
     Case("the first move to halve it for 3 s", _jet(upset_s=(3, 3)), dip, **_FIRST),
     Case("the first move to roughen a drifting jet", _real(**_LCLS, longest_s=0), roughen_and_slow, **_FIRST),

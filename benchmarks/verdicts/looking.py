@@ -1,7 +1,8 @@
 """When the results of a run of settings are looked at, and how long each has taken to get there.
 
-For the first seconds of a setting, and after a step of the jet, every result is looked at: 20 a second. At other times
-each look waits until the epoch has grown by `LOOK_GROWTH`. `every_look` turns that off.
+For the first seconds in which a verdict can come, and after a step of the jet, every result is looked at: 20 a second.
+At other times each look waits until the epoch has grown by `LOOK_GROWTH`, or has doubled while it is too young for a
+verdict. `every_look` turns that off.
 """
 
 from abc import ABC, abstractmethod
@@ -12,6 +13,7 @@ import numpy as np
 from beamloop.model.entries import Grid
 from beamloop.model.epochs import Epoch
 from beamloop.refine.review import Report
+from beamloop.verdicts.upset import UNSETTLED_S
 from benchmarks.verdicts.jet import Frames, Jet, Setting
 
 TICK_S = 0.05
@@ -45,14 +47,15 @@ class WatchedShift(ABC):
         frames, looked_s = self.jet.frames(setting, round(seconds / TICK_S) * TICK_S), 0.0
         self.steps = frames.steps
         for elapsed_s in self._capture("steady", frames, setting):
-            if self.watching and (self._is_busy(elapsed_s) or elapsed_s > looked_s * (1 + LOOK_GROWTH)):
+            growth = 1.0 if elapsed_s < UNSETTLED_S else LOOK_GROWTH
+            if self.watching and (self._is_busy(elapsed_s) or elapsed_s > looked_s * (1 + growth)):
                 looked_s = elapsed_s
                 yield SETTLE_S + EDGE_S + elapsed_s + PUBLISH_S, self._report(self._epoch.number)
 
     def _is_busy(self, elapsed_s: float) -> bool:
         return (
             self.every_look
-            or elapsed_s < BUSY_S
+            or UNSETTLED_S - TICK_S < elapsed_s < BUSY_S
             or any(0 <= elapsed_s - at_s < BUSY_S for at_s, _ in self.steps)
         )
 
