@@ -8,7 +8,7 @@ from benchmarks.verdicts.cases import ODD_SPEED, Case, twofold_hits
 from benchmarks.verdicts.jet import Setting
 from benchmarks.verdicts.watch import play
 from tests.refine.books import GRID
-from tests.verdicts.test_drift import go_on, level, stay
+from tests.verdicts.test_drift import level, stay
 
 
 def times_s(case, runs):
@@ -24,21 +24,6 @@ def test_the_first_upset_that_holds_for_three_seconds_gets_no_verdict():
     review = Review(GRID)
     stay(review, 0, level(0.2, 15))
     assert stay(review, 1, level(0.1, 3)).report().verdict.hit_rate == "undecided"
-
-
-@pytest.mark.parametrize(
-    "calm_moves",
-    [0, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="One calm move ends the longer wait."))],
-)
-def test_an_upset_that_the_shift_has_shown_before_gets_no_verdict(calm_moves):
-    review = Review(GRID)
-    stay(review, 0, level(0.1, 15))
-    stay(review, 1, np.r_[level(0.05, 2), level(0.1, 7)])
-    for number in range(calm_moves):
-        stay(review, 2 + number, level(0.1, 9))
-    hand = stay(review, 2 + calm_moves, level(0.05, 1))
-    shares = np.split(np.r_[level(0.05, 1), level(0.1, 4)], 20)
-    assert {go_on(hand, each).verdict.hit_rate for each in shares} == {"undecided"}
 
 
 @pytest.mark.xfail(

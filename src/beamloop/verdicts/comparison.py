@@ -123,7 +123,7 @@ def jump(pair: Pair) -> Mapping[str, Estimate]:
         ratios_between(pair.later.start, pair.earlier.end, pair.later.lessons.profile),
         _gap_errors(pair),
     )
-    if pair.later.mean.seconds < pair.earlier.lessons.jet.unsettled_s:
+    if pair.later.mean.seconds < pair.earlier.lessons.reversals.unsettled_s:
         gap = dict.fromkeys(gap, _ANYTHING)
     return {metric: replace(ratio, errors=ratio.errors.plus(gap[metric])) for metric, ratio in ratios.items()}
 

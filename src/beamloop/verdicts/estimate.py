@@ -28,7 +28,7 @@ CHANGE_ODDS, INTERVAL_ODDS = 20.0, 100.0
 # and the twofold look most like a rough jet, so a test that is to be quick for a twofold change lets them wait.
 _ANYWHERE = np.array([(0.3, 0, 0.2), (0.55, 0, 1), (0.15, 0, 4)])
 _AT_THE_EFFECT = np.array(
-    [(0.02, 0, 0.2), (0.02, 0, 1), (0.76, 1, 0.07), (0.09, 1.9, 0.45), (0.08, 3.3, 1), (0.03, 0, 4)]
+    [(0.02, 0, 0.2), (0.02, 0, 1), (0.66, 1, 0.07), (0.11, 1.9, 0.45), (0.16, 3.3, 1), (0.03, 0, 4)]
 )
 # Of the weight of one normal distribution of a mixture. Leaving one out of the alternatives only makes a call harder.
 _NEGLIGIBLE, _NEGLIGIBLE_ELSEWHERE = 1e-6, 1e-3
@@ -138,8 +138,12 @@ class Standard:
         return error > 0 and _excess(error, *normals, self.odds) >= 0
 
     def _limits(self, estimate: Estimate, odds: float) -> Interval:
+        # Limits allow for what is feared by its share of the weight. Only a call must rule out the whole of it.
+        feared = estimate.errors.feared
+        allowed = replace(estimate, errors=replace(estimate.errors, feared=feared / feared.sum()))
+
         def reach(sign: int) -> float:
-            bound, normals = self._normals(estimate, sign, _ANYWHERE)
+            bound, normals = self._normals(allowed, sign, _ANYWHERE)
             return bound + _radius(*normals, max(sign * estimate.errors.mean, 0.0), odds)
 
         centre = estimate.log_value

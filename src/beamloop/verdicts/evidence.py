@@ -21,6 +21,7 @@ from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.moves import Memory, priors, remember
 from beamloop.verdicts.rates import hit_counts
 from beamloop.verdicts.ratios import STANDARDS, ratios_between
+from beamloop.verdicts.reversals import WATCHED_S, Reversals
 from beamloop.verdicts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.study import Levels, Noise, Stretch
 from beamloop.verdicts.upset import SETTLING_S, shapes
@@ -59,6 +60,7 @@ class Lessons:
     profile: Profile = field(default_factory=Profile)
     steps: int = 0
     watched_s: float = 0.0  # The time in which those steps were seen.
+    reversals: Reversals = field(default_factory=Reversals)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -129,20 +131,27 @@ def weigh(
     bounds = [0, *sorted(places), size]
     found = _measure_steps(whole, bounds, {step.place: step for step in steps}, newest, profile)
     start = whole.between(0, bounds[1]).at_start(oldest, may_grow=not found)
-    if stepped_early := len(bounds) > 2 and (bounds[1] - first) * slice_s < SETTLING_S:
+    last, settled = whole.between(bounds[-2], size).at_end(newest), Levels()
+    step_s = (bounds[1] - first) * slice_s if places else math.inf
+    if earlier.reversals.is_wary or earlier.reversals.jumps_to(start):
+        watched = min(end, first + math.ceil(WATCHED_S / slice_s))
+        settled = whole.between((first + 3 * watched) // 4, watched).at_end(oldest)
+    reversals = earlier.reversals.after(start, settled, last, step_s if step_s < WATCHED_S else 0.0)
+    if earlier.reversals.is_wary:
+        start = _reaching_to(start, settled)
+    elif step_s < SETTLING_S:
         start = _reaching_to(start, whole.between(*bounds[1:3]).at_start(oldest, may_grow=False))
     lessons = Lessons(
-        remember(
-            earlier.jet, newest.jet.beliefs, [each.beliefs for each in oldest], stepped_early=stepped_early
-        ),
+        remember(earlier.jet, newest.jet.beliefs, [each.beliefs for each in oldest]),
         newest.index_rate.beliefs.wander,
         newest.resolution.beliefs.wander,
         repeat,
         profile,
         earlier.steps + len(found),
         earlier.watched_s + mean.seconds,
+        reversals,
     )
-    start, last = replace(start, ends_at_step=bool(found)), whole.between(bounds[-2], size).at_end(newest)
+    start = replace(start, ends_at_step=bool(found))
     return Evidence(lessons, mean, start, last, (*found[:1], *found[1:][1 - KEPT_STEPS :]))
 
 

@@ -87,13 +87,17 @@ def _waiting_helps(question: Question) -> bool:
     if not question.is_open:
         return False
     early = later.seconds < EARLY_S and not later.ends_at_step
-    return early or ratio.reducible > WORTH_WAITING * ratio.variance
+    return early or (ratio.reducible > WORTH_WAITING * ratio.variance and not _loss_hides(ratio))
+
+
+def _loss_hides(ratio: Estimate) -> bool:
+    return max(ratio.below.scattered, ratio.above.scattered) > 2 * math.sqrt(ratio.variance)
 
 
 def _cause(question: Question) -> str:
     ratio, earlier, later = question.ratios["yield"], question.earlier, question.later
     before, after = (each.estimates["yield"].variance for each in (earlier, later))
-    if max(ratio.below.scattered, ratio.above.scattered) > 2 * math.sqrt(ratio.variance):
+    if _loss_hides(ratio):
         return "frames went missing that could have been the hits. Find the cause, then make the move again."
     rates = [each.estimates["index_rate"] for each in (earlier, later) if "index_rate" in each.estimates]
     if any(math.exp(it.log_value) < FEW_INDEXED and it.variance > ratio.variance / 4 for it in rates):

@@ -43,7 +43,7 @@ class Errors(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return Errors.of(weights, weights, np.zeros(len(weights)), variances)
 
     def plus(self, other: "Errors") -> "Errors":
-        """For the sum of two independent averages."""
+        """For the sum of two independent averages. What is feared of each is not feared of both at once."""
         return Errors(*_sums(*msgspec.structs.astuple(self), *msgspec.structs.astuple(other)))
 
     def negated(self) -> "Errors":
@@ -118,7 +118,10 @@ def _sums(
         for other in range(len(other_feared)):
             if feared[one] * other_feared[other] > _NEGLIGIBLE:
                 pairs[0, count] = expected[one] * other_expected[other]
-                pairs[1, count] = feared[one] * other_feared[other]
+                pairs[1, count] = (
+                    expected[one] * other_feared[other]
+                    + (feared[one] - expected[one]) * other_expected[other]
+                )
                 pairs[2, count] = centres[one] + other_centres[other]
                 pairs[3, count] = variances[one] + other_variances[other]
                 count += 1

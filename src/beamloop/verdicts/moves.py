@@ -4,7 +4,7 @@ The first swing of a jet that has turned rough looks like a change of its level,
 Only what follows tells them apart, so a call must hold even then. A *fear* is the weight of such a jet, where one that
 stays as it was has 1. Fears do not fade with time: only the slices can allay them.
 
-The constants were chosen together, on the jets of the benchmark: see journal/bugs/5.2-rules-fitted-to-a-deadline.md.
+The constants were chosen together, on the jets of the benchmark: see journal/bugs/5.1-upset-jet-gets-false-verdicts.md.
 """
 
 from collections.abc import Sequence
@@ -14,15 +14,15 @@ from typing import NamedTuple
 import numpy as np
 
 from beamloop.verdicts.mixture import Floats
-from beamloop.verdicts.upset import FEARS, IS_SLOW, SETTLING_S, UNSETTLED_S, USUAL, Upsets
+from beamloop.verdicts.upset import FEARS, USUAL, Upsets
 from beamloop.verdicts.wander import CRYSTALS, JET, SLOW_WANDER_S
 
 ROUGH_SIZE = 0.3  # A rough jet wanders by this much, or by `ROUGHER` times what it did before.
 ROUGHER = 1.6
 # That any jet turns rough at its own pace, and that a calm one turns rough and slow.
-ROUGH_FEAR, SLOW_FEAR = 0.02, 0.11
-# A jet is rarely taken to have both a strong drift and slow trouble from a move, since no stay tells those apart. With
-# a drift or a slow wander of this size, the fear of a rough jet or a slow upset is halved.
+ROUGH_FEAR, SLOW_FEAR = 0.02, 0.1
+# No stay tells a slow upset from a strong drift, so fearing both would silence most verdicts. With a drift or a slow
+# wander of this size the fear of an upset is halved, and `reversals` has to show it over several moves.
 STRONG_DRIFT = 0.16
 CRYSTAL_SHARE = (
     0.1  # A move upsets the indexing rate or the resolution this much less often than the hit rate.
@@ -41,13 +41,8 @@ class Memory(NamedTuple):
     """What the last steady epoch showed of the wander, and what shares of the recent moves did what."""
 
     belief: Floats
-    early_steps: float = 0.0  # Were followed by a step within `SETTLING_S`.
+    spare: float = 0.0  # Checkpoints of 0.3.0 have a number here.
     upsets: Floats = np.zeros(3 * len(FEARS))  # Made each kind: of hit rate, indexing rate and resolution.
-
-    @property
-    def unsettled_s(self) -> float:
-        """How long the next epoch must last to say anything of its level. A step takes a moment to show."""
-        return SETTLING_S + 0.5 if self.early_steps > 0.4 * NEWEST_WEIGHT else UNSETTLED_S
 
 
 class Beliefs(NamedTuple):
@@ -75,15 +70,11 @@ def priors(memory: Memory, index_rate: Floats, resolution: Floats) -> list[Belie
     return _priors(*(each.tobytes() for each in (memory.belief, index_rate, resolution, memory.upsets)))
 
 
-def remember(memory: Memory, jet: Beliefs, at_start: Sequence[Beliefs], *, stepped_early: bool) -> Memory:
+def remember(memory: Memory, jet: Beliefs, at_start: Sequence[Beliefs]) -> Memory:
     """What the next epoch starts from, given the beliefs about the jet at the end and each metric at the start."""
     chances = np.array([each.expected.sum(axis=1) for each in at_start])
     chances = np.maximum(chances - USUAL, 0)  # So that stays which are too short to tell teach nothing.
-    return Memory(
-        jet.wander,
-        EARLIER_WEIGHT * memory.early_steps + NEWEST_WEIGHT * stepped_early,
-        EARLIER_WEIGHT * memory.upsets + NEWEST_WEIGHT * chances.ravel(),
-    )
+    return Memory(jet.wander, upsets=EARLIER_WEIGHT * memory.upsets + NEWEST_WEIGHT * chances.ravel())
 
 
 @lru_cache(maxsize=8)
@@ -91,14 +82,11 @@ def _priors(*packed: bytes) -> list[Beliefs]:
     jet, *crystals, upsets = map(np.frombuffer, packed)
     habits = upsets.reshape(3, -1, 1)
     learned, shape = habits / (1 - habits.sum(axis=1, keepdims=True)), (len(_TO_ROUGH), -1)
-    rough, steady = (_TO_ROUGH.T @ jet.reshape(shape)).ravel(), (jet * _HAS_NO_DRIFT).reshape(shape)
-    feared = ROUGH_FEAR * _TO_ROUGH.T @ steady + SLOW_FEAR * _TO_SLOW.T @ (
-        steady * (_SIZE < ROUGH_SIZE)[:, None]
-    )
-    shares = np.where(IS_SLOW[:, None], _HAS_NO_DRIFT, 1.0)
-    usual, fears = (each[:, None] * shares + learned[0] for each in (USUAL, FEARS))
-    unchanged, feared = JET.after_move(jet), feared.ravel()
-    wary = fears * (unchanged + feared)
+    rough = (_TO_ROUGH.T @ jet.reshape(shape)).ravel()
+    slow = (_TO_SLOW.T @ (jet.reshape(shape) * (_SIZE < ROUGH_SIZE)[:, None])).ravel()
+    unchanged, feared = JET.after_move(jet), ROUGH_FEAR * rough + SLOW_FEAR * slow
+    usual = USUAL[:, None] + learned[0]
+    wary = usual * (unchanged + feared) + (FEARS - USUAL)[:, None] * _HAS_NO_DRIFT * unchanged
     found = [Beliefs(usual * (unchanged + EXPECTED_SHARE * feared), wary, wary + usual * rough)]
     for wander, known in zip(crystals, learned[1:], strict=True):
         weights = (np.r_[1, CRYSTAL_SHARE * USUAL[1:]][:, None] + known) * CRYSTALS.after_move(wander)

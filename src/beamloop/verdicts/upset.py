@@ -14,20 +14,20 @@ from beamloop.verdicts.mixture import Floats
 # Each shape is exp(-(t / time) ** power).
 _TIMES_S, _POWERS = np.array([0.35, 1.0, 3.0, 2.0]), np.array([1, 1, 1, 4])
 # For each kind: its shape, the deviation of its height, and the weights with which it is expected and feared.
+# The slow ones of a moderate height start just like a twofold change, so each is feared about as much as no upset.
 _KINDS = np.array(
     [
         (0, 0.0, 1.0, 1.0),
         (0, 1.2, 0.005, 0.005),
         (1, 0.35, 0.01, 0.01),
         (1, 1.2, 0.015, 0.015),
-        (2, 0.35, 0.005, 0.005),
-        (2, 1.2, 0.005, 0.005),
-        (3, 0.35, 0.002, 0.2),
+        (2, 0.35, 0.005, 1.1),
+        (2, 1.2, 0.005, 0.015),
+        (3, 0.35, 0.002, 1.4),
         (3, 1.2, 0.001, 0.003),
     ]
 )
 SHAPE_OF, USUAL, FEARS = _KINDS[:, 0].astype(np.intp), _KINDS[:, 2], _KINDS[:, 3]
-IS_SLOW = _TIMES_S[SHAPE_OF] > 1
 _VARIANCES = _KINDS[:, 1:2] ** 2
 # For this long a move may do anything to the jet, even stop it. So a shorter epoch says nothing of its level.
 UNSETTLED_S = 1.2
