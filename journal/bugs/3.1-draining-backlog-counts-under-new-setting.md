@@ -15,3 +15,8 @@ A fourth failed on the case itself. After a restart the backlog was of unknown a
 **Test.** `tests/adapters/test_dectris_lateness.py`.
 
 **Cost.** A series' first counts come after 0.8 s. After a backlog of unknown depth, results are stale for 3 s more. `Series` has a new field. A drain of under 2.5% of the frame rate (1% after a backlog that was seen) still passes for punctual: see 3.18.
+
+**Seen once more.** On a busy machine the case's `--burst` put 529 frames under the wrong setting in one run of five. More images were waiting than its link should
+have left, so that link had most likely slowed to the frame rate for 3 s, which is the gap of 3.18. That run's arrivals were not recorded. Never believing
+the pace of a series that follows a backlog was rejected: after a mere pause of the gateway, the whole next series would be stale. A stream with
+`series_date` carries the backlog's lateness over to that series (N51).
