@@ -33,6 +33,7 @@ class Recorder:
         self.on_result: Callable[[Result], None] = lambda result: None
         self._apis, self._now_s, self._journal = apis, now_s, journal
         self._clock = StreamClock(0.0)
+        self._stale_at_s = math.inf
         self._timer: asyncio.TimerHandle | None = None
 
     async def run(self, random: Random, mean_life_s: float = 0.0) -> None:
@@ -64,18 +65,22 @@ class Recorder:
                         return
 
     def _hold(self, result: Result, now_s: float) -> None:
+        if now_s > self._stale_at_s:
+            self._expire()
         self.held = result
         self._journal.write("results", Seen(self.name, now_s, result))
         self.on_result(result)
         if self._timer:
             self._timer.cancel()
+        self._stale_at_s = math.inf
         if not result.edge.stale:
-            fresh_for_s = STALE_AFTER_S - result.edge.age_s
-            self._timer = asyncio.get_running_loop().call_later(fresh_for_s, self._expire, result, now_s)
+            self._stale_at_s = now_s + (fresh_for_s := STALE_AFTER_S - result.edge.age_s)
+            self._timer = asyncio.get_running_loop().call_later(fresh_for_s, self._expire)
 
-    def _expire(self, result: Result, held_s: float) -> None:
-        now_s = self._now_s()
-        self._hold(aged(result, max(now_s - held_s, STALE_AFTER_S - result.edge.age_s + 0.001)), now_s)
+    def _expire(self) -> None:
+        """A client works out the age whenever it is asked. So the turn has its own time, however late this runs."""
+        if self.held:
+            self._hold(aged(self.held, STALE_AFTER_S - self.held.edge.age_s + 0.001), self._stale_at_s)
 
 
 class Historian:
