@@ -117,17 +117,3 @@ def test_nodes_that_are_wrongly_said_to_be_off_acknowledge_nothing():
 
     site.world.run(story())
     assert not site.saved_at
-
-
-@pytest.mark.xfail(strict=True, reason="Only the running experiment is drained.")
-def test_the_earlier_experiments_of_a_retired_node_are_on_two_others():
-    site = ChangingSite()
-
-    async def story():
-        await site.start()
-        members = [site.world.hosts[node.name].membership.members for node in site.edges]
-        members[0].earlier_experiments = members[1].earlier_experiments = ("last-team",)
-        await site.change(RetireNode("edge0", keep_disk=True))
-        return [it.earlier_experiments for it in members[1:]]
-
-    assert site.world.run(story()) == [("last-team",)] * 2

@@ -16,6 +16,7 @@ from typing import NoReturn
 from beamloop.archive.shares import fetches_for, share_of
 from beamloop.archive.window import Window
 from beamloop.config.cluster import Cluster, Node, machine_of
+from beamloop.control.members.earlier import HandOver, OpenEarlier
 from beamloop.control.members.protocol import hear_members
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.model.records import BatchId
@@ -52,6 +53,10 @@ RESTORE_WITHOUT_ALL_S = 10.0
 MAX_UNSAVED_BYTES = 256 << 20  # Pulled and not yet synced twice. Beyond it, nothing more is asked for.
 
 
+class OpenEarlierArchive(OpenEarlier, frozen=True):
+    """The centre's secret is enough for this one, which only archive nodes answer."""
+
+
 @dataclass(eq=False, slots=True)
 class _Source:
     """An edge node. Pixels have a connection of their own."""
@@ -68,6 +73,7 @@ class Archive:
         self._host = host
         self._name = node.name
         self.storage = Storage(host, node, cluster.nodes("archive"))
+        self.hand_over = HandOver(host, node, self.storage, OpenEarlierArchive)
         self._members = host.membership.members
         self._edges = ByNode(
             self._members,
@@ -90,6 +96,7 @@ class Archive:
             await self.storage.opened.wait()
             tasks.create_task(self._edges.run_each(self._serve))
             tasks.create_task(keep_trying(self._restore))
+            tasks.create_task(self.hand_over.run())
             await self._probe_forever(tasks)
 
     @property
@@ -307,5 +314,5 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
         )
     archive = Archive(host, cluster, node)
     answer_health(archive.storage.router, archive.health)
-    hear_members(archive.storage.router, host, archive.storage.log)
+    hear_members(archive.storage.router, host, archive.storage.log, handed_over=archive.hand_over.progress)
     await archive.run()

@@ -59,7 +59,7 @@ def retire(
         bool, typer.Option("--one-rack", help="Accept that the nodes that stay are all in one rack.")
     ] = False,
     keep_disk: Annotated[
-        bool, typer.Option("--keep-disk", help="Accept that earlier experiments stay on its disk.")
+        bool, typer.Option("--keep-disk", help="Leave earlier experiments on its disk, and do not copy them.")
     ] = False,
     wait: Wait = True,
 ) -> None:
@@ -80,8 +80,7 @@ def retire(
         print(f"Leave {name} as it is until `beamloop status` says that it is retired.")
     if begun.earlier_experiments:
         print(
-            f"Keep its disk: it also has records of {', '.join(begun.earlier_experiments)}, which were not moved. "
-            "docs/operating.md says how to move them."
+            f"Keep its disk: it also has records of {', '.join(begun.earlier_experiments)}, which were not copied."
         )
 
 

@@ -28,6 +28,8 @@ def node(
     from beamloop.config.cluster import REMOTE_ROLES, Node
     from beamloop.config.file import read_cluster
     from beamloop.config.members import Stage
+    from beamloop.control.members.earlier_folders import RealEarlierFolders
+    from beamloop.deploy.experiments import KEPT_FILE, chosen_cluster
     from beamloop.deploy.joining import as_member, found_if_alone
     from beamloop.deploy.logs import starts_of
     from beamloop.deploy.members import earlier_experiments, present_members
@@ -57,6 +59,10 @@ def node(
     host = host_in(everyone, chosen.name, chosen.role in REMOTE_ROLES)
     host.membership.members.learn(known)
     host.membership.members.earlier_experiments = earlier_experiments(cluster, chosen.name)
+    if not log_only:
+        host.membership.members.earlier_folders = RealEarlierFolders(
+            cluster, chosen.name, partial(chosen_cluster, cluster_file), KEPT_FILE
+        )
     run = reader_of(cluster, chosen.role) if log_only else program_of(chosen.role)
     starts = starts_of(cluster, chosen.name) if chosen in everyone.node else None
     folder = None if role == "worker" else host.folder

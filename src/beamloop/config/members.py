@@ -34,9 +34,7 @@ class Member(msgspec.Struct, frozen=True):
     node: Node
     stage: Stage
     turn: int = 0  # Rises each time that the node is added, so one that has left can come back.
-    earlier_experiments: tuple[
-        str, ...
-    ] = ()  # Whose records lay on it too when it began to leave. They stay.
+    earlier_experiments: tuple[str, ...] = ()  # Whose records stay on it when it leaves.
     # It was silent when it began to leave, and nobody has said that its power is off. It may not know that it has left.
     may_run: bool = False
     undrained: bool = False  # It was retired as dead, so its disk may hold what no other does.

@@ -4,9 +4,10 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from beamloop.config.cluster import DEFAULT_EXPERIMENT, EXPERIMENTS_FOLDER, Cluster, Node
+from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import MemberList, Stage
 from beamloop.control.members.client import discover
+from beamloop.control.members.earlier_folders import folders_of_earlier
 from beamloop.net.access import folder_of, host_in
 from beamloop.net.stamps import files_in
 
@@ -38,14 +39,7 @@ def to_run(cluster: Cluster, known: MemberList) -> Cluster:
 
 def earlier_experiments(cluster: Cluster, name: str) -> tuple[str, ...]:
     """The others in which this node has stored something on this machine."""
-    data = cluster.path(cluster.data)
-    folders = {it: data / EXPERIMENTS_FOLDER / it for it in sorted(files_in(data / EXPERIMENTS_FOLDER))}
-    folders[DEFAULT_EXPERIMENT] = data
-    return tuple(
-        experiment
-        for experiment, folder in folders.items()
-        if experiment != cluster.experiment and _has_batches(folder / name)
-    )
+    return tuple(it for it, folder in folders_of_earlier(cluster, name).items() if _has_batches(folder))
 
 
 def _has_batches(folder: Path) -> bool:

@@ -15,6 +15,7 @@ from typing import NoReturn
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import MemberList
 from beamloop.control.keeping import Keeper
+from beamloop.control.members.earlier import HandOver
 from beamloop.control.members.protocol import hear_members
 from beamloop.control.reduction import LoadReduction, StoreSetup
 from beamloop.edge.blocks import Reduces
@@ -270,11 +271,13 @@ async def run(
     storage.router.call(AskSetupFile, setups.answer_file)
     digest = partial(reduce_packet, live, threading.Semaphore(node.threads))
     Keeper(host, storage.router)
-    hear_members(storage.router, host, storage.log, lambda: edge.listening)
+    hand_over = HandOver(host, node, storage)
+    hear_members(storage.router, host, storage.log, lambda: edge.listening, hand_over.progress)
     async with asyncio.TaskGroup() as tasks:
         # It serves its log, and takes second copies, while the reducer is still being prepared.
         tasks.create_task(storage.run())
         tasks.create_task(live.run())
+        tasks.create_task(hand_over.run())
         await live.started.wait()
         async with host.listen(node.second_address, edge.serve, digest=digest):
             edge.listening = True

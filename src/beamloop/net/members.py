@@ -2,12 +2,37 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine, ItemsView, Iterator, Mapping, Sequence, ValuesView
-from typing import Any, NoReturn, TypeVar
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn, Protocol, TypeVar
 
-from beamloop.config.cluster import Node
+from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import MemberList, Stage
 
+if TYPE_CHECKING:
+    from beamloop.net.host import Host
+
 T = TypeVar("T")
+
+
+class Opened(NamedTuple):
+    """An earlier experiment, as one node sees it."""
+
+    host: "Host"  # With the node's folder of it, its identity and its members. It makes no connection.
+    cluster: Cluster
+    cluster_file: str  # The text that it last ran with. Empty if that was not kept.
+
+
+class EarlierFolders(Protocol):
+    """A node's folders of the experiments that do not run. Every call blocks."""
+
+    def names(self) -> list[str]: ...
+
+    def open(self, name: str) -> Opened: ...
+
+    def join(self, name: str, identity: str, cluster_file: str, members: MemberList) -> None:
+        """Make the folder if there is none, and `learn`."""
+
+    def learn(self, name: str, members: MemberList) -> None:
+        """Sync changes to that experiment's nodes, if this one has a folder of it."""
 
 
 class Members:
@@ -17,6 +42,7 @@ class Members:
         self.known = MemberList()  # Replaced at each change, so `is` tells whether there was one.
         self.saved = MemberList()  # What is synced in the node's folder.
         self.earlier_experiments: tuple[str, ...] = ()  # Those of which this node has a folder too.
+        self.earlier_folders: EarlierFolders | None = None
         self._waiting: list[asyncio.Future[None]] = []
 
     def learn(self, heard: MemberList | None) -> None:

@@ -23,6 +23,11 @@ def decode_members(data: bytes) -> MemberList:
     return msgspec.json.decode(text, type=MemberList) if checksum == _checksum(text) else MemberList()
 
 
+def encode_members(members: MemberList) -> bytes:
+    text = msgspec.json.encode(members)
+    return b"%s %s" % (_checksum(text), text)
+
+
 def members_in(folders: Iterable[Path]) -> MemberList:
     known = MemberList()
     for folder in folders:
@@ -36,9 +41,8 @@ async def keep_members_saved(host: Host) -> NoReturn:
     members = host.membership.members
     while True:
         if (known := members.known) != members.saved:
-            text = msgspec.json.encode(known)
             try:
-                await host.offload(host.disk.replace, FILE, b"%s %s" % (_checksum(text), text))
+                await host.offload(host.disk.replace, FILE, encode_members(known))
             except OSError:
                 await asyncio.sleep(RETRY_S)
                 continue

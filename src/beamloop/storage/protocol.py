@@ -154,3 +154,21 @@ class Holdings(Message, frozen=True):
     device: str = ""  # Names its file system among those of its machine.
     unreached: tuple[str, ...] = ()  # Of an archive node: the edge nodes that do not answer it.
     copied_per_s: float = 0.0  # The bytes of its second copies that partners have lately confirmed.
+
+
+class EarlierHeld(Message, frozen=True):
+    """What a node holds of an earlier experiment. This and the next two belong to a session of `OpenEarlier`."""
+
+    batches: BatchSet
+    whole: BatchSet
+    free_bytes: int
+
+
+class EarlierBatches(Message, frozen=True):
+    """The payload is batches, back to back."""
+
+
+class EarlierTaken(Message, frozen=True):
+    """They are synced."""
+
+    free_bytes: int

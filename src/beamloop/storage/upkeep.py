@@ -66,7 +66,7 @@ class Upkeep:
     async def run(self) -> NoReturn:
         chores = {
             "Checking the disk": self._check_disk,
-            "Sealing full segments": self._seal,
+            "Sealing full segments": self.seal,
             "Writing parity": self._guard_open,
             "Trimming archived pixels": self._trim,
             "Rewriting damaged segments": self._renew,
@@ -113,7 +113,7 @@ class Upkeep:
             await self._host.offload(disk.read, PROBE_NAME)
             log.disk_error = ""
 
-    async def _seal(self) -> None:
+    async def seal(self) -> None:
         for segment in self._closed():
             if segment.parity:
                 await self._host.offload(files.write_parity, self._host.disk, segment.name, segment.parity)
@@ -157,7 +157,7 @@ class Upkeep:
                 return
             self.trimmed_bytes += sum(segment.pixel_bytes for segment in group)
             await self._check_disk()
-            await self._seal()
+            await self.seal()
 
     async def _renew(self) -> None:
         """After a failed sync, the page cache can show a later process bytes that never reached the disk."""

@@ -6,7 +6,8 @@ import msgspec
 
 from beamloop.config.cluster import Node
 from beamloop.config.members import Member, MemberList
-from beamloop.net.calls import Router
+from beamloop.errors import Refused
+from beamloop.net.calls import Done, Router
 from beamloop.net.host import Host
 from beamloop.net.wire import Message
 from beamloop.storage.log import Log
@@ -21,7 +22,7 @@ class RetireNode(Message, frozen=True):
     dead: bool = False
     powered_off: bool = False  # The operator's word.
     one_rack: bool = False  # The operator accepts that all that stay are in one.
-    keep_disk: bool = False  # The operator knows that earlier experiments stay on it.
+    keep_disk: bool = False  # Earlier experiments stay on it, and are not handed over.
 
 
 class ChangeBegun(Message, frozen=True):
@@ -38,6 +39,12 @@ class TellMembers(Message, frozen=True):
     members: MemberList
 
 
+class TellEarlier(Message, frozen=True):
+    """The lists of earlier experiments, by name. `Done` says that they are synced."""
+
+    changes: dict[str, MemberList]
+
+
 class AskMembers(Message, frozen=True):
     """For an archive node. It cannot tell the hutch from the centre, so it learns only from the edge nodes."""
 
@@ -50,6 +57,13 @@ class Room(msgspec.Struct, frozen=True):
     device: str = ""  # Nodes of one machine that give the same share their free space.
 
 
+class HandedOver(msgspec.Struct, frozen=True):
+    """How far a node that leaves has come with its earlier experiments."""
+
+    waits_for: str = ""  # Empty once it is done.
+    changes: dict[str, MemberList] = {}  # Then their lists, without it.
+
+
 class MembersTold(Message, frozen=True):
     name: str
     known: MemberList
@@ -59,10 +73,15 @@ class MembersTold(Message, frozen=True):
     earlier_experiments: tuple[str, ...] = ()
     listening: bool = True  # On every port that it needs.
     hung: bool = False  # Its disk is, so it can neither take a batch nor give one.
+    handed_over: HandedOver = msgspec.field(default_factory=HandedOver)
 
 
 def hear_members(
-    router: Router, host: Host, log: Log | None = None, listening: Callable[[], bool] = lambda: True
+    router: Router,
+    host: Host,
+    log: Log | None = None,
+    listening: Callable[[], bool] = lambda: True,
+    handed_over: Callable[[], HandedOver] = HandedOver,
 ) -> None:
     members = host.membership.members
 
@@ -79,10 +98,21 @@ def hear_members(
             members.earlier_experiments,
             listening(),
             hung,
+            handed_over(),
         )
+
+    async def save(request: TellEarlier, _: memoryview) -> Done:
+        for name, changed in request.changes.items():
+            try:
+                if members.earlier_folders:
+                    await host.offload(members.earlier_folders.learn, name, changed)
+            except OSError as error:
+                raise Refused(f"Its disk fails: {error}") from None
+        return Done()
 
     router.call(TellMembers, answer)
     router.call(AskMembers, answer)
+    router.call(TellEarlier, save)
 
 
 def _room_of(log: Log) -> Room:

@@ -72,6 +72,16 @@ def added(cluster: Cluster, known: MemberList, node: Node) -> Member:
     return Member(node, Stage.JOINING if stage.is_leaving else Stage.INVITED, turn, in_place_of=listed)
 
 
+def with_taker(earlier: Cluster, known: MemberList, node: Node) -> MemberList:
+    """The list of an earlier experiment, with a node of the running one. Raises if another had its name or ports."""
+    same = (
+        it.name == node.name and it.role == node.role and it.address == node.address for it in earlier.node
+    )
+    if any(same) and known.stage(node.name) == Stage.ACTIVE:
+        return known
+    return known.merged([replace(added(earlier, known, node), stage=Stage.ACTIVE)])
+
+
 def _port(address: str) -> tuple[str, int]:
     host, port = split_address(address)
     return "127.0.0.1" if host.lower() == "localhost" else host.lower(), port
@@ -84,8 +94,12 @@ def retired(cluster: Cluster, known: MemberList, request: RetireNode, answers: A
     if node.role not in ROLES:
         raise InputError(f"Only edge and archive nodes can be retired this way, and {name} is a {node.role}.")
     entry = known.entry(name) or Member(node, Stage.ACTIVE)
-    if name in answers and entry.stage <= Stage.ACTIVE:
-        entry = replace(entry, earlier_experiments=answers[name].earlier_experiments)
+    kept = request.keep_disk or dead or entry.stage == Stage.INVITED
+    if kept and name in answers and entry.stage <= Stage.DRAINING and not entry.earlier_experiments:
+        earlier = answers[name].earlier_experiments
+        # Within one stage, only a later turn outranks an entry.
+        turn = entry.turn + bool(earlier and entry.stage == Stage.DRAINING)
+        entry = replace(entry, earlier_experiments=earlier, turn=turn)
     if entry.stage == Stage.INVITED:
         return replace(entry, stage=Stage.RETIRED)
     if entry.stage > Stage.DRAINING or (entry.stage == Stage.DRAINING and not dead):
@@ -114,11 +128,6 @@ def retired(cluster: Cluster, known: MemberList, request: RetireNode, answers: A
             )
         return replace(entry, stage=Stage.DEAD, may_run=may_run, undrained=True)
     _check_room(tier, staying, answers)
-    if entry.earlier_experiments and not request.keep_disk:
-        raise Refused(
-            f"{name} also holds a copy of {', '.join(entry.earlier_experiments)}, and only the running experiment is "
-            "drained. Move or delete those first, as docs/operating.md says, or give --keep-disk."
-        )
     racks = racks_of(tier, {name: told.room.device for name, told in answers.items() if told.room})
     if not request.one_rack and len(left := {racks[it] for it in staying}) == 1 and left != {racks[name]}:
         raise Refused(

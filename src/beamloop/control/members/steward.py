@@ -22,13 +22,15 @@ from beamloop.control.members.protocol import (
     AddNode,
     AskMembers,
     ChangeBegun,
+    HandedOver,
     MembersTold,
     RetireNode,
+    TellEarlier,
     TellMembers,
 )
 from beamloop.control.store import open_store
 from beamloop.errors import BeamloopError, Refused
-from beamloop.net.calls import Caller, Router
+from beamloop.net.calls import Caller, Done, Router
 from beamloop.net.health import Progress
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
@@ -40,7 +42,7 @@ log = logging.getLogger(__name__)
 MEMBERS_KEY = "members"
 STEP_EVERY_S = 0.3
 IDLE_EVERY_S = 3.0
-ANSWER_WITHIN_S = 1.5
+ANSWER_WITHIN_S, SAVE_WITHIN_S = 1.5, 10.0
 _TOLD_ROLES = ("edge", "archive", "ledger", "agent")
 
 
@@ -149,7 +151,27 @@ class Steward:
                 )
         elif told and told.writing:
             return Progress("its last writes")
-        return await self._draining(entry, known)
+        if (progress := await self._draining(entry, known)).waits_for:
+            return progress
+        if entry.stage == Stage.DEAD or entry.earlier_experiments:
+            return Progress()
+        return await self._earlier_handed_over(answers[node.name].handed_over, known)
+
+    async def _earlier_handed_over(self, handed: HandedOver, known: MemberList) -> Progress:
+        """Whoever reads an earlier experiment learns its nodes from its own machine, and from its edge nodes."""
+        if handed.waits_for or not handed.changes:
+            return Progress(handed.waits_for)
+
+        async def saved_by(node: Node) -> bool:
+            with suppress(BeamloopError):
+                await self._caller(node).call(TellEarlier(handed.changes), Done, timeout_s=SAVE_WITHIN_S)
+                return True
+            return known.stage(node.name) != Stage.ACTIVE or node.role != "edge"
+
+        nodes = [it for it in known.applied_to(self._cluster).node if it.role in ("edge", "ledger", "agent")]
+        saved = await asyncio.gather(*map(saved_by, nodes))
+        unsaved = ", ".join(node.name for node, done in zip(nodes, saved, strict=True) if not done)
+        return Progress(unsaved and f"{unsaved} to save the change to the earlier experiments")
 
     async def _draining(self, entry: Member, known: MemberList) -> Progress:
         name, tier = entry.node.name, known.applied_to(self._cluster).nodes(entry.node.role)

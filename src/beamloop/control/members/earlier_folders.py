@@ -1,0 +1,69 @@
+"""A node's folders of the experiments that do not run, for handing them over when a node is retired."""
+
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from beamloop.config.cluster import DEFAULT_EXPERIMENT, EXPERIMENTS_FOLDER, Cluster
+from beamloop.config.members import MemberList
+from beamloop.errors import Refused
+from beamloop.net.access import experiments_here, folder_of, host_in, members_here
+from beamloop.net.disk import FolderDisk
+from beamloop.net.members import Opened
+from beamloop.net.members_file import FILE, encode_members
+from beamloop.net.stamps import STAMP_SUFFIX, experiments_of, files_in
+
+
+def folders_of_earlier(cluster: Cluster, name: str) -> dict[str, Path]:
+    """Where this node's folder would lie in each other experiment of this machine."""
+    data = cluster.path(cluster.data)
+    folders = {it: data / EXPERIMENTS_FOLDER / it for it in sorted(files_in(data / EXPERIMENTS_FOLDER))}
+    folders[DEFAULT_EXPERIMENT] = data
+    return {it: folder / name for it, folder in folders.items() if it != cluster.experiment}
+
+
+class RealEarlierFolders:
+    """See `EarlierFolders`."""
+
+    def __init__(
+        self, running: Cluster, node: str, as_it_ran: Callable[[str], Cluster], kept_file: str
+    ) -> None:
+        """`as_it_ran` gives an experiment's cluster, from the file in its folder that `kept_file` names."""
+        self._running, self._node, self._as_it_ran, self._kept_file = running, node, as_it_ran, kept_file
+        self._writing = threading.RLock()
+
+    def names(self) -> list[str]:
+        folders = folders_of_earlier(self._running, self._node)
+        used = experiments_of(folders.values(), "")
+        return [name for name, folder in folders.items() if folder in used]
+
+    def open(self, name: str) -> Opened:
+        cluster, text = self._cluster(name), ""
+        with suppress(FileNotFoundError):
+            text = (cluster.experiment_folder / self._kept_file).read_text("utf-8")
+        return Opened(host_in(cluster, self._node), cluster, text)
+
+    def join(self, name: str, identity: str, cluster_file: str, members: MemberList) -> None:
+        with self._writing:
+            cluster = self._cluster(name)
+            if Path(identity).name != identity or {*experiments_here(cluster).values()} - {identity}:
+                raise Refused(f"{cluster.experiment_folder} belongs to another experiment of that name.")
+            if cluster_file and not (cluster.experiment_folder / self._kept_file).exists():
+                FolderDisk(cluster.experiment_folder).replace(self._kept_file, cluster_file.encode())
+            FolderDisk(folder_of(cluster, self._node)).replace(identity + STAMP_SUFFIX)
+            self.learn(name, members)
+
+    def learn(self, name: str, members: MemberList) -> None:
+        with self._writing:
+            if name in self.names():
+                cluster = self._cluster(name)
+                known = members_here(cluster).merged(members.entries)
+                FolderDisk(folder_of(cluster, self._node)).replace(FILE, encode_members(known))
+
+    def _cluster(self, name: str) -> Cluster:
+        if replace(self._running, experiment=name) == self._running:  # That also checks the name.
+            raise Refused(f"The experiment {name} is running.")
+        return self._as_it_ran(name)

@@ -1,0 +1,142 @@
+"""A retired node's part of an earlier experiment, in real folders, with the nodes in virtual time."""
+
+import asyncio
+import shutil
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from beamloop.config.file import write_cluster
+from beamloop.config.members import Stage
+from beamloop.control import keeping
+from beamloop.control.members.client import begin
+from beamloop.control.members.earlier_folders import RealEarlierFolders
+from beamloop.control.members.protocol import RetireNode
+from beamloop.deploy.experiments import KEPT_FILE, chosen_cluster
+from beamloop.deploy.members import earlier_experiments
+from beamloop.net.disk import FolderDisk
+from beamloop.net.real import RealHost
+from beamloop.storage.offline import read_folder
+from tests.members.test_changes import ChangingSite, node_of
+
+
+def write_whole(cluster, path):
+    """With the roles that a file must have, and that do not run here."""
+    write_cluster(replace(cluster, node=(*cluster.node, *map(node_of, ("ledger0", "api0", "broker0")))), path)
+
+
+class SecondBeamTime(ChangingSite):
+    """Each node has a machine of its own, on which the folders of `first`, the earlier site, lie."""
+
+    def __init__(self, root, monkeypatch, **keywords):
+        async def at_once(_, function, *arguments):
+            return function(*arguments)
+
+        monkeypatch.setattr(RealHost, "offload", at_once)
+        first = ChangingSite(**(keywords := {"archives": 2} | keywords))
+
+        async def story():
+            await first.start()
+            await first.beam(2)
+            await asyncio.sleep(3)
+
+        first.world.run(story())
+        super().__init__(**keywords)
+        self.root, self.frames = root, set(first.saved_at)
+        self.cluster = replace(self.cluster, experiment="second")
+        for node in first.cluster.node:
+            disk = FolderDisk(self.folder(node.name))
+            for name, data in {**first.world.disks[node.name].snapshot(), "first-1.experiment": b""}.items():
+                disk.replace(name, data)
+            write_whole(replace(first.cluster, experiment="first"), disk.folder.parent / KEPT_FILE)
+
+    def folder(self, name):
+        return self.root / name / "data/experiments/first" / name
+
+    def copies_of_the_first(self, *names):
+        held = [
+            {frame for it in read_folder(self.folder(name)) if it.whole for frame in it.records.rows["frame"]}
+            for name in names
+        ]
+        return min(sum(frame in frames for frames in held) for frame in self.frames)
+
+    def nodes_of_the_first(self, seen_from, role):
+        return [it.name for it in chosen_cluster(self.root / seen_from / "cluster.toml", "first").nodes(role)]
+
+    async def _run(self, node, host):
+        (machine := self.root / node.name).mkdir(exist_ok=True)
+        write_whole(self.cluster, machine / "cluster.toml")
+        cluster, members = replace(self.cluster, folder=str(machine)), host.membership.members
+        as_it_ran = partial(chosen_cluster, machine / "cluster.toml")
+        members.earlier_folders = RealEarlierFolders(cluster, node.name, as_it_ran, KEPT_FILE)
+        members.earlier_experiments = earlier_experiments(cluster, node.name)
+        await super()._run(node, host)
+
+
+@pytest.mark.parametrize("role", ["edge", "archive"])
+def test_the_earlier_experiments_of_a_retired_node_are_on_two_others(tmp_path, monkeypatch, role):
+    site = SecondBeamTime(tmp_path, monkeypatch, archives=3)
+    leaving, *staying = (f"{role}{n}" for n in range(3))
+    assert site.copies_of_the_first(*staying) == 1
+
+    async def story():
+        await site.start()
+        async with site.under_load():
+            await site.retire(leaving)
+
+    site.world.run(story())
+    assert site.copies_of_the_first(*staying) == 2
+    assert site.nodes_of_the_first("edge1", role) == site.nodes_of_the_first("agent0", role) == staying
+
+
+def test_an_earlier_experiment_outlasts_the_replacement_of_all_its_edge_nodes_at_once(tmp_path, monkeypatch):
+    site = SecondBeamTime(tmp_path, monkeypatch, edges=2)
+    (site.folder("edge0") / keeping.FILE).write_bytes(b"its watermark\n")
+
+    async def story():
+        await site.start()
+        await site.add("edge2")
+        await site.add("edge3")
+        await asyncio.gather(site.retire("edge0"), site.retire("edge1"))
+
+    site.world.run(story())
+    assert site.copies_of_the_first("edge2", "edge3") == 2
+    assert site.nodes_of_the_first("edge2", "edge") == site.nodes_of_the_first("agent0", "edge")
+    assert site.nodes_of_the_first("edge2", "edge") == ["edge2", "edge3"]
+    assert (site.folder("edge3") / keeping.FILE).read_bytes().count(b"its watermark") == 1
+
+
+def test_the_copies_go_to_two_racks(tmp_path, monkeypatch):
+    site = SecondBeamTime(tmp_path, monkeypatch, edges=4, racks="AABB")
+
+    async def story():
+        await site.start()
+        await site.retire("edge0")
+
+    site.world.run(story())
+    assert site.copies_of_the_first("edge1") == 1 <= site.copies_of_the_first("edge2", "edge3")
+
+
+@pytest.mark.parametrize("trouble", ["no room", "another experiment of that name"])
+def test_a_node_is_not_retired_while_that_cannot_be_done_unless_its_disk_is_kept(
+    tmp_path, monkeypatch, trouble
+):
+    site = SecondBeamTime(tmp_path, monkeypatch)
+    if trouble == "no room":
+        monkeypatch.setattr(FolderDisk, "free_bytes", lambda _: 1000)
+    else:
+        shutil.move(site.folder("edge1") / "first-1.experiment", site.folder("edge1") / "first-2.experiment")
+
+    async def story():
+        await site.start()
+        operator = site.world.host("operator")
+        await begin(operator, site.cluster, RetireNode("edge0"))
+        await asyncio.sleep(20)
+        assert "--keep-disk" in site.stewards["agent0"].progress["edge0"].waits_for
+        await site.change(RetireNode("edge0", keep_disk=True))
+        return await begin(operator, site.cluster, RetireNode("edge0"))
+
+    begun = site.world.run(story())
+    assert (begun.entry.stage, begun.earlier_experiments) == (Stage.RETIRED, ("first",))
+    assert site.nodes_of_the_first("edge2", "edge") == ["edge0", "edge1", "edge2"]
