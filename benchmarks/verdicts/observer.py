@@ -14,7 +14,7 @@ from scipy.stats import multivariate_normal
 from benchmarks.verdicts.cases import Case
 from benchmarks.verdicts.looking import EDGE_S, PUBLISH_S, SETTLE_S
 
-BIN_S, BEFORE_S, GAP_S, DRAWS, RISK = 0.1, 15.0, 0.4, 10_000, 0.05
+BIN_S, GAP_S, DRAWS, RISK = 0.1, 0.4, 10_000, 0.05
 CALM, DRIFTING = (0.1, 0.5), (0.38, 18.0)  # A wander's size and its time.
 
 
@@ -23,6 +23,7 @@ class Question(NamedTuple):
     jet: tuple[float, float]
     upset: Callable[[np.ndarray], np.ndarray] = np.zeros_like  # Of the time since the move.
     swings: tuple[float, float] = (0.0, 1.0)  # A wander that the move adds.
+    before_s: float = 15.0
 
 
 QUESTIONS = [
@@ -33,13 +34,17 @@ QUESTIONS = [
     Question("halved, back over 10 s", CALM, lambda t: np.log(0.5) * np.exp(-t / 10)),
     Question("on 38% over 18 s, halved, back over 3 s", DRIFTING, lambda t: np.log(0.5) * np.exp(-t / 3)),
     Question("on 38% over 18 s, 30% over 3 s added", DRIFTING, swings=(0.3, 3.0)),
+    # Over a bin, 97% over 26 ms is like independent swings of 60%.
+    Question(
+        "bursty, halved, back over 3 s", (0.6, 0.01), lambda t: np.log(0.5) * np.exp(-t / 3), before_s=3.0
+    ),
 ]
 
 
 def share_called(question: Question, by_s: float, random: np.random.Generator) -> float:
     """Of twofold changes at 10 kHz, over the benchmark's hit rates, `by_s` after the setting settled."""
     seen_s = by_s - SETTLE_S - EDGE_S - PUBLISH_S
-    times_s = np.r_[np.arange(-BEFORE_S, 0, BIN_S) - GAP_S, np.arange(0, seen_s, BIN_S)] + BIN_S / 2
+    times_s = np.r_[np.arange(-question.before_s, 0, BIN_S) - GAP_S, np.arange(0, seen_s, BIN_S)] + BIN_S / 2
     after, apart_s = times_s > 0, abs(times_s[:, None] - times_s)
     jet, swings = (size**2 * np.exp(-apart_s / time_s) for size, time_s in (question.jet, question.swings))
     harmless, changed = [], []

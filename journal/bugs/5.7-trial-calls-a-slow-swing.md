@@ -9,7 +9,7 @@ swing looks calm for the length of a trial.
 
 **Fix.** The interval takes in every mean about which the pairs' ratios may only be swinging, by 30% over 3 or 30 s,
 until they are 15 times likelier otherwise. In virtual time 2.5% of 200 such trials at 700 Hz were called. The case on
-real processes was not run again.
+real processes gave 1 of 20.
 
 **Test.** `tests/verdicts/test_alternation.py::test_a_setting_that_swings_slowly_about_the_same_mean_is_not_called`.
 
@@ -17,3 +17,6 @@ real processes was not run again.
 expected failure.
 
 **What failed.** Odds of 6.5 gave 12% false, and odds of 10 gave 5.5%.
+
+An observer who knows the one swing and the one change, and looks once at 20 s, calls 82% of changes of a fifth at 4%
+false, in a normal model of the pairs. So the target of 20 s is not shown to be out of reach. Nothing more was tried.
