@@ -34,3 +34,7 @@ so neither has slack. These were tried on the recorded looks, or in sweeps:
 
 Not tried: centring each jet's error on its own filter's level, which should tell a rough jet from a calm one a little
 sooner.
+
+Yield follows a twofold change of the indexing rate late, since it must rule out an upset that hides a rise of the hits.
+Without those fears, once a factor has been called, 29 of 30 were called within 2 s, for 16. But twice the hits at the
+same yield, behind a first dip of 3 s, then got a false verdict on yield 24 times of 40, for 2. So the fears stay.
