@@ -4,8 +4,7 @@ import itertools
 from collections import defaultdict
 
 from audit.check_commands import accepted_changes, accepted_commands, readable_at, retunes, stops
-from audit.check_results import armings_by_run
-from audit.check_storage import frames_in
+from audit.runs import armings_by_run, frames_in
 from audit.site import COUNTER_LAG_S, MANUAL, MASK, MOTORS, READBACK_LAG_S, REDUCTION_KNOBS
 
 TRANSITION_S = 0.15

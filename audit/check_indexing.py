@@ -1,8 +1,9 @@
 """Promise 4: each hit gets the outcome that it deserves."""
 
-from audit.check_storage import frames_in, listed_frames
+from audit.check_storage import listed_frames
 from audit.check_versions import versions_of
 from audit.patterns import has_lattice, poison_of
+from audit.runs import frames_in
 
 
 def only_poison_fails_an_indexer(record):

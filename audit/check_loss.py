@@ -1,6 +1,7 @@
 """Loss beyond the promise: a frame of which no copy is left must be named, and no other may be."""
 
-from audit.check_storage import frames_in, gone_frames, listed_frames
+from audit.check_storage import gone_frames, listed_frames
+from audit.runs import frames_in
 
 
 def losses_are_listed(record):

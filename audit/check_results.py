@@ -9,27 +9,13 @@ from collections import defaultdict
 import numpy as np
 
 from audit.check_commands import accepted_changes, blind_stops, readable_at, repeated_stops
-from audit.check_storage import frames_in
 from audit.detector import hit_chance
-from audit.instrument import Arming, Move, positions
+from audit.instrument import Move, positions
+from audit.runs import armings_by_run, frames_in, of_unknown_length
 
 SLICE_S = 0.05
 # What a thread may need to wake and hand a result over, beyond the stalls that were measured.
 WAKING_S = 0.05
-
-
-def armings_by_run(record):
-    return {arming["run"]: Arming(**arming) for arming in record["armings"]}
-
-
-def of_unknown_length(record):
-    """The epochs that are the last transition of a run whose end the counter did not see."""
-    last = {result["run"]: result for result in record["final"]}
-    return {
-        last[run]["epoch"]
-        for run, arming in armings_by_run(record).items()
-        if arming.unseen_end and run in last and last[run]["kind"] == "transition"
-    }
 
 
 def _end(result):

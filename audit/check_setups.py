@@ -4,9 +4,9 @@ from collections import defaultdict
 
 from audit.check_commands import accepted_commands
 from audit.check_epochs import reduced_within
-from audit.check_storage import frames_in
 from audit.check_versions import corrections, versions_of
 from audit.patterns import WEAK_SPOTS
+from audit.runs import frames_in
 
 DEFAULT_MIN_PEAKS = 12
 

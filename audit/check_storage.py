@@ -3,12 +3,8 @@
 import itertools
 from collections import Counter
 
-from audit.check_results import armings_by_run, of_unknown_length
+from audit.runs import armings_by_run, frames_in, of_unknown_length
 from audit.site import COUNTER_LAG_S
-
-
-def frames_in(result):
-    return range(result["first_frame"], result["first_frame"] + result["edge"]["coverage"]["captured"])
 
 
 def holds_a_leap(record, result):

@@ -4,8 +4,8 @@ import itertools
 from collections import defaultdict
 
 from audit.check_commands import accepted_commands
-from audit.check_storage import frames_in
 from audit.patterns import AXES, CELLS, geometry_text, has_lattice
+from audit.runs import frames_in
 from audit.site import GEOMETRIES
 
 NAMES = {geometry_text(name): name for name in AXES} | {text: name for name, text in CELLS.items()}

@@ -21,6 +21,7 @@ from audit import (
 )
 from audit.patterns import CELLS
 from audit.report import CHECKS
+from audit.runs import armings_by_run, frames_in
 from audit.site import MANUAL, MASK
 
 
@@ -49,7 +50,7 @@ def _lose_a_copy(record):
 
 def _move_unseen(record):
     result = _steady(record)
-    at = check_results.armings_by_run(record)[result["run"]].time_of(result["first_frame"] + 5)
+    at = armings_by_run(record)[result["run"]].time_of(result["first_frame"] + 5)
     record["moves"].append(record["moves"][-1] | {"began": at, "ended": at + 0.001})
 
 
@@ -132,7 +133,7 @@ def _decide(record, name, status, sent_t, **command):
 def _load_in_a_transition(record):
     """The longest steady epoch becomes the transition of a mask that was withheld for its first second."""
     result = _steady(record)
-    at = check_results.armings_by_run(record)[result["run"]].time_of(result["first_frame"])
+    at = armings_by_run(record)[result["run"]].time_of(result["first_frame"])
     result["kind"] = "transition"
     record.update(scenes=[{}], faults=[], moves=[], tries=[], unreadable=[{"t": at - 1, "until_t": at + 1}])
     record["decisions"] = {}
@@ -162,7 +163,7 @@ def _stop_twice(record, restarts, moving, times=2):
 
 def _ignore_the_threshold(record):
     result = _steady(record)
-    keys = [(result["run"], frame) for frame in check_storage.frames_in(result)]
+    keys = [(result["run"], frame) for frame in frames_in(result)]
     for fact in [fact for fact in record["disks"] if fact.startswith("version ") or " under " in fact]:
         del record["disks"][fact]
     record["disks"] |= {

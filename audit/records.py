@@ -3,9 +3,9 @@
 import gzip
 import json
 
-from audit.check_storage import frames_in
 from audit.disks import holders
 from audit.patterns import is_weak
+from audit.runs import frames_in
 
 
 def save(folder, name, content):

@@ -17,6 +17,7 @@ from audit import (
     formats,
 )
 from audit.gateway import TICK_S
+from audit.runs import of_unknown_length
 
 CHECKS = [
     check
@@ -66,7 +67,7 @@ def describe(record):
         f"Blocks given up: {sum('lost' in block for block in blocks)}. "
         f"Frames destroyed: {len(check_storage.gone_frames(record))}. Blanks kept: {len(disks['kept blanks'])}. "
         f"Hits hung: {len(disks['hung'])}, crashed: {len(disks['crashed'])}",
-        f"Last transitions of unknown length: {len(check_results.of_unknown_length(record))}. "
+        f"Last transitions of unknown length: {len(of_unknown_length(record))}. "
         f"Store formats: {record['formats']}",
         f"Results seen: {len(record['views'])}. The Python client gave {len(stale)}, {sum(stale)} of them stale",
         f"Commands: {dict(decisions)} in {len(record['tries'])} tries. Masks and thresholds: {dict(retuned)}",

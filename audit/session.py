@@ -8,7 +8,6 @@ import random
 import time
 
 from audit.changes import Changes
-from audit.check_storage import frames_in
 from audit.clients import HEALTHY, Clients
 from audit.corrections import correct_often
 from audit.detector import LANE_SHARES, Detector
@@ -17,6 +16,7 @@ from audit.formats import store_formats
 from audit.gateway import Gateway
 from audit.instrument import Counter, Motors
 from audit.patterns import WEAK_THRESHOLDS, Patterns, geometry_text
+from audit.runs import frames_in
 from audit.scenes import Scenes
 from audit.site import GEOMETRIES, REDUCTION_KNOBS, WINDOW_S
 from audit.strangers import OTHER_FILE, WrongSender

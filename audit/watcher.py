@@ -30,6 +30,7 @@ class Watcher:
                 seen = {name: result[name] for name in ("version", "epoch", "run", "first_frame")}
                 seen["edge"] = {"age_s": edge.age_s, "stale": edge.stale}
                 seen["edge"]["coverage"] = {"captured": edge.coverage.captured}
+                seen["remote"] = {"age_s": result.remote.age_s, "stale": result.remote.stale}
                 watched.append({"got_t": time.monotonic(), "result": seen})
                 if self._done.is_set():
                     return
