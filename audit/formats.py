@@ -7,29 +7,21 @@ import sqlite3
 import tempfile
 
 import aiohttp
-import xxhash
 
 from audit.clients import NO_ANSWER
 
-KEY = b"beamloop/format"
-# In etcd's format 2, a mark and a checksum of the key and the value follow each value.
-STORED_IN_ETCD = b"2\0checks\0" + xxhash.xxh3_64_digest(KEY + b"\0" + b"2")
 EXPECTED = [["sqlite 1"], ["etcd 2"]]
 
 
-def _named_by(stored):
-    return "etcd 2" if stored == STORED_IN_ETCD else f"etcd {stored!r}"
-
-
 async def _ask_member(socket):
-    key = base64.b64encode(KEY).decode()
+    key = base64.b64encode(b"beamloop/format").decode()
     with contextlib.suppress(*NO_ANSWER):
         async with (
             aiohttp.ClientSession(connector=aiohttp.UnixConnector(str(socket))) as http,
             http.post("http://localhost/v3/kv/range", json={"key": key, "serializable": True}) as reply,
         ):
             entries = (await reply.json()).get("kvs", [])
-            return [_named_by(base64.b64decode(each["value"])) for each in entries]
+            return [f"etcd {base64.b64decode(each['value']).decode()}" for each in entries]
     return None
 
 
