@@ -133,11 +133,13 @@ async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
     snapshot = _decoded(host, cluster, entries)
     # The store's disk may be an old one. Without the witness, frames beyond its watermark lie in no epoch.
     with closing(Witness(host, cluster.nodes("edge"))) as witness, suppress(Unreachable, Corrupt):
-        testimony, _ = await witness.gather()
-        changes = [entry.writes for entry in testimony.after(int(entries.get(SEQUENCE_KEY, 0)))]
+        testimony, silent = await witness.gather(_STORED_PATIENCE_S)
+        lacking = testimony.after(sequence := int(entries.get(SEQUENCE_KEY, 0)))
         # Even a sound store may lack the change and the watermark that were on their way when the agent ended.
-        if len(changes) > 1 or not (mark := snapshot.map.watermark) or mark.beat < testimony.committed_beat:
-            for writes in *changes, epoch_map.map_writes([], testimony.watermark):
+        if len(lacking) > 1 or not (mark := snapshot.map.watermark) or mark.beat < testimony.committed_beat:
+            # A silent node may have the only copy of a boundary below the watermark that the others keep.
+            lacking, mark = testimony.noted_after(sequence) if silent else (lacking, testimony.watermark)
+            for writes in *(entry.writes for entry in lacking), epoch_map.map_writes([], mark):
                 snapshot.map.apply(_of_the_map(writes), None)
     return snapshot
 

@@ -106,6 +106,14 @@ class Testimony:
             )
         return [chain[number] for number in wanted]
 
+    def noted_after(self, sequence: int) -> tuple[list[Entry], Watermark | None]:
+        """As `after`, up to the newest noted watermark, and that. Later entries may be missing, to no harm."""
+        chain = self._chain().entries
+        last = max((number for number, entry in chain.items() if entry.place in self._marks), default=0)
+        if not last or last < sequence:
+            return [], None
+        return self.after(sequence)[: last - sequence], self._marks[chain[last].place]
+
     def _chain(self) -> _Chain:
         chain: dict[int, Entry] = {}
         set_apart = last = 0
