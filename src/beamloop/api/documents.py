@@ -26,7 +26,7 @@ class NodeReport(msgspec.Struct, frozen=True):
 
     Only workers are `stuck` (they hold hits and answer none) or have `left` (they are not in the cluster file, and
     have gone in the last ten minutes). An edge or archive node is `joining` while it is being added, `draining` while
-    its batches are copied to others, and `retired` once it can be switched off.
+    its batches are copied to others, and `retired` afterwards. It can then be switched off.
     """
 
     name: str
@@ -37,6 +37,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     restarts: tuple[Restart, ...] = ()  # Those of the last hour, newest first.
     count: int = 1
     waits_for: str = ""  # What a node that is joining or draining waits for.
+    keep_disk: bool = False  # The disk of this retired node may hold the only copies of some records.
 
 
 class Instrument(msgspec.Struct, frozen=True):

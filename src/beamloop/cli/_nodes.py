@@ -46,8 +46,13 @@ def _change_lines(nodes: Sequence[NodeReport]) -> Iterator[Text]:
         if node.state in _CHANGING:
             waiting = f", and waits for {node.waits_for}" if node.waits_for else ""
             yield plain(f"{node.name} is {node.state}{waiting}.", "yellow")
-    if retired := [node.name for node in nodes if node.state == "retired" and not node.alarms]:
-        yield plain(f"Retired, and safe to switch off: {', '.join(retired)}.")
+    retired = [node for node in nodes if node.state == "retired"]
+    if safe := [node.name for node in retired if not node.alarms and not node.keep_disk]:
+        yield plain(f"Retired, and safe to switch off: {', '.join(safe)}.")
+    if kept := [node.name for node in retired if node.keep_disk]:
+        yield plain(
+            f"Retired: {', '.join(kept)}. Keep each disk, which may hold records that no other node has."
+        )
 
 
 def _restart_lines(nodes: Sequence[NodeReport]) -> Iterator[Text]:

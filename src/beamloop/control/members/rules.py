@@ -69,7 +69,18 @@ def added(cluster: Cluster, known: MemberList, node: Node) -> Member:
             )
         return entry or Member(namesake, stage)
     turn = entry.turn + 1 if entry else 1
-    return Member(node, Stage.JOINING if stage.is_leaving else Stage.INVITED, turn, in_place_of=listed)
+    if stage.is_leaving:
+        return Member(node, Stage.JOINING, turn, in_place_of=listed)
+    # What is known of its disk holds until it answers, since until then it can be retired without a drain.
+    before = entry or Member(node, stage)
+    return replace(before, node=node, stage=Stage.INVITED, turn=turn, in_place_of=listed)
+
+
+def advanced(entry: Member) -> Member:
+    """At its next stage."""
+    if entry.stage.is_leaving:
+        return replace(entry, stage=Stage.RETIRED)
+    return Member(entry.node, Stage(entry.stage + 1), entry.turn, in_place_of=entry.in_place_of)
 
 
 def with_taker(earlier: Cluster, known: MemberList, node: Node) -> MemberList:

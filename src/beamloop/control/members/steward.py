@@ -12,7 +12,6 @@ from contextlib import ExitStack, closing, suppress
 from typing import NoReturn
 
 import msgspec
-from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import Member, MemberList, Stage
@@ -121,15 +120,15 @@ class Steward:
                 await self._advance(entry, known)
 
     async def _advance(self, entry: Member, judged_by: MemberList) -> None:
-        stage = Stage.RETIRED if entry.stage.is_leaving else Stage(entry.stage + 1)
+        advanced = rules.advanced(entry)
 
         def choose(known: MemberList) -> Member:
             if known != judged_by:
                 raise Refused("The list has changed since the nodes were asked.")
-            return replace(entry, stage=stage)
+            return advanced
 
         await self._decide(choose)
-        log.info("%s is now %s", entry.node.name, stage.name.lower())
+        log.info("%s is now %s", entry.node.name, advanced.stage.name.lower())
 
     async def _waiting(self, entry: Member, known: MemberList, answers: rules.Answers) -> Progress:
         node = entry.node

@@ -1,0 +1,81 @@
+"""A retired node's disk is called safe only if the node has handed over all that is on it."""
+
+import asyncio
+
+import pytest
+from rich.console import Console
+from typer.testing import CliRunner
+
+from beamloop.api.monitor import Monitor
+from beamloop.cli import cluster as command
+from beamloop.cli._nodes import node_view
+from beamloop.control.members.client import begin
+from beamloop.control.members.protocol import AddNode, RetireNode
+from tests.members.test_changes import ChangingSite, node_of
+
+
+async def drained(site, name):
+    await site.retire(name)
+
+
+async def dead(site, name):
+    site.world.kill(name)
+    await site.change(RetireNode(name, dead=True))
+
+
+async def powered_off(site, name):
+    site.world.kill(name)
+    await site.change(RetireNode(name, powered_off=True))
+
+
+async def kept(site, name):
+    site.world.hosts[name].membership.members.earlier_experiments = ("last-team",)
+    await site.change(RetireNode(name, keep_disk=True))
+    site.world.kill(name)
+
+
+async def added_in_vain(site, name):
+    await begin(site.world.host("operator"), site.cluster, AddNode(node_of(name)))
+    await site.change(RetireNode(name))
+
+
+async def back_and_drained(site, name):
+    site.world.start(name)
+    await site.change(AddNode(node_of(name)))
+    await site.retire(name)
+
+
+@pytest.mark.parametrize("name", ["edge0", "archive0"])
+@pytest.mark.parametrize(
+    ("steps", "safe"),
+    [
+        ([drained], True),
+        ([dead], False),
+        ([powered_off], False),
+        ([kept], False),
+        ([dead, added_in_vain], False),
+        ([kept, added_in_vain], False),
+        ([drained, added_in_vain], True),
+        ([dead, back_and_drained], True),
+    ],
+    ids=lambda it: "-".join(step.__name__ for step in it) if isinstance(it, list) else None,
+)
+def test_status_and_a_repeated_retire_say_whether_to_keep_the_disk(monkeypatch, name, steps, safe):
+    site = ChangingSite(archives=3)
+
+    async def story():
+        await site.start()
+        await site.beam(1)
+        for step in steps:
+            await step(site, name)
+        await asyncio.sleep(5)
+        monitor = Monitor(host := site.world.host("api"), site.cluster)
+        host.spawn(monitor.run())
+        return await monitor.reports(), await begin(host, site.cluster, RetireNode(name))
+
+    reports, begun = site.world.run(story())
+    with (console := Console(width=200)).capture() as status:
+        console.print(node_view(reports))
+    monkeypatch.setattr(command, "_change", lambda *_: begun)
+    for said in status.get(), CliRunner().invoke(command.cluster, ["retire", name]).output:
+        assert ("safe to switch off" in said, "Keep" in said) == (safe, not safe), said
