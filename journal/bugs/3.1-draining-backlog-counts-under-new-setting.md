@@ -16,7 +16,25 @@ A fourth failed on the case itself. After a restart the backlog was of unknown a
 
 **Cost.** A series' first counts come after 0.8 s. After a backlog of unknown depth, results are stale for 3 s more. `Series` has a new field. A drain of under 2.5% of the frame rate (1% after a backlog that was seen) still passes for punctual: see 3.18.
 
-**Seen once more.** On a busy machine the case's `--burst` put 529 frames under the wrong setting in one run of five. More images were waiting than its link should
-have left, so that link had most likely slowed to the frame rate for 3 s, which is the gap of 3.18. That run's arrivals were not recorded. Never believing
-the pace of a series that follows a backlog was rejected: after a mere pause of the gateway, the whole next series would be stale. A stream with
-`series_date` carries the backlog's lateness over to that series (N51).
+## Seen once more
+
+**How it showed.** On a busy machine the case's `--burst` put 529 frames under the wrong setting in one run of five. With short stalls planted in its
+link, and the link's times recorded, one run of two put 631 there. A replay of those times through `Lateness` alone showed the same.
+
+**Cause.** The pace was tested 20 times a second, and one pass ended the doubt. A link that loses its spare tenth in stalls passes by chance. A stall of
+0.3 s made that easy: it was taken for a quiet stream, which cut the window from 3 s to 0.8 s. It also lifted the offsets above the promptest, so
+the drain that followed refuted nothing.
+
+**Fix.** The pace counts only once it has been kept for as long as it was missed, 15 s at most. It is kept while the offsets come back to one level and
+never get below it. When they do, the time at that level counts as missed. A stall no longer shortens the window. Of 150 simulated bursts on stalling
+links, 88 were believed wrongly before, and none now.
+
+A first attempt left the time at a refuted level to the stream's credit: 10 of 30 links with many small stalls still passed. Never believing a series that
+follows a backlog was rejected, since after a mere pause of the gateway the whole next series would be stale.
+
+**Tests.** `test_a_backlog_that_keeps_the_pace_for_a_while_never_counts_under_the_next_setting` and
+`test_a_backlog_that_wanders_on_a_link_with_nothing_to_spare_is_never_believed`.
+
+**Cost.** After a slow drain of unknown depth, results are stale for up to 15 s, where they were for 3 s.
+
+**What is left** is 3.18: a link that keeps the pace from the first image that a gateway sees, or for all of that time.

@@ -6,6 +6,7 @@ from random import Random
 
 import pytest
 
+from beamloop.adapters.dectris.lateness import Lateness
 from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
 from beamloop.adapters.dectris.series import SeriesBook
 from tests.adapters.stream2 import end, image, start
@@ -86,6 +87,27 @@ def test_a_backlog_that_drains_slowly_never_counts_under_the_next_setting(cause,
         assert cause == "burst" or beamline.seen.current.kind == "steady"  # So it can still be steered.
         beamline.jet_um = 1.0
         await taking
+        await beamline.counts_when_final()
+
+    beamline.run(story)
+    assert beamline.under_another_setting() == 0
+
+
+@pytest.mark.parametrize(("stall_s", "level_s"), [(0.0, 4.0), (0.5, 1.2), (0.2, 3.5)])
+def test_a_backlog_that_keeps_the_pace_for_a_while_never_counts_under_the_next_setting(stall_s, level_s):
+    """On a busy machine the link loses, for `level_s`, just the tenth that it has to spare."""
+    beamline = Narrow()
+    beamline.most_hz = 110
+
+    async def story():
+        await beamline.series(600, 300)
+        taking = asyncio.create_task(beamline.series(1300))
+        await asyncio.sleep(5)
+        beamline.free_at, beamline.most_hz = beamline.world.now() + stall_s, RATE_HZ
+        await asyncio.sleep(stall_s + level_s)
+        beamline.most_hz, beamline.jet_um = 110, 1.0
+        await taking
+        await beamline.until(lambda: not beamline.queue)
         await beamline.counts_when_final()
 
     beamline.run(story)
@@ -313,6 +335,36 @@ def test_a_punctual_stream_is_never_late_however_long_it_runs_and_whatever_the_c
     assert series.captured == 20_000
     assert series.late_below == 10  # Those that were counted only when their pace was known.
     assert series.late_s < 0.9
+
+
+def after_a_burst(seed, most_hz, stalls, break_s=0.0):
+    """For each image of the series that follows: when it was taken, and the earliest that is believed.
+
+    The link loses 0.9 ms an image, in so many stalls a second.
+    """
+    random, stream, free_at = Random(seed), Lateness(), 0.0
+    for began, rate_hz, count in (0.0, 300, 900), (3.0 + break_s, 100, 4000):
+        for time_s in (number / rate_hz for number in range(count)):
+            stall_s = random.expovariate(stalls / 0.09) if random.random() < stalls / 100 else 0.0
+            sent_at = max(free_at + stall_s, began + time_s)
+            free_at, now = sent_at + 1 / most_hz, sent_at + random.uniform(0.001, 0.004)
+            stream.on_empty(now - 0.02)
+            origin = stream.origin if time_s else stream.begin(time_s, None, now)
+            stream.note(origin, time_s, now)
+            if began:
+                yield began + time_s, origin.taken_after(time_s)
+
+
+@pytest.mark.parametrize("stalls", [20, 4, 1, 0.3])
+def test_a_backlog_that_wanders_on_a_link_with_nothing_to_spare_is_never_believed(stalls):
+    for seed in range(3):
+        assert all(believed < taken + 0.25 for taken, believed in after_a_burst(seed, 110, stalls))
+
+
+@pytest.mark.parametrize("stalls", [20, 1])
+def test_a_stream_that_has_caught_up_with_a_burst_is_believed_again(stalls):
+    taken, believed = list(after_a_burst(0, 180, stalls, break_s=1.0))[2000]
+    assert believed == pytest.approx(taken, abs=0.02)
 
 
 def test_triggers_are_punctual_though_a_receiver_is_gone_and_their_second_image_comes_first():

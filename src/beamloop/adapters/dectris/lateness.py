@@ -5,6 +5,9 @@ not how long that image had waited. That doubt lasts until images come at the pa
 backlog do not: for a while, or until the stream falls quiet. Until then, all that is known is that a series began after
 the last image of the one before.
 
+A link that can barely carry the stream keeps that pace now and then by chance. So the pace counts only once it has been
+kept for as long as it was missed.
+
 Series that follow each other closely are joined by their dates, so that a delay which grows between them shows too.
 """
 
@@ -29,6 +32,7 @@ _JITTER_S = 0.015  # Of the promptest image of a quarter of the window. A shorte
 _SURPRISE_S = 0.04  # An image that is this much prompter than was believed possible refutes the belief.
 _RECENT_S = 0.05
 _LEAST_SPAN_S = 0.05  # Images that were taken within less look the same however they come.
+_MOST_OWED_S, _FORGIVEN_S = 15.0, 1.0  # The second covers a backlog that was read at once.
 
 
 @dataclass(eq=False)
@@ -68,6 +72,37 @@ class _Arrival(NamedTuple):
     offset_s: float  # The arrival less the timestamp.
 
 
+class _Pace:
+    """For how long the stream must still keep its pace, after it has missed it.
+
+    Punctual images keep coming back to one level of their offsets, and never get below it. A backlog wanders.
+    """
+
+    def __init__(self) -> None:
+        self.owed_s = 0.0
+        self.begin(0.0, 0.0, 0.0)
+
+    def begin(self, offset_s: float, break_s: float, now: float) -> None:
+        self.owed_s, self._paid_s = max(self.owed_s - break_s, 0.0), 0.0  # The second, at the present level.
+        self._level_s, self._noted_at, self._reached_at, self._moved_at = offset_s, now, now, -math.inf
+
+    def note(self, offset_s: float, now: float) -> None:
+        step_s, self._noted_at = now - self._noted_at, now
+        above_s = offset_s - self._level_s
+        self._level_s += math.copysign(_CLOCK_DRIFT * step_s, above_s)
+        if abs(above_s) <= _JITTER_S:
+            self._reached_at = now
+        elif above_s < 0 or now > self._reached_at + _WARY_PACE_WINDOW_S:
+            self._level_s, self._reached_at, self._moved_at = offset_s, now, now
+            self.owed_s, self._paid_s = self.owed_s + self._paid_s, 0.0
+        if not self._moved_at < now - _PACE_WINDOW_S < self._reached_at:
+            self.owed_s = min(self.owed_s + min(step_s, QUIET_S), _MOST_OWED_S)
+        elif step_s < self.owed_s:
+            self.owed_s, self._paid_s = self.owed_s - step_s, self._paid_s + step_s
+        else:
+            self.owed_s = self._paid_s = 0.0
+
+
 class Lateness:
     """One view of one stream, across its series."""
 
@@ -75,7 +110,7 @@ class Lateness:
         self.doubted_since = -math.inf  # Minus infinity while no backlog is suspected.
         self.origin: Origin | None = None  # Of the newest image.
         self._arrivals: deque[_Arrival] = deque()
-        self._wary = False
+        self._pace, self._wary = _Pace(), False
         self._paced_at = self._quiet_after = -math.inf
 
     def begin(self, time_s: float, date_s: float | None, now: float) -> Origin:
@@ -85,6 +120,7 @@ class Lateness:
         latest = min(offset_s, before.latest_of_next(date_s, now)) if before else offset_s
         earliest = last_taken - time_s
         self.origin = origin = Origin(earliest, latest, earliest, time_s, now, date_s=date_s)
+        self._pace.begin(offset_s, now - before.seen_at if before else 0.0, now)
         if before is None or origin.doubt_s > QUIET_S:
             self._doubt(now, wary=before is not None and before.seen_at > last_taken + QUIET_S)
         elif self._paced(now - _PACE_WINDOW_S):
@@ -115,6 +151,7 @@ class Lateness:
                 self._doubt(now, wary=True)
         if origin is self.origin:
             self._arrivals.append(_Arrival(now, origin, now - time_s))
+            self._pace.note(now - time_s, now)
             self._weigh_pace(origin, now)
 
     def on_empty(self, until: float) -> bool:
@@ -122,8 +159,8 @@ class Lateness:
         if (origin := self.origin) and until < origin.seen_at + QUIET_S:
             return False
         if origin and origin.seen_at > self._quiet_after:
-            self._believe_if_paced(origin.seen_at - _PACE_WINDOW_S)
-            self.doubted_since, self._wary, self._quiet_after = -math.inf, False, origin.seen_at
+            self._believe_if_paced(self._window_start(origin.seen_at))
+            self.doubted_since, self._quiet_after = -math.inf, origin.seen_at
         return True
 
     def _doubt(self, now: float, *, wary: bool) -> None:
@@ -132,16 +169,19 @@ class Lateness:
             self._arrivals.clear()
 
     def _weigh_pace(self, newest: Origin, now: float) -> None:
-        wary = self._wary or -math.inf < self.doubted_since < now - PATIENCE_S
-        since, arrivals = now - (_WARY_PACE_WINDOW_S if wary else _PACE_WINDOW_S), self._arrivals
+        self._wary |= -math.inf < self.doubted_since < now - PATIENCE_S
+        since, arrivals = self._window_start(now), self._arrivals
         while len(arrivals) > 1 and arrivals[1].at <= now - _WARY_PACE_WINDOW_S:
             arrivals.popleft()
         if newest.doubt_s > 0 and arrivals[0].at <= since and now >= self._paced_at + _RECENT_S:
             self._paced_at = now
             self._believe_if_paced(since)
 
+    def _window_start(self, end: float) -> float:
+        return end - (_WARY_PACE_WINDOW_S if self._wary else _PACE_WINDOW_S)
+
     def _believe_if_paced(self, since: float) -> None:
-        for origin in self._paced(since):
+        for origin in self._paced(since) if self._pace.owed_s <= _FORGIVEN_S else ():
             self.doubted_since, self._wary = -math.inf, False
             origin.earliest = max(origin.earliest, origin.latest)
 
