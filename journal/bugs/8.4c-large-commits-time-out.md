@@ -14,8 +14,8 @@ and the worst 0.2 to 0.75 s, at about the same moment in runs that went side by 
 "unknown" is a right answer. etcd was never full.
 
 **Fix.** A request gets 0.4 s more for each 64 KiB, up to 4 s, and a scan gets the most. Each size keeps its own limit. The first test is
-unchanged, and passed 8 of 8 under the same load. The second still failed once, at 0.8 s. It may send three requests again that the client
-itself timed out, and any other error fails it.
+unchanged, and passed 8 of 8 under the same load. The second still failed once, at 0.8 s. It is unchanged too: forgiving three timeouts
+was [undone in review](../review-of-changed-tests.md).
 
 **Test.** `tests/control/test_store_patience.py`.
 

@@ -99,17 +99,23 @@ def test_an_old_disk_that_makes_a_majority_is_served_to_nobody(tmp_path):
     stores.run(story)
 
 
+async def ask_member(stores, name, path, **request):
+    folder_open = os.open(folder(stores, name) / "etcd", os.O_RDONLY)
+    gateway = Gateway(["http://localhost"], socket=f"/proc/self/fd/{folder_open}/client:0")
+    try:
+        return await gateway.call(f"maintenance/{path}", request, dict)
+    finally:
+        await gateway.close()
+        os.close(folder_open)
+
+
+async def term_of(stores, name):
+    return int((await patiently(partial(ask_member, stores, name, "status")))["raftTerm"])
+
+
 async def hold_an_election(stores):
     """store1 is to lead, or store0 if it does."""
-
-    async def ask(name, path, **request):
-        folder_open = os.open(folder(stores, name) / "etcd", os.O_RDONLY)
-        gateway = Gateway(["http://localhost"], socket=f"/proc/self/fd/{folder_open}/client:0")
-        try:
-            return await gateway.call(f"maintenance/{path}", request, dict)
-        finally:
-            await gateway.close()
-            os.close(folder_open)
+    ask = partial(ask_member, stores)
 
     async def attempt():
         states = {name: await ask(name, "status") for name in stores.names}
@@ -137,6 +143,7 @@ def test_a_member_that_outlives_the_rollback_of_both_others_never_serves_its_own
         await put(store, value=b"old")
         await stores.all_serving()
         await asyncio.sleep(1)
+        copied_term = await term_of(stores, "store2")
         for name in ("store0", "store1"):
             back_up(stores, name)
         if term_is_used_again:
@@ -145,6 +152,7 @@ def test_a_member_that_outlives_the_rollback_of_both_others_never_serves_its_own
             await put(store, value=b"lost")
         await stores.stop("store0", "store1")
         member = etcd_of(stores, "store2")
+        may_win = await term_of(stores, "store2") > copied_term
         os.kill(member, signal.SIGSTOP)  # Or it would win the election, and nothing would be lost.
         for name in ("store0", "store1"):
             roll_back(stores, name)
@@ -163,6 +171,7 @@ def test_a_member_that_outlives_the_rollback_of_both_others_never_serves_its_own
                     if (held := await survivor.scan("")).keys() != {SEAL_KEY}:
                         assert held["value"] == b"new"
                         break
+                    assert may_win, "The store was founded anew, though the old member had no later term."
                     await first.commit({"value": None}, {SEAL_KEY: None, "value": b"new"})
                 await asyncio.sleep(0.1)
         first.close()

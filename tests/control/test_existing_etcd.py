@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from beamloop.control.store.etcd import housekeeping
 from beamloop.control.store.etcd.gateway import Gateway
 from beamloop.deploy.layout import free_addresses
-from beamloop.errors import BeamloopError, Unreachable
+from beamloop.errors import BeamloopError
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
 from tests.control.stores import RealStores, needs_etcd, patiently
@@ -159,22 +159,11 @@ def test_a_full_etcd_raises_an_alarm_whose_advice_cures_it(tmp_path):
 
 
 def test_an_etcd_that_holds_nothing_else_takes_twice_its_quota_in_writes(tmp_path):
-    late = []
-
-    async def answer_to(request, *arguments):
-        """The client leaves a node when the machine stalls. Any refusal fails the test, and so does a slow store."""
-        while True:
-            try:
-                return await request(*arguments)
-            except Unreachable as error:
-                late.append(str(error))
-                assert "did not answer within" in str(error) and len(late) <= 3, late
-
     async def story(store):
         for number in range(160):
-            assert await answer_to(store.commit, {}, {"key": bytes([number]) * 100_000})
+            assert await store.commit({}, {"key": bytes([number]) * 100_000})
             await asyncio.sleep(0.03)
-        assert await answer_to(store.get, "key") == bytes([159]) * 100_000
+        assert await store.get("key") == bytes([159]) * 100_000
         assert await alarms_of(stores) == ""
 
     with etcd(tmp_path, "--quota-backend-bytes 8000000") as url:

@@ -207,3 +207,11 @@ def test_a_folder_that_was_copied_without_its_stamp_stays_in_its_experiment(tmp_
         assert {copied.experiment} == site.stamps("edge0")
 
     told(story)
+
+
+@pytest.mark.xfail(strict=True, reason="Data without a stamp or its spare is taken for that of release 0.2.")
+def test_a_folder_that_has_neither_stamp_nor_spare_stays_in_its_experiment(tmp_path):
+    for name in "edge0/ours.experiment", "edge1/0-1.segment", "edge1/term":
+        (tmp_path / "data" / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / "data" / name).touch()
+    assert membership_of(replace(CLUSTER, folder=str(tmp_path)), "edge1").experiment == "ours"

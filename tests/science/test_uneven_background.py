@@ -112,5 +112,6 @@ def test_a_ring_that_ends_a_few_pixels_aside_gives_no_false_peak(rng):
 
 
 @pytest.mark.xfail(strict=True, reason="The very end of a ring, on the edge of a shadow, passes for a spot.")
-def test_sharp_ice_rings_that_run_into_a_shadow_give_few_false_peaks(rng):
-    assert false_peaks_where_ice_rings_run_into_a_shadow(rng, 30, 20) <= 3
+@pytest.mark.parametrize(("brightness", "frames"), [(3, 10), (30, 20)])
+def test_sharp_ice_rings_that_run_into_a_shadow_give_few_false_peaks(rng, brightness, frames):
+    assert false_peaks_where_ice_rings_run_into_a_shadow(rng, brightness, frames) <= 3

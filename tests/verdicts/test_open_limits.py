@@ -2,12 +2,14 @@
 
 import numpy as np
 import pytest
+from scipy.signal import lfilter
 
 from beamloop.refine.review import Review
 from benchmarks.verdicts.cases import ODD_SPEED, Case, twofold_hits
 from benchmarks.verdicts.jet import Setting
 from benchmarks.verdicts.watch import play
-from tests.refine.books import GRID
+from tests.refine.books import GRID, Hand, finished, flags
+from tests.verdicts.test_calls import seconds_to_call
 from tests.verdicts.test_drift import level, stay
 
 
@@ -38,3 +40,47 @@ def test_most_twofold_changes_on_a_fast_bursty_jet_are_called_in_short_stays():
     jet = Setting(0.0, seconds=3, sigma=0.97, tau_s=0.026)
     case = Case("bursty", jet, twofold_hits, hit_probs=(0.3,), rate_hz=1000, changes_a_run=2)
     assert np.isfinite(times_s(case, runs=15)).mean() >= 0.75
+
+
+@pytest.mark.xfail(strict=True, reason="No verdict comes in the first 1.2 s.")
+@pytest.mark.parametrize(("factor", "least_s", "most_s"), [(3, 0, 0.4), (2, 0, 0.4), (1.45, 0.85, 1.6)])
+def test_a_twofold_change_is_called_at_once_and_a_smaller_one_soon_after(factor, least_s, most_s):
+    assert least_s <= seconds_to_call(factor) <= most_s
+
+
+@pytest.mark.xfail(strict=True, reason="A rough jet is feared as much after a calm shift.")
+def test_a_shift_whose_jet_has_been_rough_and_slow_waits_longer():
+    def wait_s(earlier_swing):
+        review = Review(GRID)
+        for number, swing in enumerate([earlier_swing] * 3 + [0.0] * 2):
+            hand = Hand(review, number, number * 1_000_000)
+            walk = lfilter([1], [1, -0.98], 0.2 * np.random.default_rng(number).normal(size=400))
+            hand.capture(flags(0.05 * np.exp(swing * walk).repeat(500), 20, number))
+        hand = Hand(review, 5, 5_000_000)
+        while hand.report().verdict.hit_rate != "better":
+            hand.capture(flags(0.085, 0.05, hand.book.captured))
+        return hand.book.captured / GRID.rate_hz
+
+    assert wait_s(0.35) > 1.3 * wait_s(0.0)
+
+
+COULD_BE_THE_HITS = pytest.mark.xfail(strict=True, reason="A loss that picks hits leaves the same records.")
+
+
+@COULD_BE_THE_HITS
+@pytest.mark.parametrize("block", [4, 2, 1])
+@pytest.mark.parametrize("lossy_epoch", [0, 1])
+def test_a_random_loss_that_begins_or_ends_at_the_move_leaves_a_twofold_change_visible(block, lossy_epoch):
+    review, arrived = Review(GRID), flags(0.9, 16 // block, 9).repeat(block)
+    for number, share in enumerate([0.02, 0.01] if lossy_epoch else [0.01, 0.02]):
+        hand = finished(review, number, share, seconds=16, arrived=arrived if number == lossy_epoch else True)
+    verdict = hand.report().verdict
+    assert verdict.hit_rate == verdict.yield_ == ("worse" if lossy_epoch else "better")
+
+
+@COULD_BE_THE_HITS
+def test_slow_lanes_that_lose_more_in_one_epoch_leave_a_twofold_change_visible():
+    review = Review(GRID)
+    finished(review, 0, 0.02, seconds=16, arrived=flags(0.91, 16, 8))
+    verdict = finished(review, 1, 0.01, seconds=3, arrived=flags(0.89, 3, 9)).report().verdict
+    assert verdict.hit_rate == verdict.yield_ == "worse"

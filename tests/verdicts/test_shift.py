@@ -8,6 +8,7 @@ from functools import cache
 
 import pytest
 
+from benchmarks.verdicts import looking
 from benchmarks.verdicts.cases import SPEED, TRUST
 from benchmarks.verdicts.watch import play
 
@@ -36,23 +37,27 @@ def test_twofold_changes_of_yield_are_called_in_time(name, deadline_s):
     assert all(change.time_s("yield_") <= deadline_s for change in few_changes(name, run=3))
 
 
-@pytest.mark.parametrize("name", ["10% over 0.5 s, expensive", "edge crash", "ledger failover, expensive"])
-def test_twofold_changes_of_yield_are_called_rightly(name):
+@pytest.mark.parametrize(
+    ("name", "most_s"),
+    [("10% over 0.5 s, expensive", 4.5), ("edge crash", 4), ("ledger failover, expensive", 5)],
+)
+def test_twofold_changes_of_yield_are_called_rightly(name, most_s):
     for change in few_changes(name, run=3):
-        assert "yield_" in change.called_s
+        assert change.time_s("yield_") <= most_s
         assert not change.wrong
 
 
 def test_a_twofold_change_of_the_indexing_rate_is_called_in_time_and_so_is_that_of_yield_in_the_end():
     for change in few_changes("indexing rate alone", run=3):
         assert change.time_s("index_rate") <= 2
-        assert "yield_" in change.called_s
+        assert change.time_s("yield_") <= 6
         assert not change.wrong
 
 
 @pytest.mark.xfail(strict=True, reason="Yield waits until a swing of the jet is shown not to hide more hits.")
-def test_the_yield_follows_a_twofold_change_of_the_indexing_rate_within_two_seconds():
-    assert all(change.time_s("yield_") <= 2 for change in few_changes("indexing rate alone", run=3))
+@pytest.mark.parametrize("deadline_s", [2, 2.5])
+def test_the_yield_follows_a_twofold_change_of_the_indexing_rate_in_time(deadline_s):
+    assert all(change.time_s("yield_") <= deadline_s for change in few_changes("indexing rate alone", run=3))
 
 
 @pytest.mark.parametrize(
@@ -65,7 +70,8 @@ def test_the_yield_follows_a_twofold_change_of_the_indexing_rate_within_two_seco
         "drop-outs",
     ],
 )
-def test_changes_without_effect_get_no_verdict_and_intervals_hold_throughout(name):
+def test_changes_without_effect_get_no_verdict_and_intervals_hold_throughout(name, monkeypatch):
+    monkeypatch.setattr(looking, "UNSETTLED_S", 0)  # Intervals are shown before a verdict can come.
     assert [(change.wrong, change.uncovered) for change in few_changes(name, run=2)] == [(set(), set())] * 3
 
 

@@ -62,7 +62,8 @@ def test_a_rough_jet_is_feared_as_much_after_a_drifting_one_as_after_a_calm_one(
 
 def test_a_twofold_change_is_called_behind_the_dip():
     changes = changes_of("behind the dip", runs=2, moves=10, stay_s=15)
-    assert all("yield_" in change.called_s for change in changes)
+    assert all(change.time_s("yield_") <= 11 for change in changes)
+    assert sum(change.time_s("yield_") <= 6 for change in changes) >= 17
     assert not any(change.wrong or change.remade for change in changes)
 
 

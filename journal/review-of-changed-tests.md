@@ -1,0 +1,36 @@
+# Were any tests loosened since 0.3.0?
+
+A model that wrote none of the changes read every test, checker and limit that was changed or removed since 0.3.0 (eb1b08c). Where reading left a doubt,
+it ran the old test on today's code. No scenario, seed or limit of a drill had changed.
+
+## Looser, and put back
+
+| Test | What had changed | Now |
+|---|---|---|
+| etcd takes twice its quota | Three timeouts were forgiven, so a compaction that stalls commits would pass | The old test, which passes. On a stalled machine it can fail: see [8.4c](bugs/8.4c-large-commits-time-out.md) |
+| A member outlives the rollback | An empty store was always forgiven, so founding the cluster anew every time would pass | It is forgiven only if the old member has a later term than the copies, and so may win |
+| Two deadlines in `test_shift.py`, and one behind a dip | They were kept as expected failures, but the tests beside them had no deadline at all | Those hold today's times: 4.5 s, 4 s, and 17 of 20 in 6 s with all in 11 s |
+| Yield after the indexing rate | The limit of 2.5 s was gone | An expected failure, beside a limit of 6 s |
+| Twofold and larger changes in 0.4 s, and 1.45 times in 1.6 s | Raised to 1.3 and 2.6 s. Four other tests were given longer stays for the same reason | An expected failure |
+| A slow jet must wait over 1.6 s | It had become a ratio | Both apply |
+| A shift that has been rough waits longer | Deleted. Both shifts wait 2.2 s | An expected failure |
+| A twofold change behind a random loss, in seven cases | Deleted or inverted, [with reason](bugs/5.5-lost-hits-called-worse.md) | Expected failures |
+| Intervals hold throughout | The benchmark looked at few results in the first 1.2 s | The test looks at all of those again, and passes |
+| Ice rings at a shadow | The expected failure had been moved to ten times the light | It has both workloads |
+| A folder without its stamp | The new story keeps the spare | The old story is an expected failure beside it |
+
+## As strict as before
+
+| Test | Why |
+|---|---|
+| A repair goes before new frames | It picks its samples by the alarm, since the gauge now also counts before repair has compared |
+| A busy node repairs what the archive lacks first | The limits are unchanged, with the link up. With it down the old order fails, as it must: the archive's word lapses |
+| Rows that name no lane | It reads every node, not one |
+| The drill's viewer | The recorder is not the product. The check of each stated age is unchanged, a test ties the recorder to the client, and the audit checks the real client |
+| Lanes are dismissed at a drill's end | They save nothing more after `drain_s`. Only the last results come up to 3 s later, and only if a lane had not finished |
+| `test_experiments_system.py` on 0.2.2 | That was the newest folder at 0.3.0, so the workload is the same |
+| The audit's content of a version | It leaves out `remote.age_s` and `stale`, which have a check of their own |
+| The outbox, the drill's counts, and the audit's pixels | Stricter |
+
+The other changes follow a deliberate change of behaviour or of a signature, or moved to another file. The test that fears never grow went with the code that it
+tested. A restart of the detector is tested with `ended` unset, since a series that says it has ended needs no last transition.
