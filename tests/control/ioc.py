@@ -1,9 +1,29 @@
-"""caproto's example motor records, one record whose done flag bounces, and an image counter."""
+"""caproto's example motor records, one record whose done flag bounces, and an image counter.
+
+From SIGUSR1 to SIGUSR2, no packet reaches it.
+"""
 
 import asyncio
+import ctypes
+import signal
+import socket
+import struct
+from contextlib import suppress
 
 from caproto.ioc_examples.fake_motor_record import FakeMotor
 from caproto.server import PVGroup, SubGroup, pvproperty, run
+
+ATTACH_FILTER, DETACH_FILTER = 26, 27  # Linux's socket options.
+DROP_ALL = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+
+
+def switch_network(number, _):
+    option = ATTACH_FILTER if number == signal.SIGUSR1 else DETACH_FILTER
+    for descriptor in range(3, 64):
+        with suppress(OSError), socket.fromfd(descriptor, socket.AF_INET, socket.SOCK_STREAM) as each:
+            if each.getsockopt(socket.SOL_SOCKET, socket.SO_DOMAIN) == socket.AF_INET:
+                each.setsockopt(socket.SOL_SOCKET, option, struct.pack("HP", 1, ctypes.addressof(DROP_ALL)))
+    print("switched", flush=True)
 
 
 class Ioc(PVGroup):
@@ -31,4 +51,6 @@ class Ioc(PVGroup):
 
 
 if __name__ == "__main__":
+    signal.signal(signal.SIGUSR1, switch_network)
+    signal.signal(signal.SIGUSR2, switch_network)
     run(Ioc(prefix="test:").pvdb, interfaces=["127.0.0.1"])

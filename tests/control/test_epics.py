@@ -1,11 +1,13 @@
 """A real agent and store against caproto's IOC in a process of its own. Everything stays on loopback."""
 
 import asyncio
+import signal
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
+import caproto
 import pytest
 import uvloop
 from msgspec.structs import replace
@@ -21,6 +23,7 @@ from beamloop.control.epoch_map import EpochMap
 from beamloop.control.instrument import KnobReading, Series, serve_counter, serve_knobs
 from beamloop.control.steering import Steering
 from beamloop.deploy.layout import free_addresses
+from beamloop.errors import Refused, Unreachable
 from beamloop.model.commands import Command
 from beamloop.net.calls import Router
 from tests.control.stores import RealStores, patiently
@@ -46,11 +49,13 @@ class Beamline:
         self.map, self.ioc = EpochMap(), None
 
     def start_ioc(self):
-        self.ioc = subprocess.Popen([sys.executable, Path(__file__).with_name("ioc.py")])
+        self.ioc = subprocess.Popen(
+            [sys.executable, Path(__file__).with_name("ioc.py")], stdout=subprocess.PIPE
+        )
 
     def stop_ioc(self):
         self.ioc.kill()
-        self.ioc.wait()
+        self.ioc.communicate()
 
     async def until(self, condition):
         async with asyncio.timeout(120):
@@ -235,3 +240,37 @@ def test_the_agent_outlives_a_restart_of_the_ioc(beamline):
         assert (await beamline.steady_after(await beamline.send(set={"distance_mm": 0.5}))).warnings == ()
 
     beamline.run(story)
+
+
+def test_a_write_that_an_outage_has_held_up_does_not_arrive_after_it(beamline):
+    async def answer(channels):
+        async with asyncio.timeout(120):
+            while True:
+                with suppress(Unreachable):
+                    return await channels.read("test:bouncy.VAL")
+                await asyncio.sleep(0.05)
+
+    async def story():
+        channels = Channels()
+        await channels.open(["test:bouncy.VAL"])
+        await answer(channels)
+        beamline.ioc.send_signal(signal.SIGUSR1)
+        assert beamline.ioc.stdout.readline() == b"switched\n"
+        await channels.write("test:bouncy.VAL", 5.0)
+        await asyncio.sleep(2.5)
+        beamline.ioc.send_signal(signal.SIGUSR2)
+        assert await answer(channels) == [0.0]
+        await channels.close()
+
+    uvloop.run(story())
+
+
+def test_the_zeros_that_an_ioc_sends_for_a_forbidden_read_are_no_value(beamline):
+    async def story():
+        channels = Channels()
+        denial = caproto.ReadNotifyResponse([0.0], 6, 1, caproto.CAStatus.ECA_NORDACCESS, 0)
+        with pytest.raises(Refused, match="Read access denied"):
+            channels._number("m.RBV", denial)
+        await channels.close()
+
+    uvloop.run(story())

@@ -11,7 +11,7 @@ from contextlib import suppress
 import pytest
 
 from beamloop.config.instrument import KnobConfig
-from beamloop.control.epics.motors import EpicsMotors
+from beamloop.control.epics.motors import EpicsMotors, Stopping
 from beamloop.errors import Refused, Unreachable
 from beamloop.sim.virtual import World
 
@@ -190,7 +190,7 @@ def test_a_stop_that_is_lost_with_its_connection_is_written_again_while_the_moto
         with monkeypatch.context() as patch, pytest.raises(Unreachable):
             patch.setattr(ioc, "write", lost)
             await motors.stop(1, permitted)
-        await motors.stop(1, permitted)
+        await motors.stop(1, permitted, Stopping(left=("z",)))
         assert ioc.fields["DMOV"] == 1
 
     with_motor(story)

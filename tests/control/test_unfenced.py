@@ -30,6 +30,7 @@ def bench_with_records(monkeypatch, **pvs):
     fields = {f"{pv}.{name}": value for pv in pvs.values() for name, value in each.items()}
     bench.fields = fields
     bench.written, bench.checking, bench.away = [], asyncio.Event(), set()
+    bench.forbidden = set()
 
     class Record:
         async def open(self, names): ...
@@ -41,8 +42,8 @@ def bench_with_records(monkeypatch, **pvs):
         def connected(self, name):
             return name.partition(".")[0] not in bench.away
 
-        def writable(self, _):
-            return True
+        def writable(self, name):
+            return name not in bench.forbidden
 
         async def read(self, *names):
             if "m.LLM" in names:

@@ -32,7 +32,7 @@ class CommandLog:
         self._head = head
         self._unwritten: list[Decision] = []
         self._accepted_at = now
-        self._too_long = f"{rules.TOO_LONG}{self._config.move_timeout_s:g} s, and was stopped."
+        self._too_long = f"{rules.TOO_LONG}{self._config.move_timeout_s:g} s, and "
         if (move := head.move) and move.state == "accepted":
             may_be_written = bool(move.targets) and head.told_records[0] == move.reply.order
             if may_be_written:
@@ -119,7 +119,7 @@ class CommandLog:
         unsent = move.state == "accepted"
         limit_s = rules.send_within_s(self._config, move) if unsent else self._config.move_timeout_s
         overdue = moving and now - self._accepted_at > limit_s
-        if unsent or (overdue and move.failure != self._too_long):
+        if unsent or (overdue and not move.failure.startswith(self._too_long)):
             targets = {} if overdue else move.targets
             return Order(move.reply.order, move.command.id, targets, self._head.move_stamp)
         return None
@@ -130,7 +130,8 @@ class CommandLog:
     def on_ordered(self, order: Order, refusal: str) -> None:
         if (move := self._head.move) and (order.targets != move.targets or move.state == "started"):
             is_early = move.state == "accepted" and trial_behind(move.command.id)
-            refusal = rules.given_up(self._config, move) if is_early else self._too_long
+            outcome = f"could not be stopped. {refusal}" if refusal else "was stopped."
+            refusal = rules.given_up(self._config, move) if is_early else self._too_long + outcome
         self._start(refusal)
 
     def conclude(self, failure: str) -> None:

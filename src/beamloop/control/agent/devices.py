@@ -12,7 +12,7 @@ from beamloop.control.agent.readings import checked_reading, checked_series, che
 from beamloop.control.agent.state import Order
 from beamloop.control.epics.channels import Channels
 from beamloop.control.epics.counter import ImageCount
-from beamloop.control.epics.motors import EpicsMotors, Names, NoteLeft, Permit
+from beamloop.control.epics.motors import EpicsMotors, NoteStopping, Permit, Stopping
 from beamloop.control.instrument import (
     AssignRun,
     CounterReading,
@@ -112,9 +112,11 @@ class Devices:
         if self._epics:
             await self._epics.move(by_epics, permit)
 
-    async def stop_records(self, order: Order, permit: Permit, left: Names | None, note: NoteLeft) -> None:
+    async def stop_records(
+        self, order: Order, permit: Permit, earlier: Stopping | None, note: NoteStopping
+    ) -> None:
         if self._epics:
-            await self._epics.stop(order.step, permit, left, note)
+            await self._epics.stop(order.step, permit, earlier, note)
 
     async def stop_gateway(self, term: int, order: Order) -> None:
         await self._tell_gateway(term, order)

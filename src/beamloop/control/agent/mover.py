@@ -16,6 +16,7 @@ from beamloop.control.agent.committer import Committer
 from beamloop.control.agent.devices import Devices
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.agent.state import Order
+from beamloop.control.epics.motors import Stopping
 from beamloop.control.lease import Lease
 from beamloop.errors import BeamloopError, Refused, Unreachable
 from beamloop.net.calls import Caller
@@ -146,9 +147,11 @@ class Mover:
 
         async def stop_records() -> None:
             head = self._sequencer.head
-            left = head.unstopped if head.told_records == order.step else None
+            earlier = (
+                Stopping(head.unstopped, head.stop_refusals) if head.told_records == order.step else None
+            )
             await self._devices.stop_records(
-                order, partial(self._permit, order), left, partial(self._note_told, order)
+                order, partial(self._permit, order), earlier, partial(self._note_told, order)
             )
 
         stops = stop_records(), self._devices.stop_gateway(self._lease.term, order)
@@ -159,7 +162,7 @@ class Mover:
     async def _permit(self, order: Order) -> None:
         """Before each write to a motor record, which cannot turn away an agent that has been replaced."""
         if order.targets:
-            self._note_told(order)
+            self._note_told(order, Stopping())
         with suppress(TimeoutError):
             async with asyncio.timeout(PROOF_WITHIN_S + COMMITS_A_PROOF * self._committer.commit_s):
                 await self._committer.flush()
@@ -170,10 +173,10 @@ class Mover:
                 return
         raise Unreachable("The agent's lease was not confirmed in time.")
 
-    def _note_told(self, order: Order, unstopped: tuple[str, ...] = ()) -> None:
+    def _note_told(self, order: Order, stopping: Stopping) -> None:
         head = self._sequencer.head
-        if (head.told_records, head.unstopped) != (order.step, unstopped):
-            head.told_records, head.unstopped = order.step, unstopped
+        if (head.told_records, head.unstopped, head.stop_refusals) != (order.step, *stopping):
+            head.told_records, (head.unstopped, head.stop_refusals) = order.step, stopping
             self._sequencer.on_head_changed(self._host.now())
 
     async def _change_reduction(self, order: Order) -> None:

@@ -66,6 +66,7 @@ class Head(msgspec.Struct):
     # The newest order that the motor records may have got, and whether that was its stop.
     told_records: tuple[int, bool] = (0, False)
     unstopped: tuple[str, ...] = ()  # The knobs whose records that stop has found away.
+    stop_refusals: tuple[str, ...] = ()  # Why others have ignored it.
     recent_changes: tuple[RecentChange, ...] = ()
     permit: Permit = Permit()
 

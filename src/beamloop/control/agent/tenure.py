@@ -68,10 +68,11 @@ async def resume(host: Host, cluster: Cluster, store: Store, term: int) -> tuple
 
 
 def _give_up_if_stale(head: Head, config: InstrumentConfig, unix_s: float) -> None:
-    """Nobody expects a motor to obey a command from before a long outage."""
+    """Nobody expects a motor to obey a command from before a long outage. A stop is never given up."""
     if (
         (move := head.move)
         and move.state == "accepted"
+        and move.targets
         and abs(unix_s - head.move_unix_s) > rules.send_within_s(config, move)
         and rules.kinds(config, move.targets) <= {"gateway", "record"}
     ):

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import socket
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
@@ -12,6 +13,7 @@ from beamloop.errors import Refused, Unreachable, require
 TIMEOUT_S = 0.5
 LOOK_EVERY_S = 0.5
 AFRESH_AFTER_S = 5.0
+DELIVER_WITHIN_S = 1.0
 
 
 class Channels:
@@ -60,6 +62,7 @@ class Channels:
         """Does not wait: a motor record confirms a write only when the move is over. `Unreachable`: it was not sent."""
         self._require_connected(name)
         try:
+            _forbid_late_delivery(self._channels[name])
             await self._channels[name].write([value], wait=False, notify=False)
         except self._failures as error:
             raise Refused(f"{name} could not be written: {error}") from None
@@ -113,6 +116,8 @@ class Channels:
             raise Unreachable(f"{name} does not answer.")
         if isinstance(response, BaseException):
             raise response
+        if not response.status.success:  # Its data are zeros then.
+            raise Refused(f"{name} cannot be read: {response.status.description}.")
         if response.data_type.name == "CHAR" and not len(response.data):
             return 0.0  # A caproto server takes a field of one byte for text, so its 0 is empty.
         try:
@@ -122,3 +127,10 @@ class Channels:
         if not math.isfinite(value):
             raise Refused(f"{name} does not hold a number.")
         return value
+
+
+def _forbid_late_delivery(channel: Any) -> None:
+    """TCP would deliver a write minutes later, when an outage ends, and so after a stop on another connection."""
+    if hasattr(socket, "TCP_USER_TIMEOUT"):
+        connection = channel.circuit_manager.transport.writer.get_extra_info("socket")
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * DELIVER_WITHIN_S))

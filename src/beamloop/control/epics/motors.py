@@ -6,9 +6,11 @@ every motion, also those that begin and end between two readings.
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 from itertools import compress
+from typing import NamedTuple
 
 from beamloop.config.instrument import KnobConfig
 from beamloop.control.epics.channels import Channels
@@ -19,14 +21,21 @@ from beamloop.net.host import Host
 
 ON_TARGET_QUIET_S = 0.15
 LONGEST_GAP_S = 1.0  # After a longer one, monitor events may have been dropped or still be on their way.
+WAKE_S = 0.2  # An IOC that has hung is given this long to carry out the writes that waited for it.
 _READ = (*MOTION_FIELDS, *ALARM_FIELDS)
 
 Permit = Callable[[], Awaitable[None]]
 """Asked just before a write, since a record cannot turn away a deposed agent. It raises unless that may be made."""
 
-Names = tuple[str, ...]
-NoteLeft = Callable[[Names], None]
-"""Hears which records a stop has not reached yet, after each try."""
+
+class Stopping(NamedTuple):
+    """How far the tries at one stop have come."""
+
+    left: tuple[str, ...] = ()  # The knobs whose records it has not reached.
+    refusals: tuple[str, ...] = ()  # Of those that it has.
+
+
+NoteStopping = Callable[[Stopping], None]
 
 
 class Motor:
@@ -70,7 +79,7 @@ class EpicsMotors:
         self._boot = f"{host.random.getrandbits(48):x}"
         self._read_at = host.now()
         self._stop: object = None  # The latest one.
-        self._refusals: list[str] = []  # Of the records that it has reached.
+        self._answers_since: dict[str, float] = {}  # By knob, as far as that stop knows.
 
     @property
     def lags_end(self) -> float:
@@ -119,36 +128,47 @@ class EpicsMotors:
             await self._records[name].confirm_target(float(target), former[name])
 
     async def stop(
-        self, stop: object, permit: Permit, left: Names | None = None, note: NoteLeft = lambda _: None
+        self,
+        stop: object,
+        permit: Permit,
+        earlier: Stopping | None = None,
+        note: NoteStopping = lambda _: None,
     ) -> None:
-        """`left` is what an earlier try at this `stop` has noted, by any agent. No record waits for another.
+        """`earlier` is what the last try at this `stop` has noted, by any agent. No record waits for another.
 
         Raises `Unreachable` while any is away. One that has come back is stopped only if it is still moving.
         """
         if stop != self._stop:
-            self._stop, self._refusals = stop, []
-        names = [name for name in self._records if left is None or name in left]
+            all_answer = earlier is None and self._host.now() <= self._read_at + LONGEST_GAP_S
+            self._stop, self._answers_since = stop, {name: -math.inf for name in self._records if all_answer}
+        names = [name for name in self._records if earlier is None or name in earlier.left]
+        refusals = list(earlier.refusals if earlier else ())
         if due := [name for name in names if self._records[name].connected]:
             await permit()
-        heard = await asyncio.gather(*(self._stop_one(name, again=left is not None) for name in due))
-        note(left := tuple(name for name in names if name not in compress(due, heard)))
+        self._answers_since = {name: it for name, it in self._answers_since.items() if name in due}
+        heard = await asyncio.gather(*(self._stop_one(it, refusals, again=earlier is not None) for it in due))
+        left = tuple(name for name in names if name not in compress(due, heard))
+        note(Stopping(left, tuple(refusals)))
         if left:
             raise Unreachable(f"{', '.join(left)} cannot be told to stop.")
-        if self._refusals:
-            raise Refused(" ".join(self._refusals))
+        if refusals:
+            raise Refused(" ".join(refusals))
 
-    async def _stop_one(self, name: str, *, again: bool) -> bool:
-        """Whether the record was reached."""
-        record = self._records[name]
+    async def _stop_one(self, name: str, refusals: list[str], *, again: bool) -> bool:
+        """Whether the record was reached. One that has just woken may yet begin a target from another connection."""
+        record, began = self._records[name], self._host.now()
         try:
             if not again or await record.is_moving():
                 await record.stop()
-                await record.confirm_stop()
+                if again:
+                    return True
         except Refused as error:
-            self._refusals.append(str(error))
+            refusals.append(str(error))
+            return True
         except Unreachable:
+            self._answers_since.pop(name, None)
             return False
-        return True
+        return began >= self._answers_since.setdefault(name, self._host.now()) + WAKE_S
 
     async def _read_sound_records(self) -> dict[str, list[float]]:
         """The `MOTION_FIELDS` of each."""

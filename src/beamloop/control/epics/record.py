@@ -90,8 +90,8 @@ class Record:
         # Limits are off when both are 0 on the dial. In user units, both are then the offset.
         if low != high and not low <= target <= high:
             raise Refused(f"{self.name} allows only {low:g} to {high:g}.")
-        if not self._channels.writable(f"{self.name}.VAL"):
-            raise Refused(f"The IOC does not let this machine write to {self.name}.VAL.")
+        self._require_access("VAL")
+        self._require_access("STOP", "So a move could not be stopped. Allow it in the IOC's access rules.")
 
     async def check_ready(self) -> None:
         """Raises `Refused` unless the record is enabled and its controller answers."""
@@ -109,28 +109,40 @@ class Record:
         return (await self._read("VAL"))[0]
 
     async def write_target(self, target: float) -> None:
+        self._require_access("VAL")
         await self._write("VAL", target)
 
     async def confirm_target(self, target: float, former: float) -> None:
         """A record that was disabled just before the write gets its `former` target back. Raises only `Refused`."""
         try:
             if await self._disabled() and await self._read("LVAL") != [target]:
+                self._require_access("VAL", "It is disabled, and may move when it is enabled. Stop it first.")
                 await self._write("VAL", former)
                 raise Refused(self._disabled_notice)
         except Unreachable as error:
             raise Refused(f"The record did not confirm the move. {error}") from None
 
     async def stop(self) -> None:
+        """`Unreachable` means that the stop may not have arrived, and `Refused` that the motor runs on."""
         try:
-            await self._write("STOP", 1)
+            if self._channels.writable(f"{self.name}.STOP"):
+                await self._write("STOP", 1)
         except Refused as error:  # Its connection has just broken.
             raise Unreachable(str(error)) from None
-
-    async def confirm_stop(self) -> None:
-        """`Unreachable` means that the stop may not have arrived."""
         done, locked = await self._read("DMOV", "DISP")
-        if not done and (locked or await self._disabled()):
-            raise Refused(f"{self.name} is disabled, so it ignored the stop. Stop it at its controller.")
+        if not done:
+            # A change of rights that came before the write has arrived with that answer.
+            self._require_access("STOP", "So it is still moving. Stop it at its controller.")
+            if locked or await self._disabled():
+                raise Refused(f"{self.name} is disabled, so it ignored the stop. Stop it at its controller.")
+
+    def _require_access(self, field: str, advice: str = "Allow it in the IOC's access rules.") -> None:
+        """An IOC drops a write that it does not allow, and nothing else shows that."""
+        name = f"{self.name}.{field}"
+        if not self._channels.connected(name):
+            raise Unreachable(f"{name} is not connected.")
+        if not self._channels.writable(name):
+            raise Refused(f"The IOC does not let this machine write to {name}. {advice}")
 
     @property
     def _disabled_notice(self) -> str:
