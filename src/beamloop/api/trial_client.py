@@ -9,6 +9,7 @@ from beamloop.model.trials import Trial, TrialRequest
 
 PATIENCE_S = 30.0
 RETRY_PAUSE_S = 0.1
+ENDS_BY_ITSELF = "A trial ends by itself without its client: `beamloop try` shows where it left the knobs."
 
 Post = Callable[[str, object], Trial]
 
@@ -44,7 +45,5 @@ def _patiently(post: Post, path: str, body: object) -> Trial:
             return post(path, body)
         except Unreachable as error:
             if time.monotonic() > deadline_s:
-                raise Unreachable(
-                    f"{error} A trial ends by itself without its client: `beamloop try` shows where it left the knobs."
-                ) from None
+                raise Unreachable(f"{error} {ENDS_BY_ITSELF}") from None
             time.sleep(RETRY_PAUSE_S)

@@ -7,7 +7,7 @@ import typer
 
 from beamloop.cli._options import Json, Url, print_json
 from beamloop.cli.reindex import report_reindexing
-from beamloop.cli.steer import EXIT_CODES
+from beamloop.cli.steer import unknown_if_interrupted
 from beamloop.errors import InputError
 
 if TYPE_CHECKING:
@@ -43,12 +43,8 @@ def advice(
         if save_cell:
             _save(found, form, save_cell)
         if apply:
-            if (reply := client.accept(found)).status == "unknown" and not as_json:
-                typer.echo(
-                    f"The outcome is unknown. {reply.reason} Ask again: no offer applies twice.", err=True
-                )
-                raise typer.Exit(EXIT_CODES[reply.status])
-            report_reindexing(client, reply, wait, as_json)
+            with unknown_if_interrupted(client, None, "applied", as_json):
+                report_reindexing(client, client.accept(found), wait, as_json, "applied")
 
 
 def _show(found: "Advice", *, applying: bool) -> None:

@@ -7,7 +7,13 @@ from typing import TYPE_CHECKING, Annotated, NoReturn
 import typer
 
 from beamloop.cli._options import Json, Url, print_json
-from beamloop.cli.steer import EXIT_CODES, say_unless_accepted
+from beamloop.cli.steer import (
+    EXIT_CODES,
+    say_unless_accepted,
+    stands_if_interrupted,
+    still_accepted,
+    unknown_if_interrupted,
+)
 from beamloop.errors import InputError
 
 if TYPE_CHECKING:
@@ -41,23 +47,27 @@ def reindex(
         )
     texts = read_geometry(geometry).text() if geometry else None, read_cell(cell).text() if cell else None
     numbers = None if epochs is None else parse_epochs(epochs)
-    with connect(url) as client:
+    with connect(url) as client, unknown_if_interrupted(client, command_id, "changed", as_json):
         reply = client.reindex(geometry=texts[0], cell=texts[1], epochs=numbers, epoch=epoch, id=command_id)
         report_reindexing(client, reply, wait, as_json)
 
 
-def report_reindexing(client: "Client", reply: "Reply", wait: float, as_json: bool) -> NoReturn:
+def report_reindexing(
+    client: "Client", reply: "Reply", wait: float, as_json: bool, undone: str = "changed"
+) -> NoReturn:
     from beamloop.api.wording import epochs_text
 
     if as_json:
         print_json(reply)
     else:
-        say_unless_accepted(client, reply, "changed")
+        say_unless_accepted(client, reply, undone)
     if reply.status == "accepted" and not as_json:
-        chosen = client.decision(reply).reindexed
-        print(f"Accepted as command {reply.order}. To be indexed again: {epochs_text(chosen)}.")
+        with still_accepted():
+            chosen = client.decision(reply).reindexed
+            print(f"Accepted as command {reply.order}. To be indexed again: {epochs_text(chosen)}.")
     if reply.status == "accepted" and wait:
-        results = client.wait_for_reindexing(reply, timeout_s=wait)
+        with stands_if_interrupted():
+            results = client.wait_for_reindexing(reply, timeout_s=wait)
         if not as_json:
             indexed, hits = sum(it.remote.indexed for it in results), sum(it.edge.hits for it in results)
             print(f"Done: {indexed:,} of their {hits:,} hits are indexed.")

@@ -4,8 +4,10 @@ import os
 import re
 import secrets
 import shlex
+import signal
 import socket
 import sys
+import time
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -28,7 +30,10 @@ if TYPE_CHECKING:
     from beamloop.model.results import Result
 
 EXIT_CODES = {"accepted": 0, "rejected": 1, "unknown": 3}
+INTERRUPTED = 130
+STOP_WITHIN_S, STOP_POLL_S = 3.0, 0.02
 RECENT_EPOCHS = 32
+_STOPPED_BY = "It was stopped by"  # Another stop has then taken its place.
 _FILE_KNOBS = ("geometry", "mask", "calibration")
 _MINUS_SIGNS = re.compile(
     "[\u2010-\u2013\u2212\ufe63\uff0d]"
@@ -66,7 +71,8 @@ def steer(
         raise InputError("Give either targets (jet_um=5), or steps (jet_um+=5), or --stop, or --confirm.")
     if cell and no_cell:
         raise InputError("Give either --cell or --no-cell.")
-    with connect(url) as client:
+    undone = "stopped" if stop else "moved"
+    with connect(url) as client, unknown_if_interrupted(client, command_id, undone, as_json):
         instrument = instrument_of(client, command_id) if moves else None
         targets, steps = parse_moves(moves or [], named_knobs(instrument) if instrument else ())
         if confirm:
@@ -88,17 +94,19 @@ def steer(
         elif reply.status == "accepted":
             print(f"Accepted as command {reply.order}, against epoch {epoch}.")
         else:
-            say_unless_accepted(client, reply, "stopped" if stop else "moved")
+            say_unless_accepted(client, reply, undone)
         if reply.status == "accepted":
             with still_accepted():
+                if stop:
+                    _see_stop_arrive(client, reply)
                 if by_hand and not as_json:
                     _say_what_hands_do(client, reply)
                 if targets.keys() & REDUCTION_KNOBS:  # Only the edge nodes can tell whether a file is usable.
                     client.wait_for_move(reply)
                 if wait:
                     _show_verdict(client, wait, as_json)
-            if wait:
-                with suppress(Unreachable):  # A motor that stalls gives a verdict too, on the wrong setting.
+            if wait:  # A motor that stalls gives a verdict too, on the wrong setting.
+                with still_accepted(), suppress(Unreachable):
                     client.wait_for_move(reply, timeout_s=0)
     raise typer.Exit(EXIT_CODES[reply.status])
 
@@ -123,6 +131,29 @@ def _unknown_if_unreachable(command_id: str | None) -> Iterator[None]:
         raise typer.Exit(EXIT_CODES["unknown"]) from None
 
 
+@contextmanager
+def unknown_if_interrupted(
+    client: "Client", command_id: str | None, undone: str, as_json: bool
+) -> Iterator[None]:
+    """Ctrl-C, or a `timeout`, does not call back a command. Whoever took it for undone would send it twice."""
+    before = signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        yield
+    except KeyboardInterrupt:
+        command_id = client.last_command.id if client.last_command else command_id
+        if command_id is None and undone != "stopped":
+            print("Interrupted. Nothing was sent.", file=sys.stderr)
+            raise typer.Exit(INTERRUPTED) from None
+        reply = Reply("unknown", command_id or "", reason="It was interrupted, and may still be carried out.")
+        if as_json:
+            print_json(reply)
+        else:
+            say_unless_accepted(client, reply, undone)
+        raise typer.Exit(EXIT_CODES["unknown"]) from None
+    finally:
+        signal.signal(signal.SIGTERM, before)
+
+
 def named_knobs(instrument: Instrument) -> set[str]:
     return {knob for knob, limits in instrument.knobs.items() if limits is None}
 
@@ -131,9 +162,19 @@ def named_knobs(instrument: Instrument) -> set[str]:
 def still_accepted() -> Iterator[None]:
     """For whatever follows an acceptance. A script that took a lost API for a rejection would move twice."""
     try:
-        yield
+        with stands_if_interrupted():
+            yield
     except Unreachable as error:
         print(f"The command stands, but what came of it cannot be shown. {error}", file=sys.stderr)
+
+
+@contextmanager
+def stands_if_interrupted() -> Iterator[None]:
+    try:
+        yield
+    except KeyboardInterrupt:
+        print("Only the wait was interrupted. The command stands, so do not repeat it.", file=sys.stderr)
+        raise typer.Exit(INTERRUPTED) from None
 
 
 def say_unless_accepted(client: "Client", reply: Reply, undone: str) -> None:
@@ -145,7 +186,24 @@ def say_unless_accepted(client: "Client", reply: Reply, undone: str) -> None:
         advice = f"To find out without moving twice, repeat this with: --id {reply.id}{epoch}"
         if undone == "stopped":  # A stop under the same id would be tied to an epoch that may be outdated.
             advice = "The motors may still be moving. Repeat this."
+        elif undone == "applied":
+            advice = "Ask again: no offer applies twice."
         print(f"The outcome is unknown. {reply.reason}\n{advice}", file=sys.stderr)
+
+
+def _see_stop_arrive(client: "Client", reply: Reply) -> None:
+    """Raises `Refused` if a motor has ignored it."""
+    deadline_s = time.monotonic() + STOP_WITHIN_S
+    while (decision := _decision(client, reply.id)) and decision.state == "accepted":
+        if time.monotonic() > deadline_s:
+            print(
+                "It has not reached every motor yet, and is being sent on. See `beamloop status`.",
+                file=sys.stderr,
+            )
+            return
+        time.sleep(STOP_POLL_S)
+    if decision and decision.failure and not decision.failure.startswith(_STOPPED_BY):
+        raise Refused(f"The stop failed. {decision.failure}")
 
 
 def _decision(client: "Client", command_id: str) -> Decision | None:

@@ -5,12 +5,11 @@ from typing import Annotated
 import typer
 
 from beamloop.cli._options import Json, Url, print_json
-from beamloop.cli.steer import instrument_of, named_knobs, parse_moves
+from beamloop.cli.steer import INTERRUPTED, instrument_of, named_knobs, parse_moves
 from beamloop.errors import InputError
 from beamloop.model.trials import DEFAULT_MOVES, DEFAULT_SECONDS, Trial
 
 CUT_SHORT = 1
-INTERRUPTED = 130
 
 
 def trial(
@@ -40,19 +39,21 @@ def trial(
     from rich.console import Console
 
     from beamloop.api.client import connect
+    from beamloop.api.trial_client import ENDS_BY_ITSELF
     from beamloop.cli._render import plain
 
     targets, steps = parse_moves(moves or [])
     if targets and steps:
         raise InputError("Give either targets (jet_um=5) or steps (jet_um+=5).")
     console = Console(stderr=True, soft_wrap=True)
-    announced = False
+    announced = reported = False
 
     def show(state: Trial) -> None:
-        nonlocal announced
+        nonlocal announced, reported
         if state.state == "ended":
             status.stop()
             _print(state, as_json)
+            reported = True
             return
         if not announced:
             limits = f"for at most {max_seconds:g} s and {max_moves} moves"
@@ -79,6 +80,8 @@ def trial(
                     progress=show,
                 )
         except KeyboardInterrupt:
+            if not reported:
+                console.print(plain(f"Its end was not seen. {ENDS_BY_ITSELF}"))
             raise typer.Exit(INTERRUPTED) from None
     raise typer.Exit(0 if ended.ending in ("sure", "limit") and ended.kept in ("old", "new") else CUT_SHORT)
 

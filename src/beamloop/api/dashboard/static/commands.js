@@ -129,13 +129,15 @@ async function tell(command, reply, line) {
 
 async function follow({ id, epoch, stop }, line) {
   let decision = { state: "accepted" };
-  while (!["settled", "failed"].includes(decision.state)) {
+  // A motor that has ignored a stop may run on for long.
+  const failed = () => decision.state === "failed" || (stop && decision.failure);
+  while (decision.state !== "settled" && !failed()) {
     const course = !decision.state ? "Whether it has ended cannot be found out just now." : stop ? "Stopping…" : "Moving…";
     line(decision.state ? "better" : "mixed", `✓ Accepted. ${course}`, { open: true });
     await pause(0.3);
     decision = await get(`commands/${id}`).catch(() => ({}));
   }
-  if (decision.state === "failed") {
+  if (failed()) {
     const stopped = decision.failure.startsWith("It was stopped by");
     return ["worse", stopped ? `✕ The ${stop ? "stop was overtaken by another" : "move was accepted, and then stopped"}.` : `✕ The ${stop ? "stop" : "move"} failed. ${decision.failure}`];
   }
