@@ -41,6 +41,74 @@ def test_frames_that_come_late_keep_the_threshold_of_their_epoch(it, threads):
     assert len(it.raw) == (2 if threads else 4)
 
 
+async def late_rows(it, epochs):
+    """Offers the last frame of each epoch, in one block. Returns for each: its epoch's version, a hit, its peaks."""
+    (info := numbered(len(epochs)))["frame"] = frames = [epoch.end_frame - 1 for epoch in epochs]
+    it.lane.offer(epochs[0].run, info, np.concatenate([spotted()] * len(frames)))
+    await it.lane.flush()
+    rows = [it.rows()[frame - LATER] for frame in frames]
+    return [
+        (row["reduction"] == epoch.reduction, bool(row["flags"] & RowFlag.HIT), row["n_peaks"])
+        for row, epoch in zip(rows, epochs, strict=True)
+    ]
+
+
+def closed_steady(hutch):
+    return [it for it in hutch.map.epochs if it.kind == "steady" and it.end_frame]
+
+
+@pytest.mark.parametrize("threads", [0, 1])
+@pytest.mark.parametrize("restarted", [False, True])
+def test_frames_keep_their_settings_through_many_changes_and_a_restart_of_every_node(it, threads, restarted):
+    async def story():
+        for bad_rows, change in (
+            (32, {"mask": "mask.npy"}),
+            (0, {"min_peaks": 8}),
+            (64, {"mask": "mask.npy"}),
+        ):
+            if bad_rows:
+                it.hutch.write_mask(bad_rows)  # The second overwrites the first.
+            await it.hutch.change(set=change)
+            await asyncio.sleep(0.5)
+        await it.hutch.change(set={"min_peaks": 20})
+        for name in EDGES * restarted:
+            await it.hutch.restart(name)
+        await it.start(threads=threads)
+        peaks = [(True, True, 16), (True, True, 12), (True, True, 12), (True, True, 8)]
+        assert await late_rows(it, closed_steady(it.hutch)) == peaks
+
+    it.hutch.run(story)
+
+
+@pytest.mark.parametrize("agents", [[], ["agent0", "agent1"]], ids=["noticed", "unnoticed"])
+def test_frames_from_before_an_edit_of_the_cluster_file_keep_their_threshold(it, agents):
+    async def story():
+        await it.start(threads=0)
+        await it.hutch.change(set={"jet_um": 1.0})
+        it.hutch.edits = {"min_peaks": 20}
+        for name in agents:
+            it.hutch.world.kill(name)
+        for name in EDGES:
+            await it.hutch.restart(name)
+        assert await late_rows(it, closed_steady(it.hutch)[:1]) == [(True, True, 16)]
+        assert await it.reduced() == (not agents, 0)
+
+    it.hutch.run(story)
+
+
+def test_frames_from_before_a_restart_are_saved_though_the_store_cannot_name_their_settings(it):
+    async def story():
+        await it.hutch.change(set={"min_peaks": 6})
+        await asyncio.sleep(0.5)
+        it.hutch.world.kill("store0")
+        for name in EDGES:
+            await it.hutch.restart(name)
+        await it.start(threads=0)
+        assert await late_rows(it, closed_steady(it.hutch)) == [(False, True, 16)]
+
+    it.hutch.run(story)
+
+
 def test_records_outlast_an_outage_from_which_the_nodes_return_with_other_settings(it, monkeypatch):
     async def story():
         await it.start(window_s=1.0)

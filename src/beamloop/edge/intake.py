@@ -8,7 +8,9 @@ from typing import Any
 from beamloop.edge.blocks import HUNG_AFTER_S
 from beamloop.edge.packing import unpack, unpack_records, unpack_tags
 from beamloop.edge.protocol import REDUCER_FAILED, FrameBlock, LaneState, RecordBlock
+from beamloop.edge.recall import NotRecalled
 from beamloop.edge.reduction import LiveReducer
+from beamloop.edge.succession import Position
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.model.records import Records
 from beamloop.net.computing import compute
@@ -21,9 +23,10 @@ class ReducedBlock(Message, frozen=True):
 
     ticket: int
     raw_bytes: int
-    records: Any  # `Records`, or None for a block that is wrong in itself.
+    records: Any  # `Records`, or None for a block that is wrong in itself, or that waits.
     reason: str = ""
     overloaded: bool = False
+    waits_for: list[Position] = []  # Frames whose reducer must be built before the block is sent again.
 
 
 def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packet) -> Packet:
@@ -42,6 +45,8 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
         unpack_tags(block, records.rows)
         if len(records.bulk) > MAX_BATCH_BYTES:
             raise InputError("These frames are too large to store together. Send fewer at a time.")
+    except NotRecalled as lacking:
+        return Packet(ReducedBlock(block.ticket, len(packet.payload), None, waits_for=lacking.positions))
     except Exception as error:
         # Ending the connection or the process would only bring the same block here again, and to every other node.
         return Packet(ReducedBlock(block.ticket, len(packet.payload), None, _reason_for(error, block)))

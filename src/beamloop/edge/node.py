@@ -20,7 +20,6 @@ from beamloop.control.members.protocol import hear_members
 from beamloop.control.reduction import LoadReduction, StoreSetup
 from beamloop.edge.blocks import Reduces
 from beamloop.edge.intake import ReducedBlock, reduce_packet
-from beamloop.edge.lane_following import Followers
 from beamloop.edge.protocol import (
     BEHIND_TOLD_EVERY_S,
     HEARTBEAT_S,
@@ -67,11 +66,11 @@ _Waiting = tuple[_Sender, ReducedBlock]
 
 
 class Edge:
-    def __init__(self, host: Host, storage: Storage, followers: Followers, cluster: Cluster) -> None:
+    def __init__(self, host: Host, storage: Storage, live: LiveReducer, cluster: Cluster) -> None:
         self._host, self._rate_hz = host, cluster.detector.rate_hz
         self._pattern_frames = len(cluster.tags.tagging.pattern) * (cluster.tags.by == "frame")
-        self._followers = followers
-        followers.tell = self._answer_all
+        self._followers, self._recall = live.followers, live.recall
+        live.followers.tell = self._answer_all
         self._storage = storage
         self._senders: list[_Sender] = []
         self._waiting: list[_Waiting] = []
@@ -115,7 +114,11 @@ class Edge:
                 if block.overloaded:
                     self._overloaded_until = self._host.now() + OVERLOAD_LASTS_S
                     self._storage.log.precedence.note_shortage()
-                if block.records is None:
+                if block.waits_for:
+                    self._recall.want(block.waits_for)
+                    sender.answered_bytes += block.raw_bytes
+                    self._answer(sender, refused=(block.ticket,))
+                elif block.records is None:
                     self._reject(sender, block)
                 else:
                     self._waiting.append((sender, block))
@@ -262,7 +265,7 @@ async def run(
             if load
             else LiveReducer(host, cluster, _load_reducer, try_reading)
         )
-    edge = Edge(host, storage, live.followers, cluster)
+    edge = Edge(host, storage, live, cluster)
     answer_health(storage.router, lambda: edge.health(live.alarms()))
     storage.router.call(LoadReduction, live.answer)
     storage.router.call(StoreSetup, SetupSaver(host, live, storage.writer).answer)
@@ -277,6 +280,7 @@ async def run(
         # It serves its log, and takes second copies, while the reducer is still being prepared.
         tasks.create_task(storage.run())
         tasks.create_task(live.run())
+        tasks.create_task(live.recall.run())
         tasks.create_task(hand_over.run())
         await live.started.wait()
         async with host.listen(node.second_address, edge.serve, digest=digest):

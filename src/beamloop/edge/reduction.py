@@ -20,6 +20,7 @@ import xxhash
 from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
+from beamloop.control.epoch_map import WATERMARK_KEY
 from beamloop.control.reduction import (
     FILES,
     KEY,
@@ -31,9 +32,11 @@ from beamloop.control.reduction import (
 from beamloop.control.store import open_store
 from beamloop.edge.blocks import Reduces
 from beamloop.edge.lane_following import Followers
+from beamloop.edge.recall import Recall
 from beamloop.edge.succession import Position, Succession
 from beamloop.edge.trial_read import unreadable
 from beamloop.errors import BeamloopError, InputError
+from beamloop.model.epochs import Watermark
 from beamloop.model.records import Records, Table, reduction_version
 from beamloop.net.host import Host
 
@@ -70,6 +73,7 @@ class LiveReducer:
         """`try_reading` is given files that differ from those in use, before `load` is."""
         self.started = asyncio.Event()
         self.followers = Followers(host)
+        self.recall = Recall(host, cluster)
         self._trouble = ""
         self._host = host
         self._cluster = cluster
@@ -77,6 +81,7 @@ class LiveReducer:
         self._files_read: object = None  # Their names and stamps, at the last load that succeeded.
         self._succession = Succession[_Loaded]()
         self._using: _Loaded | None = None
+        self._edited_from: Position = (0, 0)  # Earlier frames were captured before its files were edited.
         self._told = Reduction()  # The newest that it has heard of.
         self._confirmed = False  # It has that from the store or an agent.
         self._told_changed = asyncio.Event()
@@ -84,13 +89,12 @@ class LiveReducer:
         self._loading: tuple[object, asyncio.Future[_Loaded | InputError]] | None = None
 
     def reduce(self, run: int, frames: npt.NDArray[Any], info: Table) -> Records:
-        if (oldest := next(iter(self._succession), None)) is None:
-            raise RuntimeError("Frames were taken before the reducer had started.")
+        """Raises `NotRecalled` if it must first build the reducer of some earlier frames."""
         pieces, first = [], 0
-        for using, same in groupby(self._succession.at((run, it)) or oldest for it in info["frame"].tolist()):
+        for reducer, same in groupby(self._reducers_at([(run, it) for it in info["frame"].tolist()])):
             part = slice(first, first := first + len(list(same)))
-            pieces.append(using.reducer.reduce(run, frames[part], info[part]))
-            self.give_version(pieces[-1], using.digest)
+            pieces.append(reducer.reduce(run, frames[part], info[part]))
+            self.give_version(pieces[-1], getattr(reducer, "digest", 0))
         if len(pieces) == 1:
             return pieces[0]
         rows, details = (
@@ -112,13 +116,15 @@ class LiveReducer:
 
     async def run(self) -> None:
         """Start with what was last steered, or failing that with the cluster file. The agent tells it the rest."""
-        stored, kept = await self._stored(), await self._host.offload(self._read_kept)
+        (stored, marked), kept = await self._stored(), await self._host.offload(self._read_kept)
         told, self._confirmed = stored or kept, stored is not None
         thresholds = {name: value for name, value in told.changes.items() if name not in FILES}
         try:
             using = await self._loaded(told)
         except InputError:
             using = await self._loaded(Reduction(thresholds))
+        if told.digest not in (0, using.digest):
+            self._edited_from = marked
         self._adopt(told, using)
         self.started.set()
         while True:
@@ -147,16 +153,30 @@ class LiveReducer:
         known = (it for it in (self._using, latest) if isinstance(it, _Loaded))
         return next((it.reducer for it in known if it.digest == digest), None)
 
-    async def _stored(self) -> Reduction | None:
-        """None if the store does not say."""
+    def _reducers_at(self, positions: list[Position]) -> list[Reduces]:
+        if (oldest := next(iter(self._succession), None)) is None:
+            raise RuntimeError("Frames were taken before the reducer had started.")
+        told = self._told  # It may have started before the agent had placed that change.
+        known_from = max(
+            oldest.since, self._edited_from, told.since if told.order == oldest.order else (0, 0)
+        )
+        earlier = [it for it in positions if it < known_from] if oldest.digest else []
+        recalled = dict(zip(earlier, self.recall.at(earlier), strict=True))
+        return [recalled.get(it) or (self._succession.at(it) or oldest).reducer for it in positions]
+
+    async def _stored(self) -> tuple[Reduction | None, Position]:
+        """What is in force, or None if the store does not say, and where the watermark stands."""
+        stored, marked = None, (0, 0)
         if self._cluster.nodes("store"):
             with (
                 suppress(BeamloopError, TimeoutError),
                 closing(open_store(self._host, self._cluster)) as store,
             ):
                 async with asyncio.timeout(FIRST_LOOK_S):
-                    return msgspec.json.decode(await store.get(KEY) or b"{}", type=Reduction)
-        return None
+                    stored = msgspec.json.decode(await store.get(KEY) or b"{}", type=Reduction)
+                    if text := await store.get(WATERMARK_KEY):
+                        marked = (mark := msgspec.json.decode(text, type=Watermark)).run, mark.frame
+        return stored, marked
 
     def _read_kept(self) -> Reduction:
         with suppress(OSError):

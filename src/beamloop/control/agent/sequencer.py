@@ -262,6 +262,8 @@ class Sequencer:
         new = replace(old.knowing(sorted(in_use)), digest=reduction.prevailing(in_use, old.digest))
         if (new == old and not stored) or (self.steady and head.move):
             return
+        if old.digest not in (0, new.digest) and not head.retuning:
+            new = replace(new, since=(self.timeline.run, self.timeline.frame))
         writes = self._adopt(new, stored)
         if self.steady and (stored or new.digest != old.digest):
             self._begin("steady", "hand", head.setting, *[EDITED] * (new.digest != old.digest))
