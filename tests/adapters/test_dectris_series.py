@@ -213,6 +213,31 @@ def test_a_leader_that_wakes_with_an_earlier_series_does_not_end_the_one_of_a_st
     beamline.run(story)
 
 
+@pytest.mark.parametrize("missed", [2, 70])
+def test_a_standby_that_takes_over_with_an_old_series_on_its_disk_carries_on_the_running_one(missed):
+    beamline = Beamline(standby=True)
+
+    async def story():
+        for series in range(1, missed + 2):
+            beamline.queue += [start(series, number_of_images=1), *frames(0, series=series), end(series)]
+            await asyncio.sleep(0.05)
+            if series == 1:
+                await asyncio.sleep(2)
+                beamline.world.kill("standby")
+                await asyncio.sleep(6)
+        beamline.queue.append(start(running := missed + 2))
+        await beamline.expose(300, series=running)
+        await asyncio.sleep(1)
+        beamline.world.kill("gateway")
+        beamline.world.start("standby")
+        await asyncio.sleep(3)
+        await beamline.expose(300, series=running)
+        beamline.queue.append(end(running))
+        assert await beamline.counts_when_final() == [[1, 1]] * (missed + 1) + [[600, 600]]
+
+    beamline.run(story)
+
+
 def test_a_series_that_is_told_again_after_a_later_one_is_not_taken_for_a_reboot():
     book = SeriesBook(0.25, Random(0), None, 0.0)
     for now, sighting in enumerate([Sighting("a/7", start=1), Sighting("a/6", images=1, retold=True)]):

@@ -48,6 +48,7 @@ class Series(msgspec.Struct, frozen=True):
     rearmed: bool = False  # An earlier arming had the name in its id: see `series_id`.
     # The lowest frame that its sender may yet save, however old. -1: one of a series that is no longer listed.
     unsaved_from: int | None = None
+    remembered: bool = False  # Its counter has only an old note of it, so it may have ended long ago.
 
 
 def series_id(name: str, start: int) -> str:

@@ -50,6 +50,7 @@ class _Entry:
     ended: bool = False
     reboots: int = 0  # How often the detector's series numbers had begun again before it.
     overdue: bool = False  # It is taken for late news of a series that a listed one has followed.
+    sighted: bool = False  # By this book. One from a gateway's disk may be of any age.
     received: int = 0
     reviewed: tuple[float, int, int] | None = None  # When, and the counts of seen and received then.
     warnings: dict[str, str] = field(default_factory=dict)
@@ -209,6 +210,7 @@ class SeriesBook:
             joined_late=entry.arming.first_frame > 0,
             rearmed=entry.arming.id != entry.arming.key,
             unsaved_from=unsaved_from,
+            remembered=not entry.sighted and count.seen == entry.arming.first_frame,
         )
 
     def _note_unsaved(self, report: ReportSightings, progress: _Progress, sighted: list[_Entry]) -> None:
@@ -237,6 +239,7 @@ class SeriesBook:
         elif entry.overdue and self._is_current(before):
             self._take_as_new(entry)
         self._place(entry, before, bool(sighting.start))
+        entry.sighted = True
         if not sighting.retold:
             progress.reached = entry
         if sighting.start:

@@ -119,7 +119,8 @@ class Sequencer:
                 self._write(span.received)
             run = self.head.runs.get(series.id) or series.run or timeline.next_run
             if series.id not in self.head.runs and run > timeline.run:
-                if series.captured == series.first_frame and series is not listed[-1] and not series.may_grow:
+                over = series.remembered or (series is not listed[-1] and not series.may_grow)
+                if series.captured == series.first_frame and over:
                     continue
                 if still_listed and self._series_waits(self._series_ended or may_grow, span.received):
                     return
