@@ -1,16 +1,24 @@
-# After a lost store, no result comes until the whole history is read
+# After a lost store, no result came until the whole history was read
 
 **Found by.** A model that had not written the code, in the outside tests of 0.3.0.
 
 **How it showed.** With the store and every ledger wiped, the first new result came only after the last stored batch.
 
 **Cause.** A head names a list of epochs without a hole, whose counts never fall. With every published result gone, only
-the whole history says what viewers may have seen of the earlier epochs.
+the whole history said what viewers may have seen of the earlier epochs.
 
-**Fix.** None, and none was tried. It needs the published results in the two-copy log, or an API that can serve the
-current epoch while it refuses the earlier ones. Results are marked stale meanwhile, so it costs time and no right answer.
+**Fix.** Once there are 5,000 batches, the active ledger saves the results and windows that have changed, and their `Progress`, to the two-copy log every
+30 s (`ledger/saved_results.py`). A ledger that finds no progress in the store takes the fullest copy for its floor. The store then looks like one that has
+stepped back, which `History.covers_forgotten` handles. A copy is used only if the edge nodes hold every batch behind it and the map has every frame of it,
+which need not be so after a recovery from the archive.
 
-The smallest design that was found saves changed results and their `Progress` to that log now and then, so that a lost store looks like one that was rolled back,
-which `History.covers_forgotten` handles. It needs a new stored format, and every restore of the store would read those records too. It was not built.
+In the case, the first result came after 1.1 s of a reading of 2.9 s.
 
-**Test.** An expected failure in `tests/ledger/test_lost_store.py`.
+**Test.** `tests/ledger/test_lost_store.py`.
+
+**Cost.** A new record, `results-1`, which earlier releases read as an empty pledge. It takes a few kB every 30 s while frames come, and all results once
+in each tenure. Every restore of the store reads past these records.
+
+**What is left.** The first result still waits for the oldest record that the copy lacks, so backfill of an old epoch in the last 30 s makes it wait for
+that epoch. Data of 0.3.0 has no copy until 30 s after the upgrade. The verdict of an epoch that has been open for over 90 s stands still during any
+reading, as the manual says: it rests on all of that epoch.

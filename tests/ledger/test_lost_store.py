@@ -2,12 +2,19 @@
 
 import asyncio
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from beamloop.control.epoch_map import revision_writes
+from beamloop.control.epoch_map import PREFIX, EpochMap, revision_writes
+from beamloop.ledger.saved_results import recall
+from beamloop.ledger.survey import of_kind
 from beamloop.model.indexing import Indexing, Revision
+from beamloop.model.records import Kind
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import LogClient
 from tests.ledger.hutch import Hutch
-from tests.ledger.test_history import run_epochs, slow_reading  # noqa: F401
+from tests.ledger.test_history import findings, is_reading, run_epochs, slow_reading  # noqa: F401
 
 
 async def lose_store_and_ledger(hutch, more_of_the_map=None):
@@ -45,12 +52,67 @@ def test_an_epoch_that_is_being_indexed_again_keeps_its_figures():
     hutch.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="Until the history is read, nobody knows what viewers have seen.")
 def test_the_current_result_does_not_wait_for_the_whole_history():
     hutch = Hutch(ledgers=1)
 
     async def story():
         await run_epochs(hutch, 10, 4, 4)
         assert await lose_store_and_ledger(hutch) < 3
+
+    hutch.run(story)
+
+
+@pytest.mark.parametrize("piece_bytes", [1000, 1 << 18])
+def test_old_results_never_change_while_the_history_is_read(monkeypatch, piece_bytes):
+    monkeypatch.setattr("beamloop.ledger.saved_results.PIECE_BYTES", piece_bytes)
+    hutch = Hutch(ledgers=1)
+    hutch.unsent = lambda frames: frames % 397 == 0
+
+    async def story():
+        await run_epochs(hutch, *[2] * 9)
+        before = {n: (findings(hutch.seen.results[n]), hutch.seen.windows(n)) for n in range(6)}
+        assert await lose_store_and_ledger(hutch) < 3
+        began = hutch.world.now()
+        while await is_reading(hutch):
+            assert {n: (findings(hutch.seen.results[n]), hutch.seen.windows(n)) for n in before} == before
+            await asyncio.sleep(0.05)
+        assert hutch.world.now() > began + 3 and hutch.longest_stale_s(since=began) == 0
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_a_late_frame_that_was_shown_after_the_last_copy_is_not_taken_back(monkeypatch):
+    hutch = Hutch(ledgers=1)
+    hutch.unsent = lambda frames: frames == 1000
+
+    async def story():
+        await run_epochs(hutch, *[2] * 6)
+        monkeypatch.setattr("beamloop.ledger.saved_results.ResultSaver.note_commit", lambda *_: None)
+        await hutch.save(np.array([1000]))
+        await hutch.until(lambda: hutch.seen.results[1].edge.missing == 0)
+        shown = hutch.seen.results[1].edge.coverage
+        await lose_store_and_ledger(hutch)
+        assert (hutch.seen.results[1].edge.missing, hutch.seen.results[1].edge.coverage) == (0, shown)
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_a_copy_that_tells_of_batches_or_epochs_that_are_gone_is_not_used():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await run_epochs(hutch, 2, 2, 3)
+        (known := EpochMap()).apply(await hutch.store.scan(PREFIX), None)
+        nodes = hutch.cluster.nodes("edge")
+        holdings = await LogClient(hutch.host, nodes).holdings(1.0)
+        held = BatchSet.union(it.batches for it in holdings.values())
+        assert await recall(hutch.host, nodes, held, known)
+        assert not await recall(hutch.host, nodes, held - of_kind(held, Kind.OUTCOMES), known)
+        known.watermark = replace(known.watermark, frame=known.current.first_frame + 1)
+        assert not await recall(hutch.host, nodes, held, known)
+        known.epochs.pop()
+        assert not await recall(hutch.host, nodes, held, known)
 
     hutch.run(story)

@@ -21,6 +21,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.control import epoch_map
 from beamloop.control.store import Store
 from beamloop.errors import Unreachable
+from beamloop.ledger import saved_results
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.book import Book
 from beamloop.ledger.floor import PROGRESS_KEY, Floor, Progress, progress_in
@@ -74,6 +75,7 @@ class History:
         # Of the records that are not among those: the oldest run and frame, and the oldest slices of a pledge.
         self._oldest_news, self._oldest_pledged = (-1, 0), (sys.maxsize, 0, 0)
         self._batches_at_first = 0
+        self._recalled = False  # The store was lost, and the floor has the saved copy of its results instead.
 
     @property
     def reading(self) -> bool:
@@ -97,9 +99,15 @@ class History:
         if len((twice | progress.counted if progress else twice) - accepted) < LEAST_BATCHES:
             return
         progress = progress_in(entries := await _scan(store, PROGRESS_KEY, RESULTS_PREFIX, epoch_map.PREFIX))
-        published = progress.counted if progress else BatchSet()
         charted = {key: entries.pop(key) for key in list(entries) if key.startswith(epoch_map.PREFIX)}
         self._accounts.chart(self._accounts.map.apply(dict(charted), None))
+        if self._tally.books and progress is None:
+            entries = await saved_results.recall(
+                self._host, list(self._following.nodes.values()), once, self._accounts.map
+            )
+            progress, self._recalled = progress_in(entries), bool(entries)
+            self._floor.restore({key: it for key, it in entries.items() if key != PROGRESS_KEY})
+        published = progress.counted if progress else BatchSet()
         if not self._tally.books or not (deferred := (published | twice) - accepted):
             return
         log.warning("reading %d stored batches behind the new ones", len(deferred))
@@ -107,11 +115,15 @@ class History:
         self._tally.unread = set(range(len(self._tally.books)))
         self._accounts.judge.withhold()
         self._position = _Positions(self._tally.books)
-        newest = max((key for key in entries if key != PROGRESS_KEY), default=None)
+        newest = max((key for key in entries if key.startswith(RESULTS_PREFIX)), default=None)
         if newest and progress and progress.shown and accepted <= published:
             last, self._stored = decode_result(entries[newest]), published
             self._oldest_news = last.run, last.first_frame + last.edge.coverage.captured
         self._accounts.on_take, self._accounts.on_fold = self._note_news, self._finish_epochs
+
+    def saver(self) -> saved_results.ResultSaver:
+        """What the latest copy lacks then lies within the tail, which is read first anyway."""
+        return saved_results.ResultSaver(self._host, self._edge_log, TAIL_S / 3, LEAST_BATCHES)
 
     async def run(self) -> None:
         if not self.reading:
@@ -144,7 +156,7 @@ class History:
         """
         if not self.reading or self._read_from == -math.inf:
             return True
-        if self._stored is None or stored is None or not self._stored <= stored.counted:
+        if self._stored is None or not (self._recalled or (stored and self._stored <= stored.counted)):
             return False
         return self._following.deferred <= self._stored and self._read_from <= self._news_from()
 

@@ -5,7 +5,7 @@ The books count only the new version, so those figures are the one part of a res
 
 import asyncio
 from collections.abc import Iterable
-from contextlib import aclosing, suppress
+from contextlib import suppress
 from typing import NoReturn
 
 from beamloop.config.cluster import Node
@@ -13,12 +13,10 @@ from beamloop.errors import Unreachable
 from beamloop.ledger.book import Book
 from beamloop.ledger.capture_clock import Place
 from beamloop.ledger.floor import Floor
-from beamloop.ledger.pledge import Pledge
+from beamloop.ledger.pledge import Pledge, read_own
 from beamloop.ledger.published import result_key, windows_prefix
-from beamloop.model.records import Author, Kind
 from beamloop.net.host import Host
-from beamloop.storage.batchset import BatchSet
-from beamloop.storage.client import LogClient, follow
+from beamloop.storage.client import LogClient
 
 LOOK_EVERY_S = 0.25
 EPOCHS_A_PLEDGE = 20
@@ -41,14 +39,5 @@ async def keep_saving(books: list[Book], floor: Floor, edge_log: LogClient) -> N
 
 
 async def recall(host: Host, nodes: Iterable[Node], floor: Floor) -> None:
-    read = BatchSet()
-    for node in nodes:
-        with suppress(Unreachable):
-            async with aclosing(follow(host, node, read.copy(), [Kind.WITNESS])) as deliveries:
-                async for batches, caught_up in deliveries:
-                    for batch, records in batches:
-                        read.add(batch)
-                        if records.run == Author.LEDGER:
-                            floor.restore(Pledge.read(records).kept)
-                    if caught_up:
-                        break
+    async for records in read_own(host, nodes):
+        floor.restore(Pledge.read(records).kept)

@@ -4,11 +4,19 @@ No frame's record can tell that an absent frame is no longer expected. So that i
 and only then shown. Pledges only add to each other, so their order does not matter.
 """
 
+from collections.abc import AsyncIterator, Iterable
+from contextlib import aclosing, suppress
+
 import msgspec
 import numpy as np
 
+from beamloop.config.cluster import Node
+from beamloop.errors import Unreachable
 from beamloop.ledger.capture_clock import Place
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, Kind, Records
+from beamloop.net.host import Host
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.client import follow
 
 
 class Pledge(msgspec.Struct, frozen=True, tag="pledge-1"):
@@ -26,5 +34,24 @@ class Pledge(msgspec.Struct, frozen=True, tag="pledge-1"):
             return cls(Place(0, 0), [])
 
     def records(self) -> Records:
-        rows = np.frombuffer(msgspec.msgpack.encode(self), ROW_TYPE[Kind.WITNESS])
-        return Records(Kind.WITNESS, Author.LEDGER, rows, np.empty(0, DETAIL_TYPE[Kind.WITNESS]))
+        return own_records(self)
+
+
+def own_records(content: msgspec.Struct) -> Records:
+    rows = np.frombuffer(msgspec.msgpack.encode(content), ROW_TYPE[Kind.WITNESS])
+    return Records(Kind.WITNESS, Author.LEDGER, rows, np.empty(0, DETAIL_TYPE[Kind.WITNESS]))
+
+
+async def read_own(host: Host, nodes: Iterable[Node]) -> AsyncIterator[Records]:
+    """All that ledgers have saved, as far as these nodes answer."""
+    read = BatchSet()
+    for node in nodes:
+        with suppress(Unreachable):
+            async with aclosing(follow(host, node, read.copy(), [Kind.WITNESS])) as deliveries:
+                async for batches, caught_up in deliveries:
+                    for batch, records in batches:
+                        read.add(batch)
+                        if records.run == Author.LEDGER:
+                            yield records
+                    if caught_up:
+                        break

@@ -18,6 +18,7 @@ from beamloop.ledger.floor import PROGRESS_KEY, Floor, progress_in
 from beamloop.ledger.history import History
 from beamloop.ledger.publisher import Publisher
 from beamloop.ledger.rivals import Rivals
+from beamloop.ledger.saved_results import ResultSaver
 from beamloop.net.host import Host
 from beamloop.refine.dispatch import Dispatcher
 from beamloop.storage.client import LogClient
@@ -82,7 +83,8 @@ class Tenure:
                 tasks.create_task(
                     kept_figures.keep_saving(self._accounts.tally.books, self._floor, self._edge_log)
                 )
-                await self._keep_publishing(lease)
+                tasks.create_task((saver := self._history.saver()).run())
+                await self._keep_publishing(lease, saver)
         finally:
             self.active, self._accounts.on_change = False, None
 
@@ -153,7 +155,7 @@ class Tenure:
             await asyncio.sleep(RETRY_S)
         following.vouch(single)
 
-    async def _keep_publishing(self, lease: Lease) -> NoReturn:
+    async def _keep_publishing(self, lease: Lease, saver: ResultSaver) -> NoReturn:
         accounts = self._accounts
         while True:
             accounts.map.changed.clear()
@@ -167,6 +169,7 @@ class Tenure:
                 await self._outlast(lease)
                 continue
             self._publisher.committed(writes)
+            saver.note_commit(self._floor.values, writes)
             with suppress(TimeoutError):
                 async with asyncio.timeout(COMMIT_WITHIN_S):
                     await accounts.map.changed.wait()
