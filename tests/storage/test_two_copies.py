@@ -241,6 +241,31 @@ def test_sound_frames_of_a_damaged_last_copy_are_saved_though_its_partner_stays_
     assert [frame for frame in site.saved_at if len(holders[frame]) < 2] == [9, 15, 18]
 
 
+@pytest.mark.parametrize("edges", [2, 3])
+def test_what_is_left_of_a_damaged_last_copy_outlasts_a_restart_while_its_partner_is_away(edges):
+    site = Site(edges=edges, hit_bytes=3 * PAGE_BYTES)
+
+    async def story():
+        await site.start(lanes=1)
+        await site.beam(0.2, frames=30)
+        await asyncio.sleep(7)
+        site.world.wipe("edge1")
+        (data,) = (it for name, it in site.world.disks["edge0"].files.items() if name.endswith(".segment"))
+        data[10 * PAGE_BYTES : 11 * PAGE_BYTES] = bytes(range(256)) * 16
+        data[18 * PAGE_BYTES : 19 * PAGE_BYTES] = bytes(PAGE_BYTES)
+        await asyncio.sleep(10)
+        site.world.kill("edge0")
+        site.world.start("edge0")
+        site.world.start("edge1")
+        await asyncio.sleep(10)
+
+    site.world.run(story())
+    assert site.fewest_copies(whole=False) == 2
+    holders = site.holders()
+    assert [frame for frame in site.saved_at if len(holders[frame]) < 2] == [9, 15, 18]
+    assert not [name for name in site.world.disks["edge0"].files if name.endswith(".remains")]
+
+
 def test_an_orderly_stop_writes_the_parity_of_the_last_batches():
     tier = Tier(2)
     host, (node, partner) = tier.world.host("edge0"), tier.nodes

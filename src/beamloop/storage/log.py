@@ -56,6 +56,7 @@ class Log:
         self.mended_batches = 0
         self.damaged_batches = 0  # Beyond mending.
         self.remains: dict[BatchId, Remains] = {}  # Of those, for `salvage` to take.
+        self.keep_remains: Callable[[dict[BatchId, Remains]], None] = lambda _: None  # On a thread.
         self.times = CommitTimes()
         self._waiting: list[_Append] = []
         self._waiting_bytes = 0
@@ -218,6 +219,8 @@ class Log:
             ]
             with suppress(OSError, Corrupt):
                 remains = await self.on_disk(files.remains_of, self.host.disk, segment, missing)
+                with suppress(OSError):
+                    await self.on_disk(self.keep_remains, remains)
                 self.remains.update(remains)
         if n_mended or len(found) < len(batches):
             self._note_damage(segment, n_mended)
