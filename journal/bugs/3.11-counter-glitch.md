@@ -14,8 +14,13 @@ A longer glitch is caught by a second witness. During the doubt the agent asks t
 
 **Cost.** A real leap is followed 0.4 s later, or once the frames before it have stopped arriving. Two small calls to each edge node ten times a second, during a doubt only.
 
-**Left open.** A glitch of over 0.65 s during which no frame is saved, and one of under 2 s of frames. In both, all that can be
-observed is the same as for a real step, or a pulse train, which must be followed. The first is an expected failure in the same file.
+A step during which no frame is saved gets a transition, however small it is. If the counter falls back, the frames that later take those numbers
+are then under no setting. After a glitch of 30 s of frames that lasted 2 s, 30 s of frames lay in the old steady epoch, and now 1.4 s do. A real step
+during an outage of the lanes costs its frames their verdict.
 
-- Giving every doubted step a transition would keep those frames from the wrong setting. But a replay that runs faster than its declared rate makes the same steps, and would have no steady epoch.
+**Left open.** The frames that the counter counts while a glitch lasts beyond 0.65 s with no frame saved, and a glitch of under 2 s of frames. Each also
+needs a knob that is turned by hand before the counter has caught up. In both, all that can be observed is the same as for a real step, or a pulse train,
+which must be followed. Once the fall shows, those frames have their epoch, and coverage may not fall. The first is an expected failure in the same file.
+
+- Giving every doubted step a transition would leave a replay that runs faster than its declared rate with no steady epoch.
 - Believing a step only once a frame confirms it would leave lost bursts out of `captured`, and a counter that is far on at the first start would never get its run.

@@ -87,6 +87,20 @@ def test_frames_after_a_long_glitch_count_under_the_setting_that_they_were_taken
     bench.run(story)
 
 
+def test_the_numbers_of_a_step_that_no_frame_bears_out_lie_in_no_steady_epoch():
+    bench = Leaping()
+
+    async def story():
+        steady, bench.offset = bench.map.current, 30 * RATE_HZ
+        await asyncio.sleep(2)
+        bench.offset = 0
+        await asyncio.sleep(0.5)
+        assert bench.map.final_end(steady) < bench.instrument.series()[0].captured
+        assert max(bench.sizes(leap=True)) >= 30 * RATE_HZ
+
+    bench.run(story)
+
+
 def test_a_move_during_a_long_glitch_gets_its_frames_though_an_edge_node_is_paused():
     bench = Leaping()
     bench.check = lambda: Bench.check(bench)
@@ -119,6 +133,7 @@ def test_a_step_that_the_frames_make_too_is_followed_at_once(size):
         await asyncio.sleep(1)
         bench.offset = size
         await bench.until(lambda: bench.map.watermark.frame > size, within_s=0.8)
+        assert any(bench.sizes(leap=True)) == (size == 10**9)
 
     bench.run(story)
 

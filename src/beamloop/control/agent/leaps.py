@@ -54,8 +54,13 @@ class Leaps:
         if step > self._saved_step:
             self._saved_step, self._saved_at = step, now
 
-    def judge(self, step: int, unread_s: float, now: float) -> Literal["frames", "doubted", "leap"]:
-        """The counter has risen by `step` since the last reading that was believed, `unread_s` ago."""
+    def judge(
+        self, step: int, unread_s: float, now: float
+    ) -> Literal["frames", "doubted", "unproven", "leap"]:
+        """The counter has risen by `step` since the last reading that was believed, `unread_s` ago.
+
+        A step that is "unproven" has lasted, but no frame was saved meanwhile. So the counter may yet fall back.
+        """
         unread_s = min(unread_s, LONGEST_UNREAD_S)
         possible = max(PROMPT_FRAMES, self._rate_hz * (unread_s + self._lag_s + PROMPT_S))
         if step > possible:
@@ -64,9 +69,10 @@ class Leaps:
             self.refuted = lasted and self._saved_step <= possible and now < self._saved_at + DOUBT_S
             if self.refuted or not lasted:
                 return "doubted"
+        unproven = step > possible and not self._saved_step
         self._doubted_since, self._saved_step, self._saved_at, self.refuted = math.inf, 0, -math.inf, False
         if step <= max(possible, LEAST_LEAP_FRAMES, self._rate_hz * (unread_s + SLACK_S)):
-            return "frames"
+            return "unproven" if unproven else "frames"
         if now < self._leapt_at + CALM_S:
             self.calm_at = now + CALM_S
         self._leapt_at = now

@@ -347,7 +347,7 @@ class Sequencer:
         step = self._leaps.judge(series.captured - timeline.counts.captured, unread_s, span.received)
         if step == "doubted":
             return False
-        if step == "leap":
+        if step == "leap" or (step == "unproven" and self.steady):
             if timeline.epoch is None:
                 self._begin("transition", "start", {})
             elif self.steady or not timeline.open:
