@@ -91,6 +91,7 @@ def test_the_numbers_of_a_step_that_no_frame_bears_out_lie_in_no_steady_epoch():
     bench = Leaping()
 
     async def story():
+        await asyncio.sleep(1)
         steady, bench.offset = bench.map.current, 30 * RATE_HZ
         await asyncio.sleep(2)
         bench.offset = 0

@@ -61,6 +61,7 @@ def closed_steady(hutch):
 @pytest.mark.parametrize("restarted", [False, True])
 def test_frames_keep_their_settings_through_many_changes_and_a_restart_of_every_node(it, threads, restarted):
     async def story():
+        await asyncio.sleep(0.5)
         for bad_rows, change in (
             (32, {"mask": "mask.npy"}),
             (0, {"min_peaks": 8}),
@@ -84,6 +85,7 @@ def test_frames_keep_their_settings_through_many_changes_and_a_restart_of_every_
 def test_frames_from_before_an_edit_of_the_cluster_file_keep_their_threshold(it, agents):
     async def story():
         await it.start(threads=0)
+        await asyncio.sleep(0.5)
         await it.hutch.change(set={"jet_um": 1.0})
         it.hutch.edits = {"min_peaks": 20}
         for name in agents:
@@ -98,6 +100,7 @@ def test_frames_from_before_an_edit_of_the_cluster_file_keep_their_threshold(it,
 
 def test_frames_from_before_a_restart_are_saved_though_the_store_cannot_name_their_settings(it):
     async def story():
+        await asyncio.sleep(0.5)
         await it.hutch.change(set={"min_peaks": 6})
         await asyncio.sleep(0.5)
         it.hutch.world.kill("store0")
