@@ -14,5 +14,4 @@ revision, or it is replaced like a damaged one.
 
 **Test.** `test_a_member_that_outlives...[True]` in `tests/control/test_etcd.py`, and `test_etcd_watch.py`.
 
-**Cost.** Two reads of all keys, without their values, when a node has been without a quorum or has just joined. A node
-that hears from no undoubted peer within 0.3 s seals the store as before, and is not compared.
+**Cost.** Two reads of all keys, without their values, when a node has been without a quorum or has just joined.

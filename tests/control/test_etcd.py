@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from beamloop.config.file import write_cluster
 from beamloop.control.store import Store
 from beamloop.control.store.etcd.gateway import Gateway, Range
+from beamloop.control.store.etcd.peers import Peers
 from beamloop.control.store.protocol import SEAL_KEY
 from beamloop.deploy.layout import free_addresses, local_nodes
 from beamloop.errors import BeamloopError, Unreachable
@@ -126,9 +127,9 @@ async def hold_an_election(stores):
     await patiently(attempt)
 
 
-@pytest.mark.parametrize("term_is_used_again", [False, True])
+@pytest.mark.parametrize(("term_is_used_again", "peers_silent_s"), [(False, 0), (True, 0), (True, 6)])
 def test_a_member_that_outlives_the_rollback_of_both_others_never_serves_its_own_past(
-    tmp_path, term_is_used_again
+    tmp_path, monkeypatch, term_is_used_again, peers_silent_s
 ):
     """Plain etcd confirms its reads with the new leader, but answers them from a history that is gone.
 
@@ -164,6 +165,12 @@ def test_a_member_that_outlives_the_rollback_of_both_others_never_serves_its_own
         await patiently(partial(first.commit, {}, {SEAL_KEY: None, "value": b"new"}))
         for _ in range(80 * term_is_used_again):  # Until the new log is the longer one.
             await put(first, other=b"")
+        heard_from, standings = host.now() + peers_silent_s, Peers.standings
+
+        async def late_standings(peers):
+            return await standings(peers) if "store2" in peers._callers or host.now() > heard_from else []
+
+        monkeypatch.setattr(Peers, "standings", late_standings)
         os.kill(member, signal.SIGCONT)
         async with asyncio.timeout(60):
             while True:

@@ -9,6 +9,7 @@ A node that has been without a quorum for `DOUBT_S` cannot know which disks the 
 older than its own, its member still confirms reads, but applies no commit. So it must apply one to be vouched for.
 Those disks may also have used a term and places in the log again. Its member then takes them for its own, and applies
 later commits to another past. So it must also hold the same revision of every key as the node that vouches for it.
+A seal mends no such member, so a node for which nobody vouches must still match one other, which makes a majority.
 
 The first commit adds the entries' format under a key of its own. Entries without that key are of format 1, which
 lacks only checksums.
@@ -54,16 +55,24 @@ class Digest(Message, frozen=True):
 
 class EtcdDatabase:
     def __init__(
-        self, host: Host, gateway: Gateway, prefix: str, vouched_for: Callable[[], Awaitable[Digest | None]]
+        self,
+        host: Host,
+        gateway: Gateway,
+        prefix: str,
+        vouched_for: Callable[[], Awaitable[Digest | None]],
+        fellows: Callable[[], Awaitable[list[Digest]]] | None = None,
     ) -> None:
-        """`vouched_for` gives the present digest of another node that has no doubt, if there is one."""
+        """`vouched_for` gives the present digest of another node that has no doubt, if there is one.
+
+        Where each node has a member of its own, `fellows` gives those of all others that answer.
+        """
         self.table = Table()
         self.revision = 0  # Of the newest commit in the table.
         self.leads = False  # Whether the member that it talks to is etcd's leader.
         self.usable = True  # Cleared while the member could form a quorum alone.
         self.slow = False  # Set while other nodes would serve clients much faster.
         self.damage = ""  # Set while the member that it talks to has a bad entry, or another history.
-        self._vouched_for = vouched_for
+        self._vouched_for, self._fellows = vouched_for, fellows
         self.trouble = "etcd has not answered yet."
         self._host = host
         self._gateway = gateway
@@ -89,9 +98,9 @@ class EtcdDatabase:
 
     async def vouched_for(self) -> bool:
         """A member that applies nothing could not apply a seal either, so that is found out in any case."""
-        if not await self._prove_hearing() or self._stepped_back:
-            return False
-        if (theirs := await self._vouched_for()) is None:
+        may_be_current = await self._prove_hearing() and not self._stepped_back
+        if not may_be_current or (theirs := await self._vouched_for()) is None:
+            await self._require_a_twin()
             return False
         if await self.digest(theirs.revision) != theirs:
             self._give_up_member(_OTHER_PAST)
@@ -174,6 +183,10 @@ class EtcdDatabase:
             raise Refused(self.damage)
         if self.slow:
             raise Refused("This store node's disk is slow.")
+
+    async def _require_a_twin(self) -> None:
+        if self._fellows and not any([await self.digest(it.revision) == it for it in await self._fellows()]):
+            raise Refused("This store node waits for another whose etcd member has the same history.")
 
     async def _prove_hearing(self) -> bool:
         try:

@@ -41,7 +41,8 @@ async def serve(host: Host, cluster: Cluster, node: Node, *, witnessed: bool) ->
         stack.push_async_callback(gateway.close)
         stack.push_async_callback(second_gateway.close)
         housekeeper = Housekeeper(second_gateway, config.prefix)
-        database = EtcdDatabase(host, gateway, prefix_of(config, host.membership.experiment), peers.vouch)
+        prefix = prefix_of(config, host.membership.experiment)
+        database = EtcdDatabase(host, gateway, prefix, peers.vouch, peers.digests if process else None)
         member = (
             OwnMember(host, cluster, node, process, gateway, database, peers, witnessed=witnessed)
             if process

@@ -40,6 +40,18 @@ class Peers:
         trusted = [standing.name for standing in await self.standings() if not standing.doubted]
         return await self.call(trusted[0], AskDigest(), Digest) if trusted else None
 
+    async def digests(self) -> list[Digest]:
+        """Of those that answer and have a quorum, doubted or not."""
+
+        async def ask(name: str) -> Digest | None:
+            try:
+                return await self.call(name, AskDigest(), Digest)
+            except BeamloopError:
+                return None
+
+        quorate = [standing.name for standing in await self.standings() if standing.voters]
+        return [it for it in await asyncio.gather(*map(ask, quorate)) if it]
+
     def close(self) -> None:
         for caller in self._callers.values():
             caller.close()
