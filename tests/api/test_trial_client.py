@@ -7,7 +7,7 @@ import pytest
 import beamloop
 from beamloop.api.trial_wording import with_report
 from beamloop.errors import InputError
-from beamloop.model.results import Interval, Verdict
+from beamloop.model.results import Interval, Result, Verdict
 from beamloop.model.trials import Trial, TrialRequest
 from tests.api.support import wait_until
 
@@ -27,7 +27,8 @@ def test_an_error_of_beamloops_own_in_progress_first_leads_back(hutch):
 def test_a_trial_is_refused_if_results_stay_stale_and_not_if_one_is_late(hutch):
     with beamloop.connect(hutch.urls) as client:
         hutch.publishing = False
-        wait_until(lambda: client.current().edge.stale)
+        # `current()` adds the request's time to the age, and so turns stale before the API's own copy does.
+        wait_until(lambda: client.get("epochs/current", Result).edge.stale)
         with pytest.raises(InputError, match="No fresh frames"):
             client.try_setting(jet_um=0.01, max_moves=4)
         assert hutch.instrument.orders == []
