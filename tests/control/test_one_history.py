@@ -13,6 +13,7 @@ from beamloop.control.agent.witness import Entry, Witness
 from beamloop.control.epoch_map import PREFIX, EpochMap, map_writes
 from beamloop.control.steering import Steering
 from beamloop.control.store import open_store
+from beamloop.errors import Unreachable
 from beamloop.model.epochs import Watermark
 from beamloop.net.calls import Caller
 from beamloop.net.health import Health, HealthRequest
@@ -231,3 +232,74 @@ def test_a_current_store_opens_without_one_edge_node_though_another_stopped_befo
             await stored_map(bench.store)
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("committed", [False, True])
+def test_one_entry_that_another_past_has_displaced_is_set_apart(committed):
+    testimony = witness.Testimony()
+    testimony.add(Entry(1, 1, 1, {}, opened=1))
+    testimony.add(Entry(1, 1, 2, {"revision": b""}, opened=1))
+    testimony.add(Entry(10_001, 2, 2, {}, opened=2))
+    if committed:
+        testimony.add(Entry(1, 2, 0, map_writes([], Watermark(1, 900, 900, 0.0, 7)), opened=1))
+    assert testimony.set_apart == committed
+
+
+def test_the_version_of_one_displaced_entry_is_not_used_again(monkeypatch):
+    monkeypatch.setattr("beamloop.control.agent.testimony.highest_version_in", len)
+    testimony = witness.Testimony()
+    testimony.add(Entry(1, 1, 1, {"revision": b""}, opened=1))
+    testimony.add(Entry(10_001, 1, 1, {}, opened=2))
+    assert testimony.highest_version_apart == 1
+
+
+@pytest.mark.parametrize("link_is_up", [False, True])
+@pytest.mark.parametrize("later_moves", [1, 6])
+def test_the_disks_that_a_backup_had_replaced_are_not_mixed_with_its_past(later_moves, link_is_up):
+    bench = Bench(archives=2)
+    world = bench.world
+
+    async def put_back(disks):
+        for name in (*HUTCH, "instrument"):
+            world.kill(name)
+        for name in HUTCH:
+            world.rollback(name, disks[name])
+        for name in (*HUTCH, "instrument"):
+            world.start(name)
+        await asyncio.sleep(15)
+
+    async def move(*positions):
+        for position in positions:
+            epoch = (await stored_map(bench.store)).current
+            assert (await bench.send(epoch=epoch.number, set={"jet_um": position})).status == "accepted"
+            await asyncio.sleep(3)
+
+    async def story():
+        backup = {name: world.disks[name].snapshot() for name in HUTCH}
+        await move(1.0, 2.0, 3.0)
+        originals = {name: world.disks[name].snapshot() for name in HUTCH}
+        for name in CENTRE:
+            world.kill(name)
+        await put_back(backup)
+        await move(*(-1.0 - n for n in range(later_moves)))
+        for name in CENTRE:
+            world.start(name)
+        await asyncio.sleep(20)
+        for name in CENTRE * (not link_is_up):
+            world.kill(name)
+        await put_back(originals)
+        if link_is_up:
+            assert "of a past that was set apart" in str(await alarms_of(bench, "agent0"))
+            with pytest.raises(Unreachable):
+                await bench.store.scan(PREFIX)
+            return
+        for name in CENTRE:
+            world.start(name)
+        await asyncio.sleep(20)
+        assert "another past" in str(await alarms_of(bench, "agent0"))
+        shown = (await stored_map(bench.store)).epochs[:-1]
+        start_afresh(bench, "store0", "agent0", "agent1")
+        assert (await stored_map(bench.store)).epochs[: len(shown)] == shown
+
+    bench.map.apply = lambda *_: []
+    bench.world.run(asyncio.wait_for(begun(bench, story), 600))

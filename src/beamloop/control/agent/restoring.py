@@ -22,7 +22,14 @@ from beamloop.config.cluster import Cluster
 from beamloop.control import lease
 from beamloop.control.agent.other_pasts import caught_up_with_archive, highest_possible_run
 from beamloop.control.agent.state import HEAD_KEY, Head
-from beamloop.control.agent.testimony import OPENED_KEY, RUN_FLOOR_KEY, SEQUENCE_KEY, Entry, Testimony
+from beamloop.control.agent.testimony import (
+    FOLLOWS_KEY,
+    OPENED_KEY,
+    RUN_FLOOR_KEY,
+    SEQUENCE_KEY,
+    Entry,
+    Testimony,
+)
 from beamloop.control.agent.witness import WAIT_FOR_ALL_S, Witness
 from beamloop.control.epoch_map import EPOCH_PREFIX, WATERMARK_KEY, map_writes
 from beamloop.control.keeping import newest
@@ -63,6 +70,7 @@ class Restorer:
             if not (whole_past or is_new or testimony.last or SEQUENCE_KEY in held):
                 raise Unreachable(AWAITS_ARCHIVE)
             self._whole_past = whole_past
+        testimony.require_own_past(int(held.get(SEQUENCE_KEY, 0)), int(held.get(OPENED_KEY, 0)))
         if (floor := await self._claim(held, testimony)) is None:
             return
         await witness.fence(floor, self.seal)
@@ -74,7 +82,7 @@ class Restorer:
 
     async def _held(self, testimony: Testimony, silent: str | None) -> dict[str, bytes]:
         """What the store has. Raises `Unreachable` if that cannot do without the silent node."""
-        keys = [SEQUENCE_KEY, WATERMARK_KEY, CLAIM_KEY, OPENED_KEY, RUN_FLOOR_KEY]
+        keys = [SEQUENCE_KEY, WATERMARK_KEY, CLAIM_KEY, OPENED_KEY, FOLLOWS_KEY, RUN_FLOOR_KEY]
         held = await self._store.read(keys=keys, prefixes=[lease.PREFIX])
         patience_s, self._patience_s = self._patience_s, min(2 * self._patience_s, MAX_PATIENCE_S)
         lacking, mark = testimony.after(int(held.get(SEQUENCE_KEY, 0))), _watermark_in(held)
@@ -102,6 +110,7 @@ class Restorer:
         )
         expected = {SEAL_KEY: self.seal} | {key: held.get(key) for key in (CLAIM_KEY, lease.FLOOR_KEY)}
         writes = {CLAIM_KEY: self.seal, lease.FLOOR_KEY: b"%d" % floor, OPENED_KEY: b"%d" % opened}
+        writes[FOLLOWS_KEY] = held.get(OPENED_KEY, b"0")
         return floor if await self._store.commit(expected, writes) else None
 
     async def _open(self, held: dict[str, bytes], testimony: Testimony, floor: int) -> None:
@@ -121,7 +130,9 @@ class Restorer:
             sequence = writes[SEQUENCE_KEY]
         floors = {RUN_FLOOR_KEY: b"%d" % run_floor} if run_floor else {}
         if floor:  # A ledger may publish under it before any agent has written.
-            await self._witness.save(Entry(floor, 0, 0, floors, int(held.get(OPENED_KEY, 0))))
+            follows = max(int(held.get(FOLLOWS_KEY, 0)), last.opened if last else 0)
+            noted = floors | {FOLLOWS_KEY: b"%d" % follows}
+            await self._witness.save(Entry(floor, 0, 0, noted, int(held.get(OPENED_KEY, 0))))
         opening = {**lease.ending_all(held, floor), **map_writes([], mark), **floors}
         if await self._store.commit(
             ours | {SEQUENCE_KEY: sequence}, opening | {SEAL_KEY: None, RESULTS_HEAD_KEY: None}

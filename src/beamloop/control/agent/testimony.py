@@ -6,8 +6,10 @@ the same sequence number and replaces it.
 
 Each opening of the store fences off all earlier agents, and goes on from the witness as it then is. Entries beyond
 that point which turn up later, as from the archive after the hutch was restored, are of another past and stay apart.
+So are whole openings between it and the one that it follows.
 """
 
+from collections.abc import Iterable
 from itertools import groupby, pairwise
 from typing import NamedTuple
 
@@ -21,6 +23,7 @@ from beamloop.model.epochs import Watermark
 
 SEQUENCE_KEY = "agent/sequence"  # Of the newest entry that the store holds.
 OPENED_KEY = "agent/opened"  # `Entry.opened`, for the terms of this opening.
+FOLLOWS_KEY = "agent/follows"  # The newest earlier opening that this one knew of.
 RUN_FLOOR_KEY = "agent/run-floor"  # New runs lie above it.
 
 
@@ -56,6 +59,7 @@ class Testimony:
         self.highest_term = self.last_opened = self.run_floor = 0
         self._set_apart: int | None = None
         self._entries: dict[tuple[int, int, int], Entry] = {}
+        self._follows: dict[int, int] = {}  # By opening.
         self._marks: dict[tuple[int, int, int], Watermark | None] = {}  # By the entry that they follow.
 
     @property
@@ -79,11 +83,14 @@ class Testimony:
     def highest_version_apart(self) -> int:
         """The highest indexing version that another past has used."""
         ours = {entry.place for entry in self._chain().entries.values()}
-        apart = (entry for place, entry in self._entries.items() if self.set_apart and place not in ours)
+        apart = (entry for place, entry in self._entries.items() if place not in ours)
         return max((highest_version_in(entry.writes) for entry in apart), default=0)
 
     def add(self, entry: Entry) -> None:
         if entry.opened != self.last_opened:
+            self._set_apart = None
+        if follows := entry.writes.get(FOLLOWS_KEY):
+            self._follows[entry.opened] = max(int(follows), self._follows.get(entry.opened, 0))
             self._set_apart = None
         self.highest_term = max(self.highest_term, entry.term)
         self.last_opened = max(self.last_opened, entry.opened)
@@ -106,6 +113,15 @@ class Testimony:
             )
         return [chain[number] for number in wanted]
 
+    def require_own_past(self, sequence: int, opened: int) -> None:
+        """Of a store that has reached `sequence` in the opening `opened`. Later entries would not fit another's."""
+        held = (entry for number, entry in self._chain().entries.items() if number <= sequence)
+        if any(entry.opened > opened for entry in held):
+            raise Corrupt(
+                "Its folders are of a past that was set apart when the hutch was started from an older copy. Put "
+                "back the folders that ran last, or begin a new experiment."
+            )
+
     def noted_after(self, sequence: int) -> tuple[list[Entry], Watermark | None]:
         """As `after`, up to the newest noted watermark, and that. Later entries may be missing, to no harm."""
         chain = self._chain().entries
@@ -116,21 +132,34 @@ class Testimony:
 
     def _chain(self) -> _Chain:
         chain: dict[int, Entry] = {}
-        set_apart = last = 0
-        for term in self._terms():
+        passed_over, last = self._passed_over(), 0
+        set_apart = sum(entry.opened in passed_over for entry in self._entries.values())
+        for term in self._terms(entry for entry in self._entries.values() if entry.opened not in passed_over):
             first = term[0].first
             if first < last and _same_opening(chain[last], term[0]):
                 continue  # It would undo more than one entry, so it was begun on a store that had lost some.
-            set_apart += max(0, last - first)
+            # Only a committed entry is followed by a note. Without one, the last may never have been.
+            set_apart += max(0, last - first + (last in chain and chain[last].place in self._marks))
             for number in range(first, last + 1):
                 chain.pop(number, None)
             chain |= {entry.sequence: entry for entry in term}
             last = term[-1].sequence
         return _Chain(chain, set_apart)
 
-    def _terms(self) -> list[list[Entry]]:
+    def _passed_over(self) -> set[int]:
+        """The openings that a later one did not know of."""
+        passed_over, follows = set[int](), self.last_opened
+        for opened in sorted({place[0] for place in self._entries} | self._follows.keys(), reverse=True):
+            if opened > follows:
+                passed_over.add(opened)
+            else:
+                follows = self._follows.get(opened, opened)
+        return passed_over
+
+    @staticmethod
+    def _terms(entries: Iterable[Entry]) -> list[list[Entry]]:
         """In order, less any whose only entry came after its successor's first, which release 0.3.0 allowed."""
-        entries = (entry for _, entry in sorted(self._entries.items()))
+        entries = sorted(entries, key=lambda entry: entry.place)
         terms = [list(its) for _, its in groupby(entries, lambda entry: entry.place[:2])]
         in_time = [
             term
