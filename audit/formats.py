@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import os
 import shutil
 import sqlite3
 import tempfile
@@ -41,7 +42,11 @@ async def store_formats(site):
             formats[name] = _read_sqlite(site.data(name))
         for path in site.data(name).glob("etcd/*"):
             if path.is_socket():
-                formats[name] = await _ask_member(path)
+                folder = os.open(path.parent, os.O_PATH)  # A socket's path may have only 107 bytes.
+                try:
+                    formats[name] = await _ask_member(f"/proc/self/fd/{folder}/{path.name}")
+                finally:
+                    os.close(folder)
     return formats
 
 

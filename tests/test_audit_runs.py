@@ -1,0 +1,37 @@
+"""`python -m audit` is run by hand, so nothing else would notice if a change of the product left it behind."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from audit import check_storage, formats, planted
+from audit.report import CHECKS
+from tests.control.stores import needs_etcd
+
+
+def test_each_check_has_a_planted_breach():
+    assert {*planted.PLANTS, *planted.VARIANTS} == set(CHECKS)
+
+
+@pytest.mark.system
+@needs_etcd
+def test_a_short_run_is_judged_by_every_check(tmp_path):
+    """Many checks rest on times, and need idle cores. Those of what is stored must hold on a busy machine too."""
+    options = "--store", "etcd", "--plan", "1:kill:worker1:0.1", "--seconds", "2", "--rate-hz", "200"
+    done = subprocess.run(
+        [sys.executable, "-m", "audit", *options, "--scratch", tmp_path],
+        cwd=Path(__file__).parents[1],
+        capture_output=True,
+        text=True,
+    )
+    verdicts = {name: word for word, name in re.findall(r"^(ok|BREACH) +(\w+)", done.stdout, re.MULTILINE)}
+    assert list(verdicts) == [check.__name__ for check in CHECKS], done.stdout + done.stderr
+    for check in (
+        check_storage.acknowledged_frames_are_held_twice,
+        check_storage.nothing_is_invented,
+        formats.the_store_names_its_format,
+    ):
+        assert verdicts[check.__name__] == "ok", done.stdout
