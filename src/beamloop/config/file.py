@@ -68,16 +68,21 @@ def replace_file(path: Path, content: bytes) -> None:
 
 def write_nodes(nodes: Sequence[Node], path: Path) -> None:
     """Make the file list these nodes. Where each has a `[[node]]` table, the rest of the text stays as it is."""
-    listed = {node.name for node in read_cluster(path).node}
-    if listed == (names := {node.name for node in nodes}):
+    listed = {node.name: node for node in read_cluster(path).node}
+    if listed == (wanted := {node.name: node for node in nodes}):
         return
     text = path.read_bytes().decode("utf-8-sig") + "\n"
 
+    def table_of(node: Node) -> str:
+        return f"[[node]]\n{msgspec.toml.encode(node).decode()}"
+
     def kept(table: re.Match[str]) -> str:
-        return table[0] if tomllib.loads(table[0])["node"][0]["name"] in names else ""
+        if not (node := wanted.get(tomllib.loads(table[0])["node"][0]["name"])):
+            return ""
+        return table[0] if node == listed[node.name] else table_of(node)
 
     if _NODE_TABLE.search(text):
-        added = (f"[[node]]\n{msgspec.toml.encode(it).decode()}\n" for it in nodes if it.name not in listed)
+        added = (f"{table_of(it)}\n" for it in nodes if it.name not in listed)
         edited = (_NODE_TABLE.sub(kept, text) + "".join(added)).encode()
     else:
         edited = msgspec.toml.encode(tomllib.loads(text) | {"node": nodes})

@@ -202,7 +202,9 @@ class Steward:
             known = self._members.known
             roles = ("edge", "ledger", "agent") if known.entries else ("edge",)
             await self._tell([node for node in known.with_all(self._cluster).node if node.role in roles])
-            await asyncio.sleep(IDLE_EVERY_S)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(IDLE_EVERY_S):
+                    await self._members.changed_from(known)
 
     async def _tell_all(self) -> dict[str, MembersTold]:
         known = self._members.known
