@@ -120,7 +120,28 @@ def test_a_new_experiment_starts_with_the_link_down(false_start):
         site.up(*HUTCH)
         site.arm()
         await asyncio.sleep(6)
-        assert site.run_given == 1
+        # After a false start, the folders are those of a backup from before the first agent.
+        assert site.run_given > 1 if false_start else site.run_given == 1
+
+    site.world.run(story())
+
+
+def test_a_backup_from_before_the_first_agent_uses_no_run_again():
+    site = Site()
+
+    async def story():
+        site.up("store0", *EDGES)
+        await asyncio.sleep(5)
+        backup = {name: site.world.disks[name].snapshot() for name in ("store0", *EDGES)}
+        for name in backup:
+            site.world.kill(name)
+        await site.take_a_run()
+        site.lose_hutch([])
+        for name, files in backup.items():
+            site.world.rollback(name, files)
+        site.up(*HUTCH)
+        await asyncio.sleep(15)
+        assert site.run_given > 1
 
     site.world.run(story())
 

@@ -22,7 +22,7 @@ from beamloop.model.epochs import Watermark
 from beamloop.net.calls import Caller, Router
 from beamloop.net.host import Host
 from beamloop.net.members import ByNode
-from beamloop.net.stamps import FOUNDED_SUFFIX
+from beamloop.net.stamps import FOUNDED_SUFFIX, restarted_since
 from beamloop.net.wire import Message
 from beamloop.storage.copies import require_name
 from beamloop.storage.placement import in_order_of_preference
@@ -65,6 +65,9 @@ class Kept(Message, frozen=True):
     seal: bytes  # Of the store that has claimed `term`, until one of its agents is heard of.
     served_an_agent: bool  # Since this process began. If so, its folder was not put back from a backup since.
     founded: bool  # The experiment began in this folder.
+    restarted_since: float | None = (
+        None  # Then, if this is not its first process: the Unix time of the first.
+    )
 
 
 class Outranked(Unreachable):
@@ -96,6 +99,7 @@ class Keeper:
         self._committed_beat = 0
         self._fence = _Fence()
         self._loaded = self._served_an_agent = self._founded = False
+        self._restarted_since: float | None = None
         self._lines = 0  # That this process has synced. 0: the file's end may be torn, so it is replaced.
         self._turn = asyncio.Lock()
         router.call(KeepWatermark, self._answer)
@@ -135,6 +139,7 @@ class Keeper:
                 self._fence.seal,
                 self._served_an_agent,
                 self._founded,
+                self._restarted_since,
             )
 
     async def _raise_fence(self, fence: _Fence) -> None:
@@ -158,7 +163,9 @@ class Keeper:
             committed = line.beat - UNCOMMITTED_BEATS if line.committed_beat is None else line.committed_beat
             self._committed_beat = max(self._committed_beat, committed)
         self._fence = next(iter(self._read(FENCE_FILE, _Fence)), _Fence())
-        self._founded = self._host.membership.experiment + FOUNDED_SUFFIX in self._host.disk.sizes()
+        founded = self._host.membership.experiment + FOUNDED_SUFFIX
+        self._founded = founded in self._host.disk.sizes()
+        self._restarted_since = restarted_since(self._host.disk.read(founded)) if self._founded else None
         self._loaded = True
 
     def _read(self, name: str, kind: type[T]) -> list[T]:

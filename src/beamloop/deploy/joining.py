@@ -15,6 +15,7 @@ from contextlib import closing, suppress
 from typing import NoReturn
 
 from beamloop.config.cluster import REMOTE_ROLES, Cluster, Node, machine_of
+from beamloop.control import keeping
 from beamloop.deploy.roles import Run
 from beamloop.errors import Unreachable
 from beamloop.net.access import folder_of, hutch_experiments_here
@@ -28,6 +29,7 @@ from beamloop.net.stamps import (
     STAMP_SUFFIX,
     new_identity,
     prevailing,
+    restarted_since,
     stamp_among,
 )
 
@@ -44,6 +46,9 @@ async def as_member(role: Run, host: Host, cluster: Cluster, node: Node, **keywo
     if node.role == "worker":
         return await role(host, cluster, node, **keywords)
     await _Joining(host, host.membership.members.known.applied_to(cluster), node).run()
+    if node.role == "edge":
+        with suppress(OSError):
+            await host.offload(_note_start, host)
     saving = asyncio.create_task(keep_members_saved(host))
     stamping = asyncio.create_task(_keep_stamped(host))
     try:
@@ -51,6 +56,16 @@ async def as_member(role: Run, host: Host, cluster: Cluster, node: Node, **keywo
     finally:
         saving.cancel()
         stamping.cancel()
+
+
+def _note_start(host: Host) -> None:
+    name, files = host.membership.experiment + FOUNDED_SUFFIX, host.disk.sizes()
+    if (
+        name in files
+        and keeping.FILE not in files
+        and restarted_since(starts := host.disk.read(name)) is None
+    ):
+        host.disk.replace(name, starts, b"%d\n" % host.unix_time())
 
 
 async def _keep_stamped(host: Host) -> NoReturn:

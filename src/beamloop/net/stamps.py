@@ -6,7 +6,8 @@ any data. So a folder with data and no stamp is from a release before 0.3.
 A running node keeps a spare, `IDENTITY.spare-stamp`. It is not empty, so it outlasts a copy that skips empty files.
 
 The first edge node's folder also gets `IDENTITY.founded` when the identity is drawn. Nothing else tells a new
-experiment from one that has lost all of its records.
+experiment from one that has lost all of its records. Until that node keeps a watermark, it adds the time of its first
+two starts to the file. After the second, the folder may be a backup that was put back.
 """
 
 import re
@@ -55,6 +56,13 @@ def stamp_among(names: Collection[str], place: object) -> str:
 
 def _before(suffix: str, names: Iterable[str]) -> list[str]:
     return sorted(name.removesuffix(suffix) for name in names if name.endswith(suffix))
+
+
+def restarted_since(founded: bytes) -> float | None:
+    """From the content of `IDENTITY.founded`: when its node first started, if it has started again. 0 if unreadable."""
+    if len(starts := founded.splitlines()) < 2:
+        return None
+    return float(starts[0]) if starts[0].isdigit() else 0.0
 
 
 def files_in(folder: Path) -> list[str]:

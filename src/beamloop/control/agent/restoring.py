@@ -118,9 +118,12 @@ class Restorer:
         lacking, last = testimony.after(int(sequence or 0)), testimony.last
         mark = newest(testimony.watermark, *map(_watermark_in, (held, *(it.writes for it in lacking))))
         run_floor = max(testimony.run_floor, int(held.get(RUN_FLOOR_KEY, 0)))
-        if (last or sequence) and not self._whole_past:
+        since = self._witness.restarted_since
+        if (last or sequence or since is not None) and not self._whole_past:
             run = max(run_floor, mark.run if mark else 0)
-            run_floor = highest_possible_run(run, last.unix_s if last else 0.0, self._host.unix_time())
+            run_floor = highest_possible_run(
+                run, last.unix_s if last else since or 0.0, self._host.unix_time()
+            )
         if lacking:
             # Only the last can be one whose saving was never finished. Later entries will rest on it.
             await self._witness.save(lacking[-1])

@@ -49,6 +49,7 @@ class Witness:
         self.keepers = Keepers(host, edges)
         self.served_an_agent: dict[str, bool] = {}  # By edge node: since its process began, when last asked.
         self.founded: dict[str, bool] = {}  # By edge node: whether the experiment began in its folder.
+        self.restarted_since: float | None = None  # As that node has said.
         self._testimony = Testimony()
         self._read = BatchSet()
 
@@ -120,6 +121,8 @@ class Witness:
     def _hear(self, node: Node, kept: Kept) -> None:
         testimony, self.served_an_agent[node.name] = self._testimony, kept.served_an_agent
         self.founded[node.name] = kept.founded
+        if kept.founded:
+            self.restarted_since = kept.restarted_since
         testimony.kept = newest(testimony.kept, kept.watermark)
         testimony.committed_beat = max(testimony.committed_beat, kept.committed_beat)
         testimony.highest_term = max(testimony.highest_term, kept.term)
