@@ -13,4 +13,6 @@ entries under numbers that it holds. A displaced entry counts as committed if a 
 
 **Test.** The last three in `tests/control/test_one_history.py`.
 
+`export` and `audit` of a stopped cluster joined the two pasts too. They now keep the store's own map, and the other's hits are unplaced (`tests/adapters/test_snapshot_of_old_store.py`).
+
 **Cost.** One more key in the store and in an opening's note. Folders whose past is known to be set apart are refused.

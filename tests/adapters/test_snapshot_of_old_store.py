@@ -1,4 +1,4 @@
-"""A stopped cluster's store is an old copy, one edge disk is empty, and another edge node is slow or away."""
+"""A stopped cluster's store is an old copy, and what the edge nodes can give of the witness may not fit it."""
 
 import asyncio
 import itertools
@@ -7,6 +7,7 @@ import pytest
 
 from beamloop.adapters.snapshot import _stored_snapshot
 from tests.control.bench import Bench
+from tests.control.test_one_history import CENTRE, HUTCH, begun, stored_map
 
 EDGES = "edge0", "edge1", "edge2"
 
@@ -56,3 +57,39 @@ def test_one_silent_node_alone_costs_no_epoch(away):
     true, read = read_after(None, away, "away")
     assert read.epochs == true.epochs
     assert read.watermark.frame >= true.watermark.frame - 0.6 * true.rate_hz
+
+
+def test_a_store_whose_past_was_set_apart_gets_no_epochs_of_the_other():
+    bench = Bench(archives=2)
+    world = bench.world
+
+    async def move(*positions):
+        for position in positions:
+            epoch = (await stored_map(bench.store)).current
+            assert (await bench.send(epoch=epoch.number, set={"jet_um": position})).status == "accepted"
+            await asyncio.sleep(3)
+
+    async def put_back(disks):
+        for name in HUTCH:
+            world.kill(name)
+        for name, files in disks.items():
+            world.rollback(name, files)
+        for name in HUTCH:
+            world.start(name)
+
+    async def story():
+        backup = {name: world.disks[name].snapshot() for name in HUTCH}
+        await move(1.0, 2.0)
+        original, own = world.disks["store0"].snapshot(), (await stored_map(bench.store)).epochs
+        for name in CENTRE:
+            world.kill(name)
+        await put_back(backup)
+        await asyncio.sleep(15)
+        await move(-1.0, -2.0, -3.0, -4.0)
+        await put_back({"store0": original})
+        for name in "agent0", "agent1":
+            world.kill(name)
+        assert (await _stored_snapshot(world.host("export"), bench.cluster)).map.epochs == own
+
+    bench.map.apply = lambda *_: []
+    world.run(begun(bench, story))

@@ -10,7 +10,8 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control import epoch_map
-from beamloop.control.agent.witness import SEQUENCE_KEY, Witness
+from beamloop.control.agent.testimony import OPENED_KEY, SEQUENCE_KEY
+from beamloop.control.agent.witness import Witness
 from beamloop.control.store import Store, open_store
 from beamloop.deploy.experiments import check_one_experiment, chosen_cluster
 from beamloop.deploy.layout import free_addresses
@@ -134,7 +135,9 @@ async def _stored_snapshot(host: Host, cluster: Cluster) -> Snapshot:
     # The store's disk may be an old one. Without the witness, frames beyond its watermark lie in no epoch.
     with closing(Witness(host, cluster.nodes("edge"))) as witness, suppress(Unreachable, Corrupt):
         testimony, silent = await witness.gather(_STORED_PATIENCE_S)
-        lacking = testimony.after(sequence := int(entries.get(SEQUENCE_KEY, 0)))
+        sequence, opened = (int(entries.get(key, 0)) for key in (SEQUENCE_KEY, OPENED_KEY))
+        testimony.require_own_past(sequence, opened)
+        lacking = testimony.after(sequence)
         # Even a sound store may lack the change and the watermark that were on their way when the agent ended.
         if len(lacking) > 1 or not (mark := snapshot.map.watermark) or mark.beat < testimony.committed_beat:
             # A silent node may have the only copy of a boundary below the watermark that the others keep.
@@ -148,7 +151,9 @@ async def _scan(host: Host, store: Store, patience_s: float = _STORE_PATIENCE_S)
     began_s = host.now()
     while True:
         try:
-            return await store.read(keys=[SEQUENCE_KEY], prefixes=[epoch_map.PREFIX, RESULTS_PREFIX])
+            return await store.read(
+                keys=[SEQUENCE_KEY, OPENED_KEY], prefixes=[epoch_map.PREFIX, RESULTS_PREFIX]
+            )
         except (Unreachable, Refused) as error:
             if host.now() > began_s + patience_s:
                 raise Unreachable(f"The control store does not answer: {error} Start it.") from None
