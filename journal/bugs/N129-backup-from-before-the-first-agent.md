@@ -15,7 +15,8 @@ expected run 1 after a false start. Those folders are the same as this backup's,
 
 **Cost.** That false start does not begin with run 1. `Kept` has a new field.
 
-**What is left.** On a hutch of one machine, any node may draw the identity. A copy taken after that, and before the first edge node has ever started, still passes for new.
+**What is left.** On a hutch of one machine, any node may draw the identity. A copy taken after that, and before the first edge node has ever started, still passes for new: it holds
+only the identity, just as the folders do at every first start. That test is an expected failure.
 
 ## Leads of the same reading that did not repeat
 

@@ -146,6 +146,22 @@ def test_a_backup_from_before_the_first_agent_uses_no_run_again():
     site.world.run(story())
 
 
+@pytest.mark.xfail(strict=True, reason="Its folders are exactly those with which a new experiment begins.")
+def test_a_backup_from_before_the_first_edge_node_uses_no_run_again():
+    site = Site()
+
+    async def story():
+        await site.take_a_run()
+        identity = stamp_among(site.world.disks["edge0"].files, "edge0")
+        site.lose_hutch(["store0"])
+        site.world.rollback("edge0", {identity + FOUNDED_SUFFIX: b""})
+        site.up(*HUTCH)
+        await asyncio.sleep(15)
+        return site.run_given
+
+    assert site.world.run(story()) != 1
+
+
 def test_whoever_founds_a_hutch_of_one_machine_says_so_in_the_first_edge_nodes_folder(tmp_path):
     cluster = Site().cluster
     nodes = tuple(replace(it, machine="one") for it in cluster.node)
