@@ -1,6 +1,6 @@
 # N142: one past's entries displaced another's
 
-**Found by.** A model that read `_chain`. Another showed it with the real roles in virtual time, and not on real processes.
+**Found by.** A model that read `_chain`. Another showed it in virtual time, and its first form on real processes too.
 
 **How it showed.** A backup was started with the archive away, and the original folders were put back later. With the link up, the store got the
 backup's later changes on top of its own: an epoch at 3 became one at -2. With the link down, the next rebuild of the store did the same. And a
