@@ -13,8 +13,8 @@ The same mistake was in five more places:
 - A refusal was kept in memory while another record was away, so a successor called that stop settled.
 - An overdue move was called "stopped" though its stop had been refused.
 - A target was "taken back" from a disabled record without access.
-- A forbidden read comes back as zeros with a bad status, and was taken for a value.
+- The status of a read was ignored. A real IOC of EPICS base sent no data with its denial, so there only the message was wrong.
 
-**Test.** `tests/control/test_stops.py`, `tests/api/test_interrupted_commands.py`, `test_the_zeros_...` in `tests/control/test_epics.py`.
+**Test.** `tests/control/test_stops.py`, `tests/api/test_interrupted_commands.py`, `test_a_read_that_...` in `tests/control/test_epics.py`.
 
 **Cost.** A motor whose `STOP` is forbidden is no longer moved. `steer --stop` waits until the motors have been told, for at most 3 s.

@@ -141,7 +141,6 @@ def test_a_motor_record_is_moved_stopped_limited_and_seen_to_move_by_hand(beamli
         epoch = await beamline.until(
             lambda epoch: epoch.kind == "steady" and abs(epoch.setting["distance_mm"] - 2) < 1e-12
         )
-        by_hand = epoch.setting["distance_mm"]
         assert await other.read("test:plain.RBV") == [2]
         assert epoch.warnings == ("readback: distance_mm was changed to 2 by hand.",)
 
@@ -149,7 +148,7 @@ def test_a_motor_record_is_moved_stopped_limited_and_seen_to_move_by_hand(beamli
         while await other.read("test:plain.SET") != [1]:
             await asyncio.sleep(0.05)
         epoch = await beamline.steady_after(await beamline.send(set={"distance_mm": 3.0}))
-        assert epoch.setting["distance_mm"] == by_hand and "SET is on" in epoch.warnings[0]
+        assert epoch.setting["distance_mm"] == 2 and "SET is on" in epoch.warnings[0]
         await other.close()
 
     beamline.run(story)
@@ -265,7 +264,7 @@ def test_a_write_that_an_outage_has_held_up_does_not_arrive_after_it(beamline):
     uvloop.run(story())
 
 
-def test_the_zeros_that_an_ioc_sends_for_a_forbidden_read_are_no_value(beamline):
+def test_a_read_that_the_ioc_has_denied_gives_no_value(beamline):
     async def story():
         channels = Channels()
         denial = caproto.ReadNotifyResponse([0.0], 6, 1, caproto.CAStatus.ECA_NORDACCESS, 0)

@@ -116,7 +116,7 @@ class Channels:
             raise Unreachable(f"{name} does not answer.")
         if isinstance(response, BaseException):
             raise response
-        if not response.status.success:  # Its data are zeros then.
+        if not response.status.success:
             raise Refused(f"{name} cannot be read: {response.status.description}.")
         if response.data_type.name == "CHAR" and not len(response.data):
             return 0.0  # A caproto server takes a field of one byte for text, so its 0 is empty.
