@@ -301,3 +301,25 @@ def test_a_series_after_a_reboot_is_listed_though_a_waking_receiver_tells_of_it_
     assert tell(0, 6.0, Sighting("a/7", start=1)) == ["a/7"]
     tell(1, 7.0, Sighting("b/1", start=2))
     assert tell(0, 7.1, Sighting("b/1", images=1)) == ["a/7", "b/1"]
+
+
+@pytest.mark.parametrize("count", [30, 40])
+def test_overdue_series_are_saved_though_their_images_come_long_after_their_starts(count):
+    beamline = Dealt()
+
+    async def story():
+        beamline.world.pause("standby")
+        await asyncio.sleep(5)
+        beamline.sockets["gateway"].append(start(99))
+        for number in range(100):
+            await asyncio.sleep(0.02)
+            beamline.sockets["gateway"].append(image(number, BLANK, number / 50, 99))
+        beamline.sockets["gateway"].append(end(99))
+        beamline.world.resume("standby")
+        beamline.sockets["standby"] += [start(1 + n, number_of_images=1) for n in range(count)]
+        await asyncio.sleep(3)
+        beamline.sockets["standby"] += [it for n in range(count) for it in frames(0, series=1 + n)]
+        await asyncio.sleep(15)
+        assert sum(it.edge.coverage.included for it in beamline.results) == 100 + count
+
+    beamline.run(story)

@@ -50,7 +50,9 @@ class _Entry:
     ended: bool = False
     reboots: int = 0  # How often the detector's series numbers had begun again before it.
     overdue: bool = False  # It is taken for late news of a series that a listed one has followed.
-    sighted: bool = False  # By this book. One from a gateway's disk may be of any age.
+    remembered: bool = (
+        False  # It may be from a gateway's disk, so of any age, and has not been sighted since.
+    )
     received: int = 0
     reviewed: tuple[float, int, int] | None = None  # When, and the counts of seen and received then.
     warnings: dict[str, str] = field(default_factory=dict)
@@ -95,6 +97,7 @@ class SeriesBook:
             self._entries.append(entry := self._remember(replace(it.arming), now))
             entry.run, entry.ended, entry.reboots, entry.overdue = it.run, it.ended, it.reboots, it.overdue
             entry.count.note_undated(it.captured, sure=True)
+            entry.remembered = it is copy.entries[0]
         self._front: _Entry | None = None  # The newest listed series that is not overdue.
         for entry in self._entries[: self._listed]:
             self._list(entry)
@@ -210,7 +213,7 @@ class SeriesBook:
             joined_late=entry.arming.first_frame > 0,
             rearmed=entry.arming.id != entry.arming.key,
             unsaved_from=unsaved_from,
-            remembered=not entry.sighted and count.seen == entry.arming.first_frame,
+            remembered=entry.remembered and count.seen == entry.arming.first_frame,
         )
 
     def _note_unsaved(self, report: ReportSightings, progress: _Progress, sighted: list[_Entry]) -> None:
@@ -239,7 +242,7 @@ class SeriesBook:
         elif entry.overdue and self._is_current(before):
             self._take_as_new(entry)
         self._place(entry, before, bool(sighting.start))
-        entry.sighted = True
+        entry.remembered = False
         if not sighting.retold:
             progress.reached = entry
         if sighting.start:
@@ -250,6 +253,9 @@ class SeriesBook:
         if sighting.end and not entry.ended:
             entry.ended, entry.active_at = True, now
         if sighting.images:
+            if entry.run is None and entry not in (*self._overdue, *self._entries):
+                entry.overdue = True  # It was dropped while it had no image.
+                self._overdue.append(entry)
             entry.reviewed = entry.reviewed or (now, max(entry.count.seen, sighting.numbers[0]), 0)
             entry.received += sighting.images
             entry.active_at, self._quiet = now, False
