@@ -301,8 +301,9 @@ def test_a_gateway_that_is_stopped_while_a_backlog_drains_slowly_reads_all_of_it
 
 
 @pytest.mark.parametrize("clock", [None, CLOCKS["right"]])
-def test_a_gateway_that_keeps_up_with_short_series_stops_at_once(caplog, clock):
-    beamline = StoppableNarrow()
+@pytest.mark.parametrize("seed", [0, 2, 12])
+def test_a_gateway_that_keeps_up_with_short_series_stops_at_once(caplog, clock, seed):
+    beamline = StoppableNarrow(seed=seed)
     beamline.clock = clock
 
     async def rows():

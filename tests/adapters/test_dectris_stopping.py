@@ -6,7 +6,7 @@ import pytest
 
 from beamloop.adapters.dectris import gateway
 from tests.adapters.stream2 import end, image, start
-from tests.adapters.test_dectris import BLANK, RATE_HZ, Beamline
+from tests.adapters.test_dectris import BLANK, RATE_HZ, Beamline, frames
 
 
 class Stoppable(Beamline):
@@ -77,6 +77,26 @@ def test_a_gateway_that_keeps_up_with_the_stream_stops_at_once():
         assert await beamline.stop() < 0.5
         assert beamline.dropped < 5
         exposing.cancel()
+
+    beamline.run(story)
+
+
+def test_images_of_a_series_that_begins_just_before_the_hang_up_are_saved(caplog):
+    beamline = Stoppable()
+    beamline.left = [start(2), *frames(0, 1, series=2)]
+
+    async def last_words():
+        """Its socket has had them since a moment before the hang-up."""
+        await asyncio.sleep(0.02)
+        return [beamline.left.pop(0) for _ in beamline.left[:]] if beamline.stalled else []
+
+    beamline.sources = [last_words, beamline._fetch]
+
+    async def story():
+        await beamline.expose(100)
+        await beamline.stop()
+        assert "received frames saved" not in caplog.text
+        assert (2, 0) in beamline.pixels
 
     beamline.run(story)
 

@@ -1,7 +1,8 @@
 """Tells whether the detector still has messages queued for one socket. Pure: what was fetched, and the time, go in.
 
 ZeroMQ drops that queue when the socket hangs up, and never says how long it is. But a socket with nothing queued is
-either quiet, or gets images that are known to be punctual.
+either quiet, or gets images that are known to be punctual. Its share of a short series may be too small to show that,
+so the word of the book, which sees every share, counts too.
 """
 
 from beamloop.adapters.dectris.lateness import Lateness, Origin
@@ -16,11 +17,12 @@ class Backlog:
     def __init__(self, now: float) -> None:
         self._lateness = Lateness()
         self._newest: tuple[str, Origin] | None = None  # The series of the latest image.
-        self._punctual = True
+        self._punctual, self._vouched = True, False  # Its latest image: by its own share, and by the book.
         self._doubted_at = self._looked_at = now
 
     def is_clear(self, now: float) -> bool:
-        return self._punctual and self._doubted_at + _CALM_S <= self._looked_at >= now - _CALM_S
+        punctual = self._punctual or self._vouched
+        return punctual and self._doubted_at + _CALM_S <= self._looked_at >= now - _CALM_S
 
     def on_empty(self, now: float) -> None:
         self._look(now)
@@ -36,7 +38,11 @@ class Backlog:
             self._newest = series, self._lateness.begin(time_s, date_s, now)
         self._lateness.note(origin := self._newest[1], time_s, now)
         self._punctual = now <= origin.taken_after(time_s) + _LATE_S
-        if not self._punctual:
+
+    def on_judged(self, delay_s: float, now: float) -> None:
+        """After `on_image`: the most that the book takes the latest image to have been delayed."""
+        self._vouched = delay_s <= _LATE_S
+        if not (self._punctual or self._vouched):
             self.doubt(now)
 
     def _look(self, now: float) -> None:

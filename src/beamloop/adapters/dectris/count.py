@@ -96,6 +96,11 @@ class Count:
     def in_doubt(self) -> bool:
         return self._newest.origin is None or self._newest.origin.doubt_s > QUIET_S
 
+    def delay_s(self, time_s: float, now: float) -> float:
+        """The most that an image with this timestamp, which has just been noted, can have been on its way."""
+        origin = self._newest.origin
+        return _Stamp(origin if time_s <= self._newest.time_s else None, time_s).delay_s(now)
+
     def waiting_s(self, now: float) -> float:
         """How late the images that have come, and are not counted, are by now."""
         return max(self._next.delay_s(now) - self._allowed_s, 0.0) if self.captured < self.seen else 0.0

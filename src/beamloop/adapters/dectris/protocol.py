@@ -39,6 +39,7 @@ class ReportSightings(Message, frozen=True):
     held: list[str] = []  # The series whose images it holds until they are ready.
     oldest: tuple[str, int] | None = None  # The series and id of the oldest image that it has not saved.
     joins: bool = False  # Its first report: its socket is new.
+    hung_up: bool = False  # It has told of all that it will ever get.
 
 
 class SeriesKnown(Message, frozen=True):
@@ -47,6 +48,7 @@ class SeriesKnown(Message, frozen=True):
     # Those of the sighted and held series whose frames may be sent: their run and saturation.
     ready: dict[str, tuple[int, float]]
     waiting: list[str]  # Those whose frames must be held a little longer.
+    delay_s: float = math.inf  # The most that the last image of the report can have been on its way.
 
 
 class Arming(msgspec.Struct):

@@ -84,7 +84,7 @@ class Receiver:
         self._fetch, self._report = fetch, report
         self._buffer_bytes = shares.buffer_bytes
         self._channel = shares.channel
-        self._stopping = self._closed = False
+        self._stopping = self._hung_up = self._closed = False
         self._overload, self._may_shed = Overload(), True
         self._lane = Lane(
             host,
@@ -134,6 +134,7 @@ class Receiver:
             if self._stopping:
                 self._stopping, self._buffer_bytes = False, 0
                 await self._take(await self._fetch(), drained=False)
+                self._hung_up = True
             elif self.full and not self._made_room():
                 await asyncio.sleep(_PAUSE_S)
                 self.backlog.doubt(self._host.now())
@@ -160,9 +161,14 @@ class Receiver:
         unnamed = [it for it in self._held if not it.series_id]
         sightings = [it.sighting for it in unnamed]
         named = list({it.series_id: None for it in self._held if it.series_id})
+        oldest = self._oldest_unsaved()
         known = await self._tell(
-            ReportSightings(self._number, sightings, drained, self._counted, named, self._oldest_unsaved())
+            ReportSightings(
+                self._number, sightings, drained, self._counted, named, oldest, hung_up=self._hung_up
+            )
         )
+        if any(it.images for it in sightings):
+            self.backlog.on_judged(known.delay_s, self._host.now())
         for it, series_id in zip(unnamed, known.ids, strict=True):
             it.series_id, it.book = series_id, known.book
             if it.sighting.images:

@@ -132,6 +132,8 @@ class SeriesBook:
         if report.drained:
             progress.drained_at = now
             self._quiet = self._stream.on_empty(min(it.drained_at for it in self._awake(now)))
+        if report.hung_up:
+            progress.drained_at = math.inf
         self._note_unsaved(report, progress, sighted)
         self._catch_up(now)
         asked = [*sighted, *(entry for name in report.held if (entry := self._by_id.get(name)))]
@@ -142,7 +144,9 @@ class SeriesBook:
         }
         to_come = {*self._entries, *self._overdue}
         waiting = [it.arming.id for it in asked if it.arming.id not in ready and (it.run or it in to_come)]
-        return SeriesKnown(self._id, [it.arming.id for it in sighted], ready, waiting)
+        imaged = (pair for pair in zip(sighted, report.sightings, strict=True) if pair[1].images)
+        delays_s = [math.inf, *(entry.count.delay_s(it.times_s[1], now) for entry, it in imaged)]
+        return SeriesKnown(self._id, [it.arming.id for it in sighted], ready, waiting, delays_s[-1])
 
     def assign(self, listed_as: str, run: int) -> None:
         for entry in self._entries[: self._listed]:
