@@ -1,0 +1,76 @@
+"""Every move upsets one metric for some seconds, and then all is as before. In virtual time, with fixed seeds."""
+
+from typing import NamedTuple
+
+import numpy as np
+import pytest
+
+from beamloop.refine.review import Review
+from tests.refine.books import GRID, Hand
+
+
+class Look(NamedTuple):
+    hit_rate: float = 0.04
+    index_rate: float = 0.8
+    resolution_a: float = 3.1
+    spread: float = 0.03  # Of the resolutions.
+
+
+CALM = Look()
+
+
+def first_call_s(review, number, upset, hold_s, stay_s, after=CALM, seed=0, every_s=0.5):
+    """When any metric of this stay first has a direction."""
+    hand, random = Hand(review, number, number * 10_000_000), np.random.default_rng([seed, number])
+    frames, times_s = round(every_s * GRID.rate_hz), [np.inf]
+    for look in range(round(stay_s / every_s)):
+        is_upset = (look * frames + np.arange(frames)) / GRID.rate_hz < hold_s
+        hit_rate, index_rate, resolution_a, spread = np.where(is_upset[:, None], upset, after).T
+        is_hit = random.random(frames) < hit_rate
+        hits = hand.capture(is_hit)
+        limits_a = resolution_a[is_hit] * np.exp(spread[is_hit] * random.normal(size=len(hits)))
+        hand.answer(hits, random.random(len(hits)) < index_rate[is_hit], limits_a)
+        verdict = hand.report().verdict
+        if verdict and {"better", "worse"} & {
+            verdict.hit_rate,
+            verdict.index_rate,
+            verdict.yield_,
+            verdict.resolution,
+        }:
+            times_s.append((look + 1) * every_s)
+    return min(times_s)
+
+
+def called_moves(upset, hold_s, stay_s, calm=CALM, moves=8, seed=0):
+    review = Review(GRID)
+    first_call_s(review, 0, calm, 0, 12, calm, seed)
+    return [
+        move
+        for move in range(1, moves + 1)
+        if first_call_s(review, move, upset, hold_s, stay_s, calm, seed) < np.inf
+    ]
+
+
+@pytest.mark.xfail(strict=True, reason="Reversals of the resolution are not scored.")
+def test_an_upset_of_the_resolution_is_called_only_at_the_first_move():
+    assert called_moves(Look(resolution_a=3.42), 4, 12) in ([], [1])
+
+
+@pytest.mark.xfail(strict=True, reason="Jumps that are large enough to be called are too small to be scored.")
+def test_a_small_upset_of_the_indexing_rate_is_called_only_at_the_first_move():
+    assert called_moves(Look(index_rate=0.63), 4, 12) in ([], [1])
+
+
+@pytest.mark.xfail(strict=True, reason="The settled level is read while the upset still holds.")
+def test_an_upset_of_nine_seconds_is_called_only_at_the_first_move():
+    assert called_moves(Look(hit_rate=0.02), 9, 18) in ([], [1])
+
+
+@pytest.mark.xfail(
+    strict=True, reason="Until it ends, the first such upset of a shift is just like a change."
+)
+def test_the_first_upset_that_holds_for_under_two_seconds_gets_no_verdict():
+    for seed in range(4):
+        review, calm = Review(GRID), Look(hit_rate=0.2)
+        first_call_s(review, 0, calm, 0, 15, calm, seed)
+        assert first_call_s(review, 1, Look(hit_rate=0.1), 1.8, 3, calm, seed, every_s=0.1) == np.inf
