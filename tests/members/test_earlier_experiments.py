@@ -7,15 +7,16 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from beamloop.config.file import write_cluster
-from beamloop.config.members import Stage
+from beamloop.config.file import read_cluster, write_cluster
+from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control import keeping
 from beamloop.control.members.client import begin
 from beamloop.control.members.earlier_folders import RealEarlierFolders
-from beamloop.control.members.protocol import RetireNode
+from beamloop.control.members.protocol import AddNode, RetireNode
 from beamloop.deploy.experiments import KEPT_FILE, chosen_cluster
 from beamloop.deploy.members import earlier_experiments
 from beamloop.net.disk import FolderDisk
+from beamloop.net.members_file import FILE, encode_members
 from beamloop.net.real import RealHost
 from beamloop.storage.offline import read_folder
 from tests.members.test_changes import ChangingSite, node_of
@@ -87,7 +88,59 @@ def test_the_earlier_experiments_of_a_retired_node_are_on_two_others(tmp_path, m
 
     site.world.run(story())
     assert site.copies_of_the_first(*staying) == 2
-    assert site.nodes_of_the_first("edge1", role) == site.nodes_of_the_first("agent0", role) == staying
+    for machine in "edge1", "agent0", "archive1", "archive2":
+        assert site.nodes_of_the_first(machine, role) == staying
+
+
+def test_an_earlier_experiment_outlasts_a_new_disk_in_each_archive_node_in_turn(tmp_path, monkeypatch):
+    site = SecondBeamTime(tmp_path, monkeypatch, archives=3)
+
+    async def story():
+        await site.start()
+        for node in site.archives:
+            await site.retire(node.name)
+            site.world.wipe(node.name)
+            shutil.rmtree(tmp_path / node.name)
+            site.world.start(node.name)
+            await site.change(AddNode(node))
+            await asyncio.sleep(2)
+
+    site.world.run(story())
+    assert site.copies_of_the_first(*site.nodes_of_the_first("agent0", "archive")) == 2
+
+
+def test_an_archive_node_that_was_away_hears_of_the_hand_over_later(tmp_path, monkeypatch):
+    site = SecondBeamTime(tmp_path, monkeypatch)
+
+    async def story():
+        await site.start()
+        site.world.kill("archive0")
+        await site.retire("edge0")
+        site.world.start("archive0")
+        await asyncio.sleep(10)
+
+    site.world.run(story())
+    assert site.nodes_of_the_first("archive0", "edge") == ["edge1", "edge2"]
+
+
+def test_a_taker_with_the_name_of_a_retired_node_is_read_at_its_own_address(tmp_path, monkeypatch):
+    site = SecondBeamTime(tmp_path, monkeypatch)
+    retired = MemberList((Member(replace(node_of("edge0"), address="gone:1"), Stage.RETIRED),))
+    for node in site.cluster.node:
+        kept = read_cluster(path := site.folder(node.name).parent / KEPT_FILE)
+        nodes = (retired.entries[0].node if it.name == "edge0" else it for it in kept.node)
+        write_cluster(replace(kept, node=tuple(nodes)), path)
+        FolderDisk(site.folder(node.name)).replace(FILE, encode_members(retired))
+    shutil.rmtree(tmp_path / "edge0")
+
+    async def story():
+        await site.start()
+        await site.retire("edge1")
+
+    site.world.run(story())
+    for machine in "edge0", "agent0":
+        first = chosen_cluster(tmp_path / machine / "cluster.toml", "first")
+        assert first.named("edge0").address == site.cluster.named("edge0").address
 
 
 def test_an_earlier_experiment_outlasts_the_replacement_of_all_its_edge_nodes_at_once(tmp_path, monkeypatch):

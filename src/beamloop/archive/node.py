@@ -17,7 +17,7 @@ from beamloop.archive.shares import fetches_for, share_of
 from beamloop.archive.window import Window
 from beamloop.config.cluster import Cluster, Node, machine_of
 from beamloop.control.members.earlier import HandOver, OpenEarlier
-from beamloop.control.members.protocol import hear_members
+from beamloop.control.members.protocol import TellEarlierArchive, hear_members
 from beamloop.errors import BeamloopError, Corrupt, InputError
 from beamloop.model.records import BatchId
 from beamloop.net.calls import Caller, Done, expect, keep_trying
@@ -314,5 +314,11 @@ async def run(host: Host, cluster: Cluster, node: Node) -> None:
         )
     archive = Archive(host, cluster, node)
     answer_health(archive.storage.router, archive.health)
-    hear_members(archive.storage.router, host, archive.storage.log, handed_over=archive.hand_over.progress)
+    hear_members(
+        archive.storage.router,
+        host,
+        archive.storage.log,
+        handed_over=archive.hand_over.progress,
+        told_earlier=TellEarlierArchive,
+    )
     await archive.run()

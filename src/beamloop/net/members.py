@@ -19,6 +19,7 @@ class Opened(NamedTuple):
     host: "Host"  # With the node's folder of it, its identity and its members. It makes no connection.
     cluster: Cluster
     cluster_file: str  # The text that it last ran with. Empty if that was not kept.
+    listed: tuple[Node, ...] = ()  # The nodes of its cluster file, retired ones included.
 
 
 class EarlierFolders(Protocol):

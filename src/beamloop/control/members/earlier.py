@@ -129,7 +129,7 @@ class HandOver:
         # In the order of their names, or two nodes that leave together could wait for each other.
         for peer in sorted(staying, key=lambda it: it.node.name):
             try:
-                joined = rules.with_taker(opened.cluster, known, peer.node)
+                joined = rules.with_taker(opened.cluster, opened.listed, known, peer.node)
                 names = peer.node.name, opened.cluster.experiment, opened.host.membership.experiment
                 opening = self._opening(*names, opened.cluster_file, joined, watermark[-WATERMARK_BYTES:])
                 connection = await sessions.enter_async_context(

@@ -8,8 +8,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from beamloop.config.cluster import DEFAULT_EXPERIMENT, EXPERIMENTS_FOLDER, Cluster
+from beamloop.config.file import read_cluster
 from beamloop.config.members import MemberList
-from beamloop.errors import Refused
+from beamloop.errors import InputError, Refused
 from beamloop.net.access import experiments_here, folder_of, host_in, members_here
 from beamloop.net.disk import FolderDisk
 from beamloop.net.members import Opened
@@ -42,9 +43,11 @@ class RealEarlierFolders:
 
     def open(self, name: str) -> Opened:
         cluster, text = self._cluster(name), ""
-        with suppress(FileNotFoundError):
-            text = (cluster.experiment_folder / self._kept_file).read_text("utf-8")
-        return Opened(host_in(cluster, self._node), cluster, text)
+        kept, listed = cluster.experiment_folder / self._kept_file, self._running.node
+        with suppress(FileNotFoundError, InputError):  # Today's file stands in.
+            text = kept.read_text("utf-8")
+            listed = read_cluster(kept).node
+        return Opened(host_in(cluster, self._node), cluster, text, listed)
 
     def join(self, name: str, identity: str, cluster_file: str, members: MemberList) -> None:
         with self._writing:

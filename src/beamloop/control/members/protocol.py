@@ -45,6 +45,10 @@ class TellEarlier(Message, frozen=True):
     changes: dict[str, MemberList]
 
 
+class TellEarlierArchive(TellEarlier, frozen=True):
+    """The centre's secret is enough for this one, which only archive nodes answer."""
+
+
 class AskMembers(Message, frozen=True):
     """For an archive node. It cannot tell the hutch from the centre, so it learns only from the edge nodes."""
 
@@ -82,6 +86,7 @@ def hear_members(
     log: Log | None = None,
     listening: Callable[[], bool] = lambda: True,
     handed_over: Callable[[], HandedOver] = HandedOver,
+    told_earlier: type[TellEarlier] = TellEarlier,
 ) -> None:
     members = host.membership.members
 
@@ -112,7 +117,7 @@ def hear_members(
 
     router.call(TellMembers, answer)
     router.call(AskMembers, answer)
-    router.call(TellEarlier, save)
+    router.call(told_earlier, save)
 
 
 def _room_of(log: Log) -> Room:

@@ -83,14 +83,19 @@ def advanced(entry: Member) -> Member:
     return Member(entry.node, Stage(entry.stage + 1), entry.turn, in_place_of=entry.in_place_of)
 
 
-def with_taker(earlier: Cluster, known: MemberList, node: Node) -> MemberList:
-    """The list of an earlier experiment, with a node of the running one. Raises if another had its name or ports."""
+def with_taker(earlier: Cluster, listed: Sequence[Node], known: MemberList, node: Node) -> MemberList:
+    """The list of an earlier experiment, with a node of the running one. Raises if another had its name or ports.
+
+    `earlier` lacks the retired nodes. `listed` are the lines of its file, which the taker's address must override.
+    """
     same = (
         it.name == node.name and it.role == node.role and it.address == node.address for it in earlier.node
     )
     if any(same) and known.stage(node.name) == Stage.ACTIVE:
         return known
-    return known.merged([replace(added(earlier, known, node), stage=Stage.ACTIVE)])
+    entry = added(earlier, known, node)
+    line = next((it for it in listed if it.name == node.name), entry.in_place_of)
+    return known.merged([replace(entry, stage=Stage.ACTIVE, in_place_of=line)])
 
 
 def _port(address: str) -> tuple[str, int]:

@@ -25,6 +25,7 @@ from beamloop.control.members.protocol import (
     MembersTold,
     RetireNode,
     TellEarlier,
+    TellEarlierArchive,
     TellMembers,
 )
 from beamloop.control.store import open_store
@@ -55,6 +56,9 @@ class Steward:
         # A store that was lost stays sealed until every edge node answers, so a dead one is retired past the seal.
         self._store = stack.enter_context(closing(open_store(host, cluster, restoring=True)))
         self._callers: dict[str, Caller] = {}
+        self._untold: dict[
+            Node, dict[str, MemberList]
+        ] = {}  # The earlier experiments' lists that each lacks.
         self._earlier: dict[
             Member, BatchSet
         ] = {}  # What its tier held when a node had stopped taking batches.
@@ -66,6 +70,7 @@ class Steward:
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_telling())
+            tasks.create_task(self._keep_telling_earlier())
             await self._keep_stepping()
 
     async def _keep_stepping(self) -> NoReturn:
@@ -154,23 +159,40 @@ class Steward:
             return progress
         if entry.stage == Stage.DEAD or entry.earlier_experiments:
             return Progress()
-        return await self._earlier_handed_over(answers[node.name].handed_over, known)
+        return await self._earlier_handed_over(node.role, answers, answers[node.name].handed_over)
 
-    async def _earlier_handed_over(self, handed: HandedOver, known: MemberList) -> Progress:
-        """Whoever reads an earlier experiment learns its nodes from its own machine, and from its edge nodes."""
+    async def _earlier_handed_over(self, role: str, answers: rules.Answers, handed: HandedOver) -> Progress:
+        """Whoever reads an earlier experiment learns its nodes from its own machine, and from its edge nodes.
+
+        So those must have saved the change, and so must the tier, which goes by it in the next hand-over.
+        """
         if handed.waits_for or not handed.changes:
             return Progress(handed.waits_for)
-
-        async def saved_by(node: Node) -> bool:
-            with suppress(BeamloopError):
-                await self._caller(node).call(TellEarlier(handed.changes), Done, timeout_s=SAVE_WITHIN_S)
-                return True
-            return known.stage(node.name) != Stage.ACTIVE or node.role != "edge"
-
-        nodes = [it for it in known.applied_to(self._cluster).node if it.role in ("edge", "ledger", "agent")]
-        saved = await asyncio.gather(*map(saved_by, nodes))
-        unsaved = ", ".join(node.name for node, done in zip(nodes, saved, strict=True) if not done)
+        known = self._members.known
+        nodes = [it for it in known.applied_to(self._cluster).node if it.role in _TOLD_ROLES]
+        for node in nodes:
+            untold = self._untold.setdefault(node, {})
+            for name, changed in handed.changes.items():
+                untold[name] = untold.get(name, changed).merged(changed.entries)
+        present = (it for it in nodes if it.name in answers or it.name == self._host.name)
+        await asyncio.gather(*map(self._tell_earlier, present))
+        needed = (it for it in nodes if it.role in ("edge", role) and known.stage(it.name) == Stage.ACTIVE)
+        unsaved = ", ".join(node.name for node in needed if node in self._untold)
         return Progress(unsaved and f"{unsaved} to save the change to the earlier experiments")
+
+    async def _tell_earlier(self, node: Node) -> None:
+        changes = dict(self._untold.get(node, {}))
+        request = TellEarlierArchive(changes) if node.role == "archive" else TellEarlier(changes)
+        with suppress(BeamloopError):
+            await self._caller(node).call(request, Done, timeout_s=SAVE_WITHIN_S)
+            if self._untold.get(node) == changes:
+                del self._untold[node]
+
+    async def _keep_telling_earlier(self) -> NoReturn:
+        """For nodes that were away during a hand-over, such as the archive's while the link was down."""
+        while True:
+            await asyncio.sleep(IDLE_EVERY_S)
+            await asyncio.gather(*map(self._tell_earlier, list(self._untold)))
 
     async def _draining(self, entry: Member, known: MemberList) -> Progress:
         name, tier = entry.node.name, known.applied_to(self._cluster).nodes(entry.node.role)
