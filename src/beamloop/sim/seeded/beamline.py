@@ -83,7 +83,7 @@ class Knobs:
                 "at_s": it.began_t,
                 "knob": it.knob,
                 "value": it.target,
-                "lag_s": self._config.knobs[it.knob].lag_s,
+                "lag_s": self._lag_s(it),
             }
             for it in self._motions
         ]
@@ -94,6 +94,12 @@ class Knobs:
         if any(it.began_t <= t < it.ended_t + knobs[it.knob].lag_s for it in self._motions):
             return -1
         return bisect.bisect_right(self._motions, t, key=lambda motion: motion.began_t)
+
+    def _lag_s(self, motion: _Motion) -> float:
+        """One that cuts short another of its knob shows only as a new stamp, which may be any knob's."""
+        knobs = self._config.knobs
+        cuts = any(it.knob == motion.knob and it.ended_t == motion.began_t for it in self._motions)
+        return max(it.lag_s for it in knobs.values()) if cuts else knobs[motion.knob].lag_s
 
     def _halt(self, *knobs: str) -> None:
         t = self._world.now()
