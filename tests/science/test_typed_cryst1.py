@@ -28,3 +28,14 @@ def test_a_record_that_its_columns_would_cut_is_refused(record):
 def test_a_record_in_its_columns_is_read(record):
     cell = parse_cell(record)
     assert (cell.parameters, cell.centering) == ((79.15, 79.15, 38.25, 90, 90, 90), "I")
+
+
+@pytest.mark.parametrize("shift", range(3, 9))
+def test_a_space_group_that_is_shifted_out_of_its_columns_is_refused(shift):
+    with pytest.raises(InputError, match="in the columns of"):
+        parse_cell(RECORD[:55] + " " * shift + "P 43 21 2")
+
+
+@pytest.mark.parametrize("rest", ["P 43 21 2     8", "P 43 21 2  8", "  P 43 21 2   8"])
+def test_a_space_group_within_its_columns_is_read_whole(rest):
+    assert parse_cell(RECORD[:55] + rest).space_group == "P 43 21 2"

@@ -5,6 +5,7 @@ import re
 import shutil
 import tomllib
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -60,6 +61,11 @@ def replace_file(path: Path, content: bytes) -> None:
             file.flush()
             os.fsync(file.fileno())
         if target.exists():
+            old = target.stat()
+            # A user may keep a group that they are in, and only root may keep another's ownership.
+            with suppress(PermissionError):
+                os.chown(draft, -1, old.st_gid)
+                os.chown(draft, old.st_uid, -1)
             shutil.copymode(target, draft)
         draft.replace(target)
     finally:

@@ -177,6 +177,7 @@ def _from_pdb(record: str) -> Cell:
         or not np.allclose(numbers, parameters)
         or not group
         or group[0] != "".join(typed[6:])[:1]
+        or (record[55] == " " and record[66:68].strip())  # A group that begins late runs over its end.
     ):
         raise InputError(
             "The CRYST1 record must have six numbers with decimal points and then a space group, in the columns of "
