@@ -34,3 +34,12 @@ it ran the old test on today's code. No scenario, seed or limit of a drill had c
 
 The other changes follow a deliberate change of behaviour or of a signature, or moved to another file. The test that fears never grow went with the code that it
 tested. A restart of the detector is tested with `ended` unset, since a series that says it has ended needs no last transition.
+
+## A second reading
+
+Another model, which had written none of them, read the tests that were changed later. It found two looser than they need be.
+
+- As it proposed, the seeded truth now allows the longest lag only for a turn by hand that carries on a motion of the same knob. That is what the manual says today. In 0.3.0 the
+  changing readback explained that stamp, so this is a cost of counting stamps, and the changelog has it.
+- It proposed that the first run after a false start with the link down should lie below 200, and not merely above 1. That was tried and left out: in virtual time
+  the run is 864,001, the leap for an unknown time, and no bound is promised. On real processes it was 265.

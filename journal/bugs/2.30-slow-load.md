@@ -12,7 +12,10 @@ two round trips. A gateway says by its own clock when it read, so the gap is wha
 still 0.1 s. A gateway that is further than about 70 ms away, or whose `read` itself is slow, still costs the longest lag:
 that long can hide another knob's motion.
 
-**Test.** `tests/control/test_slow_changes.py`, which has the new series as an expected failure.
+**Test.** `tests/control/test_slow_changes.py`, which has the new series as an expected failure. So is the 150 ms with a gateway
+of 60 ms. That test passed for a while by the luck of its one seed, and failed when other work shifted the random draws. Over 12 seeds such a
+move costs 0.12 or 0.25 s of settled frames, where it used to cost the longest lag: a reading and the order each take 60 ms, and the epoch must
+end before the order is sent. It now runs on eight seeds.
 
 **Cost.** Two numbers more in a reading.
 

@@ -24,7 +24,18 @@ def start_lane(bench, offset=lambda: 0):
     bench.world.start("lane", lane)
 
 
-@pytest.mark.parametrize(("size", "for_s"), [(30 * RATE_HZ, 0.1), (30 * RATE_HZ, 0.5), (10**9, 0.5)])
+LIKE_A_TRAIN = pytest.mark.xfail(strict=True, reason="So small a step looks like a pulse train.")
+
+
+@pytest.mark.parametrize(
+    ("size", "for_s"),
+    [
+        (30 * RATE_HZ, 0.1),
+        (30 * RATE_HZ, 0.5),
+        (10**9, 0.5),
+        pytest.param(int(1.5 * RATE_HZ), 0.1, marks=LIKE_A_TRAIN),
+    ],
+)
 def test_the_watermark_does_not_follow_a_glitch(size, for_s):
     bench = Leaping()
 

@@ -71,8 +71,15 @@ def test_frames_of_an_earlier_release_still_come_back(monkeypatch):
     bench.run(story)
 
 
-def test_the_centre_cannot_add_frames_to_a_stream_that_it_knows():
+UNSIGNED = pytest.mark.xfail(strict=True, reason="Streams from before 0.4 have no signatures to ask for.")
+
+
+@pytest.mark.parametrize("signed", [True, pytest.param(False, marks=UNSIGNED)])
+def test_the_centre_cannot_add_frames_to_a_stream_that_it_knows(monkeypatch, signed):
     bench = SigningBench()
+    if not signed:
+        monkeypatch.setattr(writer, "marked", lambda _, stream: stream)
+        monkeypatch.setattr(writer, "short_signature", lambda *_: 0)
 
     async def story():
         known = await bench.storages["edge0"].writer.save([hit()])

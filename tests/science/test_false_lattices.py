@@ -104,6 +104,11 @@ def test_a_cell_with_a_doubled_edge_gives_no_false_lattice():
     assert false_lattices(replace(THAUMATIN, c=300), stills(THAUMATIN, 20)) <= 1
 
 
+@pytest.mark.xfail(strict=True, reason="Wide peaks fit an odd index of the doubled edge by chance.")
+def test_rough_stills_get_no_false_lattice_from_a_doubled_edge():
+    assert false_lattices(replace(THAUMATIN, c=300), stills(THAUMATIN, 100, **ROUGH)) == 0
+
+
 def test_a_cell_with_a_tripled_edge_gives_no_false_lattice():
     assert false_lattices(replace(THAUMATIN, c=450), stills(THAUMATIN, 20)) <= 1
 

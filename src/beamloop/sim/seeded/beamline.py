@@ -41,6 +41,7 @@ class _Motion:
     ended_t: float
     source: float
     target: float
+    by_hand: bool
 
     def value(self, t: float) -> float:
         if t >= self.ended_t:
@@ -64,17 +65,17 @@ class Knobs:
     def move(self, command: str, targets: Setting) -> None:
         self.actuations.append({"t": self._world.now(), "command": command, "set": targets})
         for knob, target in targets.items():
-            self.turn(knob, float(target))
+            self.turn(knob, float(target), by_hand=False)
 
     def stop(self, command: str) -> None:
         self.actuations.append({"t": self._world.now(), "command": command, "set": {}})
         self._halt(*START)
 
-    def turn(self, knob: str, target: float) -> None:
+    def turn(self, knob: str, target: float, *, by_hand: bool = True) -> None:
         self._halt(knob)
         t = self._world.now()
         ended_t = t + self._world.random.uniform(0.02, 0.5)
-        self._motions.append(_Motion(knob, t, ended_t, float(self._values(t)[knob]), target))
+        self._motions.append(_Motion(knob, t, ended_t, float(self._values(t)[knob]), target, by_hand))
 
     def settings(self) -> tuple[scenario.Setting, ...]:
         """What really happened, as a drill would have scripted it."""
@@ -96,10 +97,13 @@ class Knobs:
         return bisect.bisect_right(self._motions, t, key=lambda motion: motion.began_t)
 
     def _lag_s(self, motion: _Motion) -> float:
-        """One that cuts short another of its knob shows only as a new stamp, which may be any knob's."""
-        knobs = self._config.knobs
-        cuts = any(it.knob == motion.knob and it.ended_t == motion.began_t for it in self._motions)
-        return max(it.lag_s for it in knobs.values()) if cuts else knobs[motion.knob].lag_s
+        """A turn by hand that carries a motion on shows only as a new stamp, which may be any knob's."""
+        knobs, way = self._config.knobs, motion.target - motion.source
+        carries_on = motion.by_hand and any(
+            it.knob == motion.knob and it.ended_t == motion.began_t and (it.target - it.source) * way > 0
+            for it in self._motions
+        )
+        return max(it.lag_s for it in knobs.values()) if carries_on else knobs[motion.knob].lag_s
 
     def _halt(self, *knobs: str) -> None:
         t = self._world.now()

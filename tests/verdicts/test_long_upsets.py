@@ -1,0 +1,16 @@
+"""An upset that outlasts what the rule waits for."""
+
+import pytest
+
+from beamloop.refine.review import Review
+from tests.refine.books import GRID
+from tests.verdicts.test_drift import level, stay
+
+
+@pytest.mark.xfail(strict=True, reason="What a jet does for over 10 s after a move is taken for its level.")
+def test_an_upset_of_twelve_seconds_that_every_move_has_shown_gets_no_verdict():
+    review = Review(GRID)
+    stay(review, 0, level(0.2, 15))
+    for move in range(1, 5):
+        stay(review, move, [*level(0.1, 12), *level(0.2, 15)])
+    assert stay(review, 5, level(0.1, 11.5)).report().verdict.hit_rate == "undecided"
