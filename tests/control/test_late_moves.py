@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from beamloop.config.instrument import KnobConfig
 from beamloop.control.agent.devices import Devices
 from tests.control.bench import Bench
 
@@ -105,3 +106,35 @@ def test_a_move_that_had_to_wait_for_its_gateway_is_not_sent_twice(monkeypatch):
 @pytest.mark.xfail(strict=True, reason="A successor finds the same as if the gateway had heard the move.")
 def test_a_move_is_made_though_agent_and_gateway_are_lost_as_it_is_sent(monkeypatch):
     assert lose_both_at_the_sending(Bench(), monkeypatch, heard=False) == [{"jet_um": 5.0}]
+
+
+@pytest.mark.parametrize("stopped", [False, True])
+def test_a_command_that_is_over_does_not_time_out_on_a_later_move_by_hand(stopped):
+    bench = Bench(move_timeout_s=3.0, more_knobs={"dilution": KnobConfig((0.1, 64.0), lag_s=8.0)})
+
+    async def story():
+        reply = await bench.send(set={"dilution": 5.0})
+        if stopped:
+            await bench.until(lambda: bench.instrument.motions and bench.map.current.kind == "transition")
+            reply = await bench.send(stop=True)
+        await asyncio.sleep(4)
+        bench.instrument.turn("jet_um", 30.0)
+        assert (await bench.settled(bench.map.current.number)).setting["jet_um"] == 30.0
+        assert len(bench.instrument.actuations) == 1 + stopped
+        assert (await bench.decision(reply.id)).state == "settled"
+
+    bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="A stop that finds nothing moving outdates no command.")
+def test_a_move_that_lay_in_a_paused_api_is_not_made_after_a_stop():
+    bench = Bench()
+
+    async def story():
+        await asyncio.sleep(1)
+        delayed = bench.command(set={"jet_um": 5.0})
+        await bench.send(stop=True)
+        await asyncio.sleep(10)
+        assert (await bench.steering.submit(delayed, "tester")).status == "rejected"
+
+    bench.run(story)

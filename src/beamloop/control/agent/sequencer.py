@@ -80,6 +80,7 @@ class Sequencer:
         self._readback: Setting = {}  # Its values. Empty while the knobs are silent.
         self._leaps = Leaps(cluster.detector.rate_hz, config.counter_lag_s)
         self._rests = Rests(config, head.stamp)
+        self._settled_order = 0  # Its transition may stay open, but what moves from then on is not its doing.
         growing = self.steady and (head.loading or not head.move)
         if not growing:
             self._rests.expect(config.knobs)  # A successor cannot know what was touched before it came.
@@ -175,6 +176,8 @@ class Sequencer:
         outdated = span.sent < self._trusted_from and (move or as_before)
         trusted = not outdated and not (move and move.state == "accepted")
         self._rests.see(reading, lags_end, move.targets if move else {}, span.received, trusted=trusted)
+        if move and (rest := self._rests.current) and self._rests.settled(rest, move.targets, span):
+            self._settled_order = self.head.order
         self._cross(span)
 
     def on_knobs_silent(self, now: float) -> None:
@@ -234,7 +237,8 @@ class Sequencer:
         """End the epoch before anything moves. That boundary need not be committed: the watermark stays below it."""
         if self.changes.committed < self._accepted_in:
             return None
-        return self._log.order_due(now, at_rest=self._rests.current is not None)
+        at_rest = self._rests.current is not None or self._settled_order == self.head.order
+        return self._log.order_due(now, at_rest=at_rest)
 
     def on_ordered(self, order: Order, refusal: str, now: float) -> None:
         if self._log.is_current(order):

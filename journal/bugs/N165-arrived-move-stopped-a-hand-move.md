@@ -1,0 +1,9 @@
+# N165: a move that had arrived stopped a later move by hand
+
+- **Found by** a model that tested the clients on real processes, and had not written the code.
+- **How it showed:** A transition stayed open, for a lag or a silent counter. After `move_timeout_s`, the first move by hand was stopped.
+- **Cause:** A command counted as overdue whenever anything moved during its transition.
+- **Fix:** Once the knobs have settled after a command, its time limit no longer applies.
+- **Test:** `test_a_command_that_is_over_does_not_time_out_on_a_later_move_by_hand` in `tests/control/test_late_moves.py`.
+- **Cost:** A motor that pauses for over 0.25 s short of its target is no longer timed during a lag, as it never was without one.
+  The fact is not stored. A successor that never sees the knobs at rest times the command anew.
