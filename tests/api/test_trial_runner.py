@@ -344,3 +344,43 @@ def test_a_sample_without_a_cell_is_not_tried(bench):
             await bench.begin({"sample": "b"})
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("under_way", [False, True])
+def test_no_copy_of_a_refused_request_begins_the_trial(bench, monkeypatch, under_way):
+    async def story():
+        woken, epochs = asyncio.Event(), bench.ledger.epochs
+
+        async def paused():
+            await woken.wait()
+            return await epochs()
+
+        async def copy():
+            if not under_way:
+                await woken.wait()
+            with pytest.raises(InputError):
+                await bench.begin()
+
+        monkeypatch.setattr(bench.ledger, "epochs", paused)
+        late = asyncio.ensure_future(copy())
+        await asyncio.sleep(1)
+        monkeypatch.undo()
+        bench.ledger.lacks_cell = "lysozyme"
+        with pytest.raises(InputError, match="needs a cell"):
+            await bench.begin()
+        bench.ledger.lacks_cell = None
+        woken.set()
+        await late
+        await asyncio.sleep(5)
+        assert (bench.trial, bench.positions) == (None, [])
+
+    bench.run(story)
+
+
+def test_a_refused_request_that_is_corrected_may_keep_its_id(bench):
+    async def story():
+        with pytest.raises(InputError, match="past its limits"):
+            await bench.begin({"jet_um": 500.0})
+        await bench.at_new()
+
+    bench.run(story)

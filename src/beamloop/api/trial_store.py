@@ -11,10 +11,11 @@ from collections.abc import AsyncIterator
 from contextlib import aclosing, asynccontextmanager, suppress
 
 import msgspec
+import xxhash
 
 from beamloop.control.store import Store
 from beamloop.errors import Unreachable
-from beamloop.model.trials import Ending, Trial
+from beamloop.model.trials import Ending, Trial, TrialRequest
 from beamloop.net.host import Host
 
 BUSY_ROUNDING_S = 0.15
@@ -125,12 +126,20 @@ class TrialStore:
             with suppress(Unreachable):
                 await self._store.commit({_TURN: word}, {_TURN: None})
 
+    async def refuse(self, request: TrialRequest, reason: str) -> None:
+        """No copy of the request can begin after this. One may be waiting in a process that is paused."""
+        await self._store.commit({_refusal_key(request): None}, {_refusal_key(request): reason.encode()})
+
+    async def refusal(self, request: TrialRequest) -> str | None:
+        reason = await self._store.get(_refusal_key(request))
+        return reason.decode() if reason else None
+
     async def begin(self, trial: Trial) -> bytes | None:
-        """Returns the owner's name, or None if a trial is running or has had this id."""
+        """Returns the owner's name, or None if a trial is running or has had this id, or this one was refused."""
         owner, entry = self._new_word(), await self._store.get(_NEWEST)
         if (last := _decoded(entry)) and last.state == "running":
             return None
-        expected = {_NEWEST: entry, _key(trial.request.id): None}
+        expected = {_NEWEST: entry, _key(trial.request.id): None, _refusal_key(trial.request): None}
         writes = {_OWNER: owner, **_writes(trial), **({_END + last.request.id: None} if last else {})}
         return owner if await self._store.commit(expected, writes) else None
 
@@ -167,6 +176,12 @@ def _precedes(trial: Trial, other: Trial) -> bool:
 
 def _key(trial_id: str) -> str:
     return f"trial/by-id/{trial_id}"
+
+
+def _refusal_key(request: TrialRequest) -> str:
+    """A request that has been corrected may keep its id."""
+    digest = xxhash.xxh64_hexdigest(msgspec.json.encode(request, order="sorted"))
+    return f"trial/refused/{request.id}/{digest}"
 
 
 def _writes(trial: Trial) -> dict[str, bytes]:

@@ -33,6 +33,7 @@ OWNER_SILENCE_S = 4.0
 LOOK_EVERY_S = 0.5
 FRESH_WITHIN_S = 2.0  # Results that stay stale for so long show that no trial could be judged.
 HOLD_S = 0.25  # A client asks again at once, so it needs no timer, which a browser slows in a hidden tab.
+MAX_REASON_CHARS = 1000
 
 TrialId = Annotated[str, Path(pattern=ID_PATTERN)]
 
@@ -56,25 +57,28 @@ class Trials:
                 await runner.run()
 
     async def start(self, request: TrialRequest) -> Trial:
-        """Asking again with the same id gives the same trial."""
+        """Asking again with the same id gives the same trial, or the same refusal."""
         async with self._store.turn_to_begin():
             return await self._start(request)
 
     async def _start(self, request: TrialRequest) -> Trial:
         if (known := await self._store.read(request.id)) is None:
-            if not (running := await self._store.running()):
-                if trial := await self._begin(request):
-                    return trial
-            elif running.request.id != request.id:
-                raise InputError(_busy(running))
-            if (known := await self._store.read(request.id)) is None:
-                raise InputError("Another trial has just begun. Wait for it, or end it with Stop.")
+            if reason := await self._store.refusal(request):
+                raise InputError(f"{reason} That was the first answer to this request. Ask with a new id.")
+            try:
+                return await self._begin(request)
+            except InputError as error:
+                await self._store.refuse(request, str(error)[:MAX_REASON_CHARS])
+                if (known := await self._store.read(request.id)) is None:  # Or a copy of it has just begun.
+                    raise
         if known.request != request:
             raise InputError(f"The id {request.id!r} was used for another trial. Choose a new id.")
         return known
 
-    async def _begin(self, request: TrialRequest) -> Trial | None:
+    async def _begin(self, request: TrialRequest) -> Trial:
         """The permit comes first, so that any command ends a trial that anybody has seen."""
+        if running := await self._store.running():
+            raise InputError(_busy(running))
         services, host = self._services, self._services.host
         epochs = await services.feed.epochs()
         trial = planned(request, await self._next_fresh(epochs[max(epochs)]), services.cluster)
@@ -89,7 +93,7 @@ class Trials:
             )
         trial = with_report(replace(trial, busy_unix_s=host.unix_time()))
         if not (owner := await self._store.begin(trial)):
-            return None
+            raise InputError("Another trial has just begun. Wait for it, or end it with Stop.")
         self._begun.put_nowait(TrialRunner(services, owner, trial, host.now()))
         return trial
 
