@@ -9,8 +9,8 @@ from bluesky.utils import FailedStatus, RunEngineInterrupted
 
 from beamloop.adapters.scans import Verdicts
 from beamloop.api.documents import Instrument
-from beamloop.errors import Refused
-from beamloop.model.commands import Reply
+from beamloop.errors import Refused, Unreachable
+from beamloop.model.commands import Command, Decision, Reply
 
 
 class SlowClient:
@@ -27,7 +27,7 @@ class SlowClient:
     def follow(self, timeout_s):
         yield "a steady epoch"
 
-    def steer(self, targets=None, stop=False):
+    def steer(self, targets=None, stop=False, timeout_s=10):
         self.sent.append("stop" if stop else targets)
         if stop:
             self.stopped.set()
@@ -98,3 +98,22 @@ def test_a_move_that_fails_takes_the_waiting_one_with_it(verdicts):
     with pytest.raises(FailedStatus):
         engine(mv(a, 1, b, 2))
     assert drain(verdicts) == [{"a": 1}]
+
+
+@pytest.mark.parametrize("trouble", [None, "failure", "outage"])
+def test_a_long_move_is_waited_for_or_else_stopped(verdicts, trouble):
+    waits = iter([Unreachable("It has not settled.")] * 2)
+
+    def wait_for_move(_):
+        if error := next(waits, None):
+            raise error
+
+    def decision(reply):
+        if trouble == "outage":
+            raise Unreachable("No answer.")
+        return Decision(1, Command(reply.id, 0), "", reply, "started", failure=trouble or "")
+
+    verdicts.client.wait_for_move, verdicts.client.decision = wait_for_move, decision
+    status = verdicts.knobs["a"].set(1)
+    assert drain(verdicts) == [{"a": 1}, *["stop"] * bool(trouble)]
+    assert status.success == (not trouble)

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 from beamloop.api.client import Client
 from beamloop.errors import Refused, Unreachable
+from beamloop.model.commands import Reply
 
 EPOCH_WITHIN_S = 60.0
 
@@ -20,6 +21,7 @@ class Move:
 
     knob: str
     value: float
+    sending: bool = False
     sent: bool = False  # And the motor may still be moving.
     halted: bool = False
     excused: bool = False  # It was halted as planned, as for a pause, so it has not failed.
@@ -45,7 +47,7 @@ class Moves:
             self._steer(move)
         except Exception:
             if not move.halted:
-                self._halt(move.knob, excused=False)
+                self.stop(move.knob, excused=False)
             raise
         finally:
             with self._changing:
@@ -56,6 +58,8 @@ class Moves:
     def stop(self, knob: str, *, excused: bool) -> None:
         """The motors are stopped only if one of the halted moves is under way."""
         halted = self._halt(knob, excused=excused)
+        if any(move.sending for move in halted):
+            self._client.steer(stop=True, timeout_s=0)  # From now on, the client sends only its withdrawal.
         with self._sending:
             if any(move.sent for move in halted):
                 reply = self._client.steer(stop=True)
@@ -77,17 +81,31 @@ class Moves:
             return
         client.current()
         with self._sending:
-            if move.halted:
-                return
-            reply = client.steer({move.knob: move.value})
+            with self._changing:
+                if move.halted:
+                    return
+                move.sending = True
+            try:
+                reply = client.steer({move.knob: move.value})
+            finally:
+                move.sending = False
             move.sent = reply.status != "rejected"
         try:
-            client.wait_for_move(reply)
+            self._wait_for(reply)
         except Refused:
-            if not (move.halted and move.sent):
-                raise
-        finally:
             move.sent = False
+            if not move.halted:
+                raise
+        move.sent = False
         with closing(client.follow(timeout_s=EPOCH_WITHIN_S)) as results:
             if next(results, None) is None:
                 raise Unreachable(f"{move.knob} has moved, but no epoch began within {EPOCH_WITHIN_S:g} s.")
+
+    def _wait_for(self, reply: Reply) -> None:
+        """For as long as the cluster shows the move under way. Its time limit is the cluster's."""
+        while True:
+            try:
+                return self._client.wait_for_move(reply)
+            except Unreachable:
+                if self._client.decision(reply).failure:
+                    raise

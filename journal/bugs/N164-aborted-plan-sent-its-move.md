@@ -1,0 +1,9 @@
+# N164: an aborted plan sent its move afterwards
+
+- **Found by** a model that tested the clients on real processes, and had not written the code.
+- **How it showed:** A plan was aborted while the API was down. Its move was first sent 4 s later, when the API was back.
+- **Cause:** The stop waited for a lock that the move held through all its retries.
+- **Fix:** A stop that finds a move being sent tells the client at once, which from then on sends only the withdrawal.
+  It still waits for the lock afterwards, and stops a move that had got through.
+- **Test:** `test_a_plan_that_is_stopped_during_an_outage_moves_nothing_after_it` in `tests/api/test_client_steering.py`.
+- **Cost:** Such an abort may log two stops.
