@@ -1,5 +1,6 @@
 """The Python client and `beamloop steer` against the real agent: a motor does only what somebody meant."""
 
+import json
 import socket
 import threading
 import time
@@ -10,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 import beamloop
+from beamloop.adapters.scans import Verdicts
 from beamloop.api.transport import Transport
 from beamloop.cli.main import main
 from beamloop.config.instrument import KnobConfig
@@ -148,6 +150,21 @@ def test_a_confirmation_needs_no_value_and_may_be_repeated_by_its_id(hutch, ben,
     assert run("steer", "--confirm", *words) == first
 
 
+def test_a_bare_confirmation_is_refused_however_many_series_have_passed(hutch, ana, ben, run):
+    run("steer", "nozzle_um=75")
+    wait_until(lambda: ana.current().kind == "transition")
+    ben(stop=True)
+    wait_until(lambda: ana.current().kind == "steady")
+    ben(nozzle_um=100)
+    for _ in range(40):
+        run_before = hutch.map.current.run
+        hutch.instrument.arm()
+        wait_until(lambda before=run_before: hutch.map.current.run > before)
+    wait_until(lambda: ana.current().run == hutch.map.current.run)
+    code, text = run("steer", "--confirm")
+    assert (code, "is over" in text) == (1, True)
+
+
 def test_a_bare_confirmation_is_refused_if_a_colleague_has_confirmed_and_asked_anew(ana, ben, run):
     run("steer", "nozzle_um=75")
     wait_until(lambda: ana.current().kind == "transition")
@@ -234,6 +251,27 @@ def test_whoever_waits_for_a_move_goes_on_with_a_stop_that_got_no_answer(hutch, 
         ana.wait_for_move(move, timeout_s=20)
 
 
+def test_a_stop_that_the_wait_has_sent_anew_is_not_called_rejected(hutch, ana, monkeypatch):
+    ana.current()
+    hutch.instrument.move_s = 60
+    ana.steer(jet_um=100)
+    wait_until(lambda: hutch.instrument.targets)
+    request, to_lose = Transport.request, [2]
+
+    def loses_two_replies(self, path, body=None, **options):
+        answer = request(self, path, body, **options)
+        if body and to_lose[0]:
+            to_lose[0] -= 1
+            raise Unreachable("The reply was lost.")
+        return answer
+
+    monkeypatch.setattr(Transport, "request", loses_two_replies)
+    stop = ana.steer(stop=True, timeout_s=0)
+    assert stop.status == "unknown"
+    ana.wait_for_move(stop, 20)
+    assert hutch.instrument.orders == [{"jet_um": 100}, None]
+
+
 def test_a_stop_does_not_wait_for_an_address_that_hangs(hutch, ana):
     hutch.instrument.move_s = 60
     ana.steer(jet_um=100)
@@ -266,6 +304,26 @@ def test_a_stop_withdraws_a_move_that_is_still_on_its_way(hutch, ana, lost):
     lost.clear()
     assert beamloop.connect(hutch.urls).steer(jet_um=100, id=move.id, epoch=move.epoch).status == "rejected"
     assert not any(hutch.instrument.orders)
+
+
+@pytest.mark.parametrize("pausing", [False, True])
+def test_a_plan_that_is_stopped_during_an_outage_moves_nothing_after_it(hutch, ana, monkeypatch, pausing):
+    knob, request, tries = Verdicts(ana).knobs["jet_um"], Transport.request, []
+
+    def down_for_a_while(self, path, body=None, **options):
+        if b'"set"' in (body or b""):
+            tries.append(body)
+            if len(tries) < 40:
+                raise Unreachable("The API is down.")
+        return request(self, path, body, **options)
+
+    monkeypatch.setattr(Transport, "request", down_for_a_while)
+    status = knob.set(100)
+    wait_until(lambda: tries)
+    knob.stop(success=pausing)
+    assert (status.exception(60) is None) == pausing
+    decision = ana.get(f"commands/{json.loads(tries[0])['id']}")
+    assert (decision["state"], any(hutch.instrument.orders)) == ("rejected", False)
 
 
 @pytest.mark.parametrize("then", ["retry", "wait for the move", "wait for the stop"])

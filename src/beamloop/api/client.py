@@ -314,6 +314,8 @@ class Client:
             with suppress(Unreachable):
                 if (decision := self._sender.decision(reply.id)) and decision.state == "settled":
                     return
+                if decision and decision.state == "rejected" and self._sender.may_send_anew(reply):
+                    decision = None
                 if decision and decision.command.stop and decision.failure:  # The motor may run on for long.
                     raise Refused(f"The stop failed. {decision.failure}")
                 if decision and decision.state in ("rejected", "failed"):

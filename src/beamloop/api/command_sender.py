@@ -64,6 +64,7 @@ class CommandSender:
         self._undecided: dict[str, _Undecided] = {}
         self._errand: _Errand | None = None  # The last command, if it is a stop or has not been sent.
         self._stop_unheard = False
+        self._sent_anew: dict[str, str] = {}  # By the id of a stop that was outdated: that of the next.
         self.stops = 0  # How many have been asked for.
         self.experiment = ""  # That of the last result shown. Epochs are numbered anew in each.
         self.moved_from: int | None = None  # The epoch that the last accepted command ended.
@@ -114,10 +115,17 @@ class CommandSender:
 
     def pursue(self, reply: Reply) -> Reply:
         """Send its command once more, if that is still undecided."""
+        reply = replace(reply, id=self._newest_id(reply.id))
         if (errand := self._errand) and errand.command.id == reply.id:
             return errand.go_on(0.0)
         undecided = self._undecided.get(reply.id)
         return self._post(undecided.command, 0.0) if undecided else reply
+
+    def may_send_anew(self, reply: Reply) -> bool:
+        """Whether it is that of a stop, so that a rejection under its id need not be the last word."""
+        errand = self._errand
+        is_last_stop = errand is not None and errand.command.stop and errand.command.id == reply.id
+        return is_last_stop or reply.id in self._sent_anew
 
     def pursue_stop(self) -> None:
         """Go on with the last command, if that is a stop whose sender has given up waiting."""
@@ -155,6 +163,11 @@ class CommandSender:
             with suppress(Unreachable):
                 self.decision(last.id)
         return not last or last.id not in self._undecided
+
+    def _newest_id(self, command_id: str) -> str:
+        while command_id in self._sent_anew:
+            command_id = self._sent_anew[command_id]
+        return command_id
 
     def _note(self, kind: str, epoch: int) -> None:
         with self._showing:
@@ -229,6 +242,7 @@ class CommandSender:
         is_needless = (reply.reason or "").startswith(NOTHING_MOVES)
         if stop.any_epoch and reply.epoch not in (None, command.epoch) and not is_needless:
             anew = replace(command, id=secrets.token_hex(8), epoch=reply.epoch, across_series=True)
+            self._sent_anew[command.id] = anew.id
             return self._stop(stop._replace(command=anew), deadline_s)
         return reply
 

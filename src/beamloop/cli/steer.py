@@ -239,13 +239,21 @@ def _require_request(client: "Client", fitted: Mapping[str, float | str]) -> Non
 
 def _mistaken_for(client: "Client", current: "Result") -> Decision | None:
     """Another request that this terminal's user may have in mind, unless they have confirmed or asked since."""
-    recent = [it for it in client.epochs(RECENT_EPOCHS) if it.epoch < current.epoch]
-    for result in [current, *reversed(recent)]:
+    for result in _newest_first(client, current):
         if result.cause != current.cause and (request := _request_of(client, result)):
             return request
         if result.cause.startswith(_terminal()):
             break
     return None
+
+
+def _newest_first(client: "Client", current: "Result") -> Iterator["Result"]:
+    """Each series is an epoch, so the whole history may be needed. It is long, and is fetched only then."""
+    yield (oldest := current)
+    for last in (RECENT_EPOCHS, None):
+        for result in reversed(client.epochs(last)):
+            if result.epoch < oldest.epoch:
+                yield (oldest := result)
 
 
 def _terminal() -> str:
