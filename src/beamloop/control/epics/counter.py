@@ -6,7 +6,9 @@ could not have reached it since the last reading, and if that reading was believ
 listed series has come since. Otherwise the gateway's own count stands. A PV that stays behind the gateway does not
 count the detector's images, which a warning says.
 
-A counter may also leave all counting to the PV. It then tells of each new series itself, so the PV is believed.
+A counter that is no stream tells of each new series itself, and need not count. Until it counts a frame of the series,
+the PV is believed from when it shows 0 or changes, since the last count of the series before would stand still. Frames
+that were taken by then are late. A series whose last count nobody has read may grow.
 """
 
 import math
@@ -32,7 +34,12 @@ class _Watched:
 
     before: Series  # As the last reading listed it.
     reset_by: float  # Until then the PV may still show the series before.
+    began_after: float
     last: int = 0  # Its latest value since `reset_by`.
+    last_at: float | None = None
+    started: bool = False  # It has left the series before behind.
+    late: tuple[int, float] = 0, 0.0  # What it showed by then, and how late that may have been.
+    final: bool = False  # It has shown the last count.
     believed: int = 0  # The highest that is known to be of this series.
     tied: bool = False
     fell: bool = False
@@ -46,22 +53,43 @@ class ImageCount:
         self._watched: _Watched | None = None
         self._read_at = -math.inf
         self._awake_at = math.inf  # For one lag, an IOC that wakes may answer with what it knew before.
+        self._counter_counts = False
+        self._final: dict[str, Series] = {}  # The listed series whose last count the PV has shown.
 
     def join(self, images: int | None, listed: tuple[Series, ...], span: Span) -> tuple[Series, ...]:
         """`images` is None if the PV does not answer."""
         self._awake_at = math.inf if images is None else min(self._awake_at, span.received + self._lag_s)
         if not listed:
             return listed
+        self._counter_counts = self._counter_counts or not all(map(_is_uncounted, listed))
         series, watched = listed[-1], self._watched
         if watched is None or watched.before.id != series.id:
-            watched = self._watched = _Watched(series, span.received + self._lag_s)
+            began_after = max(self._read_at, span.sent - _UNREAD_S)
+            watched = self._watched = _Watched(series, span.received + self._lag_s, began_after)
+        watched.ended_at = min(watched.ended_at, span.received) if series.ended else math.inf
         if images is None or span.sent < self._awake_at:
             watched.tied, watched.before, watched.ahead = False, series, None
             series = replace(series, behind_s=_UNREAD_S)
         else:
             self._see(watched, images, series, span)
         self._read_at = span.sent
-        return *listed[:-1], self._raised(watched, series, span)
+        newest = self._raised(watched, series, span)
+        if self._counter_counts:
+            return *listed[:-1], newest
+        return *self._earlier(listed, newest), newest
+
+    def _earlier(self, listed: tuple[Series, ...], newest: Series) -> list[Series]:
+        """All but the newest, for a counter that has never counted. Those before one with a run are settled."""
+        self._final = {it.id: self._final[it.id] for it in listed[:-1] if it.id in self._final}
+        if newest.ended:
+            self._final[newest.id] = newest
+        with_run = max((n for n, it in enumerate(listed) if it.run is not None), default=0)
+        return [
+            replace(self._final[it.id], run=it.run)
+            if it.id in self._final
+            else replace(it, ended=False, may_grow=n >= with_run)
+            for n, it in enumerate(listed[:-1])
+        ]
 
     def _see(self, watched: _Watched, images: int, series: Series, span: Span) -> None:
         punctual = not series.behind_s and not 0 < series.late_below >= series.captured
@@ -70,23 +98,49 @@ class ImageCount:
             return
         of_a_new_series = _RATE_MARGIN * self._rate_hz * (span.received - self._read_at + self._lag_s)
         watched.tied = images > of_a_new_series and (running or (watched.tied and images >= watched.last))
-        watched.fell, watched.last = watched.fell or images < watched.last, images
-        only_names_series = series.captured == series.first_frame and not is_of_a_stream(series)
-        if watched.tied or (only_names_series and not watched.fell):
+        if _is_uncounted(series) and not watched.started:
+            self._look_for_start(watched, images, series)
+        else:
+            watched.fell = watched.fell or images < watched.last
+        watched.last, watched.last_at = images, span.sent
+        if watched.tied or (_is_uncounted(series) and watched.started and not watched.fell):
             watched.believed = max(watched.believed, images)
+            watched.final = span.sent >= watched.ended_at + self._lag_s
         if watched.fell or (watched.ahead and _as_count(images, series) >= watched.ahead[0]):
             watched.ahead = None
         elif running and watched.ahead is None:
             watched.ahead = series.captured, span.received
 
+    def _look_for_start(self, watched: _Watched, images: int, series: Series) -> None:
+        """A series that has ended will change the PV no more, and may have no other count."""
+        if watched.last_at is not None and images < watched.last:
+            watched.began_after = watched.last_at
+        changed = watched.last_at is not None and images != watched.last
+        watched.started = images == 0 or changed or (series.ended and not self._counter_counts)
+        if watched.started and images:
+            watched.late = _as_count(images, series), self._read_at - watched.began_after
+
     def _raised(self, watched: _Watched, series: Series, span: Span) -> Series:
+        # By then, a PV that is counting has been seen to change.
+        if _is_uncounted(series) and not watched.started and span.sent <= watched.reset_by + 2 * self._lag_s:
+            series = replace(series, behind_s=max(series.behind_s, span.sent - watched.began_after))
+        series = replace(
+            series,
+            late_below=max(series.late_below, watched.late[0]),
+            late_s=max(series.late_s, watched.late[1]),
+        )
         if watched.ahead and span.sent > watched.ahead[1] + self._lag_s + _BEHIND_FOR_S:
             series = replace(series, warnings=(*series.warnings, _UNDERCOUNTS))
-        watched.ended_at = min(watched.ended_at, span.received) if series.ended else math.inf
         ended = span.sent >= watched.ended_at + self._lag_s  # The PV may still have to show the last images.
+        ended = ended and (self._counter_counts or watched.final)
         return replace(
             series, captured=max(series.captured, _as_count(watched.believed, series)), ended=ended
         )
+
+
+def _is_uncounted(series: Series) -> bool:
+    """Whether a counter that tells of each series in time has counted no frame of this one."""
+    return series.captured == series.first_frame and not is_of_a_stream(series)
 
 
 def _as_count(images: int, series: Series) -> int:

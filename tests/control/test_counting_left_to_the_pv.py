@@ -1,0 +1,120 @@
+"""A `counter_pv` beside a counter that has no count of the series, or none yet."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from beamloop.control.agent import devices
+from beamloop.control.agent.evidence import Span
+from beamloop.control.epics.counter import ImageCount
+from beamloop.control.instrument import Series
+from beamloop.errors import Unreachable
+from tests.control.bench import Bench
+from tests.control.test_counter_pv_series import readings
+
+
+class PvBench(Bench):
+    """Its counter only names the series, and its PV shows the count of the newest."""
+
+    def __init__(self, monkeypatch):
+        super().__init__(counter_pv="images", counter_lag_s=0.1)
+        self.pv_answers = self.counter_answers = True
+        self.instrument.extra = self._named
+        monkeypatch.setattr(devices, "Channels", lambda: self)
+
+    def _named(self, series):
+        if not self.counter_answers:
+            raise Unreachable("The counter is away.")
+        return replace(series, captured=0)
+
+    async def open(self, names):
+        """There is nothing to connect to."""
+
+    async def close(self):
+        """There is nothing to disconnect from."""
+
+    async def read(self, name):
+        if not self.pv_answers:
+            raise Unreachable("The IOC is away.")
+        return [self.instrument.armings[-1].captured(self.world.now())]
+
+    def check(self):
+        """A run's last epoch holds all its frames, or is a transition that takes those which were not counted."""
+        epochs = self.map.epochs
+        for arming in self.instrument.armings[:-1]:
+            last = [epoch for epoch in epochs if epoch.run == arming.run][-1]
+            assert last.open_ended or last.end_frame == arming.captured(self.world.now()), last
+        for epoch in epochs:
+            if epoch.kind == "steady" and self.map.final_end(epoch) > epoch.first_frame:
+                for time in self.times(epoch):
+                    assert self.instrument.values(time)["jet_um"] == epoch.setting["jet_um"], epoch
+
+
+@pytest.mark.parametrize("ends", [False, True])
+def test_frames_from_before_a_series_was_listed_never_count_under_a_later_setting(monkeypatch, ends):
+    bench = PvBench(monkeypatch)
+
+    async def story():
+        bench.counter_answers = False
+        bench.instrument.restart()
+        await asyncio.sleep(3)
+        bench.instrument.turn("jet_um", 50.0)
+        await asyncio.sleep(2)
+        if ends:
+            bench.instrument.end()
+        bench.counter_answers = True
+        await asyncio.sleep(3)
+        assert bench.map.current.setting["jet_um"] == 50 and bench.map.watermark.lag_s < 1
+        assert bench.map.watermark.captured >= 49_999
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize(("gap_s", "pv_answers"), [(0.0, True), (0.5, False), (0.5, True)])
+def test_every_frame_has_an_epoch_whether_or_not_the_last_count_was_read(monkeypatch, gap_s, pv_answers):
+    bench = PvBench(monkeypatch)
+
+    async def story():
+        await asyncio.sleep(1)
+        bench.pv_answers = pv_answers
+        await asyncio.sleep(1)
+        bench.instrument.end()
+        await asyncio.sleep(gap_s)
+        bench.instrument.restart()
+        await asyncio.sleep(1)
+        bench.pv_answers = True
+        await asyncio.sleep(2)
+        assert (bench.map.current.run, bench.map.current.kind) == (2, "steady")
+        last = [epoch for epoch in bench.map.epochs if epoch.run == 1][-1]
+        assert (last.kind == "steady") == (gap_s > 0 and pv_answers)
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("counts", [False, True])
+def test_a_series_that_waits_for_its_run_does_not_get_the_count_of_the_one_before(counts):
+    def taken(t):
+        return max(round(100 * t) - 200, 0)
+
+    listed = readings(lambda t: (taken(t) if t > 2 else 903, (Series("b", 0, taken(t) * counts),)), 4)
+    assert [series.captured for [series] in listed] == [taken(tick / 20) for tick in range(80)]
+    assert not listed[30][0].behind_s
+
+
+def test_a_finished_series_keeps_its_count_once_the_next_is_listed():
+    count, first = ImageCount(lag_s=0.1, rate_hz=100), Series("a", 0, 0, ended=True)
+    for now in (0.0, 0.2):
+        count.join(30, (first,), Span(now, now))
+    earlier, _ = count.join(0, (first, Series("b", 0, 0)), Span(0.3, 0.3))
+    assert (earlier.captured, earlier.ended, earlier.may_grow) == (30, True, False)
+
+
+@pytest.mark.xfail(strict=True, reason="The same readings come from a series that has not started.")
+def test_a_series_that_stopped_before_the_pv_was_read_is_counted_without_ended():
+    assert readings(lambda t: (30, (Series("a", 0, 0),)), 4)[-1][-1].captured == 30
+
+
+@pytest.mark.xfail(strict=True, reason="The same readings come from a series that took 30 frames.")
+def test_a_series_that_ended_without_a_reset_of_the_pv_is_empty():
+    assert readings(lambda t: (30, (Series("a", 0, 0, ended=True),)), 4)[-1][-1].captured == 0
