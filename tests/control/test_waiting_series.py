@@ -32,3 +32,30 @@ def test_series_that_were_not_listed_at_once_never_count_under_a_later_setting(a
         assert bench.map.watermark.lag_s < 1 and bench.map.final_end(bench.map.current) > 0
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("meanwhile", [0, 40])
+def test_a_restarted_counter_that_lists_all_its_series_again_gives_none_a_second_run(meanwhile):
+    bench = Bench()
+
+    async def rows(count):
+        for _ in range(count):
+            bench.instrument.restart()
+            await asyncio.sleep(0.1)
+
+    async def story():
+        armings = bench.instrument.armings
+        await rows(100)
+        await bench.until(lambda: armings[-1].run)
+        bench.world.kill("instrument")
+        for arming in armings:
+            arming.run = None
+        await rows(meanwhile)
+        bench.world.start("instrument")
+        await asyncio.sleep(5)
+        assert bench.map.current.run == armings[-1].run == len(armings)
+        for run, arming in enumerate(armings, 1):
+            assert arming.run in (None, run)
+            arming.run = run
+
+    bench.run(story)

@@ -71,7 +71,8 @@ def twin_of(series: Series, known: Collection[str]) -> str | None:
 
 
 class ReadCounter(Message, frozen=True):
-    pass
+    # The ids of the series that the agent has come to. A restarted counter may not know that it has a run.
+    current: tuple[str, ...] = ()
 
 
 class CounterReading(Message, frozen=True):
@@ -128,9 +129,11 @@ class _Window:
         # By id: the last reading from before it began, and its count when it last had no room.
         self._waited: dict[str, tuple[float, int]] = {}
 
-    def over(self, listed: Sequence[Series], now: float) -> tuple[Series, ...]:
+    def over(self, listed: Sequence[Series], current: Collection[str], now: float) -> tuple[Series, ...]:
         with_run = max((n for n, series in enumerate(listed) if series.run is not None), default=-1)
-        first = max(min(with_run, len(listed) - MAX_SERIES), 0)
+        reached = max((n for n, series in enumerate(listed) if series.id in current), default=-1)
+        # The agent remembers the runs of one reading up to its current series, and would take older ones for new.
+        first = max(min(with_run, len(listed) - MAX_SERIES), reached + 1 - MAX_SERIES, 0)
         before = now - _UNREAD_S if self._read_at is None else self._read_at
         waited = {it.id: self._waited[it.id] for it in listed[first:] if it.id in self._waited}
         for series in listed[first + MAX_SERIES :]:
@@ -159,8 +162,8 @@ def serve_counter(
 
     window = _Window()
 
-    async def answer_read(_: ReadCounter, __: memoryview) -> CounterReading:
-        return CounterReading(window.over(read(), asyncio.get_running_loop().time()))
+    async def answer_read(request: ReadCounter, _: memoryview) -> CounterReading:
+        return CounterReading(window.over(read(), request.current, asyncio.get_running_loop().time()))
 
     async def answer_assign(request: AssignRun, _: memoryview) -> Done:
         if any(series.id == request.series and series.run is None for series in read()):

@@ -64,12 +64,12 @@ class Devices:
         """Those of the last steady epoch."""
         self._lags = GatewayLags(self._config, readback, stamp)
 
-    async def read_counter(self) -> tuple[Series, ...]:
+    async def read_counter(self, current: tuple[str, ...]) -> tuple[Series, ...]:
         if self._channels is None or self._config.counter_pv is None:
-            return await self._list_series()
+            return await self._list_series(current)
         sent = self._host.now()
         images = await self._read_images(self._channels, self._config.counter_pv)
-        listed = await self._list_series()
+        listed = await self._list_series(current)
         return self._images.join(images, listed, Span(sent, self._host.now()))
 
     async def assign(self, series: str, run: int) -> None:
@@ -143,9 +143,9 @@ class Devices:
         self._gateway_answers = True
         return reading
 
-    async def _list_series(self) -> tuple[Series, ...]:
+    async def _list_series(self, current: tuple[str, ...]) -> tuple[Series, ...]:
         try:
-            reading = await self._counters[0].call(ReadCounter(), CounterReading, timeout_s=TIMEOUT_S)
+            reading = await self._counters[0].call(ReadCounter(current), CounterReading, timeout_s=TIMEOUT_S)
             return tuple(map(checked_series, reading.series))
         except BeamloopError:
             self._counters.rotate(-1)

@@ -95,6 +95,11 @@ class Sequencer:
         return self.timeline.epoch is not None and self.timeline.epoch.kind == "steady"
 
     @property
+    def current_series(self) -> tuple[str, ...]:
+        """Its ids, of which each counter may have given it one."""
+        return tuple(series for series, run in self.head.runs.items() if run == self.timeline.run)
+
+    @property
     def doubted_from(self) -> tuple[int, int] | None:
         """The run and the last count that was believed, while a step of the counter is not."""
         return (self.timeline.run, self.timeline.counts.captured) if self._leaps.doubting else None

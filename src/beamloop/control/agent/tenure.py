@@ -144,7 +144,7 @@ class Tenure:
     async def _read_counter(self, mover: Mover) -> bool:
         sequencer, sent = self.sequencer, self._host.now()
         try:
-            listed = await self._devices.read_counter()
+            listed = await self._devices.read_counter(sequencer.current_series)
             span = Span(sent, self._host.now())
             if sequencer.timeline.epoch and not sequencer.changes.uncommitted:
                 for series in listed:
