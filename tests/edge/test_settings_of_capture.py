@@ -98,6 +98,29 @@ def test_frames_from_before_an_edit_of_the_cluster_file_keep_their_threshold(it,
     it.hutch.run(story)
 
 
+def test_a_backlog_from_the_outage_of_an_edit_keeps_the_threshold_of_the_epoch_that_gets_it(it):
+    async def story():
+        world, hutch = it.hutch.world, it.hutch
+        await it.start(threads=0, window_s=60)
+        await asyncio.sleep(0.5)
+        for name in EDGES:
+            world.kill(name)
+        hutch.edits = {"min_peaks": 20}
+        await asyncio.sleep(3)
+        old = hutch.map.current
+        (info := numbered(1))["frame"] = frame = hutch.map.watermark.frame + 10_000
+        it.lane.offer(old.run, info, spotted())
+        for name in EDGES:
+            world.start(name)
+        await it.lane.flush()
+        await hutch.settled(old.number)
+        assert frame < hutch.map.epochs[old.number].end_frame
+        row = it.rows()[frame - LATER]
+        assert (row["reduction"], row["n_peaks"]) == (old.reduction, 16)
+
+    it.hutch.run(story)
+
+
 def test_frames_from_before_a_restart_are_saved_though_the_store_cannot_name_their_settings(it):
     async def story():
         await asyncio.sleep(0.5)

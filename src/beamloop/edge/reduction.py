@@ -24,6 +24,7 @@ from beamloop.control.epoch_map import WATERMARK_KEY
 from beamloop.control.reduction import (
     FILES,
     KEY,
+    POLL_S,
     LoadReduction,
     Reduction,
     ReductionLoading,
@@ -45,6 +46,7 @@ log = logging.getLogger(__name__)
 FILE = "reduction"
 FORMAT_VERSION = 1
 KEEP_AGAIN_S = 0.5
+EDIT_PLACED_WITHIN_S = 5.0
 FIRST_LOOK_S = 0.5
 ANSWER_WITHIN_S = 0.2
 _DIFFERS = (
@@ -136,6 +138,14 @@ class LiveReducer:
                 async with asyncio.timeout(None if self._told == kept else KEEP_AGAIN_S):
                     await self._told_changed.wait()
             self._told_changed.clear()
+
+    async def ready_for_frames(self) -> None:
+        """After an edit, only the agent can say which frames the old epoch gets. Saving waits briefly for that."""
+        await self.started.wait()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(EDIT_PLACED_WITHIN_S):
+                while self._using and self._told.digest not in (0, self._using.digest):
+                    await asyncio.sleep(POLL_S)
 
     async def answer(self, request: LoadReduction, _: memoryview) -> ReductionLoading:
         with suppress(TimeoutError):
