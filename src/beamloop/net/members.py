@@ -27,6 +27,9 @@ class EarlierFolders(Protocol):
 
     def names(self) -> list[str]: ...
 
+    def deleted(self) -> list[str]:
+        """The identities of those that were deleted on this machine."""
+
     def open(self, name: str) -> Opened: ...
 
     def join(self, name: str, identity: str, cluster_file: str, members: MemberList) -> None:

@@ -8,6 +8,8 @@ A running node keeps a spare, `IDENTITY.spare-stamp`. It is not empty, so it out
 The first edge node's folder also gets `IDENTITY.founded` when the identity is drawn. Nothing else tells a new
 experiment from one that has lost all of its records. Until that node keeps a watermark, it adds the time of its first
 two starts to the file. After the second, the folder may be a backup that was put back.
+
+A deleted experiment leaves `.deleted-IDENTITY` among the experiments, or repair would take that for a lost disk.
 """
 
 import re
@@ -21,6 +23,7 @@ from beamloop.errors import InputError
 STAMP_SUFFIX = ".experiment"
 SPARE_SUFFIX = ".spare-stamp"
 FOUNDED_SUFFIX = ".founded"
+DELETED_PREFIX = ".deleted-"
 _UPGRADED = "-upgraded-"
 _DATA_FILE = re.compile(r".*\.(segment|ledger)|control\.sqlite|etcd|watermark")
 

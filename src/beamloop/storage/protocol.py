@@ -154,6 +154,28 @@ class Holdings(Message, frozen=True):
     device: str = ""  # Names its file system among those of its machine.
     unreached: tuple[str, ...] = ()  # Of an archive node: the edge nodes that do not answer it.
     copied_per_s: float = 0.0  # The bytes of its second copies that partners have lately confirmed.
+    # The digest of its `EarlierStock`. Unset until it has one, and from an older release.
+    earlier: str | msgspec.UnsetType = msgspec.UNSET
+
+
+class AskEarlier(Message, frozen=True):
+    """`EarlierStock` is the answer."""
+
+
+class EarlierPart(msgspec.Struct, frozen=True):
+    """A node's folder of an earlier experiment."""
+
+    experiment: str
+    identity: str
+    batches: BatchSet
+    whole: BatchSet
+    members: MemberList
+
+
+class EarlierStock(Message, frozen=True):
+    digest: str
+    parts: tuple[EarlierPart, ...] = ()
+    deleted: tuple[str, ...] = ()  # The identities of those that were deleted on its machine.
 
 
 class EarlierHeld(Message, frozen=True):

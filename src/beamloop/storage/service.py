@@ -3,6 +3,9 @@
 import asyncio
 import gc
 from collections.abc import Sequence
+from typing import Protocol
+
+from msgspec import UNSET
 
 from beamloop.config.cluster import Node
 from beamloop.errors import Corrupt, Refused
@@ -52,6 +55,17 @@ PULL_WAITS_S = 1.0  # At most, for second copies that are late.
 MAX_FETCH_BYTES = 32 << 20  # A reply ends with the batch that passes this.
 
 
+class EarlierCopies(Protocol):
+    """What a node knows of the copies of earlier experiments."""
+
+    @property
+    def digest(self) -> str: ...
+
+    def single_copies(self) -> int | None: ...
+
+    def alarms(self) -> list[str]: ...
+
+
 class Storage:
     def __init__(self, host: Host, node: Node, nodes: Sequence[Node]) -> None:
         """`nodes` are all that the cluster file lists of this tier. They lack `node` if it was added since."""
@@ -68,6 +82,7 @@ class Storage:
         self._endorser = None if node.role == "archive" else Endorser(self.log, self.writer)
         self._frame_index = FrameIndex(self.log)
         self._pulls_turn = asyncio.Lock()
+        self.earlier: EarlierCopies | None = None
         self.pulling = False
         self.unreached: tuple[str, ...] = ()
         self.opened = asyncio.Event()
@@ -118,7 +133,8 @@ class Storage:
 
     def gauges(self) -> dict[str, float]:
         single = self.repair.single_copies()
-        return ({} if single is None else {"single_copy_batches": single}) | {
+        earlier = self.earlier.single_copies() if self.earlier else 0
+        return ({} if single is None or earlier is None else {"single_copy_batches": single + earlier}) | {
             "stored_batches": len(self.log.batches),
             "stored_bytes": self.log.space.used_bytes,
             "disk_room_bytes": self.log.space.room_bytes,
@@ -146,6 +162,7 @@ class Storage:
             alarms.append(
                 f"copies: {len(self.repair.alone)} batches have one copy, until repair has made another."
             )
+        alarms += self.earlier.alarms() if self.earlier else []
         alarms += self._endorser.alarms() if self._endorser else []
         return alarms + self._host.membership.alarms(self._host.now())
 
@@ -222,6 +239,7 @@ class Storage:
             device=self.log.space.device,
             unreached=self.unreached,
             copied_per_s=self.writer.copied.per_s(self._host.now()),
+            earlier=(self.earlier.digest if self.earlier else "") or UNSET,
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:

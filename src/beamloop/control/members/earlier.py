@@ -9,6 +9,7 @@ import asyncio
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from beamloop.config.cluster import Node
 from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control import keeping
 from beamloop.control.members import rules
+from beamloop.control.members.earlier_repair import EarlierRepair, Single
 from beamloop.control.members.protocol import HandedOver
 from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Refusal, expect, receive_within, session
@@ -68,7 +70,10 @@ class HandOver:
         self._progress: dict[Member | None, HandedOver] = {}
         # Half of what each had free at first stays for the running experiment.
         self._least_free_bytes: dict[str, int] = {}
+        self._repair: EarlierRepair | None = None
         if folders := self._members.earlier_folders:
+            copy = partial(self._copy, folders)
+            self._repair = EarlierRepair(host, node, storage, folders, self._turn, copy)
             storage.router.session(opening, lambda request, it: self._take(folders, request, it))
 
     def progress(self) -> HandedOver:
@@ -77,6 +82,12 @@ class HandOver:
         return self._progress.get(self._due(), HandedOver("a look at its earlier experiments"))
 
     async def run(self) -> NoReturn:
+        async with asyncio.TaskGroup() as tasks:
+            if self._repair:
+                tasks.create_task(self._repair.run())
+            await self._hand_over_when_due()
+
+    async def _hand_over_when_due(self) -> NoReturn:
         while True:
             known, folders, entry = self._members.known, self._members.earlier_folders, self._due()
             if not (folders and entry and self.progress().waits_for):
@@ -119,6 +130,29 @@ class HandOver:
             raise Refused(f"Some files of {name} cannot be read.")
         own = known.entry(self._node.name) or Member(self._node, Stage.ACTIVE)
         return known.merged([replace(own, stage=Stage.RETIRED)])
+
+    async def _copy(self, folders: EarlierFolders, single: Single, peer: Peer) -> None:
+        """For repair. It waits for the peer without its own turn, since the peer may be copying to this node."""
+        name, to = single.experiment, peer.node.name
+        async with self._turn:
+            opened = await self._host.offload(folders.open, name)
+            await (log := Log(opened.host)).open()
+        opened.host.membership.members.learn(single.members)
+        async with AsyncExitStack() as sessions:
+            takers, known, reasons = await self._takers(opened, [peer], sessions)
+            if not takers:
+                raise Refused(reasons)
+            if known != opened.host.membership.members.known:
+                await self._host.offload(folders.learn, name, known)
+            held = takers[0].held
+            for pixels, wanted in (True, single.whole - held.whole), (False, single.rows - held.batches):
+                while batches := await log.read(wanted, pixels=pixels, max_bytes=CHUNK_BYTES):
+                    if not await self._spread(batches, pixels, takers, {to: to}, {self._node.name: wanted}):
+                        raise Refused(f"{to} has no room.")
+                    wanted -= BatchSet.of(batch.header.id for batch in batches)
+                if wanted:
+                    raise Refused(f"Some files of {name} cannot be read.")
+        self._least_free_bytes.pop(to, None)
 
     async def _takers(
         self, opened: Opened, staying: list[Peer], sessions: AsyncExitStack
@@ -176,6 +210,8 @@ class HandOver:
                 while True:
                     expect(packet := await receive_within(connection, TRANSFER_TIMEOUT_S), EarlierBatches)
                     self._require_staying(request)
+                    if request.experiment not in await self._host.offload(folders.names):
+                        raise Refused(f"The experiment {request.experiment} was deleted there.")
                     await log.append(list(parse_all(packet.payload)))
                     await upkeep.seal()
                     connection.send(EarlierTaken(log.space.free_bytes))
@@ -207,6 +243,8 @@ class HandOver:
             yield log, upkeep
         finally:
             committing.cancel()
+            if self._repair:
+                self._repair.changed(name)
             await upkeep.close()
 
 

@@ -15,7 +15,7 @@ from beamloop.net.access import experiments_here, folder_of, host_in, members_he
 from beamloop.net.disk import FolderDisk
 from beamloop.net.members import Opened
 from beamloop.net.members_file import FILE, encode_members
-from beamloop.net.stamps import STAMP_SUFFIX, experiments_of, files_in
+from beamloop.net.stamps import DELETED_PREFIX, STAMP_SUFFIX, experiments_of, files_in
 
 
 def folders_of_earlier(cluster: Cluster, name: str) -> dict[str, Path]:
@@ -41,6 +41,10 @@ class RealEarlierFolders:
         used = experiments_of(folders.values(), "")
         return [name for name, folder in folders.items() if folder in used]
 
+    def deleted(self) -> list[str]:
+        names = files_in(self._running.path(self._running.data) / EXPERIMENTS_FOLDER)
+        return sorted(it.removeprefix(DELETED_PREFIX) for it in names if it.startswith(DELETED_PREFIX))
+
     def open(self, name: str) -> Opened:
         cluster, text = self._cluster(name), ""
         kept, listed = cluster.experiment_folder / self._kept_file, self._running.node
@@ -54,6 +58,8 @@ class RealEarlierFolders:
             cluster = self._cluster(name)
             if Path(identity).name != identity or {*experiments_here(cluster).values()} - {identity}:
                 raise Refused(f"{cluster.experiment_folder} belongs to another experiment of that name.")
+            if identity in self.deleted() and name not in self.names():
+                raise Refused(f"The experiment {name} was deleted there.")
             if cluster_file and not (cluster.experiment_folder / self._kept_file).exists():
                 FolderDisk(cluster.experiment_folder).replace(self._kept_file, cluster_file.encode())
             FolderDisk(folder_of(cluster, self._node)).replace(identity + STAMP_SUFFIX)

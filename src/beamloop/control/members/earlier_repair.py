@@ -1,0 +1,234 @@
+"""Restores the second copies of earlier experiments, such as after a disk was replaced.
+
+Each node takes stock of its folders of them. Its `Holdings` carry a digest of that stock, so its peers ask for it only
+when it has changed, and know at once when what they have compared is out of date. A node copies what no other holds.
+"""
+
+import asyncio
+import hashlib
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import closing
+from typing import NamedTuple, NoReturn
+
+from beamloop.config.cluster import Node
+from beamloop.config.members import MemberList
+from beamloop.errors import BeamloopError, Refused
+from beamloop.net.calls import Caller
+from beamloop.net.host import Host
+from beamloop.net.members import EarlierFolders
+from beamloop.storage.batchset import BatchSet
+from beamloop.storage.copies import held_twice
+from beamloop.storage.log import Log
+from beamloop.storage.peers import Peer
+from beamloop.storage.protocol import AskEarlier, EarlierPart, EarlierStock
+from beamloop.storage.service import Storage
+
+LOOK_EVERY_S = 0.5
+AGAIN_AFTER_S = 10.0
+ANSWER_WITHIN_S = 10.0
+_NOTHING = "none"  # The digest of an empty stock.
+
+
+class Single(NamedTuple):
+    """What one node alone holds of one experiment."""
+
+    holder: str
+    experiment: str
+    whole: BatchSet  # With their pixels.
+    rows: BatchSet
+    members: MemberList  # The experiment's.
+    deleted_on: tuple[str, ...]
+
+    @property
+    def n_batches(self) -> int:
+        return len(self.whole) + len(self.rows)
+
+
+def singles_among(stocks: Mapping[str, EarlierStock], role: str) -> list[Single]:
+    """`stocks` are those of one tier, by name."""
+    found = []
+    for key in sorted({(it.experiment, it.identity) for stock in stocks.values() for it in stock.parts}):
+        parts = {
+            name: it
+            for name, stock in stocks.items()
+            for it in stock.parts
+            if (it.experiment, it.identity) == key
+        }
+        members = MemberList().merged(entry for it in parts.values() for entry in it.members.entries)
+        parts = {name: it for name, it in parts.items() if members.stage(name).is_read}
+        twice = held_twice(it.batches for it in parts.values())
+        safe = held_twice(it.whole for it in parts.values())
+        if role == "edge":  # It trims only what the archive holds twice.
+            safe = BatchSet.union([safe, *(it.batches - it.whole for it in parts.values())])
+        deleted_on = tuple(name for name, it in stocks.items() if key[1] in it.deleted)
+        for name, part in parts.items():
+            whole = part.whole - safe
+            found.append(Single(name, key[0], whole, part.batches - twice - whole, members, deleted_on))
+    return [it for it in found if it.n_batches]
+
+
+class EarlierRepair:
+    """`turn` is held while a folder is written to. `copy` gives a peer a `Single` of this node, or raises."""
+
+    def __init__(
+        self,
+        host: Host,
+        node: Node,
+        storage: Storage,
+        folders: EarlierFolders,
+        turn: asyncio.Lock,
+        copy: Callable[[Single, Peer], Awaitable[None]],
+    ) -> None:
+        self._host, self._node, self._storage, self._folders = host, node, storage, folders
+        self._peers, self._turn, self._copy = storage.peers, turn, copy
+        self._members = host.membership.members
+        self._parts: dict[str, EarlierPart] = {}
+        self._read_under = self._members.known
+        self._drawn = 0  # Anew whenever a folder is read.
+        self._stock: EarlierStock | None = None
+        self._heard: dict[str, EarlierStock] = {}
+        self._compared: dict[str, str] | None = None  # The digests that `_singles` follows from.
+        self._singles: list[Single] = []
+        self._trouble = ""
+        self._failures: dict[str, str] = {}  # By experiment.
+        storage.earlier = self
+        storage.router.call(AskEarlier, self._answer)
+
+    @property
+    def digest(self) -> str:
+        return self._stock.digest if self._stock else ""
+
+    def single_copies(self) -> int | None:
+        return sum(it.n_batches for it in self._singles) if self._compared == self._digests() else None
+
+    def alarms(self) -> list[str]:
+        alarms = [f"copies: The earlier experiments cannot be checked. {self._trouble}"] * bool(self._trouble)
+        for it in self._own():
+            text = f"copies: {it.n_batches} batches of the earlier experiment {it.experiment} have one copy"
+            if it.deleted_on:
+                alarms.append(
+                    f"{text}, since it was deleted on {', '.join(it.deleted_on)}. Delete it here too."
+                )
+            elif failure := self._failures.get(it.experiment):
+                alarms.append(f"{text}. {failure} Mend that, add a node, or delete the experiment.")
+            else:
+                alarms.append(f"{text}, until every node answers and repair has made another.")
+        return alarms
+
+    def changed(self, experiment: str) -> None:
+        """This node's folder of it has been written to."""
+        self._parts.pop(experiment, None)
+
+    async def run(self) -> NoReturn:
+        await self._storage.opened.wait()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_copying())
+            while True:
+                try:
+                    await self._take_stock()
+                except (BeamloopError, OSError) as error:
+                    self._stock, self._trouble = None, str(error)
+                    await asyncio.sleep(AGAIN_AFTER_S)
+                    continue
+                self._trouble = ""
+                await self._compare()
+                await asyncio.sleep(LOOK_EVERY_S)
+
+    def _own(self) -> list[Single]:
+        return [it for it in self._singles if it.holder == self._node.name]
+
+    def _digests(self) -> dict[str, str]:
+        """Of the nodes that answer. A node that has not taken stock has an empty one."""
+        return {self._node.name: self.digest} | {
+            it.name: held.earlier if isinstance(held.earlier, str) else ""
+            for it, held in self._peers.answering()
+        }
+
+    async def _answer(self, _: AskEarlier, __: memoryview) -> EarlierStock:
+        if not self._stock:
+            raise Refused("It has not read its earlier experiments yet.")
+        return self._stock
+
+    async def _take_stock(self) -> None:
+        offload, folders = self._host.offload, self._folders
+        if self._read_under is not self._members.known:  # A retirement changes their lists too.
+            self._read_under, self._parts = self._members.known, {}
+        names, deleted = await offload(lambda: (folders.names(), folders.deleted()))
+        if self._stock and {*names} == {*self._parts} and self._stock.digest == self._digest_of(deleted):
+            return
+        if self._stock and self._turn.locked():  # Its folders only grow meanwhile.
+            return
+        async with self._turn:
+            self._parts = {name: self._parts.get(name) or await self._read(name) for name in names}
+            parts = tuple(self._parts.values())
+            kept = {it.identity for it in parts}  # It may have been put back since.
+            self._stock = EarlierStock(self._digest_of(deleted), parts, tuple(sorted({*deleted} - kept)))
+
+    def _digest_of(self, deleted: list[str]) -> str:
+        if not self._parts and not deleted:
+            return _NOTHING
+        return hashlib.sha256(repr((self._drawn, [*self._parts], deleted)).encode()).hexdigest()[:16]
+
+    async def _read(self, name: str) -> EarlierPart:
+        host = (await self._host.offload(self._folders.open, name)).host
+        await (log := Log(host)).open()
+        self._drawn = self._host.random.getrandbits(64)
+        return EarlierPart(
+            name, host.membership.experiment, log.batches, log.whole, host.membership.members.known
+        )
+
+    async def _compare(self) -> None:
+        digests = self._digests()
+        if not self._stock or digests == self._compared or not all(digests.values()):
+            return
+        stocks = {self._node.name: self._stock}
+        try:
+            for node, _ in self._peers.answering():
+                stocks[node.name] = await self._stock_of(node, digests[node.name])
+        except BeamloopError:
+            return
+        self._singles = singles_among(stocks, self._node.role)
+        self._compared = {name: it.digest for name, it in stocks.items()}
+
+    async def _stock_of(self, node: Node, digest: str) -> EarlierStock:
+        if digest == _NOTHING:
+            return EarlierStock(digest)
+        if node.name not in self._heard or self._heard[node.name].digest != digest:
+            with closing(Caller(self._host, node.address)) as caller:
+                self._heard[node.name] = await caller.call(
+                    AskEarlier(), EarlierStock, timeout_s=ANSWER_WITHIN_S
+                )
+        return self._heard[node.name]
+
+    async def _keep_copying(self) -> NoReturn:
+        """A node that is away may come back with its disk, so nothing is copied until all answer."""
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            due = [it for it in self._own() if not it.deleted_on]
+            ready = self._compared == self._digests() and all(it.answering for it in self._peers.staying())
+            if due and ready and not self._members.refusal(self._node.name):
+                self._failures = {it.experiment: await self._restore(it) for it in due}
+                await asyncio.sleep(AGAIN_AFTER_S)
+
+    async def _restore(self, single: Single) -> str:
+        """Returns why that failed. Of nodes that lie equally far away, those that the experiment has come first."""
+        reasons = []
+        ran_on = await self._nodes_of(single)
+
+        def merit(peer: Peer) -> tuple[tuple[bool, ...], bool]:
+            return self._peers.separation(peer), peer.node.name in ran_on
+
+        for peer in sorted(self._peers.staying(), key=merit, reverse=True):
+            try:
+                await self._copy(single, peer)
+                return ""
+            except (BeamloopError, OSError) as error:
+                reasons.append(str(error))
+        return " ".join(reasons) or "There is no other node."
+
+    async def _nodes_of(self, single: Single) -> set[str]:
+        try:
+            cluster = (await self._host.offload(self._folders.open, single.experiment)).cluster
+        except (BeamloopError, OSError):  # The copying meets the same fault, and reports it.
+            return set()
+        return {it.name for it in single.members.applied_to(cluster).node}

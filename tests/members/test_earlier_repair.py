@@ -1,0 +1,107 @@
+"""The second copies of an earlier experiment, when disks are replaced during the next."""
+
+import asyncio
+import shutil
+from contextlib import suppress
+from functools import partial
+
+import pytest
+
+from beamloop.config.file import read_cluster
+from beamloop.deploy.experiments import delete
+from beamloop.errors import NotListening
+from beamloop.net.disk import FolderDisk
+from tests.archive.test_trimming import health_of
+from tests.members.test_changes import node_of
+from tests.members.test_earlier_experiments import SecondBeamTime
+
+
+async def replace_disk(site, name):
+    site.world.kill(name)
+    shutil.rmtree(site.root / name / "data")
+    site.world.start(name, partial(site._run, site.cluster.named(name)))
+    await asyncio.sleep(0.2)
+
+
+async def gauge(site, name):
+    with suppress(NotListening):  # It is still starting.
+        return (await health_of(site, node_of(name))).gauges.get("single_copy_batches")
+
+
+async def gauges(site, names):
+    return [await gauge(site, it) for it in names]
+
+
+async def repaired(site, names):
+    async with asyncio.timeout(60):
+        while {*await gauges(site, names)} != {0}:
+            await asyncio.sleep(0.05)
+
+
+@pytest.mark.parametrize("count", [2, 3])
+@pytest.mark.parametrize("role", ["edge", "archive"])
+def test_an_earlier_experiment_outlasts_the_replacement_of_each_disk_in_turn(
+    tmp_path, monkeypatch, role, count
+):
+    site = SecondBeamTime(tmp_path, monkeypatch, edges=count, archives=count)
+    names = [f"{role}{n}" for n in range(count)]
+
+    async def story():
+        await site.start()
+        for name in names:
+            await replace_disk(site, name)
+            await repaired(site, names)
+            assert site.copies_of_the_first(*filter(lambda it: site.folder(it).exists(), names)) == 2
+
+    site.world.run(story())
+    assert site.nodes_of_the_first(names[0], role) == names
+
+
+def test_the_gauge_is_not_0_until_there_is_room_for_the_second_copy(tmp_path, monkeypatch):
+    site, names = SecondBeamTime(tmp_path, monkeypatch, edges=2), ["edge0", "edge1"]
+
+    async def story():
+        await site.start()
+        with monkeypatch.context() as patch:
+            patch.setattr(FolderDisk, "free_bytes", lambda _: 1000)
+            await replace_disk(site, "edge0")
+            await asyncio.sleep(1)
+            for _ in range(100):
+                assert 0 not in await gauges(site, names)
+                await asyncio.sleep(0.2)
+            assert "edge0 has no room" in " ".join((await health_of(site, node_of("edge1"))).alarms)
+        await repaired(site, names)
+
+    site.world.run(story())
+    assert site.copies_of_the_first(*names) == 2
+
+
+def test_the_second_copy_goes_to_a_new_node_in_place_of_a_dead_one(tmp_path, monkeypatch):
+    site = SecondBeamTime(tmp_path, monkeypatch, edges=2)
+
+    async def story():
+        await site.start()
+        await site.add("edge2")
+        site.world.kill("edge0")
+        await site.retire("edge0", dead=True)
+        await repaired(site, ["edge1", "edge2"])
+
+    site.world.run(story())
+    assert site.copies_of_the_first("edge1", "edge2") == 2
+    assert "edge2" in site.nodes_of_the_first("edge1", "edge")
+
+
+def test_an_experiment_that_was_deleted_on_one_machine_does_not_come_back(tmp_path, monkeypatch):
+    site, names = SecondBeamTime(tmp_path, monkeypatch, edges=2), ["edge0", "edge1"]
+
+    async def story():
+        await site.start()
+        delete(read_cluster(tmp_path / "edge0/cluster.toml"), "first")
+        await asyncio.sleep(20)
+        assert not site.folder("edge0").exists()
+        assert all(await gauges(site, names))
+        assert "deleted on edge0" in " ".join((await health_of(site, node_of("edge1"))).alarms)
+        delete(read_cluster(tmp_path / "edge1/cluster.toml"), "first")
+        await repaired(site, names)
+
+    site.world.run(story())
