@@ -37,7 +37,7 @@ def node_of(name):
 class ChangingSite(Site):
     def __init__(self, sealed=False, **keywords):
         super().__init__(**keywords)
-        self.sealed, self.stewards = sealed, {}
+        self.sealed, self.stewards, self.witnesses = sealed, {}, {}
         control = map(node_of, ("store0", "agent0", "agent1"))
         self.cluster = replace(self.cluster, node=(*self.cluster.node, *control))
 
@@ -89,7 +89,8 @@ class ChangingSite(Site):
             cluster = self.cluster if self.sealed else replace(self.cluster, node=(node,))
             await store_node.run(host, cluster, node, file=VirtualFile(host.disk))
         else:
-            steward, router = Steward(host, self.cluster, ExitStack()), Router()
+            self.witnesses[node.name] = witness = Witness(host, self.cluster.nodes("edge"))
+            steward, router = Steward(host, self.cluster, ExitStack(), witness), Router()
             self.stewards[node.name] = steward
             steward.register(router)
             hear_members(router, host)

@@ -55,7 +55,7 @@ class Agent:
         self._store = stack.enter_context(closing(open_store(host, cluster)))
         self._sealed_store = stack.enter_context(closing(open_store(host, cluster, restoring=True)))
         self._witness = stack.enter_context(closing(Witness(host, cluster.nodes("edge"))))
-        self._steward = Steward(host, cluster, stack)
+        self._steward = Steward(host, cluster, stack, self._witness)
         self._devices = Devices(host, cluster.instrument, cluster.detector.rate_hz)
         # Each epoch keeps its cell. Without the file here, epochs follow whichever one the ledger has.
         self._cell = NO_CELL

@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from beamloop.config.members import MemberList
 from beamloop.control.epoch_map import WATERMARK_KEY, highest_version_in
 from beamloop.control.keeping import newest
 from beamloop.control.lease import restored_between
@@ -25,10 +26,11 @@ SEQUENCE_KEY = "agent/sequence"  # Of the newest entry that the store holds.
 OPENED_KEY = "agent/opened"  # `Entry.opened`, for the terms of this opening.
 FOLLOWS_KEY = "agent/follows"  # The newest earlier opening that this one knew of.
 RUN_FLOOR_KEY = "agent/run-floor"  # New runs lie above it.
+MEMBERS_KEY = "members"
 
 
 class Entry(msgspec.Struct, frozen=True, tag="entry-1"):
-    """With `sequence` 0 it is no change, but a note: that its term is used up, or how far the watermark has come."""
+    """With `sequence` 0 it is no change, but a note: of a used-up term, the watermark or the list of members."""
 
     term: int
     first: (
@@ -57,6 +59,7 @@ class Testimony:
         self.kept: Watermark | None = None  # The newest that an edge node keeps.
         self.committed_beat = 0  # The store is known to have held a watermark with this beat.
         self.highest_term = self.last_opened = self.run_floor = 0
+        self.members = MemberList()  # Of every past.
         self._set_apart: int | None = None
         self._entries: dict[tuple[int, int, int], Entry] = {}
         self._follows: dict[int, int] = {}  # By opening.
@@ -92,6 +95,8 @@ class Testimony:
         if follows := entry.writes.get(FOLLOWS_KEY):
             self._follows[entry.opened] = max(int(follows), self._follows.get(entry.opened, 0))
             self._set_apart = None
+        if members := entry.writes.get(MEMBERS_KEY):
+            self.members = self.members.merged(msgspec.json.decode(members, type=MemberList).entries)
         self.highest_term = max(self.highest_term, entry.term)
         self.last_opened = max(self.last_opened, entry.opened)
         self.run_floor = max(self.run_floor, int(entry.writes.get(RUN_FLOOR_KEY, 0)))

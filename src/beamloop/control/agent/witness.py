@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from beamloop.config.cluster import Node
+from beamloop.config.members import MemberList
 from beamloop.control.agent.testimony import SEQUENCE_KEY, Entry, Testimony
 from beamloop.control.keeping import Keepers, Kept, newest
 from beamloop.errors import BeamloopError, Unreachable
@@ -52,6 +53,11 @@ class Witness:
         self.restarted_since: float | None = None  # As that node has said.
         self._testimony = Testimony()
         self._read = BatchSet()
+
+    @property
+    def members(self) -> MemberList:
+        """As far as it has been read."""
+        return self._testimony.members
 
     async def save(self, entry: Entry) -> None:
         """Returns once it is on two disks. Raises `Unreachable` otherwise."""

@@ -15,6 +15,8 @@ import msgspec
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import Member, MemberList, Stage
+from beamloop.control.agent.testimony import MEMBERS_KEY
+from beamloop.control.agent.witness import Witness
 from beamloop.control.keeping import Keepers
 from beamloop.control.members import rules
 from beamloop.control.members.protocol import (
@@ -28,6 +30,7 @@ from beamloop.control.members.protocol import (
     TellEarlierArchive,
     TellMembers,
 )
+from beamloop.control.members.witnessed import keep_witnessed, reconciled
 from beamloop.control.store import open_store
 from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Caller, Done, Router
@@ -39,7 +42,6 @@ from beamloop.storage.protocol import Holdings
 
 log = logging.getLogger(__name__)
 
-MEMBERS_KEY = "members"
 STEP_EVERY_S = 0.3
 IDLE_EVERY_S = 3.0
 ANSWER_WITHIN_S, SAVE_WITHIN_S = 1.5, 10.0
@@ -49,9 +51,9 @@ _TOLD_ROLES = ("edge", "archive", "ledger", "agent")
 class Steward:
     """`progress` says what each change that is under way waits for."""
 
-    def __init__(self, host: Host, cluster: Cluster, stack: ExitStack) -> None:
+    def __init__(self, host: Host, cluster: Cluster, stack: ExitStack, witness: Witness) -> None:
         self.progress: dict[str, Progress] = {}
-        self._host, self._cluster, self._stack = host, cluster, stack
+        self._host, self._cluster, self._stack, self._witness = host, cluster, stack, witness
         self._members = host.membership.members
         # A store that was lost stays sealed until every edge node answers, so a dead one is retired past the seal.
         self._store = stack.enter_context(closing(open_store(host, cluster, restoring=True)))
@@ -71,6 +73,7 @@ class Steward:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_telling())
             tasks.create_task(self._keep_telling_earlier())
+            tasks.create_task(keep_witnessed(self._members, self._witness))
             await self._keep_stepping()
 
     async def _keep_stepping(self) -> NoReturn:
@@ -78,6 +81,7 @@ class Steward:
             known = self._members.known
             with suppress(BeamloopError):
                 await self._step()
+                await self._recall()
             with suppress(TimeoutError):
                 async with asyncio.timeout(STEP_EVERY_S if self.progress else IDLE_EVERY_S):
                     await self._members.changed_from(known)
@@ -110,6 +114,17 @@ class Steward:
     async def _write_store(self, stored: bytes | None, members: MemberList) -> bool:
         text = msgspec.json.encode(members)
         return text == stored or await self._store.commit({MEMBERS_KEY: stored}, {MEMBERS_KEY: text})
+
+    async def _recall(self) -> None:
+        """What the witness has beyond both the edge nodes and the store is of a past that the hutch has forgotten."""
+        known, witnessed = self._members.known, self._witness.members
+        if reconciled(self._cluster, known, witnessed, {}) == known:
+            return
+        await self._witness.gather()
+        answers, stored = await self._tell_all(), await self._read_store()
+        changed = reconciled(self._cluster, self._members.known, witnessed, answers)
+        if await self._write_store(stored, changed):
+            self._members.learn(changed)
 
     async def _step(self) -> None:
         known = self._members.known

@@ -1,0 +1,57 @@
+"""Keeps the list of members in the witness, from which a hutch that was put back from a backup learns it again.
+
+The archive outlasts such a hutch, with a later list. Its own word for that would let the centre choose the hutch's
+nodes. But it gives the witness back, and only the hutch can sign that.
+"""
+
+import asyncio
+from contextlib import suppress
+from typing import NoReturn
+
+import msgspec
+from msgspec.structs import replace
+
+from beamloop.config.cluster import Cluster
+from beamloop.config.members import Member, MemberList, Stage
+from beamloop.control.agent.testimony import MEMBERS_KEY, Entry
+from beamloop.control.agent.witness import Witness
+from beamloop.control.members.rules import Answers
+from beamloop.errors import BeamloopError
+from beamloop.net.members import Members
+
+RETRY_S = 1.0
+
+
+async def keep_witnessed(members: Members, witness: Witness) -> NoReturn:
+    while True:
+        known = members.known
+        if witness.members.includes(*known.entries):
+            await members.changed_from(known)
+            continue
+        with suppress(BeamloopError):
+            await witness.gather()
+            if not witness.members.includes(*known.entries):
+                await witness.save(Entry(0, 0, 0, {MEMBERS_KEY: msgspec.json.encode(known)}))
+                continue
+        await asyncio.sleep(RETRY_S)
+
+
+def reconciled(cluster: Cluster, known: MemberList, witnessed: MemberList, answers: Answers) -> MemberList:
+    """`known`, with what makes it agree with a later list that the hutch has forgotten.
+
+    The edge is as the hutch now has it: a node that was retired in the forgotten past may have taken frames since. So
+    it stays, with an entry that outranks the one which the archive knows. The archive was not put back, so its later
+    entries hold, but for a node that has lost its own and is in service again.
+    """
+    present = {node.name: node for node in known.with_all(cluster).node}
+
+    def entry_for(later: Member) -> Member | None:
+        name, is_archive = later.node.name, later.node.role == "archive"
+        node, stage = present.get(name), known.stage(name)
+        serves = not is_archive or (name in answers and not answers[name].known.includes(later))
+        is_read = node and later.stage.is_read and later.node.address == node.address
+        if node and stage <= Stage.ACTIVE and serves and not is_read:
+            return replace(known.entry(name) or Member(node, stage), turn=later.turn + 1)
+        return later if is_archive else None
+
+    return known.merged(filter(None, (entry_for(it) for it in witnessed.entries if not known.includes(it))))

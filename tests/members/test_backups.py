@@ -1,0 +1,90 @@
+"""The hutch is put back from a backup that is older than a change of its nodes, which the archive remembers."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from beamloop.config.members import Member, MemberList, Stage
+from beamloop.net.calls import keep_trying
+from tests.members.test_changes import ChangingSite, node_of
+
+
+class BackedUpSite(ChangingSite):
+    async def back_up(self):
+        await self.start()
+        await self.beam(1)
+        await self.flush()
+        hutch = (node.name for node in self.cluster.node if node.role != "archive")
+        self.backup = {name: self.world.disks[name].snapshot() for name in hutch}
+
+    async def put_back(self):
+        await asyncio.sleep(5)
+        for name in [*self.backup, "detector", "operator"]:
+            self.world.kill(name)
+        for name, snapshot in self.backup.items():
+            self.world.rollback(name, snapshot)
+            self.world.start(name)
+        await asyncio.sleep(1)
+        for name, witness in self.witnesses.items():  # As an agent reads ahead.
+            self.world.host(name).spawn(keep_trying(partial(read_ahead, witness)))
+
+    def active(self, seen_from, role):
+        known = self.world.host(seen_from).membership.members.known
+        return [node.name for node in known.active(self.cluster.nodes(role))]
+
+
+async def read_ahead(witness):
+    await witness.gather()
+    await asyncio.sleep(5)
+
+
+def test_the_archive_pulls_again_from_retired_edge_nodes_that_the_backup_brings_back():
+    site = BackedUpSite(edges=4, archives=2)
+
+    async def story():
+        await site.back_up()
+        await site.retire("edge0")
+        await site.retire("edge1")
+        await site.put_back()
+        await asyncio.sleep(20)
+        return [site.active(name, "edge") for name in ("archive0", "archive1", "edge0", "agent0")]
+
+    assert site.world.run(story()) == [["edge0", "edge1", "edge2", "edge3"]] * 4
+
+
+@pytest.mark.parametrize("in_service_again", [[], ["archive0"]])
+def test_the_hutch_learns_of_the_archive_nodes_that_came_after_the_backup(in_service_again):
+    site = BackedUpSite(archives=2)
+
+    async def story():
+        await site.back_up()
+        await site.add("archive2")
+        await site.add("archive3")
+        await site.retire("archive0")
+        await site.retire("archive1")
+        await site.put_back()
+        for name in in_service_again:
+            site.world.wipe(name)
+            site.world.start(name)
+        await asyncio.sleep(20)
+        return [site.active(name, "archive") for name in ("edge0", "agent0", "archive2")]
+
+    assert site.world.run(story()) == [[*in_service_again, "archive2", "archive3"]] * 3
+
+
+def test_the_hutch_does_not_take_the_word_of_an_archive_node():
+    site = BackedUpSite(archives=2)
+    made_up = MemberList(
+        (Member(node_of("archive9"), Stage.ACTIVE, 1), Member(node_of("edge0"), Stage.RETIRED))
+    )
+
+    async def story():
+        await site.back_up()
+        await site.add("archive2")
+        await site.put_back()
+        site.world.host("archive0").membership.members.learn(made_up)
+        await asyncio.sleep(20)
+        return [it.node.name for it in site.world.host("agent0").membership.members.known.entries]
+
+    assert site.world.run(story()) == ["archive2"]
