@@ -388,3 +388,17 @@ def test_one_wild_timestamp_does_not_hide_later_lateness():
         (series,) = book.read(now)
         assert number != 799 or not series.behind_s
     assert series.late_below == 900
+
+
+@pytest.mark.parametrize("break_s", [0.1, 0.4])
+@pytest.mark.parametrize(("rate_hz", "first_s"), [(100, 0.08), (20, 0.03)])
+def test_rows_whose_first_images_are_a_little_slower_stay_punctual(rate_hz, first_s, break_s):
+    random, stream = Random(0), Lateness()
+    for row in range(20):
+        began = row * (1 + break_s)
+        for time_s in (number / rate_hz for number in range(rate_hz)):
+            now = began + time_s + max(first_s - time_s / 2, 0) + random.uniform(0.001, 0.004)
+            stream.on_empty(now - 0.02)
+            origin = stream.origin if time_s else stream.begin(time_s, None, now)
+            stream.note(origin, time_s, now)
+    assert origin.taken_after(0.0) == pytest.approx(began, abs=0.02)

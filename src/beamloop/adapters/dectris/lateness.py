@@ -80,10 +80,13 @@ class _Pace:
 
     def __init__(self) -> None:
         self.owed_s = 0.0
+        self._held_s = 0.0  # At a new level. It is owed only because that level may yet be left.
         self.begin(0.0, 0.0, 0.0)
 
     def begin(self, offset_s: float, break_s: float, now: float) -> None:
-        self.owed_s, self._paid_s = max(self.owed_s - break_s, 0.0), 0.0  # The second, at the present level.
+        """A level that has lasted to the end of its series was kept, so that time pays instead of being owed."""
+        self.owed_s = max(self.owed_s - 2 * self._held_s - break_s, 0.0)
+        self._paid_s = self._held_s = 0.0  # The first, at the present level.
         self._level_s, self._noted_at, self._reached_at, self._moved_at = offset_s, now, now, -math.inf
 
     def note(self, offset_s: float, now: float) -> None:
@@ -92,9 +95,12 @@ class _Pace:
         self._level_s += math.copysign(_CLOCK_DRIFT * step_s, above_s)
         if abs(above_s) <= _JITTER_S:
             self._reached_at = now
+            if now <= self._moved_at + _PACE_WINDOW_S:
+                self._held_s = now - self._moved_at
         elif above_s < 0 or now > self._reached_at + _WARY_PACE_WINDOW_S:
             self._level_s, self._reached_at, self._moved_at = offset_s, now, now
             self.owed_s, self._paid_s = self.owed_s + self._paid_s, 0.0
+            self._held_s = 0.0
         if not self._moved_at < now - _PACE_WINDOW_S < self._reached_at:
             self.owed_s = min(self.owed_s + min(step_s, QUIET_S), _MOST_OWED_S)
         elif step_s < self.owed_s:
