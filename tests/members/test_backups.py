@@ -88,3 +88,23 @@ def test_the_hutch_does_not_take_the_word_of_an_archive_node():
         return [it.node.name for it in site.world.host("agent0").membership.members.known.entries]
 
     assert site.world.run(story()) == ["archive2"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The archive dials no edge node of the backup.")
+def test_the_archive_finds_a_hutch_whose_edge_nodes_were_all_replaced_after_the_backup():
+    site = BackedUpSite(edges=2, archives=2)
+
+    async def story():
+        await site.back_up()
+        await site.add("edge2")
+        await site.add("edge3")
+        await site.retire("edge0")
+        await site.retire("edge1")
+        await asyncio.sleep(5)
+        site.world.kill("edge2")
+        site.world.kill("edge3")
+        await site.put_back()
+        await asyncio.sleep(20)
+        return site.active("archive0", "edge")
+
+    assert {"edge0", "edge1"} <= {*site.world.run(story())}

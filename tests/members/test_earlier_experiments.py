@@ -109,13 +109,22 @@ def test_an_earlier_experiment_outlasts_a_new_disk_in_each_archive_node_in_turn(
     assert site.copies_of_the_first(*site.nodes_of_the_first("agent0", "archive")) == 2
 
 
-def test_an_archive_node_that_was_away_hears_of_the_hand_over_later(tmp_path, monkeypatch):
+FORGOTTEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="No disk says who is yet to be told."
+)
+
+
+@pytest.mark.parametrize("agents_restart", [False, pytest.param(True, marks=FORGOTTEN)])
+def test_an_archive_node_that_was_away_hears_of_the_hand_over_later(tmp_path, monkeypatch, agents_restart):
     site = SecondBeamTime(tmp_path, monkeypatch)
 
     async def story():
         await site.start()
         site.world.kill("archive0")
         await site.retire("edge0")
+        for name in ("agent0", "agent1") if agents_restart else ():
+            site.world.kill(name)
+            site.world.start(name)
         site.world.start("archive0")
         await asyncio.sleep(10)
 
