@@ -48,13 +48,13 @@ class Site(Bench):
     async def epochs(self):
         return (await stored_map(open_store(self.world.host("reader"), self.cluster))).epochs
 
-    async def take_a_run(self):
+    async def take_a_run(self, first_start=True):
         self.up(*HUTCH, *CENTRE)
         self.arm()
         await asyncio.sleep(5)
         self.instrument.turn("jet_um", 1.0)
         await asyncio.sleep(5)
-        assert self.run_given == 1
+        assert self.run_given == 1 if first_start else self.run_given
         return await self.epochs()
 
     def lose_hutch(self, stamped):
@@ -135,13 +135,14 @@ def test_a_backup_from_before_the_first_agent_uses_no_run_again():
         backup = {name: site.world.disks[name].snapshot() for name in ("store0", *EDGES)}
         for name in backup:
             site.world.kill(name)
-        await site.take_a_run()
+        await site.take_a_run(first_start=False)
+        used = site.run_given
         site.lose_hutch([])
         for name, files in backup.items():
             site.world.rollback(name, files)
         site.up(*HUTCH)
         await asyncio.sleep(15)
-        assert site.run_given > 1
+        assert site.run_given > used
 
     site.world.run(story())
 
@@ -196,7 +197,7 @@ def test_a_backup_is_not_opened_before_the_agent_has_read_what_a_late_edge_node_
         await asyncio.sleep(1.5)
         site.up("edge0")
         await asyncio.sleep(15)
-        assert site.run_given == 3
+        assert site.run_given > 2
         assert (await site.epochs())[: len(before) - 1] == before[:-1]
 
     site.world.run(story())

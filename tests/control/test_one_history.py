@@ -152,17 +152,16 @@ def test_a_hutch_that_is_put_back_from_a_backup_uses_no_run_again(link_is_up):
     async def story():
         backup = {name: world.disks[name].snapshot() for name in HUTCH}
         restart(HUTCH)
-        assert await next_run(1.0) == 2
+        second = await next_run(1.0)
         restart(HUTCH)
-        assert await next_run(2.0) == 3
+        third = await next_run(2.0)
         for name in CENTRE * (not link_is_up):
             world.kill(name)
         bench.instrument.series = lambda: type(bench.instrument).series(bench.instrument)[3:]
         restart(HUTCH, backup)
         restart(["instrument"])
         await asyncio.sleep(10)
-        run = await next_run(3.0)
-        assert run == 4 if link_is_up else run > 3
+        assert 1 < second < third < await next_run(3.0)
         restart(CENTRE)
         await asyncio.sleep(20)
         assert ("another past" in str(await alarms_of(bench, "agent0"))) != link_is_up

@@ -12,6 +12,9 @@ have lost its disk too, and would not know.
 
 If neither the store nor the witness has anything, the experiment is new or the hutch has lost all. Unless it is known
 to be new, the archive is waited for: a fresh start would use its runs again, and set its whole past apart.
+
+An archive that was behind may give back later entries without earlier ones. Once every node has given all that it
+has, the store goes on from the last entry before the gap, and the rest is another past.
 """
 
 import logging
@@ -20,7 +23,7 @@ import msgspec
 
 from beamloop.config.cluster import Cluster
 from beamloop.control import lease
-from beamloop.control.agent.other_pasts import caught_up_with_archive, highest_possible_run
+from beamloop.control.agent.other_pasts import archives_of, caught_up_with_archive, highest_possible_run
 from beamloop.control.agent.state import HEAD_KEY, Head
 from beamloop.control.agent.testimony import (
     FOLLOWS_KEY,
@@ -57,46 +60,56 @@ class Restorer:
         self.seal = seal
         self._host, self._cluster, self._store, self._witness = host, cluster, store, witness
         self._patience_s = WAIT_FOR_ALL_S
-        self._whole_past: bool | None = None
+        self._awaited_archive = False
 
     async def attempt(self) -> None:
         """It may return with the store still sealed, if somebody else has come between."""
         witness = self._witness
         testimony, silent = await witness.gather(self._patience_s)
-        held = await self._held(testimony, silent)
-        if self._whole_past is None:
-            whole_past = await self._knows_whole_past()
+        testimony, held = await self._compared(testimony, silent)
+        if not self._awaited_archive:
+            heard = self._has_run() or not self._has_archive() or await self._caught_up()
             is_new = any(witness.founded.values()) and testimony.watermark is None
-            if not (whole_past or is_new or testimony.last or SEQUENCE_KEY in held):
+            if not (heard or is_new or testimony.last or SEQUENCE_KEY in held):
                 raise Unreachable(AWAITS_ARCHIVE)
-            self._whole_past = whole_past
+            self._awaited_archive = True
         testimony.require_own_past(int(held.get(SEQUENCE_KEY, 0)), int(held.get(OPENED_KEY, 0)))
         if (floor := await self._claim(held, testimony)) is None:
             return
         await witness.fence(floor, self.seal)
         # Only now is the witness complete. A node that was just done without is not waited for again.
         testimony, silent = await witness.gather(0.0 if silent else self._patience_s)
-        held = await self._held(testimony, silent)
+        testimony, held = await self._compared(testimony, silent)
         if testimony.highest_term <= floor:
             await self._open(held, testimony, floor)
 
-    async def _held(self, testimony: Testimony, silent: str | None) -> dict[str, bytes]:
-        """What the store has. Raises `Unreachable` if that cannot do without the silent node."""
+    async def _compared(self, testimony: Testimony, silent: str | None) -> tuple[Testimony, dict[str, bytes]]:
+        """What to go on from, and what the store has. Raises `Unreachable` if it needs the silent node."""
         keys = [SEQUENCE_KEY, WATERMARK_KEY, CLAIM_KEY, OPENED_KEY, FOLLOWS_KEY, RUN_FLOOR_KEY]
         held = await self._store.read(keys=keys, prefixes=[lease.PREFIX])
         patience_s, self._patience_s = self._patience_s, min(2 * self._patience_s, MAX_PATIENCE_S)
-        lacking, mark = testimony.after(int(held.get(SEQUENCE_KEY, 0))), _watermark_in(held)
-        is_old = len(lacking) > 1 or (mark.beat if mark else 0) < testimony.committed_beat
+        sequence, mark = int(held.get(SEQUENCE_KEY, 0)), _watermark_in(held)
+        # The edge nodes' own watermark may then lie beyond a gap, and would put frames under the wrong setting.
+        trails_keepers = (mark.beat if mark else 0) < testimony.committed_beat
+        may_end_at_gap = not (silent or trails_keepers) and self._has_archive()
+        if may_end_at_gap and testimony.gap_after(sequence) and await self._caught_up():
+            testimony = testimony.before_gap(sequence)
+        is_old = len(testimony.after(sequence)) > 1 or trails_keepers
         if silent and (SEQUENCE_KEY not in held or is_old):
             raise Unreachable(
                 f"It is empty or old, so it waits for every edge node, and {silent} does not answer."
             )
         self._patience_s = patience_s
-        return held
+        return testimony, held
 
-    async def _knows_whole_past(self) -> bool:
-        if not self._cluster.nodes("archive") or any(self._witness.served_an_agent.values()):
-            return True
+    def _has_run(self) -> bool:
+        """Whether some edge node has run since the last agent did. Only that shows that nothing is forgotten."""
+        return any(self._witness.served_an_agent.values())
+
+    def _has_archive(self) -> bool:
+        return bool(archives_of(self._host, self._cluster))
+
+    async def _caught_up(self) -> bool:
         return await caught_up_with_archive(self._host, self._cluster, self._witness)
 
     async def _claim(self, held: dict[str, bytes], testimony: Testimony) -> int | None:
@@ -119,7 +132,7 @@ class Restorer:
         mark = newest(testimony.watermark, *map(_watermark_in, (held, *(it.writes for it in lacking))))
         run_floor = max(testimony.run_floor, int(held.get(RUN_FLOOR_KEY, 0)))
         since = self._witness.restarted_since
-        if (last or sequence or since is not None) and not self._whole_past:
+        if (last or sequence or since is not None) and not self._has_run():
             run = max(run_floor, mark.run if mark else 0)
             run_floor = highest_possible_run(
                 run, last.unix_s if last else since or 0.0, self._host.unix_time()

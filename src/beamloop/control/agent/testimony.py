@@ -10,6 +10,7 @@ So are whole openings between it and the one that it follows.
 """
 
 from collections.abc import Iterable
+from copy import copy
 from itertools import groupby, pairwise
 from typing import NamedTuple
 
@@ -117,6 +118,21 @@ class Testimony:
                 "answer. Start every edge node and the archive. If none has them, begin a new experiment."
             )
         return [chain[number] for number in wanted]
+
+    def gap_after(self, sequence: int) -> int | None:
+        """The number of the first entry beyond `sequence` that is missing though a later one is there."""
+        chain = self._chain().entries
+        return next((it for it in range(sequence + 1, max(chain, default=0)) if it not in chain), None)
+
+    def before_gap(self, sequence: int) -> "Testimony":
+        """As if the entries beyond that gap had yet to turn up. Unchanged if none would be left to go on from."""
+        chain, gap = self._chain().entries, self.gap_after(sequence)
+        if gap is None or gap - 1 not in chain:
+            return self
+        earlier, end = copy(self), chain[gap - 1].place
+        earlier._entries = {place: entry for place, entry in self._entries.items() if place <= end}
+        earlier._set_apart = None
+        return earlier
 
     def require_own_past(self, sequence: int, opened: int) -> None:
         """Of a store that has reached `sequence` in the opening `opened`. Later entries would not fit another's."""

@@ -1,0 +1,126 @@
+"""No run is used twice, whatever the archive knows of the past that the hutch has forgotten."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from beamloop.config.members import Member, MemberList, Stage
+from beamloop.control.agent import witness
+from beamloop.control.agent.other_pasts import highest_possible_run
+from beamloop.control.agent.witness import Witness
+from tests.control.test_lost_hutch import EDGES, Site
+from tests.control.test_one_history import CENTRE, HUTCH, alarms_of
+
+
+def backup_of(site):
+    return {name: site.world.disks[name].snapshot() for name in HUTCH}
+
+
+def put_back(site, backup):
+    for name, files in backup.items():
+        site.world.kill(name)
+        site.world.rollback(name, files)
+    site.arm()
+
+
+@pytest.mark.parametrize("survivor", ["a backup", "the identity"])
+def test_an_archive_that_missed_a_run_does_not_let_it_be_used_again(survivor):
+    site = Site()
+
+    async def story():
+        await site.take_a_run()
+        backup = backup_of(site)
+        for name in CENTRE:
+            site.world.kill(name)
+        site.arm()
+        await asyncio.sleep(5)
+        assert site.run_given == 2
+        put_back(site, backup) if survivor == "a backup" else site.lose_hutch(EDGES)
+        site.up(*CENTRE, *HUTCH)
+        await asyncio.sleep(20)
+        assert site.run_given > 2
+
+    site.world.run(story())
+
+
+def test_a_hutch_without_an_archive_uses_no_run_again():
+    site = Site()
+    site.cluster = replace(site.cluster, node=tuple(map(site.cluster.named, HUTCH)))
+
+    async def story():
+        site.up(*HUTCH), site.arm()
+        await asyncio.sleep(5)
+        backup = backup_of(site)
+        site.arm()
+        await asyncio.sleep(5)
+        assert site.run_given == 2
+        put_back(site, backup), site.up(*HUTCH)
+        await asyncio.sleep(10)
+        assert site.run_given > 2
+
+    site.world.run(story())
+
+
+def test_archive_nodes_that_the_cluster_file_lacks_give_back_the_later_epochs():
+    site = Site()
+    added = MemberList(tuple(Member(site.cluster.named(name), Stage.ACTIVE) for name in CENTRE))
+    whole, edge = site.cluster, site.edge
+
+    def informed_edge(host, *arguments, **options):
+        host.membership.members.learn(added)
+        return edge(host, *arguments, **options)
+
+    async def story():
+        await site.take_a_run()
+        backup = backup_of(site)
+        site.arm()
+        await asyncio.sleep(5)
+        before = await site.epochs()
+        put_back(site, backup)
+        site.cluster, site.edge = replace(whole, node=tuple(map(whole.named, HUTCH))), informed_edge
+        site.up(*HUTCH)
+        await asyncio.sleep(20)
+        assert (await site.epochs())[: len(before) - 1] == before[:-1]
+        assert site.run_given > 2
+
+    site.world.run(story())
+
+
+@pytest.mark.parametrize("later_s", [10, 3600, 30 * 86_400])
+def test_two_starts_from_one_undated_backup_share_no_run(later_s):
+    first, second = (highest_possible_run(1, 0.0, 1.8e9 + it) for it in (0, later_s))
+    assert abs(second - first) >= 10 * later_s
+
+
+def test_a_recovery_goes_on_from_the_last_entry_before_one_that_the_archive_missed(monkeypatch):
+    site, add = Site(), witness.Testimony.add
+
+    async def story():
+        before = await site.take_a_run()
+        testimony, _ = await Witness(site.world.host("asker"), site.cluster.nodes("edge")).gather()
+        missed = testimony.last.place[:2], testimony.last.sequence + 1
+        for position in 2.0, 3.0:
+            site.instrument.turn("jet_um", position)
+            await asyncio.sleep(5)
+        site.lose_hutch(EDGES)
+
+        def add_others(testimony, entry):
+            if (entry.place[:2], entry.sequence) != missed:
+                add(testimony, entry)
+
+        monkeypatch.setattr(witness.Testimony, "add", add_others)
+        site.up(*CENTRE, *HUTCH)
+        await asyncio.sleep(30)
+        assert site.run_given > 1
+        epochs = await site.epochs()
+        assert epochs[: len(before) - 1] == before[:-1]
+        assert before[-1].first_frame < epochs[len(before) - 1].end_frame <= moved_at()
+        assert "another past" in str(await alarms_of(site, "agent0"))
+        site.world.wipe("store0"), site.up("store0")
+        assert (await site.epochs())[: len(epochs) - 1] == epochs[:-1]
+
+    def moved_at():
+        return site.instrument.armings[1].captured(site.instrument.motions[1].began)
+
+    site.world.run(story())
