@@ -46,7 +46,7 @@ class Correction(NamedTuple):
 
 
 class OtherPast(NamedTuple):
-    """What the hutch may have forgotten, if it has ever started without the archive."""
+    """What the hutch may have forgotten, if all its edge nodes have ever started again."""
 
     last_run: int = 0  # That it may share.
     version: int | None = None  # The highest that it has used. None until the archive has been heard.
@@ -56,8 +56,9 @@ class OtherPast(NamedTuple):
         used = self.version if 0 < epoch.run <= self.last_run else 0
         if used is None:
             raise InputError(
-                f"Epoch {epoch.number} is from before the hutch started without the archive, which may hold outcomes "
-                "that the hutch has forgotten. Try again once every archive node answers, or name only later epochs."
+                f"Epoch {epoch.number} is from before a start of the hutch, and cannot be indexed again without the "
+                "archive, which may hold outcomes that the hutch has forgotten. Try again once every archive node "
+                "answers, or name only later epochs."
             )
         if (used := max(used, epoch.indexing.version)) == MAX_VERSION:
             raise InputError(

@@ -1,0 +1,14 @@
+# N174: A gap in the archive's witness kept the store closed
+
+**Found by** the tester v-core, a model, on real processes.
+
+**How it showed.** A hutch was recovered from an archive that was behind, and had later entries without four earlier ones. The store never opened, and all 2,183 archived hits were unplaced.
+
+**Cause.** The witness lies in several streams, which the archive pulls at their own pace. A gap was always taken for entries that were yet to come.
+
+**Fix.** Once every edge and archive node has answered, and all that they have is read, the store goes on from the last entry before the gap. The rest is another past.
+It still stays closed if the edge nodes keep a later watermark than the store's, which could lie beyond the gap, or if the very first entry is missing.
+
+**Test.** `test_a_recovery_goes_on_from_the_last_entry_before_one_that_the_archive_missed` in `tests/control/test_forgotten_runs.py`.
+
+**Cost.** The hits beyond the gap are exported as unplaced.
