@@ -14,10 +14,10 @@ NODES = "store0", "store1"
 
 
 def told(story, takes_s):
-    """Each scan, and each commit that writes anything, takes that long."""
+    """Each scan, and each key that a commit writes, takes that long."""
 
     async def commit(request, _):
-        await asyncio.sleep(takes_s * bool(request.writes))
+        await asyncio.sleep(takes_s * len(request.writes))
         return StoreCommitted(True)
 
     async def read(request, _):
@@ -53,3 +53,11 @@ def test_a_small_commit_still_leaves_a_slow_node_at_once():
             await store.commit({}, {"key": b"1"})
 
     told(story, takes_s=1.0)
+
+
+def test_an_answer_that_only_just_came_in_time_gives_the_next_more_time():
+    async def story(store):
+        assert await store.commit({}, dict.fromkeys("ab", b"1"))
+        assert await store.commit({}, dict.fromkeys("abc", b"1"))
+
+    told(story, takes_s=0.17)

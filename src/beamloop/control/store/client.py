@@ -50,6 +50,11 @@ class _Patience:
         elif elapsed_s < self._least_s / 2:
             self.limit_s, self._timeouts = self._least_s, 0
 
+    def answered(self, elapsed_s: float) -> None:
+        """After an answer that only just came in time, the next would be given up by chance."""
+        self.took(elapsed_s)
+        self.limit_s = min(max(self.limit_s, 2 * elapsed_s), MAX_PATIENCE_S)
+
 
 class Store:
     def __init__(self, host: Host, addresses: Sequence[str], restoring: bool) -> None:
@@ -140,7 +145,7 @@ class Store:
                 patience.took(self._host.now() - began)
             raise
         expect(packet, reply)
-        patience.took(self._host.now() - began)
+        patience.answered(self._host.now() - began)
         return packet
 
     async def _choose(self) -> str:
