@@ -7,6 +7,7 @@ journal/motor-record-faults.md, which caproto's imitation does not.
 import asyncio
 from collections import defaultdict
 from contextlib import suppress
+from contextlib import suppress
 
 import pytest
 
@@ -186,12 +187,35 @@ def test_a_stop_that_is_lost_with_its_connection_is_written_again_while_the_moto
         raise Refused("The connection was reset.")
 
     async def story(ioc, motors):
-        ioc.fields["DMOV"] = 0
+        ioc.fields["DMOV"], noted = 0, []
         with monkeypatch.context() as patch, pytest.raises(Unreachable):
             patch.setattr(ioc, "write", lost)
-            await motors.stop(1, permitted)
-        await motors.stop(1, permitted, Stopping(left=("z",)))
+            await motors.stop(1, permitted, note=noted.append)
+        assert noted == [Stopping(left=("z",))]
+        await motors.stop(1, permitted, *noted)
         assert ioc.fields["DMOV"] == 1
+
+    with_motor(story)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="After a gap in the readings, any IOC may have hung and kept a target."
+)
+def test_a_motor_that_is_braking_gets_one_stop_though_the_readings_had_failed(monkeypatch):
+    written, noted = [], []
+
+    async def brake(name, _):
+        written.append(name)
+
+    async def story(ioc, motors):
+        ioc.fields["DMOV"] = 0
+        monkeypatch.setattr(ioc, "write", brake)
+        await asyncio.sleep(2)
+        while not noted or noted[-1].left:
+            with suppress(Unreachable):
+                await motors.stop(1, permitted, noted[-1] if noted else None, noted.append)
+            await asyncio.sleep(0.1)
+        assert written == ["m.STOP"]
 
     with_motor(story)
 

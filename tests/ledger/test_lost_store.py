@@ -116,3 +116,34 @@ def test_a_copy_that_tells_of_batches_or_epochs_that_are_gone_is_not_used():
         assert not await recall(hutch.host, nodes, held, known)
 
     hutch.run(story)
+
+
+def test_a_copy_from_before_a_reindexing_is_not_used():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await run_epochs(hutch, 2, 2, 3)
+        (known := EpochMap()).apply(await hutch.store.scan(PREFIX), None)
+        nodes = hutch.cluster.nodes("edge")
+        holdings = await LogClient(hutch.host, nodes).holdings(1.0)
+        held = BatchSet.union(it.batches for it in holdings.values())
+        assert await recall(hutch.host, nodes, held, known)
+        known.epochs[0] = replace(known.epochs[0], indexing=Indexing(version=1))
+        assert not await recall(hutch.host, nodes, held, known)
+
+    hutch.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="The copy is older than the last results that were shown.")
+def test_an_epoch_that_became_final_after_the_last_copy_stays_final(monkeypatch):
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await run_epochs(hutch, *[2] * 6)
+        monkeypatch.setattr("beamloop.ledger.saved_results.ResultSaver.note_commit", lambda *_: None)
+        await run_epochs(hutch, 2, 2, 2)
+        final = [number for number, it in hutch.seen.results.items() if it.state == "final"]
+        await lose_store_and_ledger(hutch)
+        assert {hutch.seen.results[number].state for number in final} == {"final"}
+
+    hutch.run(story)

@@ -91,7 +91,8 @@ def _in_pieces(entries: Entries) -> Iterator[Entries]:
 async def recall(host: Host, nodes: Iterable[Node], held: BatchSet, known: EpochMap) -> Entries:
     """The fullest copy that rests only on these batches and this map, if there is one.
 
-    After a recovery from the archive, a copy may tell of frames and epochs that are gone.
+    After a recovery from the archive, a copy may tell of frames and epochs that are gone. One from before a
+    reindexing had ended would show the old figures again.
     """
     chains = defaultdict[int, dict[int, Entries]](dict)
     async for records in read_own(host, nodes):
@@ -123,6 +124,6 @@ def _fits(copy: Entries, known: EpochMap) -> bool:
         same = (result.run, result.first_frame, result.kind) == (epoch.run, epoch.first_frame, epoch.kind)
         end = result.first_frame + result.edge.coverage.captured
         within = epoch.open_ended or end <= known.final_end(epoch)
-        if not (same and within and result.indexing.version <= epoch.indexing.version):
+        if not (same and within and result.indexing.version == epoch.indexing.version):
             return False
     return True
