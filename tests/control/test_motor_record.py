@@ -7,7 +7,6 @@ journal/motor-record-faults.md, which caproto's imitation does not.
 import asyncio
 from collections import defaultdict
 from contextlib import suppress
-from contextlib import suppress
 
 import pytest
 
