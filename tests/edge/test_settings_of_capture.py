@@ -98,7 +98,8 @@ def test_frames_from_before_an_edit_of_the_cluster_file_keep_their_threshold(it,
     it.hutch.run(story)
 
 
-def test_a_backlog_from_the_outage_of_an_edit_keeps_the_threshold_of_the_epoch_that_gets_it(it):
+@pytest.mark.parametrize("apart_s", [0, 15])
+def test_a_backlog_from_the_outage_of_an_edit_keeps_the_threshold_of_the_epoch_that_gets_it(it, apart_s):
     async def story():
         world, hutch = it.hutch.world, it.hutch
         await it.start(threads=0, window_s=60)
@@ -112,6 +113,7 @@ def test_a_backlog_from_the_outage_of_an_edit_keeps_the_threshold_of_the_epoch_t
         it.lane.offer(old.run, info, spotted())
         for name in EDGES:
             world.start(name)
+            await asyncio.sleep(apart_s * (name == EDGES[0]))
         await it.lane.flush()
         await hutch.settled(old.number)
         assert frame < hutch.map.epochs[old.number].end_frame

@@ -282,7 +282,7 @@ async def run(
         tasks.create_task(live.run())
         tasks.create_task(live.recall.run())
         tasks.create_task(hand_over.run())
-        await live.ready_for_frames()
+        await live.ready_for_frames(storage.peers.answering)
         async with host.listen(node.second_address, edge.serve, digest=digest):
             edge.listening = True
             tasks.create_task(edge.beat_forever())

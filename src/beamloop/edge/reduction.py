@@ -139,13 +139,16 @@ class LiveReducer:
                     await self._told_changed.wait()
             self._told_changed.clear()
 
-    async def ready_for_frames(self) -> None:
-        """After an edit, only the agent can say which frames the old epoch gets. Saving waits briefly for that."""
+    async def ready_for_frames(self, has_partner: Callable[[], object]) -> None:
+        """After an edit, only the agent can say which frames the old epoch gets. Saving waits briefly for that.
+
+        Time without a partner does not count, since neither the agent nor this node can save anything then.
+        """
         await self.started.wait()
-        with suppress(TimeoutError):
-            async with asyncio.timeout(EDIT_PLACED_WITHIN_S):
-                while self._using and self._told.digest not in (0, self._using.digest):
-                    await asyncio.sleep(POLL_S)
+        left_s = EDIT_PLACED_WITHIN_S
+        while left_s > 0 and self._using and self._told.digest not in (0, self._using.digest):
+            await asyncio.sleep(POLL_S)
+            left_s -= POLL_S * bool(has_partner())
 
     async def answer(self, request: LoadReduction, _: memoryview) -> ReductionLoading:
         with suppress(TimeoutError):
