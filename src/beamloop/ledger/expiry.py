@@ -84,4 +84,7 @@ def pledge_due(tally: Tally, place: Place) -> Pledge | None:
         end, ranges = young.get(book, book.expired_slices), list[tuple[int, int]]()
         extend_ranges(ranges, np.array(sorted(book.slice_number(it) for it in book.answered if it < end)))
         finished += [(book.epoch.number, *each) for each in ranges]
-    return Pledge(place, finished) if finished or leaves_frames_missing(tally, place) else None
+    if not finished and not leaves_frames_missing(tally, place):
+        return None
+    epochs = (tally.books[number].epoch for number, _, _ in finished)
+    return Pledge(place, finished, starts={it.number: Place(it.run, it.first_frame) for it in epochs})

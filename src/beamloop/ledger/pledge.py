@@ -13,6 +13,7 @@ import numpy as np
 from beamloop.config.cluster import Node
 from beamloop.errors import Unreachable
 from beamloop.ledger.capture_clock import Place
+from beamloop.model.epochs import Epoch
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, Kind, Records
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
@@ -24,6 +25,11 @@ class Pledge(msgspec.Struct, frozen=True, tag="pledge-1"):
     # Epoch, first and end of slices that lack frames, and in which every hit that came was answered.
     finished: list[tuple[int, int, int]]
     kept: dict[str, bytes] = {}  # Published results and windows, by key: see `kept_figures`.
+    # Where each epoch of `finished` begins, since another past uses the same numbers. Absent before release 0.4.
+    starts: dict[int, Place] = {}
+
+    def is_about(self, epoch: Epoch) -> bool:
+        return self.starts.get(epoch.number) in (None, (epoch.run, epoch.first_frame))
 
     @classmethod
     def read(cls, records: Records) -> "Pledge":

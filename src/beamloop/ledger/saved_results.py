@@ -22,6 +22,7 @@ from beamloop.ledger.pledge import own_records, read_own
 from beamloop.ledger.published import RESULTS_PREFIX, decode_result
 from beamloop.ledger.survey import of_kind
 from beamloop.model.records import Kind
+from beamloop.model.results import Result
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
@@ -117,13 +118,22 @@ def _joined(pieces: Mapping[int, Entries]) -> Entries:
 
 
 def _fits(copy: Entries, known: EpochMap) -> bool:
-    for result in (decode_result(value) for key, value in copy.items() if key.startswith(RESULTS_PREFIX)):
-        if result.epoch >= len(known.epochs):
-            return False
-        epoch = known.epochs[result.epoch]
-        same = (result.run, result.first_frame, result.kind) == (epoch.run, epoch.first_frame, epoch.kind)
-        end = result.first_frame + result.edge.coverage.captured
-        within = epoch.open_ended or end <= known.final_end(epoch)
-        if not (same and within and result.indexing.version == epoch.indexing.version):
-            return False
-    return True
+    return all(
+        fits(it, known) and it.indexing.version == known.epochs[it.epoch].indexing.version
+        for it in results_in(copy)
+    )
+
+
+def results_in(entries: Entries) -> list[Result]:
+    return [decode_result(value) for key, value in entries.items() if key.startswith(RESULTS_PREFIX)]
+
+
+def fits(result: Result, known: EpochMap) -> bool:
+    """Whether it is of this map's epoch. After a backup is put back, the numbers of epochs are used again."""
+    if result.epoch >= len(known.epochs):
+        return False
+    epoch = known.epochs[result.epoch]
+    same = (result.run, result.first_frame, result.kind) == (epoch.run, epoch.first_frame, epoch.kind)
+    end = result.first_frame + result.edge.coverage.captured
+    within = epoch.open_ended or end <= known.final_end(epoch)
+    return same and within

@@ -53,6 +53,8 @@ class Tally:
         self._arrived: dict[tuple[Kind, int], list[Lot]] = {}
         self._parcels: list[Parcel] = []
         self._pledges: list[tuple[BatchId, Pledge]] = []  # Those whose slices the map has not reached.
+        self._of_later_versions = BatchSet()  # Set aside until the map brings a new indexing version.
+        self._revised = False  # It has brought one since they were last taken.
         self._touched: set[int] = set()
         self._first_young = 0  # The books before this one have expired as a whole.
 
@@ -77,7 +79,11 @@ class Tally:
 
     def take_reached(self) -> BatchSet:
         """The batches that were set aside, and must be taken again because the map has reached them."""
-        return self.aside.take_reached(self._frontier)
+        reached = self.aside.take_reached(self._frontier)
+        if self._revised:
+            reached.update(self._of_later_versions)
+            self._of_later_versions, self._revised = BatchSet(), False
+        return reached
 
     def restore(self, saved: SavedBook) -> Book:
         """Books come in order, before the map."""
@@ -118,6 +124,7 @@ class Tally:
             self._touched.add(epoch.number)
         if revised:
             self.vectors.forget(revised)
+            self._revised = True
         if self.books:
             newest = self.books[-1]
             if watermark and watermark.run == newest.epoch.run and newest.epoch.end_frame is None:
@@ -166,10 +173,11 @@ class Tally:
         self._touched.add(book.epoch.number)
 
     def unfolded(self) -> BatchSet:
-        """The batches taken of which some row may still be waiting in memory."""
+        """The batches taken of which some row may still be waiting, in memory or for its indexing version."""
         arrived = [batch for lots in self._arrived.values() for lot in lots for batch in lot.batches]
         arrived += [batch for batch, _ in self._pledges]
-        return BatchSet.of([*arrived, *(batch for parcel in self._parcels for batch in parcel.batches)])
+        arrived += [batch for parcel in self._parcels for batch in parcel.batches]
+        return BatchSet.of(arrived) | self._of_later_versions
 
     def waits_for_pages(self) -> bool:
         """Whether, after `fold`, a row below the watermark is still waiting."""
@@ -187,11 +195,11 @@ class Tally:
         """Finish its slices as far as they have begun. Returns whether all have."""
         begun = True
         for number, first, end in pledge.finished:
-            if number < len(self.books):
+            if number >= len(self.books):
+                begun = False
+            elif pledge.is_about(self.books[number].epoch):
                 begun &= self.books[number].finish_numbered(first, end)
                 self._touched.add(number)
-            else:
-                begun = False
         return begun
 
     def _index_at(self, run: int, frame: int) -> int:
@@ -236,15 +244,26 @@ class Tally:
             number = (frame - first) // size
             end = int(np.searchsorted(frames, first + min((number + 1) * size, book.captured)))
             page, drawn = book.page(number), book.page(PLOTS_PAGE)
-            if page is None or drawn is None or _is_ahead(parcel, parcel.waiting[start:end], book):
+            if page is None or drawn is None:
                 left.append(parcel.waiting[start:end])
-            else:
-                places = frames[start:end] - (first + number * size)
-                firsts = self._fold_page(book, number, page, places, parcel, parcel.waiting[start:end])
+            elif len(chosen := self._without_later_versions(parcel, parcel.waiting[start:end], book)):
+                places = parcel.rows["frame"][chosen] - (first + number * size)
+                firsts = self._fold_page(book, number, page, places, parcel, chosen)
                 self.wrote(book, number, places)
                 self._draw(book, drawn, parcel, firsts)
             start = end
         parcel.waiting = np.concatenate([*left, parcel.waiting[start:]])
+
+    def _without_later_versions(self, parcel: Parcel, chosen: kernels.Places, book: Book) -> kernels.Places:
+        """Sets aside the outcomes of an indexing version that the map lacks. That of another past never comes."""
+        if parcel.kind != Kind.OUTCOMES:
+            return chosen
+        later = outcome_version(parcel.rows.take(chosen)) > book.epoch.indexing.version
+        if not later.any():
+            return chosen
+        for stream, sequence in np.unique(parcel.origins[["stream", "sequence"]][chosen[later]]).tolist():
+            self._of_later_versions.add_range(stream, sequence, sequence + 1)
+        return chosen[~later]
 
     def _fold_page(
         self,
@@ -291,13 +310,6 @@ class Tally:
         if (frame := int(parcel.rows["frame"][firsts[-1]])) > findings.newest_indexed:
             findings.newest_indexed = frame
             findings.newest_crystals = parcel.records(firsts[-1:]).details.tobytes()
-
-
-def _is_ahead(parcel: Parcel, chosen: kernels.Places, book: Book) -> bool:
-    """Whether these are outcomes of an indexing version that this ledger's map has yet to bring."""
-    if parcel.kind != Kind.OUTCOMES:
-        return False
-    return bool(outcome_version(parcel.rows.take(chosen)).max() > book.epoch.indexing.version)
 
 
 def _require_same(book: Book, epoch: Epoch) -> None:

@@ -109,7 +109,9 @@ class Tenure:
         if restored:
             await self._vouch_for_single_copies()
             if any(book.epoch.superseded for book in accounts.tally.books):
-                await kept_figures.recall(self._host, list(accounts.following.nodes.values()), floor)
+                await kept_figures.recall(
+                    self._host, list(accounts.following.nodes.values()), floor, accounts.map
+                )
         progress = floor.progress
         accounts.following.vouch(progress.counted)
         give_up_at = self._host.now() + GIVE_UP_S

@@ -1,0 +1,90 @@
+"""After a backup is put back, the archive gives the logs what the ledgers and workers of another past saved."""
+
+import asyncio
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from beamloop.control.epoch_map import revision_writes
+from beamloop.ledger.capture_clock import Place
+from beamloop.ledger.expiry import pledge_due
+from beamloop.ledger.pledge import Pledge
+from beamloop.ledger.published import result_key, windows_key
+from beamloop.model.indexing import Indexing, Revision
+from beamloop.model.records import VERSION_SHIFT, Records
+from tests.ledger.hutch import Hutch, frame_records, is_hit, outcome_records
+from tests.ledger.test_history import run_epochs
+from tests.ledger.test_lost_store import lose_store_and_ledger
+from tests.ledger.test_tally import epoch, take, tally_of
+
+REVISION = revision_writes(1, [Revision(epochs=(0,), indexing=Indexing(version=1), cell="")])
+
+
+def of_version(version, frames):
+    records = outcome_records(frames)
+    records = Records(records.kind, records.run, records.rows.copy(), records.details)
+    records.rows["reason"] |= version << VERSION_SHIFT
+    return records
+
+
+@pytest.mark.parametrize("number", [1, 9])
+def test_its_kept_figures_stay_out_of_the_results(number):
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await run_epochs(hutch, 2, 2, 2)
+        await hutch.until(lambda: hutch.seen.results[1].state == "final")
+        ours = hutch.seen.results[1]
+        theirs = replace(ours, epoch=number, run=7, version=10**9, edge=replace(ours.edge, hits=10**4))
+        windows = [replace(it, hits=399) for it in hutch.seen.windows(1)]
+        kept = {result_key(number): theirs, windows_key(number, 0): windows}
+        kept = {key: msgspec.msgpack.encode(value) for key, value in kept.items()}
+        await hutch.log.save(Pledge(Place(-1, 0), [], kept).records())
+        await hutch.store.commit({}, REVISION)
+        before = hutch.seen.windows(1)
+        await lose_store_and_ledger(hutch, REVISION)
+        await hutch.finish()
+        assert hutch.seen.windows(1) == before
+
+    hutch.run(story)
+
+
+def test_its_pledge_finishes_nothing_of_an_epoch_with_the_same_number():
+    frames = np.setdiff1d(np.arange(48), [2])
+    theirs = tally_of([epoch(0, 0, 48)], None, frame_records(frames), outcome_records(frames[is_hit(frames)]))
+    ours = tally_of([replace(epoch(0, 0, 48), run=900)], None, frame_records(frames, 900, hit=False))
+    covered = ours.books[0].totals["covered"]
+    take(ours, pledge_due(theirs, Place(1, 48)).records())
+    assert (ours.books[0].slices["finished"][0], ours.books[0].totals["covered"]) == (0, covered)
+    assert not ours.unfolded()
+
+
+def test_its_outcomes_keep_no_ledger_from_publishing():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await run_epochs(hutch, 2, 2)
+        await hutch.log.save(of_version(1, np.flatnonzero(is_hit(np.arange(400)))))
+        await asyncio.sleep(1)
+        await lose_store_and_ledger(hutch)
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_outcomes_that_come_before_their_version_count_once_the_map_has_it():
+    hutch = Hutch(ledgers=1)
+
+    async def story():
+        await run_epochs(hutch, 2, 2)
+        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        hutch.indexing, hits = False, np.flatnonzero(is_hit(np.arange(hutch.epochs[0].end_frame)))
+        await hutch.log.save(of_version(1, hits))
+        await asyncio.sleep(1)
+        await hutch.store.commit({}, REVISION)
+        await hutch.until(lambda: hutch.seen.results[0].indexing.version == 1)
+        assert hutch.seen.results[0].remote.hits_refined == len(hits)
+
+    hutch.run(story)
