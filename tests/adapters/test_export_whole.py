@@ -19,7 +19,15 @@ from msgspec.structs import replace
 
 from beamloop.config.file import read_cluster, write_cluster
 from beamloop.control import keeping
-from beamloop.control.epoch_map import INHERITED, WATERMARK_KEY, epoch_key, geometry_writes, map_writes
+from beamloop.control.epoch_map import (
+    INHERITED,
+    PREFIX,
+    WATERMARK_KEY,
+    EpochMap,
+    epoch_key,
+    geometry_writes,
+    map_writes,
+)
 from beamloop.control.store.sqlite import SqliteFile
 from beamloop.deploy.waking import keepers_of, moved, reading_address
 from beamloop.ledger.published import decode_result, result_key
@@ -64,6 +72,13 @@ def with_store(folder, writes):
     with closing(SqliteFile(folder / "data/store0/control.sqlite")) as store:
         store.load()
         store.write(writes)
+
+
+def read_map(folder):
+    with closing(SqliteFile(folder / "data/store0/control.sqlite")) as store:
+        entries = store.load()
+    (known := EpochMap()).apply({key: it for key, it in entries.items() if key.startswith(PREFIX)}, None)
+    return known
 
 
 def hits(run, frames, shape=(128, 128)):
@@ -197,6 +212,36 @@ def test_a_folder_does_not_take_an_epoch_of_another_past_under_the_same_number(f
             file["entry_1/beamloop/run"][()] = 7
     with pytest.raises(AssertionError, match="another past"):
         run(folder, "export", *words)
+
+
+def test_a_folder_does_not_take_a_transition_of_another_past_under_the_same_number(folder):
+    run(folder, "export")
+    (folder / "export/transitions").mkdir(exist_ok=True)
+    shutil.copy(folder / "export/epoch_0002.cxi", path := folder / "export/transitions/transition_0001.cxi")
+    with h5py.File(path, "r+") as file:
+        file["entry_1/beamloop/run"][()] = 7
+    with pytest.raises(AssertionError, match="another past"):
+        run(folder, "export")
+
+
+def test_a_folder_does_not_take_a_run_that_a_restored_hutch_has_used_again(folder):
+    def take_run_2(n_frames):
+        known = read_map(folder)
+        last = replace(known.current, end_frame=known.final_end(known.current))
+        epochs = [last, Epoch(last.number + 1, "steady", 2, 0, None, last.setting)]
+        with_store(folder, map_writes(epochs, Watermark(2, n_frames, n_frames, 0.0, 10**6)))
+        with served(folder):
+            save(folder, hits(2, range(n_frames)))
+
+    run(folder, "export")
+    shutil.copytree(folder / "data", folder / "backup")
+    take_run_2(20)
+    run(folder, "export")
+    shutil.rmtree(folder / "data")
+    (folder / "backup").rename(folder / "data")
+    take_run_2(10)
+    with pytest.raises(AssertionError, match="run 2 of another past"):
+        run(folder, "export")
 
 
 def test_a_slow_task_does_not_replace_the_files_of_a_later_indexing_version(folder):

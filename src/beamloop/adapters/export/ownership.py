@@ -36,11 +36,22 @@ async def require_same_origin(folder: Path, experiment: str, source: Source) -> 
             )
 
 
+async def require_same_runs(folder: Path, epochs: Sequence[Epoch], source: Source) -> None:
+    """A hutch that nothing tells of its lost past uses that past's runs again. It never uses the ids of its batches."""
+    for run, exported in sorted(Receipts(folder).batches_by_run(epochs).items()):
+        if (stored := await source.batches_of(run)) and not stored & exported:
+            away = f", or bring back {' and '.join(sorted(source.silent))}" if source.silent else ""
+            raise InputError(
+                f"{folder} has run {run} of another past: the nodes hold other records under that number, and none "
+                f"of those that were exported. Choose another folder with --out{away}."
+            )
+
+
 def require_same_past(folder: Path, epochs: Sequence[Epoch]) -> None:
-    """After a backup is put back, the numbers of epochs are used again. Those of runs never are."""
+    """After a backup is put back, the numbers of epochs are used again, in other runs as a rule."""
     runs = {epoch.number: epoch.run for epoch in epochs}
-    for path in (*folder.glob("epoch_*"), *folder.glob(f"{TRANSITIONS}/epoch_*")):
-        match = re.fullmatch(r"epoch_(\d+)(_\d+)?\.(cxi|stream)", path.name)
+    for path in (*folder.glob("epoch_*"), *folder.glob(f"{TRANSITIONS}/transition_*")):
+        match = re.fullmatch(r"(?:epoch|transition)_(\d+)(_\d+)?\.(cxi|stream)", path.name)
         if match and (run := runs.get(int(match[1]))) is not None and run_held(path) not in (None, run):
             raise InputError(
                 f"{path} is of another past: its run is {run_held(path)}, and that epoch is now in run {run}. "

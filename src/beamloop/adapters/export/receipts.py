@@ -1,5 +1,7 @@
 """What an export's folder holds already, so that an export resumes and several can share the work."""
 
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
@@ -7,6 +9,7 @@ import msgspec
 
 from beamloop.adapters.export.folder import locked, put
 from beamloop.adapters.parts import NO_EPOCH, Part
+from beamloop.model.epochs import Epoch
 from beamloop.storage.batchset import BatchSet
 
 FOLDER = ".progress"
@@ -64,10 +67,15 @@ class Receipts:
 
     def streams(self) -> set[int]:
         """Those that the folder's files came from."""
-        found = set[int]()
-        for path in (self._folder / FOLDER).glob("*_*.json"):
-            with suppress(FileNotFoundError, msgspec.DecodeError):
-                found.update(msgspec.json.decode(path.read_bytes(), type=Receipt).basis.batches.bounds)
+        return {stream for _, it in self._all() for stream in it.basis.batches.bounds}
+
+    def batches_by_run(self, epochs: Sequence[Epoch]) -> dict[int, BatchSet]:
+        """Those that the folder's files came from. A receipt that names no run is taken to have its epoch's."""
+        runs, found = {f"{it.number:04d}": it.run for it in epochs}, defaultdict[int, BatchSet](BatchSet)
+        for stem, receipt in self._all():
+            run = runs.get(stem.partition("_")[0]) if receipt.basis.run is None else receipt.basis.run
+            if run is not None and receipt.frames:
+                found[run].update(receipt.basis.batches)
         return found
 
     def keep(self, part: Part, receipt: Receipt) -> None:
@@ -75,6 +83,11 @@ class Receipts:
 
     def withdraw(self, part: Part) -> None:
         self._path(part, "json").unlink(missing_ok=True)
+
+    def _all(self) -> Iterator[tuple[str, Receipt]]:
+        for path in (self._folder / FOLDER).glob("*_*.json"):
+            with suppress(FileNotFoundError, msgspec.DecodeError):
+                yield path.stem, msgspec.json.decode(path.read_bytes(), type=Receipt)
 
     def _path(self, part: Part, ending: str) -> Path:
         stem = f"{part.epoch.number:04d}_{part.number:03d}"

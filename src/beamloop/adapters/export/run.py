@@ -18,7 +18,12 @@ import msgspec
 from beamloop.adapters.export import receipts
 from beamloop.adapters.export.folder import locked, put, whole_file
 from beamloop.adapters.export.helpers import open_helpers
-from beamloop.adapters.export.ownership import claim_folder, require_same_origin, require_same_past
+from beamloop.adapters.export.ownership import (
+    claim_folder,
+    require_same_origin,
+    require_same_past,
+    require_same_runs,
+)
 from beamloop.adapters.export.part_export import PartExporter
 from beamloop.adapters.export.receipts import Receipt
 from beamloop.adapters.export.source import Source
@@ -71,6 +76,7 @@ async def export(
                 claim_folder(folder, snapshot.host.membership.experiment)
                 await require_same_origin(folder, snapshot.host.membership.experiment, source)
                 require_same_past(folder, epochs)
+                await require_same_runs(folder, epochs, source)
                 exporter = PartExporter(source, folder, pixels, stack.enter_context(open_helpers()), progress)
                 _write_tables(source, listed, folder)
                 done, failures = await _export_parts(exporter, parts, pixels, progress)

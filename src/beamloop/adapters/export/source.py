@@ -29,6 +29,7 @@ from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 from beamloop.storage.files import fetch_file
 from beamloop.storage.frame_range import RangeReader
+from beamloop.storage.protocol import AskRange
 
 _FETCHES_AHEAD = 16
 _TRIES_A_FETCH = 2
@@ -136,6 +137,9 @@ class Source:
             return {
                 stream for held in (await log.holdings()).values() if held for stream in held.batches.bounds
             }
+
+    async def batches_of(self, run: int) -> BatchSet:
+        return BatchSet.union((await self._ranges.locate(AskRange(run, 0, 0, run + 1))).values())
 
     async def locate(self, part: Part) -> dict[str, BatchSet]:
         if self.silent and self._host.now() > self._asked_all_at + _ASK_SILENT_EVERY_S:
