@@ -16,7 +16,7 @@ from beamloop.control.store import Store, open_store
 from beamloop.deploy.experiments import check_one_experiment, chosen_cluster
 from beamloop.deploy.layout import free_addresses
 from beamloop.deploy.members import present_members
-from beamloop.deploy.waking import keepers_of, lies_here, moved, reading_address, survey, woken
+from beamloop.deploy.waking import can_wake, keepers_of, moved, reading_address, survey, woken
 from beamloop.errors import Corrupt, InputError, Refused, Unreachable
 from beamloop.ledger.published import RESULTS_PREFIX, decode_result
 from beamloop.model.epochs import Epoch, Watermark
@@ -62,7 +62,7 @@ async def open_cluster(
         cluster, stopped = changed, [node for node in keepers_of(changed) if node not in running]
         as_served = moved(cluster, {node.name: reading_address(node) for node in stopped})
     served, _ = await survey(as_served, as_served.nodes("store"))
-    if not served and all(lies_here(cluster, node) for node in stopped):
+    if not served and all(can_wake(cluster, node) for node in stopped):
         cluster = moved(cluster, dict(zip((node.name for node in stopped), free_addresses(), strict=False)))
         async with woken(cluster, [node.name for node in stopped]):
             yield await _stored_snapshot(host_in(cluster, name), cluster)

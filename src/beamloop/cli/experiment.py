@@ -65,13 +65,19 @@ def serve(name: str, cluster_file: ClusterFile = _USUAL) -> None:
 
     from beamloop.deploy.experiments import chosen_cluster
     from beamloop.deploy.process import run_process
-    from beamloop.deploy.waking import keepers_of, lies_here, moved, reading_address, survey, woken
+    from beamloop.deploy.waking import can_wake, keepers_of, lies_here, moved, reading_address, survey, woken
     from beamloop.errors import InputError
 
     cluster = chosen_cluster(cluster_file, name)
     keepers = keepers_of(cluster)
-    if not (here := [node for node in keepers if lies_here(cluster, node)]):
-        raise InputError(f"This machine has no records of {name} in {cluster.experiment_folder}.")
+    here = [node for node in keepers if can_wake(cluster, node)]
+    if not any(lies_here(cluster, node) for node in here):
+        as_served = moved(cluster, {node.name: reading_address(node) for node in keepers})
+        if not here or not asyncio.run(survey(as_served, keepers_of(as_served)))[0]:
+            lost_store = " If the store's disk was replaced, serve the other machines first." * bool(here)
+            raise InputError(
+                f"This machine has no records of {name} in {cluster.experiment_folder}.{lost_store}"
+            )
 
     async def keep_serving() -> None:
         running, _ = await survey(cluster, keepers)

@@ -29,9 +29,17 @@ def keepers_of(cluster: Cluster) -> list[Node]:
 
 
 def lies_here(cluster: Cluster, node: Node) -> bool:
+    return folder_of(cluster, node.name).is_dir() and _runs_here(node)
+
+
+def can_wake(cluster: Cluster, node: Node) -> bool:
+    """The only store node is woken even if its disk was replaced. It is empty then, and the witness has the epochs."""
+    return lies_here(cluster, node) or (cluster.nodes("store") == [node] and _runs_here(node))
+
+
+def _runs_here(node: Node) -> bool:
     """`machine` may be only a label for `up --machine`, but a node always runs where its address is."""
-    names = machine_of(node), split_address(node.address)[0]
-    return folder_of(cluster, node.name).is_dir() and any(map(is_here, names))
+    return any(map(is_here, (machine_of(node), split_address(node.address)[0])))
 
 
 def reading_address(node: Node) -> str:
