@@ -57,7 +57,7 @@ def test_an_epoch_that_lacks_frames_is_final_only_by_a_pledge_and_a_whole_one_ne
     assert [book.final for book in tally.books] == [True, False]
     assert pledge_due(tally, Place(1, 48)) is None
     pledge = pledge_due(tally, Place(1, 100))
-    assert pledge == Pledge(Place(1, 100), [(1, 0, 1)], starts={1: Place(1, 0)})
+    assert pledge == Pledge(Place(1, 100), [(1, 0, 1)], starts={1: Place(1, 48)})
     take(tally, pledge.records())
     tally.expire(tally.expired)
     assert (tally.books[1].final, tally.books[1].missing) == (True, 1)

@@ -48,6 +48,8 @@ def test_the_ledger_and_the_recount_agree_in_any_order_and_coverage_never_falls(
         else:
             tally.take(BatchId(7, sequence), BATCHES[step])
             recount.add(BatchId(7, sequence), BATCHES[step])
+        for batch in tally.take_reached():  # As the ledger reads them again.
+            tally.take(batch, BATCHES[order[batch.sequence]])
         tally.fold()
         totals = tally.books[0].totals
         assert totals["covered"] >= covered
