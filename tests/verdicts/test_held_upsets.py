@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 import pytest
+from scipy.signal import lfilter
 
 from beamloop.refine.review import Review
 from tests.refine.books import GRID, Hand
@@ -51,19 +52,41 @@ def called_moves(upset, hold_s, stay_s, calm=CALM, moves=8, seed=0):
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="Reversals of the resolution are not scored.")
-def test_an_upset_of_the_resolution_is_called_only_at_the_first_move():
-    assert called_moves(Look(resolution_a=3.42), 4, 12) in ([], [1])
+@pytest.mark.parametrize(("hold_s", "stay_s"), [(4, 12), (8, 16)])
+def test_an_upset_of_the_resolution_is_called_only_at_the_first_move(hold_s, stay_s):
+    assert called_moves(Look(resolution_a=3.42), hold_s, stay_s) in ([], [1])
 
 
-@pytest.mark.xfail(strict=True, reason="Jumps that are large enough to be called are too small to be scored.")
 def test_a_small_upset_of_the_indexing_rate_is_called_only_at_the_first_move():
     assert called_moves(Look(index_rate=0.63), 4, 12) in ([], [1])
 
 
-@pytest.mark.xfail(strict=True, reason="The settled level is read while the upset still holds.")
 def test_an_upset_of_nine_seconds_is_called_only_at_the_first_move():
     assert called_moves(Look(hit_rate=0.02), 9, 18) in ([], [1])
+
+
+@pytest.mark.parametrize(
+    ("changed", "hold_s", "most_s"),
+    [(Look(resolution_a=3.42), 4, 7), (Look(index_rate=0.5), 4, 7), (Look(hit_rate=0.02), 9, 13)],
+)
+def test_a_change_that_lasts_is_still_called_after_such_an_upset(changed, hold_s, most_s):
+    review = Review(GRID)
+    first_call_s(review, 0, CALM, 0, 12)
+    first_call_s(review, 1, changed, hold_s, 15)
+    assert hold_s < first_call_s(review, 2, changed, 0, 15, changed) <= most_s
+
+
+def test_crystals_that_only_wander_make_nobody_wait():
+    review, random, memory = Review(GRID), np.random.default_rng(0), np.exp(-GRID.slice_s / 0.8)
+    for number in range(30):
+        swings = lfilter([np.sqrt(1 - memory**2)], [1, -memory], random.normal(size=(2, 300)))[:, 60:]
+        hand, is_hit = Hand(review, number, number * 10_000_000), random.random(240 * GRID.slice_frames) < 0.1
+        indexing, sharpness = np.repeat(swings, GRID.slice_frames, axis=1)[:, is_hit]
+        hits = hand.capture(is_hit)
+        limits_a = 3 * np.exp(0.015 * sharpness + 0.1 * random.normal(size=len(hits)))
+        hand.answer(hits, random.random(len(hits)) < 0.6 * np.exp(0.1 * indexing), limits_a)
+        hand.report()
+        assert not review.evidence(number).lessons.reversals.is_wary
 
 
 @pytest.mark.xfail(

@@ -6,7 +6,7 @@ any ledger that holds the same records agrees.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, Literal, NamedTuple, TypeVar
 
@@ -21,7 +21,7 @@ from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.moves import Memory, priors, remember
 from beamloop.verdicts.rates import hit_counts
 from beamloop.verdicts.ratios import STANDARDS, ratios_between
-from beamloop.verdicts.reversals import WATCHED_S, Reversals
+from beamloop.verdicts.reversals import SETTLED_S, WATCHED_S, Reversals, turn_of
 from beamloop.verdicts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.study import Levels, Noise, Stretch
 from beamloop.verdicts.upset import SETTLING_S, shapes
@@ -131,12 +131,18 @@ def weigh(
     bounds = [0, *sorted(places), size]
     found = _measure_steps(whole, bounds, {step.place: step for step in steps}, newest, profile)
     start = whole.between(0, bounds[1]).at_start(oldest, may_grow=not found)
-    last, settled = whole.between(bounds[-2], size).at_end(newest), Levels()
+    last = whole.between(bounds[-2], size).at_end(newest)
     step_s = (bounds[1] - first) * slice_s if places else math.inf
-    if earlier.reversals.is_wary or earlier.reversals.jumps_to(start):
-        watched = min(end, first + math.ceil(WATCHED_S / slice_s))
-        settled = whole.between((first + 3 * watched) // 4, watched).at_end(oldest)
-    reversals = earlier.reversals.after(start, settled, last, step_s if step_s < WATCHED_S else 0.0)
+    reversals, settled = _watch(
+        whole,
+        range(first, end),
+        bounds[1:-1],
+        oldest,
+        lambda part: part.learn(before, profile, [])[0],
+        start,
+        last,
+        earlier.reversals,
+    )
     if earlier.reversals.is_wary:
         start = _reaching_to(start, settled)
     elif step_s < SETTLING_S:
@@ -153,6 +159,38 @@ def weigh(
     )
     start = replace(start, ends_at_step=bool(found))
     return Evidence(lessons, mean, start, last, (*found[:1], *found[1:][1 - KEPT_STEPS :]))
+
+
+def _watch(
+    whole: Stretch,
+    data: range,
+    steps: list[int],
+    noise: Noise,
+    learn: Callable[[Stretch], Noise],
+    start: Levels,
+    last: Levels,
+    earlier: Reversals,
+) -> tuple[Reversals, Levels]:
+    """Scores the move's jumps. Also returns the level that the epoch has settled at, if anything needs it."""
+    first, settling = data.start, math.ceil(SETTLED_S / whole.slice_s)
+    watched = min(data.stop, first + math.ceil(WATCHED_S / whole.slice_s))
+    held, settled = dict(start.estimates), Levels()
+    ends = dict.fromkeys(held, steps[0]) if steps and steps[0] < watched else {}
+    for metric, series in whole.crystal_series().items():
+        # Where no step cuts the epoch, its start is blurred with what came after the turn.
+        turn = turn_of(series, watched + settling)
+        if first < turn < ends.get(metric, watched):
+            part = whole.between(first, turn)
+            before = part.at_start(learn(part), may_grow=False).estimates
+            if metric in before:
+                held[metric], ends[metric] = before[metric], turn
+    jumps = earlier.jumps_to(held)
+    if earlier.is_wary or jumps:
+        back = max((ends.get(metric, first) for metric in jumps), default=first)
+        low, high = max((first + 3 * watched) // 4, back), min(max(watched, back + settling), data.stop)
+        settled = whole.between(low, high).at_end(noise)
+    steps_s = {metric: (place - first) * whole.slice_s for metric, place in ends.items()}
+    return earlier.after(held, settled, last, steps_s), settled
 
 
 def _reaching_to(levels: Levels, other: Levels) -> Levels:

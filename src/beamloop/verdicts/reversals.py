@@ -6,13 +6,22 @@ a verdict waits, and must also hold on the level that the move's epoch has settl
 """
 
 import math
+from collections.abc import Mapping
 from typing import NamedTuple
 
+import numpy as np
+
+from beamloop.verdicts.estimate import Estimate
 from beamloop.verdicts.study import Levels
 from beamloop.verdicts.upset import SETTLING_S, UNSETTLED_S
+from beamloop.verdicts.wander import Series
 
 WATCHED_S = 10.0  # What happens later than this after a move is the jet's own doing.
-LEAST_JUMP, LEAST_DEVIATIONS = 0.3, 3.0  # On the log scale, and in errors of counting.
+SETTLED_S = 2.5  # The level that an epoch has settled at rests on this much of it, once it is long enough.
+# On the log scale. The crystals are steadier than the jet, so smaller jumps of theirs are called, and must be scored.
+UNITS = {"hit_rate": 1.0, "index_rate": 0.25, "resolution": 0.1}
+LEAST_JUMP, LEAST_DEVIATIONS = 0.3, 3.0  # In those units, and in errors of counting.
+TURN_DEVIATIONS = 5.0  # In errors of counting.
 # How far a metric may go by itself while it is watched: the variance on the real jet that drifted most. A step that
 # leads most of the way back is far rarer than that, so one is enough.
 DRIFT_VARIANCE, STEP_BACK_VARIANCE = 0.1, 0.01
@@ -38,31 +47,49 @@ class Reversals(NamedTuple):
         """How long the next epoch must last to say anything of its level. A step takes a moment to show."""
         return max(SETTLING_S, LONGER_HOLD * self.held_s) + 0.5 if self.is_wary else UNSETTLED_S
 
-    def jumps_to(self, start: Levels) -> dict[str, float]:
+    def jumps_to(self, start: Mapping[str, Estimate]) -> dict[str, float]:
         """Those that are large enough to be called."""
         jumps = {}
         for metric, before in self.log_rates:
-            if now := start.estimates.get(metric):
+            if now := start.get(metric):
                 jump = now.log_value - before
-                counting = (now.below if jump > 0 else now.above).variance
-                if abs(jump) > max(LEAST_JUMP, LEAST_DEVIATIONS * math.sqrt(counting)):
+                variance = (now.below if jump > 0 else now.above).variance
+                if metric != "hit_rate":  # Wander alone makes jumps this small, at both sides of the move.
+                    variance += 2 * now.errors.variance
+                if abs(jump) > max(LEAST_JUMP * UNITS[metric], LEAST_DEVIATIONS * math.sqrt(variance)):
                     jumps[metric] = jump
         return jumps
 
-    def after(self, start: Levels, settled: Levels, end: Levels, step_s: float) -> "Reversals":
-        """With one more epoch. `step_s` is the time of its first step while it was watched, or 0."""
+    def after(
+        self, start: Mapping[str, Estimate], settled: Levels, end: Levels, steps_s: Mapping[str, float]
+    ) -> "Reversals":
+        """With one more epoch. `steps_s` has the metrics that stepped or turned while it was watched."""
         score, variance = FADING * self.score, FADING**2 * self.variance
         held_s = self.held_s if self.is_wary else 0.0
         for metric, jump in self.jumps_to(start).items():
             if later := settled.estimates.get(metric):
                 # A jump to no hits at all has no size, and nothing is more than wholly reversed.
-                share = (start.estimates[metric].log_value - later.log_value) / jump
+                share = (start[metric].log_value - later.log_value) / jump
                 share, noise = min(max(share, -1.0), 1.0), DRIFT_VARIANCE
-                if step_s and share > 2 / 3:
-                    noise, held_s = STEP_BACK_VARIANCE, max(held_s, step_s)
-                weight = min(jump**2, 1.0) / (noise + later.variance)
+                if metric in steps_s and share > 2 / 3:
+                    noise, held_s = STEP_BACK_VARIANCE, max(held_s, steps_s[metric])
+                unit = UNITS[metric]
+                weight = min(jump**2, unit**2) / (noise * unit**2 + later.variance)
                 score, variance = score + share * weight, variance + weight
-        rates = tuple(
-            (it, end.estimates[it].log_value) for it in ("hit_rate", "index_rate") if it in end.estimates
-        )
+        rates = tuple((it, end.estimates[it].log_value) for it in UNITS if it in end.estimates)
         return Reversals(score, variance, held_s, rates)
+
+
+def turn_of(series: Series, end: int) -> int:
+    """The place that best cuts the first `end` slices into two levels, or 0 if counting explains their difference.
+
+    Unlike a step, a *turn* may be small or gradual. It only tells how long a jump held, and does not cut the epoch.
+    """
+    values, noise = series
+    weights = 1 / noise[:end]
+    if np.count_nonzero(weights) < 2:
+        return 0
+    total, before = weights.sum(), weights.cumsum()[:-1]
+    excess = (weights * (values[:end] - np.average(values[:end], weights=weights))).cumsum()[:-1]
+    deviations = np.abs(excess) / np.sqrt(np.maximum(before * (1 - before / total), 1e-9 * total))
+    return int(deviations.argmax()) + 1 if deviations.max() > TURN_DEVIATIONS else 0

@@ -126,6 +126,17 @@ class Stretch:
             Learned(CRYSTALS, priors[2].after(resolution), resolution, RESOLUTION_WANDER),
         ), steps
 
+    def crystal_series(self) -> dict[str, Series]:
+        """The indexing rate and the resolution, slice by slice, each on a scale of its own."""
+        outcomes = self._outcomes
+        indexed, answered, dispersion = outcomes.index_counts()
+        variance = dispersion * outcomes.rate_guess * (1 - outcomes.rate_guess)
+        noise = np.divide(variance, answered, out=np.full(len(answered), np.inf), where=answered > 0)
+        return {
+            "index_rate": Series(indexed / np.maximum(answered, 1), noise),
+            "resolution": outcomes.resolution_series(),
+        }
+
     def mean(self, noise: Noise) -> Levels:
         return self._levels(noise, _Mean(self))
 
