@@ -97,3 +97,10 @@ def test_the_first_upset_that_holds_for_under_two_seconds_gets_no_verdict():
         review, calm = Review(GRID), Look(hit_rate=0.2)
         first_call_s(review, 0, calm, 0, 15, calm, seed)
         assert first_call_s(review, 1, Look(hit_rate=0.1), 1.8, 3, calm, seed, every_s=0.1) == np.inf
+
+
+@pytest.mark.xfail(
+    strict=True, reason="On a steady jet, smaller jumps of the hit rate are called than are scored."
+)
+def test_a_small_upset_of_a_steady_jet_is_called_only_at_the_first_move():
+    assert called_moves(Look(hit_rate=0.156), 6, 12, Look(hit_rate=0.2), moves=3) in ([], [1])
