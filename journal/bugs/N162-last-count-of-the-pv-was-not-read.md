@@ -8,3 +8,6 @@
   so its run ends with a transition that takes the rest.
 - **Test:** `tests/control/test_counting_left_to_the_pv.py`.
 - **Cost:** That transition has no `fraction`.
+
+A model that reviewed this fix showed that a 0 which was first read after the PV's reset passed for the last count: 149 of 300 frames were counted after a
+change of agent. A 0 is now never a last count, so an empty series ends in a transition. The test is `test_a_pv_that_was_reset_before_it_was_read_does_not_make_a_series_empty`.

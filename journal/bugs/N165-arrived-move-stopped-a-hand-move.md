@@ -3,7 +3,8 @@
 - **Found by** a model that tested the clients on real processes, and had not written the code.
 - **How it showed:** A transition stayed open, for a lag or a silent counter. After `move_timeout_s`, the first move by hand was stopped.
 - **Cause:** A command counted as overdue whenever anything moved during its transition.
-- **Fix:** Once the knobs have settled after a command, its time limit no longer applies.
+- **Fix:** Once the knobs have settled at a command's targets, or after a stop, its time limit no longer applies.
 - **Test:** `test_a_command_that_is_over_does_not_time_out_on_a_later_move_by_hand` in `tests/control/test_late_moves.py`.
-- **Cost:** A motor that pauses for over 0.25 s short of its target is no longer timed during a lag, as it never was without one.
-  The fact is not stored. A successor that never sees the knobs at rest times the command anew.
+- **Cost:** The fact is not stored. A successor that never sees the knobs at rest times the command anew.
+- **Failed first:** Any settled rest ended the limit. A model that reviewed this showed a motor that started late and jammed, and was never stopped.
+  `test_a_move_that_starts_late_and_jams_is_stopped_at_its_time_limit` guards that. So after a move that stalled short, a move by hand during its lag can still be stopped.

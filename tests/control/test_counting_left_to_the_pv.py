@@ -118,3 +118,11 @@ def test_a_series_that_stopped_before_the_pv_was_read_is_counted_without_ended()
 @pytest.mark.xfail(strict=True, reason="The same readings come from a series that took 30 frames.")
 def test_a_series_that_ended_without_a_reset_of_the_pv_is_empty():
     assert readings(lambda t: (30, (Series("a", 0, 0, ended=True),)), 4)[-1][-1].captured == 0
+
+
+def test_a_pv_that_was_reset_before_it_was_read_does_not_make_a_series_empty():
+    count, first = ImageCount(lag_s=0.1, rate_hz=100), Series("a", 0, 0, run=1, ended=True)
+    for now in (0.0, 0.2, 0.4):
+        assert not count.join(0, (first,), Span(now, now))[0].ended
+    earlier, _ = count.join(0, (first, Series("b", 0, 0)), Span(0.5, 0.5))
+    assert (earlier.ended, earlier.may_grow) == (False, True)

@@ -138,3 +138,21 @@ def test_a_move_that_lay_in_a_paused_api_is_not_made_after_a_stop():
         assert (await bench.steering.submit(delayed, "tester")).status == "rejected"
 
     bench.run(story)
+
+
+def test_a_move_that_starts_late_and_jams_is_stopped_at_its_time_limit():
+    bench = Bench(move_timeout_s=4.0, more_knobs={"dilution": KnobConfig((0.1, 64.0), lag_s=2.0)})
+    bench.check = lambda: None  # The truth knows only motions that begin with their order.
+    instrument = bench.instrument
+
+    def move_late(command, targets):
+        instrument.actuations.append((command, targets))
+        asyncio.get_running_loop().call_later(0.6, instrument.turn, "dilution", targets["dilution"])
+
+    async def story():
+        instrument.move, instrument.move_s = move_late, 1000.0
+        await bench.send(set={"dilution": 50.0})
+        await asyncio.sleep(6)
+        assert [targets for _, targets in instrument.actuations] == [{"dilution": 50.0}, {}]
+
+    bench.run(story)

@@ -181,7 +181,9 @@ class Sequencer:
         outdated = span.sent < self._trusted_from and (move or as_before)
         trusted = not outdated and not (move and move.state == "accepted")
         self._rests.see(reading, lags_end, move.targets if move else {}, span.received, trusted=trusted)
-        if move and (rest := self._rests.current) and self._rests.settled(rest, move.targets, span):
+        rest = self._rests.current
+        there = move and not differing(self._config, move.targets, reading.values)
+        if move and there and rest and self._rests.settled(rest, move.targets, span):
             self._settled_order = self.head.order
         self._cross(span)
 

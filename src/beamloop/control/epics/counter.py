@@ -105,7 +105,8 @@ class ImageCount:
         watched.last, watched.last_at = images, span.sent
         if watched.tied or (_is_uncounted(series) and watched.started and not watched.fell):
             watched.believed = max(watched.believed, images)
-            watched.final = span.sent >= watched.ended_at + self._lag_s
+            # A 0 may be a reset that came after frames which nobody saw counted.
+            watched.final = images > 0 and span.sent >= watched.ended_at + self._lag_s
         if watched.fell or (watched.ahead and _as_count(images, series) >= watched.ahead[0]):
             watched.ahead = None
         elif running and watched.ahead is None:
