@@ -89,7 +89,7 @@ def _merged(
     kept = sums[sums[:, 1] > _NEGLIGIBLE]
     offsets = kept[:, 2] / kept[:, 1]
     spreads = np.maximum(kept[:, 3] / kept[:, 1] - offsets**2, 0.0)
-    return _short(kept[:, 0]), _short(kept[:, 1]), _short(middle + offsets), _short(spreads)
+    return _short(kept[:, 0].copy()), _short(kept[:, 1].copy()), _short(middle + offsets), _short(spreads)
 
 
 @kernel(nogil=False)
