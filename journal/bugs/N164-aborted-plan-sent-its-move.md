@@ -6,4 +6,6 @@
 - **Fix:** A stop that finds a move being sent tells the client at once, which from then on sends only the withdrawal.
   It still waits for the lock afterwards, and stops a move that had got through.
 - **Test:** `test_a_plan_that_is_stopped_during_an_outage_moves_nothing_after_it` in `tests/api/test_client_steering.py`.
-- **Cost:** Such an abort may log two stops.
+- **Cost:** None.
+- **Failed first:** The client was told by a whole stop. A model that reviewed this showed that it halted a colleague's move when the plan's own was rejected.
+  The test is `test_a_move_that_is_rejected_after_an_abort_stops_nobody_elses`, in `tests/api/test_scan_moves.py`.

@@ -27,6 +27,9 @@ class SlowClient:
     def follow(self, timeout_s):
         yield "a steady epoch"
 
+    def withdraw_undecided(self):
+        """Its commands are decided at once."""
+
     def steer(self, targets=None, stop=False, timeout_s=10):
         self.sent.append("stop" if stop else targets)
         if stop:
@@ -117,3 +120,23 @@ def test_a_long_move_is_waited_for_or_else_stopped(verdicts, trouble):
     status = verdicts.knobs["a"].set(1)
     assert drain(verdicts) == [{"a": 1}, *["stop"] * bool(trouble)]
     assert status.success == (not trouble)
+
+
+def test_a_move_that_is_rejected_after_an_abort_stops_nobody_elses(verdicts):
+    client, sending, aborted = verdicts.client, threading.Event(), threading.Event()
+    steer = client.steer
+
+    def slowly_rejected(targets=None, **options):
+        reply = steer(targets, **options)
+        if targets:
+            sending.set()
+            aborted.wait(10)
+            return Reply("rejected", reply.id, reason="Another move is under way.")
+        aborted.set()
+        return reply
+
+    client.steer, client.withdraw_undecided = slowly_rejected, aborted.set
+    verdicts.knobs["a"].set(1)
+    assert sending.wait(10)
+    verdicts.knobs["a"].stop()
+    assert drain(verdicts) == [{"a": 1}]

@@ -160,6 +160,10 @@ class Client:
         }
         return self._sender.send(fields, epoch, id, timeout_s)
 
+    def withdraw_undecided(self) -> None:
+        """Commands that other threads are still sending are from now on only withdrawn. It stops no motor."""
+        self._sender.stops += 1
+
     def reindex(
         self,
         *,

@@ -59,7 +59,7 @@ class Moves:
         """The motors are stopped only if one of the halted moves is under way."""
         halted = self._halt(knob, excused=excused)
         if any(move.sending for move in halted):
-            self._client.steer(stop=True, timeout_s=0)  # From now on, the client sends only its withdrawal.
+            self._client.withdraw_undecided()
         with self._sending:
             if any(move.sent for move in halted):
                 reply = self._client.steer(stop=True)
