@@ -105,3 +105,19 @@ def test_an_experiment_that_was_deleted_on_one_machine_does_not_come_back(tmp_pa
         await repaired(site, names)
 
     site.world.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the giver and the taker record it.")
+def test_the_hutch_knows_the_archive_node_that_repair_has_given_an_earlier_experiment(tmp_path, monkeypatch):
+    site = SecondBeamTime(tmp_path, monkeypatch)
+
+    async def story():
+        await site.start()
+        await site.add("archive2")
+        site.world.kill("archive0")
+        await site.retire("archive0", dead=True)
+        await repaired(site, ["archive1", "archive2"])
+        await asyncio.sleep(20)
+
+    site.world.run(story())
+    assert "archive2" in site.nodes_of_the_first("edge0", "archive")
