@@ -402,3 +402,27 @@ def test_rows_whose_first_images_are_a_little_slower_stay_punctual(rate_hz, firs
             origin = stream.origin if time_s else stream.begin(time_s, None, now)
             stream.note(origin, time_s, now)
     assert origin.taken_after(0.0) == pytest.approx(began, abs=0.02)
+
+
+def believed_of_a_wandering_backlog(seed):
+    """How many images are dated late, of rows of 2 s on a link that stalls once and then barely keeps up."""
+    random, stream, free, until, believed = Random(seed), Lateness(), 0, 0, 0
+    for row, number in ((row, number) for row in range(11) for number in range(100)):
+        taken = row * 2.01 + (time_s := number / 50)
+        free = max(free, 4) if taken > 3 else free
+        if free >= until:
+            pace, until = 0.9 * (1 + random.uniform(-0.4, 0.4)), free + 1.5
+        free = max(free, taken) + 1 / (50 * (pace if taken > 3 else 10))
+        now = free + random.uniform(0, 0.002)
+        origin = stream.origin if number else stream.begin(time_s, None, now)
+        stream.note(origin, time_s, now)
+        believed += origin.taken_after(time_s) > taken + 0.3
+    return believed
+
+
+BY_CHANCE = pytest.mark.xfail(strict=True, reason="This link keeps the pace for long enough by chance.")
+
+
+@pytest.mark.parametrize("seed", [2, 10, pytest.param(124, marks=BY_CHANCE)])
+def test_a_backlog_that_wanders_over_short_rows_does_not_pass_for_punctual(seed):
+    assert believed_of_a_wandering_backlog(seed) == 0

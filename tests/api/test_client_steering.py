@@ -489,3 +489,23 @@ def test_a_knob_without_finite_limits_can_be_moved_from_the_terminal(endless_jet
     code, text = run("steer", "jet_um=5000")
     assert code == 0, text
     assert hutch.instrument.orders == [{"jet_um": 5000}]
+
+
+def test_a_plan_that_is_stopped_withdraws_a_move_whose_request_hangs(hutch, ana, monkeypatch):
+    knob, request = Verdicts(ana).knobs["jet_um"], Transport.request
+    hanging, withdrawn = threading.Event(), threading.Event()
+
+    def hang_until_withdrawn(self, path, body=None, **options):
+        if b'"set"' in (body or b""):
+            hanging.set()
+            withdrawn.wait(5)
+        answer = request(self, path, body, **options)
+        if b'"withdraw":true' in (body or b""):
+            withdrawn.set()
+        return answer
+
+    monkeypatch.setattr(Transport, "request", hang_until_withdrawn)
+    status = knob.set(100)
+    assert hanging.wait(60)
+    knob.stop(success=False)
+    assert status.exception(60) and hutch.instrument.orders == []

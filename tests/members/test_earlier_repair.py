@@ -121,3 +121,17 @@ def test_the_hutch_knows_the_archive_node_that_repair_has_given_an_earlier_exper
 
     site.world.run(story())
     assert "archive2" in site.nodes_of_the_first("edge0", "archive")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Repair gives the copies to any partner.")
+def test_a_replaced_disk_gets_a_folder_of_the_earlier_experiment(tmp_path, monkeypatch):
+    site, names = SecondBeamTime(tmp_path, monkeypatch, edges=6), [f"edge{n}" for n in range(6)]
+
+    async def story():
+        await site.start()
+        for name in names:
+            await replace_disk(site, name)
+            await repaired(site, names)
+            assert site.folder(name).exists()
+
+    site.world.run(story())

@@ -162,7 +162,7 @@ class Client:
 
     def withdraw_undecided(self) -> None:
         """Commands that other threads are still sending are from now on only withdrawn. It stops no motor."""
-        self._sender.stops += 1
+        self._sender.withdraw_undecided()
 
     def reindex(
         self,

@@ -127,6 +127,13 @@ class CommandSender:
         is_last_stop = errand is not None and errand.command.stop and errand.command.id == reply.id
         return is_last_stop or reply.id in self._sent_anew
 
+    def withdraw_undecided(self) -> None:
+        """Each withdrawal is tried once. Whoever is still sending the command goes on with it."""
+        self.stops += 1
+        for earlier, _ in list(self._undecided.values()):
+            if not earlier.stop:
+                self._post(_withdrawal(earlier), 0.0)
+
     def pursue_stop(self) -> None:
         """Go on with the last command, if that is a stop whose sender has given up waiting."""
         if self._stop_unheard and (errand := self._errand) and errand.command.stop:

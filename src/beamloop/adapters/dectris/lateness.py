@@ -30,6 +30,7 @@ _CLOCK_DRIFT = 2e-4  # The most that the detector's clock is taken to differ in 
 _PACE_WINDOW_S, _WARY_PACE_WINDOW_S = 0.8, 3.0  # The second after a backlog, which may be draining slowly.
 _JITTER_S = 0.015  # Of the promptest image of a quarter of the window. A shorter span gets less.
 _SURPRISE_S = 0.04  # An image that is this much prompter than was believed possible refutes the belief.
+_SLOW_START_S = 0.15
 _RECENT_S = 0.05
 _LEAST_SPAN_S = 0.05  # Images that were taken within less look the same however they come.
 _MOST_OWED_S, _FORGIVEN_S = 15.0, 1.0  # The second covers a backlog that was read at once.
@@ -81,17 +82,24 @@ class _Pace:
     def __init__(self) -> None:
         self.owed_s = 0.0
         self._held_s = 0.0  # At a new level. It is owed only because that level may yet be left.
+        self._lowest_s = self._highest_s = 0.0  # Of the offsets of this series.
         self.begin(0.0, 0.0, 0.0)
 
     def begin(self, offset_s: float, break_s: float, now: float) -> None:
-        """A level that has lasted to the end of its series was kept, so that time pays instead of being owed."""
-        self.owed_s = max(self.owed_s - 2 * self._held_s - break_s, 0.0)
+        """A level that has lasted to the end of its series was kept, so that time pays instead of being owed.
+
+        That is only so after a slow start. Offsets that range more widely are those of a backlog.
+        """
+        kept_s = 2 * self._held_s if self._highest_s - self._lowest_s < _SLOW_START_S else 0.0
+        self.owed_s = max(self.owed_s - kept_s - break_s, 0.0)
+        self._lowest_s = self._highest_s = offset_s
         self._paid_s = self._held_s = 0.0  # The first, at the present level.
         self._level_s, self._noted_at, self._reached_at, self._moved_at = offset_s, now, now, -math.inf
 
     def note(self, offset_s: float, now: float) -> None:
         step_s, self._noted_at = now - self._noted_at, now
         above_s = offset_s - self._level_s
+        self._lowest_s, self._highest_s = min(self._lowest_s, offset_s), max(self._highest_s, offset_s)
         self._level_s += math.copysign(_CLOCK_DRIFT * step_s, above_s)
         if abs(above_s) <= _JITTER_S:
             self._reached_at = now
