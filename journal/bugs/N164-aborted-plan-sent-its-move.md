@@ -10,3 +10,4 @@
 - **Failed first:** The client was told by a whole stop. A model that reviewed this showed that it halted a colleague's move when the plan's own was rejected.
   The test is `test_a_move_that_is_rejected_after_an_abort_stops_nobody_elses`, in `tests/api/test_scan_moves.py`.
   The next try only marked the move as withdrawn, which missed a request that hung. The withdrawal is now sent at once.
+  A third model showed that a move which had got through ran on while its answer hung. If the withdrawal says that it was accepted, the stop follows at once.

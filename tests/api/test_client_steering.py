@@ -509,3 +509,23 @@ def test_a_plan_that_is_stopped_withdraws_a_move_whose_request_hangs(hutch, ana,
     assert hanging.wait(60)
     knob.stop(success=False)
     assert status.exception(60) and hutch.instrument.orders == []
+
+
+def test_a_plan_that_is_stopped_halts_a_move_whose_answer_hangs(hutch, ana, monkeypatch):
+    knob, request = Verdicts(ana).knobs["jet_um"], Transport.request
+    hanging, stopping, in_time = threading.Event(), threading.Event(), []
+
+    def hang_until_stopped(self, path, body=None, **options):
+        if b'"stop":true' in (body or b""):
+            stopping.set()
+        answer = request(self, path, body, **options)
+        if b'"set"' in (body or b""):
+            hanging.set()
+            in_time.append(stopping.wait(5))
+        return answer
+
+    monkeypatch.setattr(Transport, "request", hang_until_stopped)
+    status = knob.set(100)
+    assert hanging.wait(60)
+    knob.stop(success=False)
+    assert status.exception(60) and in_time == [True]

@@ -160,9 +160,9 @@ class Client:
         }
         return self._sender.send(fields, epoch, id, timeout_s)
 
-    def withdraw_undecided(self) -> None:
-        """Commands that other threads are still sending are from now on only withdrawn. It stops no motor."""
-        self._sender.withdraw_undecided()
+    def withdraw_undecided(self) -> bool:
+        """Withdraw what other threads are still sending, and stop nothing. True if one had been accepted."""
+        return any(reply.status == "accepted" for reply in self._sender.withdraw_undecided())
 
     def reindex(
         self,

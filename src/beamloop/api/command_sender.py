@@ -127,12 +127,11 @@ class CommandSender:
         is_last_stop = errand is not None and errand.command.stop and errand.command.id == reply.id
         return is_last_stop or reply.id in self._sent_anew
 
-    def withdraw_undecided(self) -> None:
+    def withdraw_undecided(self) -> list[Reply]:
         """Each withdrawal is tried once. Whoever is still sending the command goes on with it."""
         self.stops += 1
-        for earlier, _ in list(self._undecided.values()):
-            if not earlier.stop:
-                self._post(_withdrawal(earlier), 0.0)
+        commands = [it.command for it in list(self._undecided.values())]
+        return [self._post(_withdrawal(it), 0.0) for it in commands if not it.stop]
 
     def pursue_stop(self) -> None:
         """Go on with the last command, if that is a stop whose sender has given up waiting."""

@@ -5,7 +5,7 @@ behind it: the next one would otherwise be sent before its own device is told to
 """
 
 import threading
-from contextlib import closing
+from contextlib import closing, nullcontext
 from dataclasses import dataclass
 
 from beamloop.api.client import Client
@@ -58,10 +58,10 @@ class Moves:
     def stop(self, knob: str, *, excused: bool) -> None:
         """The motors are stopped only if one of the halted moves is under way."""
         halted = self._halt(knob, excused=excused)
-        if any(move.sending for move in halted):
-            self._client.withdraw_undecided()
-        with self._sending:
-            if any(move.sent for move in halted):
+        # The withdrawal may show that a move has got through, long before its own request is answered.
+        under_way = any(move.sending for move in halted) and self._client.withdraw_undecided()
+        with nullcontext() if under_way else self._sending:
+            if under_way or any(move.sent for move in halted):
                 reply = self._client.steer(stop=True)
                 if reply.status == "unknown":
                     raise Unreachable(f"{knob} may still be moving. {reply.reason}")
