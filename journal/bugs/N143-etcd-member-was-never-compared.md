@@ -11,3 +11,5 @@
 **Test.** `test_a_member_that_outlives...[True-6]` in `tests/control/test_etcd.py`.
 
 **Cost.** A doubted node serves nobody while it hears no other node's process, even if their members run.
+
+The older case of the flipped bit pauses both other store nodes while the damaged one is rejoining, and now stops in its set-up. A copy that first waits 15 s passes.

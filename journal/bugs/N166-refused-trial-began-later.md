@@ -7,3 +7,4 @@
   so a corrected request may keep its id.
 - **Test:** `test_no_copy_of_a_refused_request_begins_the_trial` in `tests/api/test_trial_runner.py`.
 - **Cost:** One small entry in the store for each refusal, which the witness does not keep. An unchanged request needs a new id after a refusal.
+- **An older case:** That of the emptied etcd repeats a refused request under one id, and now stops in its set-up. A copy with new ids passes.
