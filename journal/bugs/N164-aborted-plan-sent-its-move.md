@@ -11,3 +11,5 @@
   The test is `test_a_move_that_is_rejected_after_an_abort_stops_nobody_elses`, in `tests/api/test_scan_moves.py`.
   The next try only marked the move as withdrawn, which missed a request that hung. The withdrawal is now sent at once.
   A third model showed that a move which had got through ran on while its answer hung. If the withdrawal says that it was accepted, the stop follows at once.
+- **A race that was left:** An abort between a move's last check and the client's first step found nothing to withdraw, so the motor started and was then stopped.
+  The move is now handed to the client under the lock of that check. The test is `test_a_plan_that_is_stopped_as_its_move_is_handed_to_the_client_moves_nothing`.

@@ -3,9 +3,13 @@
 - **Found by** a model that tested the clients on real processes, and had not written the code.
 - **How it showed:** A script hung on a paused API process and was interrupted. `steer --stop` said that nothing was moving. The process woke
   10 s later, and the move was made.
-- **Cause:** That stop is rejected, so it outdates nothing, and a request has no age limit. Only its own client can withdraw a move.
-- **Fix:** None yet: it is open. These were considered, and none was tried. Dropping a request whose connection has closed misses a
-  process that pauses after that check. Letting every stop end the epoch would cut a measurement short at each needless stop, which the
-  manual rules out. A command could carry the number of stops that its sender knew of, which changes results and commands.
-- **Test:** `test_a_move_that_lay_in_a_paused_api_is_not_made_after_a_stop` in `tests/control/test_late_moves.py`, an expected failure.
-- **Cost:** None.
+- **Cause:** That stop is rejected, so it outdates nothing, and a request did not say when it was issued.
+- **Fix:** The clients and the page read how many commands have been decided, and name that count in a move or a trial. The agent keeps the number
+  of the last rejected stop, and rejects what is older. No clocks are compared. A count that takes over 1 s is not used, since it may include such a stop.
+- **The same mistake:** A process that paused in its turn to begin a trial got the permit when it woke, after a stop, or from a trial that was running.
+- **Test:** `test_a_move_that_lay_in_a_paused_api_is_not_made_after_a_stop` in `tests/control/test_late_moves.py`, `test_what_lay_in_a_paused_api_...` in
+  `tests/api/test_client_steering.py`, and `test_a_process_that_pauses_in_its_turn_to_begin_gives_way` in `tests/api/test_trial_runner.py`.
+- **Cost:** One more request and one read of the store before each move. After a slow count, a stop from before the move can reject it.
+- **What is left:** A plain HTTP request without `decisions` is, byte for byte, one that is sent after the stop, and the manual lets that one through.
+  It is an expected failure. Dropping requests whose connection has closed misses a sender that waits or retries. Letting every stop end the
+  epoch would cut a measurement short at each needless stop.

@@ -529,3 +529,49 @@ def test_a_plan_that_is_stopped_halts_a_move_whose_answer_hangs(hutch, ana, monk
     assert hanging.wait(60)
     knob.stop(success=False)
     assert status.exception(60) and in_time == [True]
+
+
+@pytest.mark.parametrize("hangs", ["/decisions", "/commands", "/trials"])
+def test_what_lay_in_a_paused_api_is_not_done_after_anybody_s_stop(hutch, ana, run, monkeypatch, hangs):
+    request, paused = Transport.request, [True]
+
+    def wakes_after_a_stop(self, path, body=None, **options):
+        if path.endswith(hangs) and paused and paused.pop():
+            wait_until(lambda: "Nothing is moving" in run("steer", "--stop")[1])
+            time.sleep(1.1)
+        return request(self, path, body, **options)
+
+    ana.current()
+    monkeypatch.setattr(Transport, "request", wakes_after_a_stop)
+    if hangs == "/trials":
+        with pytest.raises(InputError, match="stopped before it began"):
+            ana.try_setting(jet_um=5)
+    else:
+        assert ana.steer(jet_um=5).status == "rejected"
+    assert not any(hutch.instrument.orders)
+    ana.current()
+    ana.wait_for_move(ana.steer(jet_um=6))
+
+
+def test_a_stop_that_found_nothing_moving_does_not_hold_against_a_later_move(hutch, ana, run):
+    ana.current()
+    epoch = hutch.settled().number
+    assert "Nothing is moving" in run("steer", "--stop")[1]
+    assert ana.steer(jet_um=5).status == "accepted"
+    assert ana.last_command.epoch == epoch
+
+
+def test_a_plan_that_is_stopped_as_its_move_is_handed_to_the_client_moves_nothing(hutch, ana, monkeypatch):
+    knob, prepare, withdraw = Verdicts(ana).knobs["jet_um"], ana.prepare_move, ana.withdraw_undecided
+    handing, withdrawn = threading.Event(), threading.Event()
+
+    def held_up(targets):
+        send = prepare(targets)
+        return lambda: (handing.set(), withdrawn.wait(60), send())[-1]
+
+    monkeypatch.setattr(ana, "prepare_move", held_up)
+    monkeypatch.setattr(ana, "withdraw_undecided", lambda: (withdraw(), withdrawn.set())[0])
+    status = knob.set(100)
+    assert handing.wait(60)
+    knob.stop(success=False)
+    assert status.exception(60) and hutch.instrument.orders == []

@@ -246,3 +246,12 @@ def test_going_back_fills_in_motors_and_manual_knobs_in_turn(hutch, opened, ben)
     expect(opened.locator("#reply")).to_contain_text("settled")
     opened.click("#use-best")
     assert [opened.input_value(f"[name={knob}]") for knob in ("jet_um", "nozzle_um")] == ["", "50"]
+
+
+def test_a_move_that_is_still_on_its_way_is_not_made_after_a_colleagues_stop(hutch, opened, ben):
+    held = hold_back(opened, '"set"')
+    press_move(opened, jet_um="100")
+    until(opened, lambda: held)
+    wait_until(lambda: ben.steer(stop=True).status != "unknown")
+    assert deliver(hutch, held[0])["status"] == "rejected"
+    assert not any(hutch.instrument.orders)

@@ -30,6 +30,9 @@ class SlowClient:
     def withdraw_undecided(self):
         """Its commands are decided at once."""
 
+    def prepare_move(self, targets):
+        return lambda: self.steer(targets)
+
     def steer(self, targets=None, stop=False, timeout_s=10):
         self.sent.append("stop" if stop else targets)
         if stop:

@@ -384,3 +384,27 @@ def test_a_refused_request_that_is_corrected_may_keep_its_id(bench):
         await bench.at_new()
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("meanwhile", ["stop", "trial"])
+def test_a_process_that_pauses_in_its_turn_to_begin_gives_way(bench, monkeypatch, meanwhile):
+    async def story():
+        woken, submit = asyncio.Event(), bench.services.steering.submit
+
+        async def paused(*arguments):
+            monkeypatch.undo()
+            await woken.wait()
+            return await submit(*arguments)
+
+        monkeypatch.setattr(bench.services.steering, "submit", paused)
+        request = TrialRequest("late", bench.map.current.number, {"jet_um": 6.0})
+        late = asyncio.ensure_future(Trials(bench.services).start(request))
+        await asyncio.sleep(1)
+        await (bench.send(stop=True) if meanwhile == "stop" else bench.at_new(max_seconds=10))
+        woken.set()
+        with pytest.raises(InputError):
+            await late
+        if meanwhile == "trial":
+            assert await bench.ended() == ("limit", "old")
+
+    bench.run(story)

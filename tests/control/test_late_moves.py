@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from beamloop.api.agent_record import count_decisions
 from beamloop.config.instrument import KnobConfig
 from beamloop.control.agent.devices import Devices
 from tests.control.bench import Bench
@@ -126,16 +127,22 @@ def test_a_command_that_is_over_does_not_time_out_on_a_later_move_by_hand(stoppe
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="A stop that finds nothing moving outdates no command.")
-def test_a_move_that_lay_in_a_paused_api_is_not_made_after_a_stop():
+UNDATED = pytest.mark.xfail(strict=True, reason="It is the same request as one that is sent after the stop.")
+
+
+@pytest.mark.parametrize("counted", [True, pytest.param(False, marks=UNDATED)])
+def test_a_move_that_lay_in_a_paused_api_is_not_made_after_a_stop(counted):
     bench = Bench()
 
     async def story():
         await asyncio.sleep(1)
-        delayed = bench.command(set={"jet_um": 5.0})
+        decisions = await count_decisions(bench.store) if counted else None
+        delayed = bench.command(set={"jet_um": 5.0}, decisions=decisions)
         await bench.send(stop=True)
+        bench.world.kill(await bench.active_agent())
         await asyncio.sleep(10)
         assert (await bench.steering.submit(delayed, "tester")).status == "rejected"
+        await bench.change(set={"jet_um": 6.0}, decisions=await count_decisions(bench.store))
 
     bench.run(story)
 

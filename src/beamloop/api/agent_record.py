@@ -13,6 +13,10 @@ from beamloop.model.epochs import Epoch
 EPOCHS_A_READ = 16
 
 
+async def count_decisions(store: Store) -> int:
+    return msgspec.json.decode(await store.get(HEAD_KEY) or b"{}", type=Head).decisions
+
+
 class AgentRecord:
     def __init__(self, store: Store, first_epoch: int) -> None:
         self._store, self._first = store, first_epoch

@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from contextlib import closing, nullcontext, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -34,6 +35,7 @@ from beamloop.model.user_metrics import UserMetric, UserMetrics
 
 T = TypeVar("T")
 
+DECIDED_WITHIN_S = 10.0
 STALE_REPEAT_S = 1.0
 REINDEXING_POLL_S = 0.5
 
@@ -140,7 +142,7 @@ class Client:
         reindex: Reindex | None = None,
         epoch: int | None = None,
         id: str | None = None,
-        timeout_s: float = 10.0,
+        timeout_s: float = DECIDED_WITHIN_S,
         **knobs: float | str,
     ) -> Reply:
         """Ask for a move: `steer(jet_um=5)`, `steer({"jet_um": 5})`, `steer(step={"jet_um": -2})`.
@@ -158,7 +160,12 @@ class Client:
             "reindex": reindex,
             "by": self._name,
         }
-        return self._sender.send(fields, epoch, id, timeout_s)
+        return self._sender.prepare(fields, epoch, id)(timeout_s)
+
+    def prepare_move(self, targets: Mapping[str, float | str]) -> Callable[[], Reply]:
+        """Returns at once. Calling the result is like `steer`, but the move counts as undecided from now on."""
+        send = self._sender.prepare({"set": dict(targets), "by": self._name}, None, None)
+        return partial(send, DECIDED_WITHIN_S)
 
     def withdraw_undecided(self) -> bool:
         """Withdraw what other threads are still sending, and stop nothing. True if one had been accepted."""
@@ -239,6 +246,7 @@ class Client:
         stops = self._sender.stops
         fields = {
             "id": secrets.token_hex(6),
+            "decisions": self._sender.count_decisions(),
             "epoch": self._sender.known_epoch() if epoch is None else epoch,
             "set": {**(set or {}), **knobs},
             "step": dict(step or {}),
@@ -261,7 +269,7 @@ class Client:
 
         return attend(post, request, show)
 
-    def retry(self, timeout_s: float = 10.0) -> Reply:
+    def retry(self, timeout_s: float = DECIDED_WITHIN_S) -> Reply:
         """Send the last command again, unchanged, or go on with a stop. It still applies at most once."""
         return self._sender.retry(timeout_s)
 

@@ -4,6 +4,7 @@
 - A command keeps its id through every retry, so it applies at most once.
 - A stop needs no result, and waits for no other command. Whatever was asked for before it and is undecided is from
   then on sent only as a withdrawal.
+- A move names how many commands had been decided when it was issued, so that anybody's later stop holds against it.
 """
 
 import math
@@ -20,7 +21,7 @@ from urllib.parse import quote, urlencode
 import msgspec
 from msgspec.structs import replace
 
-from beamloop.api.documents import MAX_OWN_COMMANDS, Sequel
+from beamloop.api.documents import MAX_OWN_COMMANDS, Decisions, Sequel
 from beamloop.api.transport import Transport, decoded, refusal
 from beamloop.errors import BeamloopError, InputError, Unreachable
 from beamloop.model.commands import NOTHING_MOVES, Command, Decision, Reply
@@ -30,6 +31,7 @@ from beamloop.model.trials import TrialRequest
 R = TypeVar("R", Command, TrialRequest)
 
 RETRY_PAUSE_S = 0.05
+COUNT_WITHIN_S = 1.0
 NO_EPOCH = -1  # A command against it is rejected, with the number of the current one.
 
 
@@ -64,6 +66,7 @@ class CommandSender:
         self._undecided: dict[str, _Undecided] = {}
         self._errand: _Errand | None = None  # The last command, if it is a stop or has not been sent.
         self._stop_unheard = False
+        self._decisions = 0  # As last heard.
         self._sent_anew: dict[str, str] = {}  # By the id of a stop that was outdated: that of the next.
         self.stops = 0  # How many have been asked for.
         self.experiment = ""  # That of the last result shown. Epochs are numbered anew in each.
@@ -73,7 +76,7 @@ class CommandSender:
     def note_shown(self, result: Result) -> None:
         with self._showing:
             if self.experiment not in ("", result.experiment):
-                self._shown, self.moved_from = {}, None
+                self._shown, self.moved_from, self._decisions = {}, None, 0
             self.experiment = result.experiment
         self._note(result.kind, result.epoch)
 
@@ -95,14 +98,29 @@ class CommandSender:
                 ).epoch
         return epoch
 
-    def send(self, fields: dict[str, Any], epoch: int | None, id: str | None, timeout_s: float) -> Reply:
-        """`fields` is what the command is to do, and who sends it."""
+    def count_decisions(self) -> int:
+        """A slow answer may include a stop from after the question. A sender that has seen nothing takes any."""
+        asked_s, known = time.monotonic(), self._decisions
+        with suppress(Unreachable):
+            self._decisions = decoded(self._transport.request("/api/v1/decisions"), Decisions).count
+        return known if self._shown and time.monotonic() > asked_s + COUNT_WITHIN_S else self._decisions
+
+    def prepare(self, fields: dict[str, Any], epoch: int | None, id: str | None) -> Callable[[float], Reply]:
+        """`fields` is what the command is to do, and who sends it. The result sends it, within so many seconds."""
         command = checked(
             fields | {"id": id or secrets.token_hex(8), "epoch": epoch or 0}, Command, "command"
         )
         if command.stop:
             self.stops += 1
-        return self._issue(command, epoch, id, self.stops, time.monotonic() + timeout_s)
+        stops = self.stops
+
+        def send(timeout_s: float) -> Reply:
+            decisions = self.count_decisions() if command.set or command.step else None
+            return self._issue(
+                replace(command, decisions=decisions), epoch, id, stops, time.monotonic() + timeout_s
+            )
+
+        return send
 
     def retry(self, timeout_s: float) -> Reply:
         stops, deadline_s = self.stops, time.monotonic() + timeout_s
@@ -182,7 +200,9 @@ class CommandSender:
     def _issue(
         self, command: Command, epoch: int | None, id: str | None, stops: int, deadline_s: float
     ) -> Reply:
-        earlier, self._errand = self.last_command, None
+        earlier, errand = self.last_command, self._errand
+        if not (errand and errand.command.stop and stops < self.stops):  # A later stop goes on.
+            self._errand = None
         if not earlier or earlier.id != id:
             try:
                 earlier = self._decided(id, deadline_s) if id and epoch is None else None
@@ -193,6 +213,7 @@ class CommandSender:
         if earlier:
             epoch = earlier.epoch if epoch is None else epoch
             command = replace(command, epoch=epoch, after=earlier.after, experiment=earlier.experiment)
+            command = replace(command, decisions=earlier.decisions)
         if command.stop:
             if epoch is None:
                 command = replace(command, epoch=max(self._shown.values(), default=0))

@@ -52,6 +52,12 @@ class Sequel(msgspec.Struct, frozen=True):
     epoch: int
 
 
+class Decisions(msgspec.Struct, frozen=True):
+    """How many commands have been decided."""
+
+    count: int
+
+
 class News(msgspec.Struct, frozen=True):
     """A step of the jet in words, such as "yield halved"."""
 

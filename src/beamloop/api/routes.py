@@ -2,12 +2,15 @@
 
 import asyncio
 import logging
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from typing import Annotated, Literal
 
 import msgspec
 from fastapi import HTTPException, Path, Query, Request, Response
 
-from beamloop.api.documents import MAX_OWN_COMMANDS, NodeReport, Sequel
+from beamloop.api.agent_record import count_decisions
+from beamloop.api.documents import MAX_OWN_COMMANDS, Decisions, NodeReport, Sequel
 from beamloop.api.guard import decoded_body
 from beamloop.api.schema import Routes, as_json
 from beamloop.api.sequel import sequel
@@ -26,7 +29,7 @@ log = logging.getLogger(__name__)
 Number = Annotated[int, Path(ge=0, lt=1 << 63)]
 Count = Annotated[int, Query(ge=0, lt=1 << 63)]
 
-SEQUEL_WITHIN_S = 1.0
+STORE_WITHIN_S = 1.0
 STATUS_OF_REPLY = {"accepted": 200, "rejected": 409, "unknown": 503}
 ANOTHER_EXPERIMENT = (
     "Another experiment has begun at this address since that epoch was shown. "
@@ -117,6 +120,15 @@ def _check_id(command_id: str) -> None:
         raise InputError(f"{command_id!r} is kept for epochs that no command has opened. Choose another id.")
 
 
+@asynccontextmanager
+async def _prompt_store() -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout(STORE_WITHIN_S):
+            yield
+    except TimeoutError:
+        raise Unreachable("The control store is not answering.") from None
+
+
 def add_command_routes(routes: Routes, services: Services) -> None:
     @routes.post("/commands", Command, dict.fromkeys(STATUS_OF_REPLY.values(), Reply))
     async def steer(request: Request) -> Response:
@@ -140,11 +152,14 @@ def add_command_routes(routes: Routes, services: Services) -> None:
         n: Number, own: Annotated[tuple[str, ...], Query(max_length=MAX_OWN_COMMANDS)] = ()
     ) -> Response:
         """The newest epoch up to which nothing has moved since this one, but by the commands with the ids in `own`."""
-        try:
-            async with asyncio.timeout(SEQUEL_WITHIN_S):
-                return as_json(Sequel(await sequel(services.store, n, own)))
-        except TimeoutError:
-            raise Unreachable("The control store is not answering.") from None
+        async with _prompt_store():
+            return as_json(Sequel(await sequel(services.store, n, own)))
+
+    @routes.get("/decisions", Decisions)
+    async def decisions() -> Response:
+        """How many commands have been decided. A move or trial that names this count is rejected after a later stop."""
+        async with _prompt_store():
+            return as_json(Decisions(await count_decisions(services.store)))
 
     @routes.get("/commands/{id:path}", Decision)
     async def command(id: str) -> Response:

@@ -9,7 +9,7 @@ from typing import Annotated, NoReturn
 from fastapi import HTTPException, Path, Request, Response
 from msgspec.structs import replace
 
-from beamloop.api.agent_record import AgentRecord
+from beamloop.api.agent_record import AgentRecord, count_decisions
 from beamloop.api.guard import decoded_body
 from beamloop.api.routes import ANOTHER_EXPERIMENT
 from beamloop.api.schema import Routes, as_json
@@ -76,20 +76,27 @@ class Trials:
         return known
 
     async def _begin(self, request: TrialRequest) -> Trial:
-        """The permit comes first, so that any command ends a trial that anybody has seen."""
+        """The permit comes first, so that any command ends a trial that anybody has seen.
+
+        This process may pause, and lose its turn. So it gets no permit if a stop or another trial has come meanwhile.
+        """
+        decisions = await count_decisions(self._services.store)
+        if request.decisions is not None:
+            decisions = min(decisions, request.decisions)
         if running := await self._store.running():
             raise InputError(_busy(running))
         services, host = self._services, self._services.host
         epochs = await services.feed.epochs()
         trial = planned(request, await self._next_fresh(epochs[max(epochs)]), services.cluster)
         _require_cell(trial, (epochs[number] for number in sorted(epochs, reverse=True)))
-        marker = Command(command_id(request.id, BEGIN), request.epoch, by=request.by)
+        marker = Command(command_id(request.id, BEGIN), request.epoch, by=request.by, decisions=decisions)
         if (reply := await services.steering.submit(marker, f"a trial via {host.name}")).status == "unknown":
             raise Unreachable(f"The trial has not begun. {reply.reason}")
         await (record := AgentRecord(services.store, request.epoch)).read()
         if not record.head.permit.allows(request.id):
             raise InputError(
-                "The trial was stopped before it began, or its id has been used. Ask with a new id."
+                "The trial was stopped before it began, another came first, or its id has been used. "
+                "Ask with a new id."
             )
         trial = with_report(replace(trial, busy_unix_s=host.unix_time()))
         if not (owner := await self._store.begin(trial)):

@@ -28,6 +28,8 @@ class Command(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     across_series: bool = (
         False  # With `stop`: epochs in which nobody has moved anything do not make it outdated.
     )
+    # How many commands had been decided when it was issued. A move is rejected if a stop has come since.
+    decisions: int | None = None
 
 
 class Reply(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -33,6 +33,7 @@ class TrialRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_moves: Annotated[int, msgspec.Meta(ge=4, le=500)] = DEFAULT_MOVES
     by: Annotated[str, msgspec.Meta(max_length=100)] = ""
     experiment: str = ""
+    decisions: int | None = None  # As in a command.
 
 
 class Trial(Snapshot, frozen=True):

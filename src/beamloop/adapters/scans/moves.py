@@ -84,9 +84,10 @@ class Moves:
             with self._changing:
                 if move.halted:
                     return
-                move.sending = True
+                # Both in one step, or a stop in between would find nothing to withdraw.
+                move.sending, send = True, client.prepare_move({move.knob: move.value})
             try:
-                reply = client.steer({move.knob: move.value})
+                reply = send()
             finally:
                 move.sending = False
             move.sent = reply.status != "rejected"

@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Cluster
 from beamloop.control.agent import rules
 from beamloop.control.agent.recent_changes import command_words, with_change
-from beamloop.control.agent.state import Head, Order
-from beamloop.control.agent.trial_permit import ENDS_A_TRIAL
+from beamloop.control.agent.state import Head, LastStop, Order
+from beamloop.control.agent.trial_permit import ENDS_A_TRIAL, is_beginning
 from beamloop.control.instrument import Setting
 from beamloop.control.steering import command_key
 from beamloop.errors import InputError
@@ -78,6 +78,11 @@ class CommandLog:
                 raise InputError("Its sender withdrew it before it was decided.")
             self._head.permit.check(command)
             targets = self._targets(command, ended := rules.check_turn(command, turn))
+            if (command.set or command.step) and (stop := self._head.last_stop).has_overtaken(command):
+                raise InputError(
+                    f"{stop.by or 'Somebody'} sent Stop while this command may have been on its way. "
+                    "If it is still wanted, send a new one."
+                )
             cell = rules.cell_of(command, targets)
             reindexed = plan(command.reindex) if command.reindex else {}
         except InputError as error:
@@ -86,7 +91,9 @@ class CommandLog:
             if earlier is None and stored.id == command.id:
                 if self._head.permit.is_interrupted_by(stored):
                     reply = replace(reply, reason=f"{reply.reason} {ENDS_A_TRIAL}")
-                self._log(stored, sender, reply, "rejected", {})
+                decision = self._log(stored, sender, reply, "rejected", {})
+                if stored.stop:
+                    self._head.last_stop = LastStop(decision.number, current, stored.by)
             return reply
         head, self._accepted_at = self._head, now
         if cell or not (command.stop or command.confirm):  # A stop may come when the sample is in already.
@@ -172,7 +179,8 @@ class CommandLog:
         reindexed: dict[int, int] | None = None,
     ) -> Decision:
         self._head.decisions += 1
-        self._head.permit = self._head.permit.after(command)
+        if not (is_beginning(command) and self._head.last_stop.has_overtaken(command)):
+            self._head.permit = self._head.permit.after(command, self._head.decisions)
         sender = sender[: rules.MAX_TEXT_CHARS]
         self._unwritten.append(
             Decision(self._head.decisions, command, sender, reply, state, targets, reindexed=reindexed or {})

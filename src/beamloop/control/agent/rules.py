@@ -54,11 +54,8 @@ def check_size(command: Command) -> None:
 
 def same_content(first: Command, second: Command) -> bool:
     """A withdrawal stands for whatever has its id."""
-    same = (
-        msgspec.structs.replace(first, by=second.by, after=second.after, across_series=second.across_series)
-        == second
-    )
-    return same or first.withdraw or second.withdraw
+    incidental = {name: getattr(second, name) for name in ("by", "after", "across_series", "decisions")}
+    return msgspec.structs.replace(first, **incidental) == second or first.withdraw or second.withdraw
 
 
 def check_turn(command: Command, turn: Turn) -> Epoch:

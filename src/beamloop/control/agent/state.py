@@ -18,7 +18,7 @@ from beamloop.control.instrument import Setting
 from beamloop.control.readable import readable_cell, short_values, shortened
 from beamloop.control.reduction import Reduction
 from beamloop.errors import Unreachable
-from beamloop.model.commands import Decision
+from beamloop.model.commands import Command, Decision
 from beamloop.model.epochs import Watermark
 from beamloop.model.indexing import Indexer
 from beamloop.model.tags import Tagging
@@ -41,6 +41,18 @@ class Order(NamedTuple):
         return self.order, not self.targets
 
 
+class LastStop(msgspec.Struct, frozen=True):
+    """One that is rejected ends no epoch, but a move that was on its way must not be made after it."""
+
+    decision: int = 0  # Its number.
+    epoch: int | None = None  # The one that was current.
+    by: str = ""
+
+    def has_overtaken(self, command: Command) -> bool:
+        issued_before = command.decisions is not None and command.decisions < self.decision
+        return issued_before and command.epoch == self.epoch
+
+
 class Head(msgspec.Struct):
     runs: dict[str, int] = {}  # Of the newest series, oldest first.
     setting: Setting = {}  # These four are of the last steady epoch.
@@ -58,6 +70,7 @@ class Head(msgspec.Struct):
     blocked_by: str = ""  # An agent that may still send a move to a motor record.
     decisions: int = 0
     order: int = 0
+    last_stop: LastStop = LastStop()
     move: Decision | None = None  # The command under way.
     move_stamp: str = ""  # Of the knobs, when that was accepted.
     # The knobs were silent then. So it is sent only after a commit that clears this, and any agent may give it a stamp.

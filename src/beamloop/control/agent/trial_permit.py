@@ -20,6 +20,7 @@ class Permit(msgspec.Struct, frozen=True):
     trial_id: str = ""
     valid: bool = False
     interruption: str = ""  # Whose command has ended it, as a sentence. Empty if it has ended by itself.
+    decision: int = 0  # The number of the one that gave it.
 
     def check(self, command: Command) -> None:
         if (trial_id := trial_behind(command.id)) is None:
@@ -35,13 +36,18 @@ class Permit(msgspec.Struct, frozen=True):
     def is_interrupted_by(self, command: Command) -> bool:
         return self.valid and trial_behind(command.id) is None
 
-    def after(self, command: Command) -> "Permit":
-        """Once this command has been decided, either way."""
+    def after(self, command: Command, decision: int) -> "Permit":
+        """Once this command has been decided, either way, under that number."""
         if self.is_interrupted_by(command):
             words = f"{command.by or 'Somebody'} sent {'Stop' if command.stop else 'a command'}."
             return replace(self, valid=False, interruption=words)
         if (trial_id := trial_behind(command.id)) is None or command.withdraw:
             return self
-        if command.id == command_id(trial_id, BEGIN):
-            return Permit(trial_id, valid=True)
+        if is_beginning(command):
+            is_late = self.valid and command.decisions is not None and command.decisions < self.decision
+            return self if is_late else Permit(trial_id, valid=True, decision=decision)
         return replace(self, valid=False) if command.id == command_id(self.trial_id, END) else self
+
+
+def is_beginning(command: Command) -> bool:
+    return (trial_id := trial_behind(command.id)) is not None and command.id == command_id(trial_id, BEGIN)

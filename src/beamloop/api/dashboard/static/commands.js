@@ -5,12 +5,14 @@ import { byId, element } from "./page.js";
 import { askForToken, get, now, pause, post } from "./server.js";
 
 const OWN_COMMANDS_KEPT = 16;
+const COUNT_WITHIN_S = 1;
 const RESULT_WITHIN_S = 1.5;
 const STOP_OUTLASTS_RELOAD_MS = 60000;
 
 const undecided = new Map(); // By id: what withdraws the command, and gives its reply.
 const untold = new Map(JSON.parse(sessionStorage.untold ?? "[]")); // By id: the command, and when it was sent.
 let ownIds = [];
+let decisions = 0; // As last heard.
 let shown = null;
 let stopping = false;
 
@@ -35,13 +37,20 @@ function newLine({ clearing = true } = {}) {
   };
 }
 
-export const say = (tone, words) => newLine()(tone, words);
+export const say = (tone, words, options) => newLine(options)(tone, words);
 
 // The epoch for a command of somebody who knew epoch `seen`. Only their own commands and the detector advance it.
 export async function sequelOf(seen, result) {
   if (seen >= result.epoch) return result.epoch;
   const { epoch } = await get(`epochs/${seen}/sequel?${new URLSearchParams(ownIds.map((id) => ["own", id]))}`).catch(() => ({ epoch: seen }));
   return Math.min(epoch, result.epoch);
+}
+
+// For a move, so that anybody's later stop holds against it. A slow answer may include a stop from after the question.
+export function countDecisions() {
+  const known = decisions;
+  const asked = get("decisions").then(({ count }) => (decisions = count));
+  return Promise.race([asked.catch(() => known), pause(COUNT_WITHIN_S).then(() => known)]);
 }
 
 // Returns the reply, however long that takes.

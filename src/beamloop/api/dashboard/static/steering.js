@@ -1,7 +1,7 @@
 // The steering form. A move is issued against the epoch that was on show when the person began to edit it, so that it
 // is rejected if somebody else has changed anything since. Only a deliberate press sends one.
 
-import { isSending, noteShown, say, sequelOf, stop, submit } from "./commands.js";
+import { countDecisions, isSending, noteShown, say, sequelOf, stop, submit } from "./commands.js";
 import { targetOf } from "./entry.js";
 import { byId, element, knobValue, positionText, setText } from "./page.js";
 import { now, pause } from "./server.js";
@@ -159,9 +159,10 @@ async function formFields(ifEmpty) {
   const changes = targets.filter(([knob, value]) => value !== result.setting[knob]);
   stopsAtPress = stops;
   say("undecided", "Sending…");
-  const epoch = await sequelOf(seenEpoch ?? result.epoch, result);
+  const [decisions, epoch] = await Promise.all([countDecisions(), sequelOf(seenEpoch ?? result.epoch, result)]);
   // A Stop that was pressed during that wait has the last word.
-  if (stops === stopsAtPress) return { ...against(epoch), set: Object.fromEntries(changes.length ? changes : targets) };
+  if (stops === stopsAtPress) return { ...against(epoch), decisions, set: Object.fromEntries(changes.length ? changes : targets) };
+  say("worse", "✕ Nothing was sent, since Stop was pressed first.", { clearing: false });
 }
 
 // If any field cannot be read, nothing is sent.
