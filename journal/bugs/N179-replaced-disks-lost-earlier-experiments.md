@@ -6,4 +6,4 @@
 - **Fix:** `control/members/earlier_repair.py`. Each node takes stock of its earlier folders, and its holdings carry a digest of that. What one node alone holds counts in the gauge, and is copied through the hand-over's session. The gauge is absent while a digest differs from the one that was compared. `delete` leaves a mark, so that neither repair nor a hand-over brings the experiment back.
 - **Test:** `members/earlier_repair`.
 - **Cost:** A node opens the log of each earlier experiment at its start and at each change of members. The gauge is absent while a node of an older release answers. An experiment that an older release deleted on only some machines is copied back.
-- **Left:** Earlier experiments are not scrubbed, and copies of them ignore `disk_gib`.
+- **Later:** N240 added the scrub, and N241 bounded the room.

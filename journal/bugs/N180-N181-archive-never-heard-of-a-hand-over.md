@@ -16,5 +16,4 @@ ones have saved the change. A node that was away is told when it is back.
 
 **Cost.** One new message. The centre's secret can send it, and could already change those lists on archive nodes.
 
-**What is left.** The agents remember only while they run whom they have yet to tell. If they restart before the link is
-back, an archive machine misses the change to the edge nodes. The experiment can still be exported from the hutch.
+**Later.** The agents remembered only while they ran whom they had yet to tell. The fix of N194 replaced that.

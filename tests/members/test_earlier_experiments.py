@@ -109,12 +109,7 @@ def test_an_earlier_experiment_outlasts_a_new_disk_in_each_archive_node_in_turn(
     assert site.copies_of_the_first(*site.nodes_of_the_first("agent0", "archive")) == 2
 
 
-FORGOTTEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="No disk says who is yet to be told."
-)
-
-
-@pytest.mark.parametrize("agents_restart", [False, pytest.param(True, marks=FORGOTTEN)])
+@pytest.mark.parametrize("agents_restart", [False, True])
 def test_an_archive_node_that_was_away_hears_of_the_hand_over_later(tmp_path, monkeypatch, agents_restart):
     site = SecondBeamTime(tmp_path, monkeypatch)
 

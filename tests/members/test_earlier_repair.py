@@ -6,11 +6,15 @@ from contextlib import suppress
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from beamloop.config.file import read_cluster
+from beamloop.config.members import Member, MemberList, Stage
+from beamloop.control.members import earlier
 from beamloop.deploy.experiments import delete
 from beamloop.errors import NotListening
 from beamloop.net.disk import FolderDisk
+from beamloop.net.members_file import FILE, encode_members
 from tests.archive.test_trimming import health_of
 from tests.members.test_changes import node_of
 from tests.members.test_earlier_experiments import SecondBeamTime
@@ -107,7 +111,6 @@ def test_an_experiment_that_was_deleted_on_one_machine_does_not_come_back(tmp_pa
     site.world.run(story())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the giver and the taker record it.")
 def test_the_hutch_knows_the_archive_node_that_repair_has_given_an_earlier_experiment(tmp_path, monkeypatch):
     site = SecondBeamTime(tmp_path, monkeypatch)
 
@@ -123,7 +126,6 @@ def test_the_hutch_knows_the_archive_node_that_repair_has_given_an_earlier_exper
     assert "archive2" in site.nodes_of_the_first("edge0", "archive")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Repair gives the copies to any partner.")
 def test_a_replaced_disk_gets_a_folder_of_the_earlier_experiment(tmp_path, monkeypatch):
     site, names = SecondBeamTime(tmp_path, monkeypatch, edges=6), [f"edge{n}" for n in range(6)]
 
@@ -135,3 +137,64 @@ def test_a_replaced_disk_gets_a_folder_of_the_earlier_experiment(tmp_path, monke
             assert site.folder(name).exists()
 
     site.world.run(story())
+
+
+def stored_bytes(folder):
+    return sum(it.stat().st_size for it in folder.glob("*.segment"))
+
+
+def test_the_copies_of_an_earlier_experiment_keep_to_the_quota(tmp_path, monkeypatch):
+    monkeypatch.setattr(earlier, "CHUNK_BYTES", 4096)
+    site, names = SecondBeamTime(tmp_path, monkeypatch, edges=2, hit_bytes=4000), ["edge0", "edge1"]
+    quota_bytes = stored_bytes(site.folder("edge0")) // 2
+    nodes = (
+        replace(it, disk_gib=quota_bytes / 2**30) if it.name == "edge0" else it for it in site.cluster.node
+    )
+    site.cluster = replace(site.cluster, node=tuple(nodes))
+
+    async def story():
+        await site.start()
+        await replace_disk(site, "edge0")
+        await asyncio.sleep(60)
+        assert 0 not in await gauges(site, names)
+
+    site.world.run(story())
+    assert quota_bytes / 4 < stored_bytes(site.folder("edge0")) <= quota_bytes
+
+
+def test_half_of_the_free_space_stays_however_often_repair_begins_again(tmp_path, monkeypatch):
+    monkeypatch.setattr(earlier, "CHUNK_BYTES", 4096)
+    site = SecondBeamTime(tmp_path, monkeypatch, edges=2, hit_bytes=4000)
+    disk_bytes = stored_bytes(site.folder("edge0"))
+    monkeypatch.setattr(FolderDisk, "free_bytes", lambda it: disk_bytes - stored_bytes(it.folder))
+
+    async def story():
+        await site.start()
+        await replace_disk(site, "edge0")
+        for name in "edge1", "edge0", "edge1":
+            await asyncio.sleep(20)
+            site.world.kill(name)
+            site.world.start(name)
+        await asyncio.sleep(20)
+
+    site.world.run(story())
+    assert disk_bytes / 4 < stored_bytes(site.folder("edge0")) <= disk_bytes / 2
+
+
+def test_the_hutch_takes_no_other_change_to_an_earlier_experiment_from_the_centre(tmp_path, monkeypatch):
+    site = SecondBeamTime(tmp_path, monkeypatch)
+    made_up = (
+        Member(node_of("archive1"), Stage.RETIRED),
+        Member(node_of("archive9"), Stage.ACTIVE, 1),
+        Member(node_of("edge0"), Stage.RETIRED),
+        Member(node_of("edge9"), Stage.ACTIVE, 1),
+    )
+    FolderDisk(site.folder("archive0")).replace(FILE, encode_members(MemberList(made_up)))
+
+    async def story():
+        await site.start()
+        await asyncio.sleep(20)
+
+    site.world.run(story())
+    assert site.nodes_of_the_first("edge1", "edge") == ["edge0", "edge1", "edge2"]
+    assert site.nodes_of_the_first("edge1", "archive") == ["archive0", "archive1"]

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine, ItemsView, Iterator, Mapping, Sequence, ValuesView
+from contextlib import AbstractContextManager
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn, Protocol, TypeVar
 
 from beamloop.config.cluster import Cluster, Node
@@ -22,6 +23,14 @@ class Opened(NamedTuple):
     listed: tuple[Node, ...] = ()  # The nodes of its cluster file, retired ones included.
 
 
+class EarlierList(NamedTuple):
+    """The changes to an earlier experiment's nodes that one node has on disk."""
+
+    experiment: str
+    identity: str
+    members: MemberList
+
+
 class EarlierFolders(Protocol):
     """A node's folders of the experiments that do not run. Every call blocks."""
 
@@ -30,7 +39,12 @@ class EarlierFolders(Protocol):
     def deleted(self) -> list[str]:
         """The identities of those that were deleted on this machine."""
 
+    def lists(self) -> list[EarlierList]: ...
+
     def open(self, name: str) -> Opened: ...
+
+    def claim(self, name: str) -> AbstractContextManager[object]:
+        """No process can start on the folder until this is left. Raises `OSError` if one has."""
 
     def join(self, name: str, identity: str, cluster_file: str, members: MemberList) -> None:
         """Make the folder if there is none, and `learn`."""

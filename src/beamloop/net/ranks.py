@@ -27,6 +27,7 @@ LEAST_RANK = {
     "beamloop.storage.protocol.CopyBatches": Rank.HUTCH,
     "beamloop.storage.protocol.SaveBatch": Rank.HUTCH,
     "beamloop.control.keeping.AskKept": Rank.CENTRE,
+    "beamloop.control.members.protocol.AskEarlierLists": Rank.CENTRE,
     "beamloop.control.members.protocol.AskMembers": Rank.CENTRE,
     "beamloop.control.members.protocol.TellEarlierArchive": Rank.CENTRE,
     "beamloop.control.store.protocol.StoreRead": Rank.CENTRE,

@@ -170,6 +170,7 @@ class EarlierPart(msgspec.Struct, frozen=True):
     batches: BatchSet
     whole: BatchSet
     members: MemberList
+    addresses: dict[str, str] = {}  # Of the experiment's nodes of this tier, by name.
 
 
 class EarlierStock(Message, frozen=True):
@@ -183,7 +184,7 @@ class EarlierHeld(Message, frozen=True):
 
     batches: BatchSet
     whole: BatchSet
-    free_bytes: int
+    room_bytes: int  # What it may still be given.
 
 
 class EarlierBatches(Message, frozen=True):
@@ -193,4 +194,4 @@ class EarlierBatches(Message, frozen=True):
 class EarlierTaken(Message, frozen=True):
     """They are synced."""
 
-    free_bytes: int
+    room_bytes: int

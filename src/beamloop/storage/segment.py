@@ -191,6 +191,20 @@ def renew_parity(disk: Disk, segment: Segment, entries: Table) -> Parity | None:
     return None if None in _batches_in(data, _places(entries, pixels=True), pixels=True) else Parity([data])
 
 
+def is_filled(segment: Segment) -> bool:
+    """Whether the batches that a scan has found leave no byte of it over."""
+    entries = np.frombuffer(bytes(segment.unindexed or b""), ENTRY)
+    return int(entries["table_end"].sum()) + int(entries["pixel_bytes"].sum()) == segment.size_bytes
+
+
+def seal_recovered(disk: Disk, segment: Segment) -> None:
+    """Writes the parity and index of a segment that was left open, unless it has grown. Later damage then shows."""
+    if segment.unindexed and not disk.read(segment.name, segment.size_bytes, 1):
+        if parity := renew_parity(disk, segment, np.frombuffer(bytes(segment.unindexed), ENTRY)):
+            write_parity(disk, segment.name, parity)
+        write_index(disk, segment.name, bytes(segment.unindexed))
+
+
 def read_index(disk: Disk, name: str) -> Table:
     data = disk.read(index_name(name))
     if xxhash.xxh3_64_digest(memoryview(data)[:-8]) != data[-8:]:

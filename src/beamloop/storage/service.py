@@ -81,6 +81,7 @@ class Storage:
         self._drain = Drain(self.log, self.peers)
         self._endorser = None if node.role == "archive" else Endorser(self.log, self.writer)
         self._frame_index = FrameIndex(self.log)
+        self.scrub_share = ARCHIVE_SHARE if node.role == "archive" else EDGE_SHARE
         self._pulls_turn = asyncio.Lock()
         self.earlier: EarlierCopies | None = None
         self.pulling = False
@@ -120,7 +121,7 @@ class Storage:
             if self._endorser:
                 tasks.create_task(self._endorser.endorse())
             if tend:
-                scrub = Scrub(self.log, ARCHIVE_SHARE if self._node.role == "archive" else EDGE_SHARE)
+                scrub = Scrub(self.log, self.scrub_share)
                 for chore in (self._upkeep, self.repair, self._drain, scrub):
                     tasks.create_task(chore.run())
             if tend and self._node.role == "edge":  # Only the hutch may make batches.

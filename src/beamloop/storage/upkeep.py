@@ -168,11 +168,14 @@ class Upkeep:
             segments, self._retry_s = self._closed(), min(1.5 * self._retry_s, LONGEST_RETRY_S)
             self._retry_at = self._host.now() + self._retry_s
         for segment in segments:
-            if (segment.recovered or segment.damaged) and segment.stored_bytes < self._log.space.free_bytes:
-                # An earlier try may have got as far as writing the new file.
-                await self._rewrite(
-                    [segment], pixels=True, leaving_out=self._held_in_sound_files(segment.batches)
-                )
+            if segment.recovered or segment.damaged:
+                await self.renew(segment)
+
+    async def renew(self, segment: Segment) -> bool:
+        """Whether it could be written anew. An earlier try may have got as far as writing the new file."""
+        return segment.stored_bytes < self._log.space.free_bytes and await self._rewrite(
+            [segment], pixels=True, leaving_out=self._held_in_sound_files(segment.batches)
+        )
 
     def _held_in_sound_files(self, batches: BatchSet) -> BatchSet:
         parts = self._log.segments.root.search(lambda part: part.whole.overlaps(batches))

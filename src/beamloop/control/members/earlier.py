@@ -19,6 +19,7 @@ from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control import keeping
 from beamloop.control.members import rules
 from beamloop.control.members.earlier_repair import EarlierRepair, Single
+from beamloop.control.members.earlier_room import room_after
 from beamloop.control.members.protocol import HandedOver
 from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Refusal, expect, receive_within, session
@@ -55,7 +56,7 @@ class _Taker:
     peer: Peer
     connection: Connection
     held: EarlierHeld
-    free_bytes: int
+    room_bytes: int
 
 
 class HandOver:
@@ -68,13 +69,12 @@ class HandOver:
         self._members = host.membership.members
         self._turn = asyncio.Lock()  # Its own hand-over must include what it is just taking.
         self._progress: dict[Member | None, HandedOver] = {}
-        # Half of what each had free at first stays for the running experiment.
-        self._least_free_bytes: dict[str, int] = {}
+        self._quota_bytes = storage.log.space.quota_bytes
         self._repair: EarlierRepair | None = None
         if folders := self._members.earlier_folders:
             copy = partial(self._copy, folders)
-            self._repair = EarlierRepair(host, node, storage, folders, self._turn, copy)
-            storage.router.session(opening, lambda request, it: self._take(folders, request, it))
+            self._repair = repair = EarlierRepair(host, node, storage, folders, self._turn, copy)
+            storage.router.session(opening, partial(self._take, folders, repair))
 
     def progress(self) -> HandedOver:
         if not self._members.earlier_folders:
@@ -131,7 +131,7 @@ class HandOver:
         own = known.entry(self._node.name) or Member(self._node, Stage.ACTIVE)
         return known.merged([replace(own, stage=Stage.RETIRED)])
 
-    async def _copy(self, folders: EarlierFolders, single: Single, peer: Peer) -> None:
+    async def _copy(self, folders: EarlierFolders, single: Single, peer: Peer, copied: BatchSet) -> None:
         """For repair. It waits for the peer without its own turn, since the peer may be copying to this node."""
         name, to = single.experiment, peer.node.name
         async with self._turn:
@@ -146,13 +146,14 @@ class HandOver:
                 await self._host.offload(folders.learn, name, known)
             held = takers[0].held
             for pixels, wanted in (True, single.whole - held.whole), (False, single.rows - held.batches):
+                wanted -= copied
                 while batches := await log.read(wanted, pixels=pixels, max_bytes=CHUNK_BYTES):
                     if not await self._spread(batches, pixels, takers, {to: to}, {self._node.name: wanted}):
                         raise Refused(f"{to} has no room.")
-                    wanted -= BatchSet.of(batch.header.id for batch in batches)
+                    copied.update(BatchSet.of(batch.header.id for batch in batches))
+                    wanted -= copied
                 if wanted:
                     raise Refused(f"Some files of {name} cannot be read.")
-        self._least_free_bytes.pop(to, None)
 
     async def _takers(
         self, opened: Opened, staying: list[Peer], sessions: AsyncExitStack
@@ -173,10 +174,9 @@ class HandOver:
             except BeamloopError as error:
                 reasons.append(f"{peer.node.name}: {error}")
                 continue
-            self._least_free_bytes.setdefault(peer.node.name, held.free_bytes // 2)
-            takers.append(_Taker(peer, connection, held, held.free_bytes))
+            takers.append(_Taker(peer, connection, held, held.room_bytes))
             known = joined
-        return sorted(takers, key=lambda it: -it.free_bytes), known, " ".join(reasons)
+        return sorted(takers, key=lambda it: -it.room_bytes), known, " ".join(reasons)
 
     async def _spread(
         self,
@@ -189,32 +189,43 @@ class HandOver:
         """Whether each of them has come to lie in two places."""
         lies_in = [{place for place, held in in_place.items() if it.header.id in held} for it in batches]
         for taker in takers:
-            place = places[name := taker.peer.node.name]
+            place = places[taker.peer.node.name]
             short = [n for n, its in enumerate(lies_in) if len(its) < rules.COPIES and place not in its]
             parts = [part for n in short for part in (batches[n] if pixels else batches[n].trimmed()).parts()]
-            if parts and taker.free_bytes - sum(map(len, parts)) >= self._least_free_bytes[name]:
+            if parts and sum(map(len, parts)) <= taker.room_bytes:
                 taker.connection.send(EarlierBatches(), *parts)
                 answer = await receive_within(taker.connection, TRANSFER_TIMEOUT_S)
-                taker.free_bytes = expect(answer, EarlierTaken).free_bytes
+                taker.room_bytes = expect(answer, EarlierTaken).room_bytes
                 for n in short:
                     lies_in[n].add(place)
                 if taker.peer.holdings and taker.peer.holdings.busy:
                     await asyncio.sleep(BUSY_REST_S)
         return all(len(its) >= rules.COPIES for its in lies_in)
 
-    async def _take(self, folders: EarlierFolders, request: OpenEarlier, connection: Connection) -> None:
+    async def _take(
+        self, folders: EarlierFolders, repair: EarlierRepair, request: OpenEarlier, connection: Connection
+    ) -> None:
+        name = request.experiment
+
+        def room(grown_bytes: int = 0) -> int:
+            if name not in (present := folders.names()):
+                raise Refused(f"The experiment {name} was deleted there.")
+            log.space.free_bytes = log.host.disk.free_bytes()
+            return room_after(self._host.disk, present, name, log.space, grown_bytes)
+
         try:
             self._require_staying(request)
-            async with self._turn, self._joined(folders, request) as (log, upkeep):
-                connection.send(EarlierHeld(log.batches, log.whole, log.space.free_bytes))
+            async with self._turn, self._joined(folders, repair, request) as (log, upkeep):
+                connection.send(EarlierHeld(log.batches, log.whole, await self._host.offload(room)))
                 while True:
                     expect(packet := await receive_within(connection, TRANSFER_TIMEOUT_S), EarlierBatches)
                     self._require_staying(request)
-                    if request.experiment not in await self._host.offload(folders.names):
-                        raise Refused(f"The experiment {request.experiment} was deleted there.")
+                    await self._host.offload(room)
+                    used_bytes = log.space.used_bytes
                     await log.append(list(parse_all(packet.payload)))
                     await upkeep.seal()
-                    connection.send(EarlierTaken(log.space.free_bytes))
+                    room_bytes = await self._host.offload(room, log.space.used_bytes - used_bytes)
+                    connection.send(EarlierTaken(room_bytes))
         except (BeamloopError, OSError) as error:
             connection.send(Refusal(str(error)))
 
@@ -226,25 +237,23 @@ class HandOver:
 
     @asynccontextmanager
     async def _joined(
-        self, folders: EarlierFolders, request: OpenEarlier
+        self, folders: EarlierFolders, repair: EarlierRepair, request: OpenEarlier
     ) -> AsyncIterator[tuple[Log, Upkeep]]:
         offload, name = self._host.offload, request.experiment
         self._require_staying(request)
         await offload(folders.join, name, request.identity, request.cluster_file, request.members)
         self._members.earlier_experiments = tuple(sorted({*self._members.earlier_experiments, name}))
-        host = (await offload(folders.open, name)).host
+        host = (log := await repair.scrub.opened(name, self._quota_bytes)).host
         if request.watermark not in (own := await offload(_watermark_on, host.disk)):
             await offload(
                 host.disk.replace, keeping.FILE, own, b"\n", request.watermark
             )  # The newest counts.
-        await (log := Log(host)).open()
         committing, upkeep = asyncio.create_task(log.commit_forever()), Upkeep(log)
         try:
             yield log, upkeep
         finally:
             committing.cancel()
-            if self._repair:
-                self._repair.changed(name)
+            repair.changed(name)
             await upkeep.close()
 
 

@@ -1,8 +1,10 @@
-"""A node's folders of the experiments that do not run, for handing them over when a node is retired."""
+"""A node's folders of the experiments that do not run, for their repair and hand-over."""
 
+import fcntl
+import os
 import threading
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,9 +15,9 @@ from beamloop.config.members import MemberList
 from beamloop.errors import InputError, Refused
 from beamloop.net.access import experiments_here, folder_of, host_in, members_here
 from beamloop.net.disk import FolderDisk
-from beamloop.net.members import Opened
-from beamloop.net.members_file import FILE, encode_members
-from beamloop.net.stamps import DELETED_PREFIX, STAMP_SUFFIX, experiments_of, files_in
+from beamloop.net.members import EarlierList, Opened
+from beamloop.net.members_file import FILE, encode_members, members_in
+from beamloop.net.stamps import DELETED_PREFIX, STAMP_SUFFIX, experiments_of, files_in, stamp_among
 
 
 def folders_of_earlier(cluster: Cluster, name: str) -> dict[str, Path]:
@@ -44,6 +46,24 @@ class RealEarlierFolders:
     def deleted(self) -> list[str]:
         names = files_in(self._running.path(self._running.data) / EXPERIMENTS_FOLDER)
         return sorted(it.removeprefix(DELETED_PREFIX) for it in names if it.startswith(DELETED_PREFIX))
+
+    def lists(self) -> list[EarlierList]:
+        folders, found = folders_of_earlier(self._running, self._node), []
+        for name, folder in folders.items():
+            with suppress(InputError):  # One folder's trouble is its own.
+                if experiments_of([folder], ""):
+                    identity = (
+                        stamp_among(files_in(folder), folder) or self.open(name).host.membership.experiment
+                    )
+                    found.append(EarlierList(name, identity, members_in([folder])))
+        return found
+
+    def claim(self, name: str) -> ExitStack:
+        with ExitStack() as claimed:
+            folder = folders_of_earlier(self._running, self._node)[name]
+            claimed.callback(os.close, descriptor := os.open(folder, os.O_RDONLY))
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return claimed.pop_all()
 
     def open(self, name: str) -> Opened:
         cluster, text = self._cluster(name), ""

@@ -2,6 +2,7 @@
 
 Each node takes stock of its folders of them. Its `Holdings` carry a digest of that stock, so its peers ask for it only
 when it has changed, and know at once when what they have compared is out of date. A node copies what no other holds.
+Then each node of the experiment that has no folder of it gets an empty one, since readers wait for its answer.
 """
 
 import asyncio
@@ -12,6 +13,7 @@ from typing import NamedTuple, NoReturn
 
 from beamloop.config.cluster import Node
 from beamloop.config.members import MemberList
+from beamloop.control.members.earlier_scrub import EarlierScrub
 from beamloop.errors import BeamloopError, Refused
 from beamloop.net.calls import Caller
 from beamloop.net.host import Host
@@ -24,7 +26,7 @@ from beamloop.storage.protocol import AskEarlier, EarlierPart, EarlierStock
 from beamloop.storage.service import Storage
 
 LOOK_EVERY_S = 0.5
-AGAIN_AFTER_S = 10.0
+AGAIN_AFTER_S, SETTLE_S = 10.0, 2.0
 ANSWER_WITHIN_S = 10.0
 _NOTHING = "none"  # The digest of an empty stock.
 
@@ -38,14 +40,16 @@ class Single(NamedTuple):
     rows: BatchSet
     members: MemberList  # The experiment's.
     deleted_on: tuple[str, ...]
+    addresses: dict[str, str]  # Of the experiment's nodes.
+    lacking: tuple[str, ...] = ()  # Those without a folder of it. Empty until all batches have two copies.
 
     @property
     def n_batches(self) -> int:
         return len(self.whole) + len(self.rows)
 
 
-def singles_among(stocks: Mapping[str, EarlierStock], role: str) -> list[Single]:
-    """`stocks` are those of one tier, by name."""
+def singles_among(stocks: Mapping[str, EarlierStock], role: str, staying: Mapping[str, str]) -> list[Single]:
+    """`stocks` are those of one tier, and `staying` the addresses of its active nodes, both by name."""
     found = []
     for key in sorted({(it.experiment, it.identity) for stock in stocks.values() for it in stock.parts}):
         parts = {
@@ -61,14 +65,33 @@ def singles_among(stocks: Mapping[str, EarlierStock], role: str) -> list[Single]
         if role == "edge":  # It trims only what the archive holds twice.
             safe = BatchSet.union([safe, *(it.batches - it.whole for it in parts.values())])
         deleted_on = tuple(name for name, it in stocks.items() if key[1] in it.deleted)
-        for name, part in parts.items():
-            whole = part.whole - safe
-            found.append(Single(name, key[0], whole, part.batches - twice - whole, members, deleted_on))
-    return [it for it in found if it.n_batches]
+        singles = [
+            Single(name, key[0], whole, it.batches - twice - whole, members, deleted_on, it.addresses)
+            for name, it in parts.items()
+            for whole in [it.whole - safe]
+        ]
+        if singles and not deleted_on and not any(it.n_batches for it in singles):
+            bare = (
+                name for name, it in stocks.items() if all(part.experiment != key[0] for part in it.parts)
+            )
+            first = singles[0]
+            lacking = (
+                name
+                for name in bare
+                if name in staying
+                and first.addresses.get(name) == staying[name]
+                and members.stage(name).is_read
+            )
+            singles = [first._replace(lacking=tuple(lacking))]
+        found += singles
+    return [it for it in found if it.n_batches or it.lacking]
 
 
 class EarlierRepair:
-    """`turn` is held while a folder is written to. `copy` gives a peer a `Single` of this node, or raises."""
+    """`turn` is held while a folder is written to.
+
+    `copy` gives a peer a `Single` of this node, or raises. It leaves out the set that it is given, and adds to it.
+    """
 
     def __init__(
         self,
@@ -77,11 +100,12 @@ class EarlierRepair:
         storage: Storage,
         folders: EarlierFolders,
         turn: asyncio.Lock,
-        copy: Callable[[Single, Peer], Awaitable[None]],
+        copy: Callable[[Single, Peer, BatchSet], Awaitable[None]],
     ) -> None:
         self._host, self._node, self._storage, self._folders = host, node, storage, folders
         self._peers, self._turn, self._copy = storage.peers, turn, copy
         self._members = host.membership.members
+        self.scrub = EarlierScrub(host, folders, turn, storage.scrub_share, storage.log.precedence)
         self._parts: dict[str, EarlierPart] = {}
         self._read_under = self._members.known
         self._drawn = 0  # Anew whenever a folder is read.
@@ -99,13 +123,18 @@ class EarlierRepair:
         return self._stock.digest if self._stock else ""
 
     def single_copies(self) -> int | None:
-        return sum(it.n_batches for it in self._singles) if self._compared == self._digests() else None
+        if self._compared != self._digests():
+            return None
+        return sum(it.n_batches + len(it.lacking) for it in self._singles)
 
     def alarms(self) -> list[str]:
         alarms = [f"copies: The earlier experiments cannot be checked. {self._trouble}"] * bool(self._trouble)
         for it in self._own():
             text = f"copies: {it.n_batches} batches of the earlier experiment {it.experiment} have one copy"
-            if it.deleted_on:
+            if it.lacking:
+                text = f"copies: The earlier experiment {it.experiment} has no folder on {', '.join(it.lacking)} yet."
+                alarms.append(f"{text} {self._failures.get(it.experiment, '')}".strip())
+            elif it.deleted_on:
                 alarms.append(
                     f"{text}, since it was deleted on {', '.join(it.deleted_on)}. Delete it here too."
                 )
@@ -113,16 +142,31 @@ class EarlierRepair:
                 alarms.append(f"{text}. {failure} Mend that, add a node, or delete the experiment.")
             else:
                 alarms.append(f"{text}, until every node answers and repair has made another.")
-        return alarms
+        return alarms + self.scrub.alarms()
 
     def changed(self, experiment: str) -> None:
         """This node's folder of it has been written to."""
         self._parts.pop(experiment, None)
 
+    def check_against(self, experiment: str, log: Log) -> None:
+        """Files may have been deleted or put back."""
+        if (part := self._parts.get(experiment)) and (part.batches, part.whole) != (log.batches, log.whole):
+            self.changed(experiment)
+
+    def held_in_tier(self, experiment: str) -> BatchSet:
+        """By the nodes that answer. Nothing, while this node's own part is being read again."""
+        if not (own := self._parts.get(experiment)):
+            return BatchSet()
+        digests = self._digests()
+        stocks = (it for name, it in self._heard.items() if it.digest == digests.get(name))
+        parts = (it for stock in stocks for it in stock.parts if it.identity == own.identity)
+        return BatchSet.union([own.batches, *(it.batches for it in parts)])
+
     async def run(self) -> NoReturn:
         await self._storage.opened.wait()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_copying())
+            tasks.create_task(self.scrub.run(self))
             while True:
                 try:
                     await self._take_stock()
@@ -170,11 +214,11 @@ class EarlierRepair:
         return hashlib.sha256(repr((self._drawn, [*self._parts], deleted)).encode()).hexdigest()[:16]
 
     async def _read(self, name: str) -> EarlierPart:
-        host = (await self._host.offload(self._folders.open, name)).host
-        await (log := Log(host)).open()
-        self._drawn = self._host.random.getrandbits(64)
+        log, opened = await self.scrub.opened(name), await self._host.offload(self._folders.open, name)
+        self._drawn, membership = self._host.random.getrandbits(64), log.host.membership
+        addresses = {it.name: it.address for it in opened.cluster.nodes(self._node.role)}
         return EarlierPart(
-            name, host.membership.experiment, log.batches, log.whole, host.membership.members.known
+            name, membership.experiment, log.batches, log.whole, membership.members.known, addresses
         )
 
     async def _compare(self) -> None:
@@ -187,7 +231,8 @@ class EarlierRepair:
                 stocks[node.name] = await self._stock_of(node, digests[node.name])
         except BeamloopError:
             return
-        self._singles = singles_among(stocks, self._node.role)
+        staying = {it.name: it.address for it in self._members.known.active(self._peers.tier)}
+        self._singles = singles_among(stocks, self._node.role, staying)
         self._compared = {name: it.digest for name, it in stocks.items()}
 
     async def _stock_of(self, node: Node, digest: str) -> EarlierStock:
@@ -208,27 +253,20 @@ class EarlierRepair:
             ready = self._compared == self._digests() and all(it.answering for it in self._peers.staying())
             if due and ready and not self._members.refusal(self._node.name):
                 self._failures = {it.experiment: await self._restore(it) for it in due}
-                await asyncio.sleep(AGAIN_AFTER_S)
+                await asyncio.sleep(AGAIN_AFTER_S if any(self._failures.values()) else SETTLE_S)
 
     async def _restore(self, single: Single) -> str:
         """Returns why that failed. Of nodes that lie equally far away, those that the experiment has come first."""
-        reasons = []
-        ran_on = await self._nodes_of(single)
+        reasons, copied = [], BatchSet()
 
         def merit(peer: Peer) -> tuple[tuple[bool, ...], bool]:
-            return self._peers.separation(peer), peer.node.name in ran_on
+            return self._peers.separation(peer), peer.node.name in single.addresses
 
-        for peer in sorted(self._peers.staying(), key=merit, reverse=True):
+        peers = [it for it in self._peers.staying() if not single.lacking or it.node.name in single.lacking]
+        for peer in sorted(peers, key=merit, reverse=True):
             try:
-                await self._copy(single, peer)
+                await self._copy(single, peer, copied)
                 return ""
             except (BeamloopError, OSError) as error:
                 reasons.append(str(error))
         return " ".join(reasons) or "There is no other node."
-
-    async def _nodes_of(self, single: Single) -> set[str]:
-        try:
-            cluster = (await self._host.offload(self._folders.open, single.experiment)).cluster
-        except (BeamloopError, OSError):  # The copying meets the same fault, and reports it.
-            return set()
-        return {it.name for it in single.members.applied_to(cluster).node}

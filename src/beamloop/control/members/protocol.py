@@ -9,8 +9,11 @@ from beamloop.config.members import Member, MemberList
 from beamloop.errors import Refused
 from beamloop.net.calls import Done, Router
 from beamloop.net.host import Host
+from beamloop.net.members import EarlierList
 from beamloop.net.wire import Message
 from beamloop.storage.log import Log
+
+TOLD_ROLES = ("edge", "archive", "ledger", "agent")  # Those that `hear_members`.
 
 
 class AddNode(Message, frozen=True):
@@ -37,6 +40,15 @@ class ChangeBegun(Message, frozen=True):
 
 class TellMembers(Message, frozen=True):
     members: MemberList
+
+
+class AskEarlierLists(Message, frozen=True):
+    """`EarlierLists` is the answer."""
+
+
+class EarlierLists(Message, frozen=True):
+    name: str
+    lists: list[EarlierList]
 
 
 class TellEarlier(Message, frozen=True):
@@ -106,6 +118,10 @@ def hear_members(
             handed_over(),
         )
 
+    async def lists(_: AskEarlierLists, __: memoryview) -> EarlierLists:
+        folders = members.earlier_folders
+        return EarlierLists(host.name, await host.offload(folders.lists) if folders else [])
+
     async def save(request: TellEarlier, _: memoryview) -> Done:
         for name, changed in request.changes.items():
             try:
@@ -117,6 +133,7 @@ def hear_members(
 
     router.call(TellMembers, answer)
     router.call(AskMembers, answer)
+    router.call(AskEarlierLists, lists)
     router.call(told_earlier, save)
 
 

@@ -19,21 +19,20 @@ from beamloop.control.agent.testimony import MEMBERS_KEY
 from beamloop.control.agent.witness import Witness
 from beamloop.control.keeping import Keepers
 from beamloop.control.members import rules
+from beamloop.control.members.earlier_lists import keep_level, level
 from beamloop.control.members.protocol import (
+    TOLD_ROLES,
     AddNode,
     AskMembers,
     ChangeBegun,
-    HandedOver,
     MembersTold,
     RetireNode,
-    TellEarlier,
-    TellEarlierArchive,
     TellMembers,
 )
 from beamloop.control.members.witnessed import keep_witnessed, reconciled
 from beamloop.control.store import open_store
 from beamloop.errors import BeamloopError, Refused
-from beamloop.net.calls import Caller, Done, Router
+from beamloop.net.calls import Caller, Router
 from beamloop.net.health import Progress
 from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
@@ -44,8 +43,7 @@ log = logging.getLogger(__name__)
 
 STEP_EVERY_S = 0.3
 IDLE_EVERY_S = 3.0
-ANSWER_WITHIN_S, SAVE_WITHIN_S = 1.5, 10.0
-_TOLD_ROLES = ("edge", "archive", "ledger", "agent")
+ANSWER_WITHIN_S = 1.5
 
 
 class Steward:
@@ -58,9 +56,6 @@ class Steward:
         # A store that was lost stays sealed until every edge node answers, so a dead one is retired past the seal.
         self._store = stack.enter_context(closing(open_store(host, cluster, restoring=True)))
         self._callers: dict[str, Caller] = {}
-        self._untold: dict[
-            Node, dict[str, MemberList]
-        ] = {}  # The earlier experiments' lists that each lacks.
         self._earlier: dict[
             Member, BatchSet
         ] = {}  # What its tier held when a node had stopped taking batches.
@@ -72,7 +67,8 @@ class Steward:
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_telling())
-            tasks.create_task(self._keep_telling_earlier())
+            if self._members.earlier_folders:
+                tasks.create_task(keep_level(self._host, self._cluster))
             tasks.create_task(keep_witnessed(self._members, self._witness))
             await self._keep_stepping()
 
@@ -174,40 +170,22 @@ class Steward:
             return progress
         if entry.stage == Stage.DEAD or entry.earlier_experiments:
             return Progress()
-        return await self._earlier_handed_over(node.role, answers, answers[node.name].handed_over)
+        return await self._earlier_handed_over(node, answers)
 
-    async def _earlier_handed_over(self, role: str, answers: rules.Answers, handed: HandedOver) -> Progress:
+    async def _earlier_handed_over(self, leaving: Node, answers: rules.Answers) -> Progress:
         """Whoever reads an earlier experiment learns its nodes from its own machine, and from its edge nodes.
 
         So those must have saved the change, and so must the tier, which goes by it in the next hand-over.
         """
+        handed, known = answers[leaving.name].handed_over, self._members.known
         if handed.waits_for or not handed.changes:
             return Progress(handed.waits_for)
-        known = self._members.known
-        nodes = [it for it in known.applied_to(self._cluster).node if it.role in _TOLD_ROLES]
-        for node in nodes:
-            untold = self._untold.setdefault(node, {})
-            for name, changed in handed.changes.items():
-                untold[name] = untold.get(name, changed).merged(changed.entries)
-        present = (it for it in nodes if it.name in answers or it.name == self._host.name)
-        await asyncio.gather(*map(self._tell_earlier, present))
-        needed = (it for it in nodes if it.role in ("edge", role) and known.stage(it.name) == Stage.ACTIVE)
-        unsaved = ", ".join(node.name for node in needed if node in self._untold)
+        nodes = known.applied_to(self._cluster).node
+        absent = {it.name for it in nodes} - {*answers, self._host.name}
+        saved = await level(self._host, self._cluster, {leaving.name: handed.changes}, absent)
+        needed = (it.name for it in known.active(nodes) if it.role in ("edge", leaving.role))
+        unsaved = ", ".join(name for name in needed if name not in saved)
         return Progress(unsaved and f"{unsaved} to save the change to the earlier experiments")
-
-    async def _tell_earlier(self, node: Node) -> None:
-        changes = dict(self._untold.get(node, {}))
-        request = TellEarlierArchive(changes) if node.role == "archive" else TellEarlier(changes)
-        with suppress(BeamloopError):
-            await self._caller(node).call(request, Done, timeout_s=SAVE_WITHIN_S)
-            if self._untold.get(node) == changes:
-                del self._untold[node]
-
-    async def _keep_telling_earlier(self) -> NoReturn:
-        """For nodes that were away during a hand-over, such as the archive's while the link was down."""
-        while True:
-            await asyncio.sleep(IDLE_EVERY_S)
-            await asyncio.gather(*map(self._tell_earlier, list(self._untold)))
 
     async def _draining(self, entry: Member, known: MemberList) -> Progress:
         name, tier = entry.node.name, known.applied_to(self._cluster).nodes(entry.node.role)
@@ -245,7 +223,7 @@ class Steward:
 
     async def _tell_all(self) -> dict[str, MembersTold]:
         known = self._members.known
-        nodes = (node for node in known.with_all(self._cluster).node if node.role in _TOLD_ROLES)
+        nodes = (node for node in known.with_all(self._cluster).node if node.role in TOLD_ROLES)
         return await self._tell([node for node in nodes if known.stage(node.name) != Stage.RETIRED])
 
     async def _tell(self, nodes: Sequence[Node]) -> dict[str, MembersTold]:
