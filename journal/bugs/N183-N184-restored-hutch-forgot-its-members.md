@@ -17,5 +17,8 @@ have acknowledged since the restore.
 
 **Cost.** One small witness batch per agent and stage of a change. The list is settled about 15 s after the witness is back.
 
-**What is left.** If every edge node of the backup was retired afterwards, the archive dials none of them and gives nothing
-back. It raises the alarm `link:`. A change whose note had not reached the archive is not recalled either.
+**Every edge node of the backup retired.** The archive then dialled none of them, and gave nothing back. While no listed edge node answers, it now asks the retired ones, and
+treats one that calls itself active as any other. The hutch so gets its witness, and settles the list as above. The test is
+`test_the_archive_finds_a_hutch_whose_edge_nodes_were_all_replaced_after_the_backup`. While the link is down, the archive dials those addresses too.
+
+**What is left.** A change whose note had not reached the archive is not recalled.

@@ -90,7 +90,6 @@ def test_the_hutch_does_not_take_the_word_of_an_archive_node():
     assert site.world.run(story()) == ["archive2"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The archive dials no edge node of the backup.")
 def test_the_archive_finds_a_hutch_whose_edge_nodes_were_all_replaced_after_the_backup():
     site = BackedUpSite(edges=2, archives=2)
 

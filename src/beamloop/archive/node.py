@@ -7,7 +7,6 @@ any break. The edge is told only of batches that archive nodes in two racks have
 import asyncio
 import itertools
 import math
-from collections.abc import ValuesView
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -16,6 +15,7 @@ from typing import NoReturn
 from beamloop.archive.shares import fetches_for, share_of
 from beamloop.archive.window import Window
 from beamloop.config.cluster import Cluster, Node, machine_of
+from beamloop.config.members import MemberList, Stage
 from beamloop.control.members.earlier import HandOver, OpenEarlier
 from beamloop.control.members.protocol import TellEarlierArchive, hear_members
 from beamloop.errors import BeamloopError, Corrupt, InputError
@@ -67,6 +67,11 @@ class _Source:
     holdings: Holdings | None = None  # None while it does not answer.
     answered: asyncio.Event = field(default_factory=asyncio.Event)
 
+    @property
+    def says_it_is_active(self) -> bool:
+        told = self.holdings.members if self.holdings else None
+        return told is not None and told.stage(self.node.name) == Stage.ACTIVE
+
 
 class Archive:
     def __init__(self, host: Host, cluster: Cluster, node: Node) -> None:
@@ -79,6 +84,7 @@ class Archive:
             self._members,
             cluster.nodes("edge"),
             lambda one: _Source(one, Caller(host, one.address), Caller(host, one.address, bulk=True)),
+            MemberList.ever,
         )
         self._window = Window()
         self._whole, self._apart, self._elsewhere = Census(), Census(), Census()
@@ -100,8 +106,19 @@ class Archive:
             await self._probe_forever(tasks)
 
     @property
-    def _sources(self) -> ValuesView[_Source]:
-        return self._edges.values()
+    def _sources(self) -> list[_Source]:
+        """A retired edge node is one while it says that it is active, as it does once a backup has been put back."""
+        return [it for it in self._edges.values() if self._is_listed(it) or it.says_it_is_active]
+
+    def _is_listed(self, source: _Source) -> bool:
+        return self._members.known.stage(source.node.name).is_read
+
+    def _is_asked(self, source: _Source) -> bool:
+        """Retired nodes are asked only while no other answers."""
+        if self._is_listed(source):
+            return True
+        retired = self._members.known.stage(source.node.name) == Stage.RETIRED
+        return retired and not any(it.holdings and self._is_listed(it) for it in self._edges.values())
 
     async def _serve(self, source: _Source) -> None:
         source.holdings = None
@@ -160,6 +177,7 @@ class Archive:
         elsewhere = storage.peers.vouched_for(storage.peers.by_name.values())
         if (
             source.holdings is None
+            or source not in self._sources
             or elsewhere is None
             or storage.log.trouble
             or self._host.now() < self._pull_after
@@ -202,6 +220,11 @@ class Archive:
 
     async def _poll(self, source: _Source) -> NoReturn:
         while True:
+            while not self._is_asked(source):
+                source.holdings = None
+                source.questions.close()
+                source.pixels.close()
+                await asyncio.sleep(poll_period_s(len(self._sources)))
             try:
                 last = source.holdings
                 question = AskHoldings(self._held_apart(), last.clock_s) if last else AskHoldings()
