@@ -19,5 +19,4 @@ Loading the earlier files again by their names was rejected, since a new mask of
 **Cost.** The first such block waits for one read of the epoch map and one build, and its lane avoids that node for 0.2 s. A raw block whose window ends
 meanwhile is dropped, and listed as missing.
 
-**What is left.** If the store does not answer, or the stored files cannot be fetched, the frame is saved with the oldest reducer at hand and stays out
-of verdicts. Waiting would cost the frame itself.
+**Later.** Without the store, the frame still got the oldest reducer at hand. See N242.

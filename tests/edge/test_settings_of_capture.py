@@ -123,16 +123,57 @@ def test_a_backlog_from_the_outage_of_an_edit_keeps_the_threshold_of_the_epoch_t
     it.hutch.run(story)
 
 
-def test_frames_from_before_a_restart_are_saved_though_the_store_cannot_name_their_settings(it):
+@pytest.mark.parametrize("change", [{"min_peaks": 20}, {"mask": "mask.npy"}])
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_frames_from_before_a_restart_keep_their_settings_though_the_store_is_away(it, change, fault):
     async def story():
         await asyncio.sleep(0.5)
-        await it.hutch.change(set={"min_peaks": 6})
+        it.hutch.write_mask(112)
+        await it.hutch.change(set=change)
         await asyncio.sleep(0.5)
-        it.hutch.world.kill("store0")
+        getattr(it.hutch.world, fault)("store0")
         for name in EDGES:
             await it.hutch.restart(name)
         await it.start(threads=0)
-        assert await late_rows(it, closed_steady(it.hutch)) == [(False, True, 16)]
+        assert await late_rows(it, closed_steady(it.hutch)) == [(True, True, 16)]
+
+    it.hutch.run(story)
+
+
+def test_a_frame_whose_settings_cannot_be_had_is_saved_with_its_pixels(it, monkeypatch):
+    async def story():
+        await asyncio.sleep(0.5)
+        new = await it.hutch.change(set={"min_peaks": 20})
+        await asyncio.sleep(0.5)
+        monkeypatch.setattr("beamloop.edge.recall.build", lambda _: 1 / 0)
+        for name in EDGES:
+            await it.hutch.restart(name)
+        await it.start(threads=0)
+        assert await late_rows(it, [old := closed_steady(it.hutch)[0]]) == [(False, False, 0)]
+        assert it.rows()[old.end_frame - 1 - LATER]["pixel_bytes"]
+        (info := numbered(1))["frame"] = new.first_frame
+        it.lane.offer(new.run, info, spotted())
+        await it.lane.flush()
+        assert not it.rows()[new.first_frame - LATER]["pixel_bytes"]
+
+    it.hutch.run(story)
+
+
+def test_the_backlog_of_an_edit_that_no_agent_has_placed_keeps_its_pixels(it):
+    async def story():
+        await it.start(threads=0, window_s=60)
+        await asyncio.sleep(0.5)
+        for name in "agent0", "agent1", *EDGES:
+            it.hutch.world.kill(name)
+        it.hutch.edits = {"min_peaks": 20}
+        it.offer(spotted())
+        for name in EDGES:
+            it.hutch.world.start(name)
+        await it.lane.flush()
+        await asyncio.sleep(15)
+        it.offer(spotted())
+        await it.lane.flush()
+        assert [bool(it.rows()[frame]["pixel_bytes"]) for frame in (0, 1)] == [True, False]
 
     it.hutch.run(story)
 

@@ -1,8 +1,8 @@
 """Reducers for frames from before those that a node has loaded, as after its restart.
 
-The epoch map says what each frame's reducer was made from, and the two-copy log has its files. The node refuses such
-frames while it builds that reducer. If it cannot, it takes them with the oldest that it has, since saving never waits
-for the store.
+The epoch map says what each frame's reducer was made from, and the two-copy log has its files. If the store does not
+answer, the map comes from the witness. The node refuses such frames while it builds that reducer. If it cannot, it
+takes them with the oldest that it has and keeps their pixels, since saving never waits for long.
 """
 
 import asyncio
@@ -15,10 +15,12 @@ from dataclasses import dataclass
 from typing import Any, NoReturn
 
 from beamloop.config.cluster import Cluster
+from beamloop.control.agent.witness import Witness
 from beamloop.control.epoch_map import PREFIX, EpochMap
 from beamloop.control.store import open_store
 from beamloop.edge.setup_transfer import Described, build
 from beamloop.edge.succession import Position
+from beamloop.errors import BeamloopError, Unreachable
 from beamloop.model.epochs import Epoch
 from beamloop.model.setups import Setup
 from beamloop.net.host import Host
@@ -28,6 +30,7 @@ from beamloop.storage.files import fetch_file
 log = logging.getLogger(__name__)
 
 MAP_WITHIN_S = 3.0
+WITNESS_AFTER_S = 0.5
 KEPT_FOR_S = 10.0  # After its last use. A reducer can take hundreds of megabytes.
 AGAIN_AFTER_S = 10.0
 
@@ -104,10 +107,7 @@ class Recall:
             self.at(wanted)
             return
         known = EpochMap()
-        with closing(open_store(self._host, self._cluster)) as store:
-            async with asyncio.timeout(MAP_WITHIN_S):
-                entries = await store.scan(PREFIX)
-        await self._host.offload(known.apply, dict(entries), None)
+        await self._host.offload(known.apply, await self._map_entries(), None)
         self._steady = [it for it in known.epochs if it.kind == "steady" and it.setup]
         marked = (known.watermark.run, known.watermark.frame) if known.watermark else self._charted_to
         self._charted_to = max(marked, (wanted[-1][0], wanted[-1][1] + 1))
@@ -115,6 +115,29 @@ class Recall:
             if epoch and epoch.setup and epoch.reduction not in self._built:
                 reducer = await self._host.offload(build, await self._described(epoch.setup, known))
                 self._built = self._built | {epoch.reduction: _Built(reducer, self._host.now())}
+
+    async def _map_entries(self) -> dict[str, bytes]:
+        """From whichever of the two gives them first."""
+        sources = [asyncio.create_task(self._stored()), asyncio.create_task(self._witnessed())]
+        try:
+            for answer in asyncio.as_completed(sources, timeout=MAP_WITHIN_S):
+                with suppress(BeamloopError):
+                    return await answer
+        finally:
+            for source in sources:
+                source.cancel()
+        raise Unreachable("Neither the control store nor the witness gives the epoch map.")
+
+    async def _stored(self) -> dict[str, bytes]:
+        with closing(open_store(self._host, self._cluster)) as store:
+            return dict(await store.scan(PREFIX))
+
+    async def _witnessed(self) -> dict[str, bytes]:
+        await asyncio.sleep(WITNESS_AFTER_S)
+        with closing(Witness(self._host, self._cluster.nodes("edge"))) as witness:
+            testimony, _ = await witness.gather()
+        writes = (it for entry in testimony.after(0) for it in entry.writes.items())
+        return {key: value for key, value in writes if key.startswith(PREFIX)}
 
     async def _described(self, setup: Setup, known: EpochMap) -> Described:
         nodes = self._cluster.nodes("edge") + self._cluster.nodes("archive")

@@ -8,6 +8,7 @@ start without the store.
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from contextlib import closing, suppress
 from itertools import groupby
@@ -47,6 +48,7 @@ FILE = "reduction"
 FORMAT_VERSION = 1
 KEEP_AGAIN_S = 0.5
 EDIT_PLACED_WITHIN_S = 5.0
+BACKLOG_WITHIN_S = 10.0  # Of taking frames, the lanes have sent those that were captured before.
 FIRST_LOOK_S = 0.5
 ANSWER_WITHIN_S = 0.2
 _DIFFERS = (
@@ -84,6 +86,7 @@ class LiveReducer:
         self._succession = Succession[_Loaded]()
         self._using: _Loaded | None = None
         self._edited_from: Position = (0, 0)  # Earlier frames were captured before its files were edited.
+        self._backlog_until = -math.inf
         self._told = Reduction()  # The newest that it has heard of.
         self._confirmed = False  # It has that from the store or an agent.
         self._told_changed = asyncio.Event()
@@ -93,9 +96,11 @@ class LiveReducer:
     def reduce(self, run: int, frames: npt.NDArray[Any], info: Table) -> Records:
         """Raises `NotRecalled` if it must first build the reducer of some earlier frames."""
         pieces, first = [], 0
-        for reducer, same in groupby(self._reducers_at([(run, it) for it in info["frame"].tolist()])):
+        positions = [(run, it) for it in info["frame"].tolist()]
+        for (reducer, in_doubt), same in groupby(self._reducers_at(positions)):
             part = slice(first, first := first + len(list(same)))
-            pieces.append(reducer.reduce(run, frames[part], info[part]))
+            reduce = getattr(reducer, "reduce_keeping_pixels", reducer.reduce) if in_doubt else reducer.reduce
+            pieces.append(reduce(run, frames[part], info[part]))
             self.give_version(pieces[-1], getattr(reducer, "digest", 0))
         if len(pieces) == 1:
             return pieces[0]
@@ -146,9 +151,14 @@ class LiveReducer:
         """
         await self.started.wait()
         left_s = EDIT_PLACED_WITHIN_S
-        while left_s > 0 and self._using and self._told.digest not in (0, self._using.digest):
+        while left_s > 0 and self._edit_unplaced:
             await asyncio.sleep(POLL_S)
             left_s -= POLL_S * bool(has_partner())
+        self._backlog_until = self._host.now() + BACKLOG_WITHIN_S
+
+    @property
+    def _edit_unplaced(self) -> bool:
+        return self._using is not None and self._told.digest not in (0, self._using.digest)
 
     async def answer(self, request: LoadReduction, _: memoryview) -> ReductionLoading:
         with suppress(TimeoutError):
@@ -166,7 +176,8 @@ class LiveReducer:
         known = (it for it in (self._using, latest) if isinstance(it, _Loaded))
         return next((it.reducer for it in known if it.digest == digest), None)
 
-    def _reducers_at(self, positions: list[Position]) -> list[Reduces]:
+    def _reducers_at(self, positions: list[Position]) -> list[tuple[Reduces, bool]]:
+        """With each, whether it may not be that of the frame's capture, so that a hit could pass for a blank."""
         if (oldest := next(iter(self._succession), None)) is None:
             raise RuntimeError("Frames were taken before the reducer had started.")
         told = self._told  # It may have started before the agent had placed that change.
@@ -175,7 +186,13 @@ class LiveReducer:
         )
         earlier = [it for it in positions if it < known_from] if oldest.digest else []
         recalled = dict(zip(earlier, self.recall.at(earlier), strict=True))
-        return [recalled.get(it) or (self._succession.at(it) or oldest).reducer for it in positions]
+        unplaced = self._edit_unplaced and self._host.now() < self._backlog_until
+        return [
+            (reducer, False)
+            if (reducer := recalled.get(it))
+            else ((self._succession.at(it) or oldest).reducer, unplaced or it in recalled)
+            for it in positions
+        ]
 
     async def _stored(self) -> tuple[Reduction | None, Position]:
         """What is in force, or None if the store does not say, and where the watermark stands."""

@@ -106,7 +106,7 @@ class Reducer:
             np.searchsorted(found["frame"], np.arange(1, len(frames))),
         )
 
-    def reduce(self, run: int, frames: npt.ArrayLike, info: Table) -> Records:
+    def reduce(self, run: int, frames: npt.ArrayLike, info: Table, keep_pixels: bool = False) -> Records:
         """One row for each frame and its FRAME_INFO. Hits keep peaks and pixels, and a few blanks their pixels.
 
         A list of separate frames is not copied, and `Planes` are not expanded.
@@ -126,9 +126,14 @@ class Reducer:
         conversion, raw = self._finder.conversion(dtype), self._converter.raw(images)
         found, drifts = self._finder.find(raw, dtype, rows)
         details, kept = self._judge(run, found, raw, conversion, rows)
+        kept = np.arange(len(rows)) if keep_pixels else kept
         pixels = self._compressor().compress(raw, self._converter.conversion(dtype), rows, drifts, kept)
         _seal(rows, details)
         return Records(Kind.FRAMES, run, rows, details, pixels)
+
+    def reduce_keeping_pixels(self, run: int, frames: npt.ArrayLike, info: Table) -> Records:
+        """For frames that may have been captured under other settings. Every blank keeps its pixels too."""
+        return self.reduce(run, frames, info, keep_pixels=True)
 
     def _judge(
         self, run: int, found: Table, raw: Raw, conversion: Conversion, rows: Table
