@@ -22,6 +22,7 @@ from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control.store.etcd.node import prefix_of
 from beamloop.deploy.experiments import check_one_experiment, chosen_cluster
 from beamloop.deploy.joining import found_if_alone
+from beamloop.deploy.waking import lies_here
 from beamloop.errors import InputError
 from beamloop.net.access import membership_of
 
@@ -244,3 +245,14 @@ def test_another_first_port_moves_the_api_too(run, tmp_path):
         "127.0.0.1:8750",
         "127.0.0.1:7498",
     ]
+
+
+def test_a_folder_that_cannot_be_reached_keeps_no_other_node_or_command_from_starting(run, tmp_path):
+    identity = collect(tmp_path)
+    cluster = read_cluster(tmp_path / "cluster.toml")
+    (cluster.experiment_folder / "archive0").symlink_to(
+        "x" * 300
+    )  # Like a dead disk, it fails even a `stat`.
+    assert membership_of(cluster, "edge1").experiment == identity
+    assert not lies_here(cluster, cluster.named("archive0"))
+    assert run("experiment", "list")[0] == run("experiment", "new", "next")[0] == 0

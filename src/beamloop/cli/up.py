@@ -90,7 +90,7 @@ def up(
                 supervisor.start_all(new)
             running = wanted
             await asyncio.sleep(MEMBERS_EVERY_S)
-            members.learn(members_here(cluster))
+            members.learn(await asyncio.to_thread(members_here, cluster))  # A node's disk may hang.
 
     async def keep_saying_store_alarms() -> None:
         """Nothing works without the store, and `status` may not either. An alarm that passes at once is left out."""

@@ -203,8 +203,8 @@ def _parts(cluster: Cluster) -> list[Path]:
 
 def _lock_folders(cluster: Cluster, locks: ExitStack) -> bool:
     """False if a process holds one. No node can start while they are locked."""
-    for part in filter(Path.is_dir, _parts(cluster)):
-        with suppress(PermissionError):
+    for part in filter(os.path.isdir, _parts(cluster)):
+        with suppress(OSError):  # No node runs in a folder that cannot be opened.
             locks.callback(os.close, descriptor := os.open(part, os.O_RDONLY))
             try:
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -215,7 +215,8 @@ def _lock_folders(cluster: Cluster, locks: ExitStack) -> bool:
 
 def _described(cluster: Cluster, current: bool) -> Experiment:
     size_bytes, newest = 0, 0.0
-    for path in (path for part in _parts(cluster) for path in part.rglob("*")):
+    walked = (it for part in _parts(cluster) for it in os.walk(part))
+    for path in (Path(folder, name) for folder, _, names in walked for name in names):
         with suppress(OSError):
             status = path.stat()
             size_bytes += status.st_size

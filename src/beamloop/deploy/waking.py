@@ -6,7 +6,7 @@ They never take the ports of the cluster file, because the next experiment may b
 import asyncio
 import tempfile
 from collections.abc import AsyncIterator, Mapping, Sequence
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -29,7 +29,9 @@ def keepers_of(cluster: Cluster) -> list[Node]:
 
 
 def lies_here(cluster: Cluster, node: Node) -> bool:
-    return folder_of(cluster, node.name).is_dir() and _runs_here(node)
+    with suppress(OSError):  # Its disk is dead.
+        return folder_of(cluster, node.name).is_dir() and _runs_here(node)
+    return False
 
 
 def can_wake(cluster: Cluster, node: Node) -> bool:

@@ -9,10 +9,10 @@ from beamloop.config.members import MemberList
 from beamloop.net.credentials import Credentials
 from beamloop.net.experiment import Membership
 from beamloop.net.members import Members
-from beamloop.net.members_file import FILE, members_in
+from beamloop.net.members_file import members_in
 from beamloop.net.ranks import Rank
 from beamloop.net.real import RealHost
-from beamloop.net.stamps import experiments_of, prevailing, upgraded_identity
+from beamloop.net.stamps import experiments_of, files_in, prevailing, upgraded_identity
 
 
 class Across:
@@ -37,8 +37,8 @@ def folder_of(cluster: Cluster, name: str) -> Path:
 
 
 def members_here(cluster: Cluster) -> MemberList:
-    """The changes to the cluster file's nodes that those on this machine have saved."""
-    return members_in(path.parent for path in cluster.experiment_folder.glob(f"*/{FILE}"))
+    """The changes to the cluster file's nodes that those on this machine have saved. A dead disk says nothing."""
+    return members_in(cluster.experiment_folder / name for name in files_in(cluster.experiment_folder))
 
 
 def experiments_here(cluster: Cluster) -> dict[Path, str]:
