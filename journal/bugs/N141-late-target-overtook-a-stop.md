@@ -15,3 +15,7 @@ as stopped only once it has answered for 0.2 s.
 
 **Cost.** An outage of over 1 s makes the agent connect again. A record that was silent may get `STOP` twice. The first part needs Linux, and
 cannot reach a write that a Channel Access gateway has already taken.
+
+**What is left.** A gateway acknowledges a write at once, and Channel Access has no way to take it back, so its arrival cannot be prevented.
+A record does not say who wrote a target, so to stop it afterwards would also stop a person who makes the failed move by hand. That was not built.
+`test_a_target_that_a_channel_access_gateway_has_held_...` in `tests/control/test_stops.py` is the expected failure.

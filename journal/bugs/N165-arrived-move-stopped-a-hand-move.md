@@ -7,4 +7,6 @@
 - **Test:** `test_a_command_that_is_over_does_not_time_out_on_a_later_move_by_hand` in `tests/control/test_late_moves.py`.
 - **Cost:** The fact is not stored. A successor that never sees the knobs at rest times the command anew.
 - **Failed first:** Any settled rest ended the limit. A model that reviewed this showed a motor that started late and jammed, and was never stopped.
-  `test_a_move_that_starts_late_and_jams_is_stopped_at_its_time_limit` guards that. So after a move that stalled short, a move by hand during its lag can still be stopped.
+  `test_a_move_that_starts_late_and_jams_is_stopped_at_its_time_limit` guards that.
+- **After a stall:** The next motion may be a person's, or the command's own, and no reading tells which. So it gets the whole time limit anew.
+  `test_a_move_by_hand_is_not_stopped_for_a_command_that_has_stalled` shows it, and it ran on real processes. A move that pauses is stopped that much later.

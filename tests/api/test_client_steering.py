@@ -575,3 +575,21 @@ def test_a_plan_that_is_stopped_as_its_move_is_handed_to_the_client_moves_nothin
     assert handing.wait(60)
     knob.stop(success=False)
     assert status.exception(60) and hutch.instrument.orders == []
+
+
+@pytest.mark.parametrize("lost", ["instrument", "api"])
+def test_a_stop_that_is_not_seen_to_reach_every_motor_exits_with_3(hutch, ana, run, monkeypatch, lost):
+    def no_decisions(self, path, *more, **options):
+        if "/commands/" in path:
+            raise Unreachable("The API is gone.")
+        return request(self, path, *more, **options)
+
+    hutch.instrument.move_s, request = 60, Transport.request
+    ana.steer(jet_um=100)
+    wait_until(lambda: hutch.instrument.targets)
+    if lost == "api":
+        monkeypatch.setattr(Transport, "request", no_decisions)
+    else:
+        hutch.stop("instrument")
+    code, text = run("steer", "--stop")
+    assert (code, "may still be moving" in text) == (3, True)

@@ -51,3 +51,24 @@ def test_every_trigger_has_its_clock_time(monkeypatch, kind, readback_lag_s):
         assert all(len(it.frame_times) <= dating.MAX_TIMES for it in epochs)
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("outage", ["instrument", "agent"])
+def test_an_epoch_that_begins_on_an_old_count_has_the_clock_time_of_its_first_frame(outage):
+    bench = Bench(agents=1, readback_lag_s=0.05)
+
+    async def story():
+        await asyncio.sleep(1)
+        if outage == "agent":
+            await bench.send(set={"sample": "thaumatin"})
+            bench.world.kill("agent0")
+        else:
+            bench.world.partition(["agent0"], ["instrument"])
+        await asyncio.sleep(4)
+        bench.world.start("agent0") if outage == "agent" else bench.world.heal()
+        await bench.settled(0)
+        await asyncio.sleep(1)
+        for epoch in bench.map.epochs:
+            assert abs(epoch.frame_times[0][1] - bench.times(epoch)[0]) <= MAX_ERROR_S, epoch
+
+    bench.run(story)

@@ -163,3 +163,19 @@ def test_a_move_that_starts_late_and_jams_is_stopped_at_its_time_limit():
         assert [targets for _, targets in instrument.actuations] == [{"dilution": 50.0}, {}]
 
     bench.run(story)
+
+
+@pytest.mark.parametrize("knob", ["jet_um", "dilution"])
+def test_a_move_by_hand_is_not_stopped_for_a_command_that_has_stalled(knob):
+    bench = Bench(move_timeout_s=3.0, more_knobs={"dilution": KnobConfig((0.1, 64.0), lag_s=8.0)})
+
+    async def story():
+        bench.instrument.stalls_at = 5.0
+        reply = await bench.send(set={"dilution": 30.0})
+        await asyncio.sleep(4)
+        bench.instrument.turn(knob, 20.0)
+        assert (await bench.settled(bench.map.current.number)).setting[knob] == 20.0
+        assert len(bench.instrument.actuations) == 1
+        assert (await bench.decision(reply.id)).state == "failed"
+
+    bench.run(story)

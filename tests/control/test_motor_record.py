@@ -197,10 +197,8 @@ def test_a_stop_that_is_lost_with_its_connection_is_written_again_while_the_moto
     with_motor(story)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="After a gap in the readings, any IOC may have hung and kept a target."
-)
-def test_a_motor_that_is_braking_gets_one_stop_though_the_readings_had_failed(monkeypatch):
+@pytest.mark.parametrize("late_target", [False, True])
+def test_a_motor_that_is_braking_gets_one_stop_though_the_readings_had_failed(monkeypatch, late_target):
     written, noted = [], []
 
     async def brake(name, _):
@@ -208,13 +206,16 @@ def test_a_motor_that_is_braking_gets_one_stop_though_the_readings_had_failed(mo
 
     async def story(ioc, motors):
         ioc.fields["DMOV"] = 0
+        for field in ("VAL", "DMOV"):
+            ioc.monitors[field](ioc.fields[field])
         monkeypatch.setattr(ioc, "write", brake)
         await asyncio.sleep(2)
         while not noted or noted[-1].left:
             with suppress(Unreachable):
                 await motors.stop(1, permitted, noted[-1] if noted else None, noted.append)
+            ioc.fields["VAL"] = 5.0 * late_target
             await asyncio.sleep(0.1)
-        assert written == ["m.STOP"]
+        assert written == ["m.STOP"] * (1 + late_target)
 
     with_motor(story)
 

@@ -101,3 +101,19 @@ def test_a_successor_sends_a_stop_however_long_it_has_waited():
         assert (await bench.decision("stop")).state == "settled"
 
     bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="The record cannot show that a target is old, and not a person's.")
+def test_a_target_that_a_channel_access_gateway_has_held_is_not_carried_out_after_a_stop(bench):
+    async def story():
+        await bench.send(set={"x_mm": 1.0})
+        await bench.until(lambda: bench.written)
+        bench.fields |= {"m.VAL": 0.0, "m.RBV": 0.0}  # The gateway has taken it, and the IOC has not.
+        await bench.send(stop=True)
+        await asyncio.sleep(10)
+        bench.written.clear()
+        bench.fields |= {"m.VAL": 1.0, "m.DMOV": 0}
+        await asyncio.sleep(2)
+        assert bench.written == [("m.STOP", 1)]
+
+    bench.run(story)

@@ -192,16 +192,16 @@ def say_unless_accepted(client: "Client", reply: Reply, undone: str) -> None:
 
 
 def _see_stop_arrive(client: "Client", reply: Reply) -> None:
-    """Raises `Refused` if a motor has ignored it."""
+    """Raises `Refused` if a motor has ignored it. Unless it is seen to reach them all, the outcome is unknown."""
     deadline_s = time.monotonic() + STOP_WITHIN_S
-    while (decision := _decision(client, reply.id)) and decision.state == "accepted":
-        if time.monotonic() > deadline_s:
-            print(
-                "It has not reached every motor yet, and is being sent on. See `beamloop status`.",
-                file=sys.stderr,
-            )
-            return
-        time.sleep(STOP_POLL_S)
+    try:
+        while (decision := _decision(client, reply.id)) and decision.state == "accepted":
+            if time.monotonic() > deadline_s:
+                raise Unreachable("It has not reached every motor yet. See `beamloop status`.")
+            time.sleep(STOP_POLL_S)
+    except Unreachable as error:
+        print(f"The stop stands, but a motor may still be moving. {error}", file=sys.stderr)
+        raise typer.Exit(EXIT_CODES["unknown"]) from None
     if decision and decision.failure and not decision.failure.startswith(_STOPPED_BY):
         raise Refused(f"The stop failed. {decision.failure}")
 

@@ -31,7 +31,7 @@ class CommandLog:
         self._config = cluster.instrument
         self._head = head
         self._unwritten: list[Decision] = []
-        self._accepted_at = now
+        self._timed_from = now
         self._too_long = f"{rules.TOO_LONG}{self._config.move_timeout_s:g} s, and "
         if (move := head.move) and move.state == "accepted":
             may_be_written = bool(move.targets) and head.told_records[0] == move.reply.order
@@ -95,7 +95,7 @@ class CommandLog:
                 if stored.stop:
                     self._head.last_stop = LastStop(decision.number, current, stored.by)
             return reply
-        head, self._accepted_at = self._head, now
+        head, self._timed_from = self._head, now
         if cell or not (command.stop or command.confirm):  # A stop may come when the sample is in already.
             head.cell_asked = cell
         if head.move:
@@ -125,11 +125,15 @@ class CommandLog:
         moving = not at_rest and not self._head.retuning  # Loading has a limit of its own.
         unsent = move.state == "accepted"
         limit_s = rules.send_within_s(self._config, move) if unsent else self._config.move_timeout_s
-        overdue = moving and now - self._accepted_at > limit_s
+        overdue = moving and now - self._timed_from > limit_s
         if unsent or (overdue and not move.failure.startswith(self._too_long)):
             targets = {} if overdue else move.targets
             return Order(move.reply.order, move.command.id, targets, self._head.move_stamp)
         return None
+
+    def on_settled(self, now: float) -> None:
+        """The next motion may be the command's or a person's, so it gets the whole time limit."""
+        self._timed_from = now
 
     def is_current(self, order: Order) -> bool:
         return self._head.move is not None and self._head.move.reply.order == order.order

@@ -21,6 +21,12 @@ class Dating:
     def starting_at(self, frame: int, captured: int) -> FrameTimes:
         return ((frame, round(self._unix_time() - (captured - frame) / self._rate_hz, 3)),)
 
+    def taking_over(self, before: Epoch | None, frame: int, captured: int) -> FrameTimes:
+        """`before` is the open epoch. It has dated the frames that are counted, and that count may be old."""
+        fresh = self.starting_at(frame, captured)
+        known = self._from(before, frame) if before and frame < captured else ()
+        return known if known and abs(known[0][1] - fresh[0][1]) > MAX_ERROR_S else fresh
+
     def age_s(self, epoch: Epoch, frame: int) -> float:
         """How long ago the counter stood at this frame. Infinite for an epoch that was stored without clock times."""
         unix_s = unix_time_of(epoch.frame_times, frame, self._rate_hz)
@@ -44,8 +50,10 @@ class Dating:
 
     def overflow(self, epoch: Epoch, frame: int) -> FrameTimes:
         """If the epoch's times are full, those of an epoch that takes over at `frame`, provided that they are fewer."""
-        later = tuple(pair for pair in epoch.frame_times if pair[0] > frame)
+        times = self._from(epoch, frame)
+        return times if len(times) < MAX_TIMES <= len(epoch.frame_times) else ()
+
+    def _from(self, epoch: Epoch, frame: int) -> FrameTimes:
         unix_s = unix_time_of(epoch.frame_times, frame, self._rate_hz)
-        if unix_s is None or not len(later) + 1 < MAX_TIMES <= len(epoch.frame_times):
-            return ()
-        return (frame, round(unix_s, 3)), *later
+        later = (pair for pair in epoch.frame_times if pair[0] > frame)
+        return () if unix_s is None else ((frame, round(unix_s, 3)), *later)

@@ -182,9 +182,10 @@ class Sequencer:
         trusted = not outdated and not (move and move.state == "accepted")
         self._rests.see(reading, lags_end, move.targets if move else {}, span.received, trusted=trusted)
         rest = self._rests.current
-        there = move and not differing(self._config, move.targets, reading.values)
-        if move and there and rest and self._rests.settled(rest, move.targets, span):
-            self._settled_order = self.head.order
+        if move and rest and self._rests.settled(rest, move.targets, span):
+            self._log.on_settled(span.received)
+            if not differing(self._config, move.targets, reading.values):
+                self._settled_order = self.head.order
         self._cross(span)
 
     def on_knobs_silent(self, now: float) -> None:

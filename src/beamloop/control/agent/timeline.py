@@ -62,9 +62,9 @@ class Timeline:
 
     def begin(self, like: Epoch) -> None:
         """End the open epoch at the watermark, and begin one there. Only `like`'s place is ignored."""
+        times = self._dating.taking_over(self.epoch if self.open else None, self.frame, self.counts.captured)
         self.end()
         number = self.epoch.number + 1 if self.epoch else 0
-        times = self._dating.starting_at(self.frame, self.counts.captured)
         placed = msgspec.structs.replace(
             like,
             number=number,

@@ -62,6 +62,11 @@ class Motor:
         return now < self._moved_at + (ON_TARGET_QUIET_S if on_target else self.knob.stall_s)
 
     @property
+    def heading_for(self) -> float | None:
+        """The target of the motion that its monitors show, if any."""
+        return self._anchors.get(("VAL", True)) if self._anchors.get(("DMOV", True)) == 0 else None
+
+    @property
     def lag_ends(self) -> float:
         return self._moved_at + self.knob.lag_s
 
@@ -80,6 +85,9 @@ class EpicsMotors:
         self._read_at = host.now()
         self._stop: object = None  # The latest one.
         self._answers_since: dict[str, float] = {}  # By knob, as far as that stop knows.
+        self._braking_from: dict[
+            str, float | None
+        ] = {}  # By knob: the target of the motion that it has halted.
 
     @property
     def lags_end(self) -> float:
@@ -141,6 +149,7 @@ class EpicsMotors:
         if stop != self._stop:
             all_answer = earlier is None and self._host.now() <= self._read_at + LONGEST_GAP_S
             self._stop, self._answers_since = stop, {name: -math.inf for name in self._records if all_answer}
+            self._braking_from = {}
         names = [name for name in self._records if earlier is None or name in earlier.left]
         refusals = list(earlier.refusals if earlier else ())
         if due := [name for name in names if self._records[name].connected]:
@@ -158,10 +167,13 @@ class EpicsMotors:
         """Whether the record was reached. One that has just woken may yet begin a target from another connection."""
         record, began = self._records[name], self._host.now()
         try:
-            if not again or await record.is_moving():
+            if not again:
+                target = self._motors[name].heading_for
                 await record.stop()
-                if again:
-                    return True
+                self._braking_from[name] = target
+            elif await record.heading_for() not in (None, self._braking_from.get(name)):
+                await record.stop()
+                return True
         except Refused as error:
             refusals.append(str(error))
             return True

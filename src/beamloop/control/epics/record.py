@@ -55,8 +55,10 @@ class Record:
     def connected(self) -> bool:
         return self._channels.connected(f"{self.name}.STOP")
 
-    async def is_moving(self) -> bool:
-        return await self._read("DMOV") != [1]
+    async def heading_for(self) -> float | None:
+        """Its target while it moves, and None at rest."""
+        done, target = await self._read("DMOV", "VAL")
+        return None if done == 1 else target
 
     def require_sound(self, severity: float, status: float, bits: float) -> None:
         """Raises `Unreachable` unless the position that was read with these `ALARM_FIELDS` can be believed."""
