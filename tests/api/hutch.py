@@ -132,6 +132,7 @@ class Hutch(Beamline):
         earlier = [it for it in self.map.epochs[: epoch.number] if it.kind == "steady" and self._frames(it)]
         verdict = self._verdict(epoch, earlier[-1]) if earlier and epoch.kind == "steady" else Verdict()
         facts = {name: getattr(epoch, name) for name in ("kind", "setting", "cause", "warnings", "run")}
+        facts["readback"] = self.instrument.values if epoch.kind == "transition" else {}
         state = "open" if epoch.end_frame is None else "final"
         result = make_result(
             self.version, epoch.number, state=state, verdict=verdict, experiment="first", **facts

@@ -40,6 +40,8 @@ class SlowClient:
         return Reply("accepted", str(len(self.sent)))
 
     def wait_for_move(self, reply):
+        if reply.status == "rejected":
+            raise Refused(reply.reason)
         if reply.id == "1":
             self.moving.set()
             assert self.stopped.wait(60)

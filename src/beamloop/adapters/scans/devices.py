@@ -8,7 +8,7 @@ import math
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from typing import Any
 
@@ -21,6 +21,10 @@ from beamloop.model.results import Interval, Result
 
 NO_EPOCH = -1
 LOOK_AGAIN_S = 0.05
+POSITION_WITHIN_S = 30.0
+RELATIVE_WITHIN_S = (
+    1.0  # Bluesky makes a relative move by reading the position, and setting a target at once.
+)
 
 Reading = dict[str, dict[str, Any]]
 
@@ -170,10 +174,17 @@ class Knob:
         self.name, self.limits = name, limits
         self.hints = {"fields": [name]}
         self._verdicts = verdicts
+        self._basis: float | str | None = (
+            None  # Its setting when `position` was last read, and when that was.
+        )
+        self._basis_s = -math.inf
 
     @property
     def position(self) -> float:
-        return float(self._verdicts.client.current().setting[self.name])
+        """A move that follows at once fails if this turns out to be outdated."""
+        position, result = self._locate()
+        self._basis, self._basis_s = result.setting.get(self.name), time.monotonic()
+        return position
 
     def check_value(self, value: float) -> None:
         if not self.limits[0] <= value <= self.limits[1]:
@@ -181,7 +192,11 @@ class Knob:
 
     def set(self, value: float) -> Status:
         moves = self._verdicts.moves
-        return self._verdicts.begin(partial(moves.carry_out, moves.add(self.name, value)))
+        basis, self._basis = (
+            self._basis if time.monotonic() < self._basis_s + RELATIVE_WITHIN_S else None,
+            None,
+        )
+        return self._verdicts.begin(partial(moves.carry_out, moves.add(self.name, value, basis)))
 
     def stop(self, success: bool = True) -> None:
         """Bluesky calls this at the end of every plan, and to pause it.
@@ -191,10 +206,25 @@ class Knob:
         self._verdicts.moves.stop(self.name, excused=success)
 
     def read(self) -> Reading:
-        return _reading({self.name: self.position})
+        return _reading({self.name: self._locate()[0]})
 
     def describe(self) -> Reading:
         return _description({self.name: 0.0})
+
+    def _locate(self) -> tuple[float, Result]:
+        """By a result that an API has just given. A transition's setting has the targets."""
+        self._verdicts.moves.wait_for_stop()
+        deadline_s = time.monotonic() + POSITION_WITHIN_S
+        while time.monotonic() < deadline_s:
+            with suppress(Unreachable):
+                result: Result = self._verdicts.client.get("epochs/current", Result)
+                positions = result.setting if result.kind == "steady" else result.readback
+                if self.name in positions:
+                    return float(positions[self.name]), result
+            time.sleep(LOOK_AGAIN_S)
+        raise Unreachable(
+            f"The position of {self.name} was not found out within {POSITION_WITHIN_S:g} s. See `beamloop status`."
+        )
 
 
 def _fresh_intervals(result: Result) -> dict[str, Interval | None]:

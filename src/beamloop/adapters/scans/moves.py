@@ -5,8 +5,8 @@ behind it: the next one would otherwise be sent before its own device is told to
 """
 
 import threading
-from contextlib import closing, nullcontext
-from dataclasses import dataclass
+from contextlib import closing
+from dataclasses import dataclass, field
 
 from beamloop.api.client import Client
 from beamloop.errors import Refused, Unreachable
@@ -21,10 +21,13 @@ class Move:
 
     knob: str
     value: float
-    sending: bool = False
+    basis: float | str | None  # The knob's setting, if the value may have been worked out from its position.
+    issued: bool = False
     sent: bool = False  # And the motor may still be moving.
     halted: bool = False
     excused: bool = False  # It was halted as planned, as for a pause, so it has not failed.
+    answered: threading.Event = field(default_factory=threading.Event)
+    over: threading.Event = field(default_factory=threading.Event)
 
 
 class Moves:
@@ -34,11 +37,15 @@ class Moves:
         self._client = client
         self._unfinished: list[Move] = []
         self._changing = threading.Lock()
-        self._sending = threading.Lock()  # A stop must not overtake the command that it is meant for.
 
-    def add(self, knob: str, value: float) -> Move:
+    def add(self, knob: str, value: float, basis: float | str | None) -> Move:
+        """It takes the place of this knob's earlier move. The cleanup of an aborted plan comes before its stop."""
         with self._changing:
-            self._unfinished.append(move := Move(knob, value))
+            earlier = [move for move in self._unfinished if move.knob == knob and not move.halted]
+            _halt(earlier, excused=True)
+        self._stop_motors(earlier)
+        with self._changing:
+            self._unfinished.append(move := Move(knob, value, None if earlier else basis))
         return move
 
     def carry_out(self, move: Move) -> None:
@@ -52,45 +59,60 @@ class Moves:
         finally:
             with self._changing:
                 self._unfinished.remove(move)
+            move.over.set()
         if move.halted and not move.excused:
             raise Refused(f"The move of {move.knob} was given up, because a move was stopped or failed.")
 
     def stop(self, knob: str, *, excused: bool) -> None:
-        """The motors are stopped only if one of the halted moves is under way."""
-        halted = self._halt(knob, excused=excused)
-        # The withdrawal may show that a move has got through, long before its own request is answered.
-        under_way = any(move.sending for move in halted) and self._client.withdraw_undecided()
-        with nullcontext() if under_way else self._sending:
-            if under_way or any(move.sent for move in halted):
-                reply = self._client.steer(stop=True)
-                if reply.status == "unknown":
-                    raise Unreachable(f"{knob} may still be moving. {reply.reason}")
-
-    def _halt(self, knob: str, *, excused: bool) -> list[Move]:
-        """From this knob's first move on. Returns those that had not been halted before."""
+        """Halts the moves from this knob's first on."""
         with self._changing:
             running = [move for move in self._unfinished if not move.halted]
             first = next((place for place, move in enumerate(running) if move.knob == knob), len(running))
-            for move in running[first:]:
-                move.excused, move.halted = excused, True
-        return running[first:]
+            _halt(running[first:], excused=excused)
+        self._stop_motors(running[first:])
+
+    def wait_for_stop(self) -> None:
+        """Until the results show where a halted move has ended."""
+        with self._changing:
+            stopping = [move for move in self._unfinished if move.halted and move.issued]
+        for move in stopping:
+            if not move.over.wait(EPOCH_WITHIN_S):
+                raise Unreachable(
+                    f"{move.knob} has not come to rest within {EPOCH_WITHIN_S:g} s of its stop."
+                )
+
+    def _stop_motors(self, halted: list[Move]) -> None:
+        """Only if one of these moves is under way, since a stop would halt anybody's."""
+        for move in halted:
+            if move.issued and self._is_under_way(move):
+                reply = self._client.steer(stop=True)
+                if reply.status == "unknown":
+                    raise Unreachable(f"{move.knob} may still be moving. {reply.reason}")
+
+    def _is_under_way(self, move: Move) -> bool:
+        """Its withdrawal may show that it has got through, long before its own request is answered."""
+        if not move.answered.is_set() and self._client.withdraw_undecided():
+            return True
+        move.answered.wait()
+        return move.sent
 
     def _steer(self, move: Move) -> None:
         client = self._client
         if move.halted:
             return
-        client.current()
-        with self._sending:
-            with self._changing:
-                if move.halted:
-                    return
-                # Both in one step, or a stop in between would find nothing to withdraw.
-                move.sending, send = True, client.prepare_move({move.knob: move.value})
-            try:
-                reply = send()
-            finally:
-                move.sending = False
+        current = client.current()
+        with self._changing:
+            if move.halted:
+                return
+            if move.basis is not None and current.setting.get(move.knob) != move.basis:
+                raise Refused(f"{move.knob} has been moved since its position was read.")
+            # Both in one step, or a stop in between would find nothing to withdraw.
+            move.issued, send = True, client.prepare_move({move.knob: move.value})
+        try:
+            reply = send()
             move.sent = reply.status != "rejected"
+        finally:
+            move.answered.set()
         try:
             self._wait_for(reply)
         except Refused:
@@ -110,3 +132,8 @@ class Moves:
             except Unreachable:
                 if self._client.decision(reply).failure:
                     raise
+
+
+def _halt(moves: list[Move], *, excused: bool) -> None:
+    for move in moves:
+        move.excused, move.halted = excused, True

@@ -1,0 +1,16 @@
+# N210 to N213: Bluesky moved a knob from a wrong position, or did not stop it
+
+**Found by.** A model that tested the connectors on real processes, and had not written the code.
+
+| | How it showed | Cause | Fix |
+|---|---|---|---|
+| N210 | A move to 100 was stopped at 20, and a step of -1 then led to 99 | The position was a transition's setting, which has the targets | It is the readback, and waits for the end of a stop |
+| N211 | A plan with two knobs was aborted while the API was down, and its move was made 4 s later | The stop of the idle knob waited for the other's request, so that one's stop came too late | A stop waits only for the move that it halts |
+| N212 | A step of +1 from 150 led to 11 after the API had hung | The position came from the client's memory, and the move was issued against a newer epoch | It needs an answer, and the move fails if the knob's setting is no longer the one that was read |
+| N213 | An aborted `rel_scan` ran on to its target before it went back | Bluesky runs the cleanup first, whose move waited its turn | A new target stops that knob's earlier move |
+
+**Test.** `tests/api/test_scan_positions.py`. The tester's four cases ran again on real processes.
+
+**Cost.** Reading a position waits up to 30 s for an API, and for the lag after a stop. A plan that gives a knob a second target without waiting no longer visits the first.
+
+**What is left.** A device cannot tell that its plan was aborted. So a cleanup that moves only other knobs waits for the move under way.

@@ -1,0 +1,97 @@
+"""Bluesky's knobs against the real agent: a relative move starts from where the motor is, and a stop holds."""
+
+import threading
+from contextlib import suppress
+
+import pytest
+from bluesky import RunEngine
+from bluesky.plans import rel_scan
+from bluesky.utils import RunEngineInterrupted
+
+import beamloop
+from beamloop.adapters.scans import Verdicts
+from beamloop.api.transport import Transport
+from beamloop.errors import Unreachable
+from tests.api.support import wait_until
+
+
+@pytest.fixture
+def verdicts(hutch):
+    with beamloop.connect(hutch.urls) as client:
+        yield Verdicts(client)
+
+
+def move_elsewhere(hutch, **targets):
+    with beamloop.connect(hutch.urls) as colleague:
+        colleague.steer(targets)
+        next(colleague.follow())
+
+
+def test_the_position_is_where_the_motor_is_during_a_move_and_after_its_stop(hutch, verdicts):
+    jet, hutch.instrument.move_s = verdicts.knobs["jet_um"], 60
+    jet.set(100)
+    wait_until(lambda: verdicts.client.current().kind == "transition" and hutch.instrument.targets)
+    assert jet.read()["jet_um"]["value"] == 0
+    hutch.publishing, hutch.instrument.values["jet_um"] = False, 20.0
+    jet.stop()
+    threading.Timer(0.5, setattr, (hutch, "publishing", True)).start()
+    assert jet.position == 20
+
+
+def test_no_position_is_taken_from_memory_while_the_api_is_away(hutch, verdicts):
+    verdicts.client.current()
+    move_elsewhere(hutch, jet_um=150)
+    hutch.stop("api0")
+    (restart := threading.Timer(0.5, hutch.start, ["api0"])).start()
+    position = verdicts.knobs["jet_um"].position
+    restart.join()
+    assert position == 150
+
+
+def test_a_relative_move_from_an_outdated_position_fails(hutch, verdicts, monkeypatch):
+    jet, current = verdicts.knobs["jet_um"], verdicts.client.current
+    monkeypatch.setattr(verdicts.client, "current", lambda: move_elsewhere(hutch, jet_um=150) or current())
+    assert "has been moved since" in str(jet.set(jet.position + 1).exception(60))
+    assert hutch.instrument.orders == [{"jet_um": 150}]
+
+
+def test_stopping_an_idle_knob_first_does_not_let_another_knobs_move_through(hutch, verdicts, monkeypatch):
+    request, tries = Transport.request, []
+
+    def down_for_a_while(self, path, body=None, **options):
+        if b'"set"' in (body or b""):
+            tries.append(body)
+            if len(tries) < 40:
+                raise Unreachable("The API is down.")
+        return request(self, path, body, **options)
+
+    monkeypatch.setattr(Transport, "request", down_for_a_while)
+    status = verdicts.knobs["jet_um"].set(100)
+    wait_until(lambda: tries)
+    for name in ("dilution", "jet_um"):
+        verdicts.knobs[name].stop(success=False)
+    assert status.exception(60) and not any(hutch.instrument.orders)
+
+
+def test_an_abort_stops_the_move_of_a_plan_that_goes_back_afterwards(hutch, verdicts):
+    engine, hutch.instrument.move_s = RunEngine(context_managers=[]), 10
+
+    def abort():
+        wait_until(lambda: hutch.instrument.targets)
+        hutch.instrument.move_s = 0.02
+        engine.abort()
+
+    threading.Thread(target=abort).start()
+    with suppress(RunEngineInterrupted):
+        engine(rel_scan([], verdicts.knobs["jet_um"], 100, 120, 3))
+    assert hutch.instrument.orders == [{"jet_um": 100}, None, {"jet_um": 0}]
+
+
+def test_a_new_target_for_one_knob_leaves_the_move_of_another(hutch, verdicts):
+    jet, dilution, hutch.instrument.move_s = verdicts.knobs["jet_um"], verdicts.knobs["dilution"], 10
+    statuses = [jet.set(100), dilution.set(4)]
+    wait_until(lambda: hutch.instrument.targets)
+    hutch.instrument.move_s = 0.02
+    statuses.append(jet.set(5))
+    assert [status.exception(60) for status in statuses] == [None] * 3
+    assert hutch.instrument.orders == [{"jet_um": 100}, None, {"dilution": 4}, {"jet_um": 5}]
