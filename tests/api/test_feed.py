@@ -10,6 +10,7 @@ from beamloop.api.held import Held, StreamClock
 from beamloop.config.cluster import Node
 from beamloop.control.store import open_store
 from beamloop.errors import Unreachable
+from beamloop.ledger.published import HEAD_KEY
 from beamloop.sim.store import run_store
 from beamloop.sim.virtual import World
 from tests.api.support import make_cluster, make_result, writes_for
@@ -97,6 +98,26 @@ def test_a_result_that_a_stalled_ledger_commits_late_is_stale():
         while (result := await hutch.ask("a")).version < late:
             await asyncio.sleep(0.005)
         assert (result.version, result.edge.stale) == (late, True)
+        await asyncio.sleep(0.3)
+        assert not (await hutch.ask("a")).edge.stale
+
+    hutch.world.run(story())
+
+
+@pytest.mark.parametrize("older_head", [False, True])
+def test_a_late_result_is_stale_though_the_store_has_lost_the_one_before(older_head):
+    hutch = Hutch(alone=True)
+
+    async def story():
+        await hutch.start()
+        hutch.stall_s = 3.0
+        late = len(hutch.computed_s) + 1
+        await asyncio.sleep(0.5)
+        store = open_store(hutch.world.host("eraser"), CLUSTER)
+        await store.commit({}, {HEAD_KEY: writes_for(make_result(1))[HEAD_KEY] if older_head else None})
+        while (result := await hutch.ask("a")).version < late:
+            await asyncio.sleep(0.005)
+        assert result.edge.stale or result.version > late
         await asyncio.sleep(0.3)
         assert not (await hutch.ask("a")).edge.stale
 

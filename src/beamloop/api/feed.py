@@ -123,9 +123,10 @@ class Feed:
         if entry := await self._store.get(HEAD_KEY):
             found.apply(HEAD_KEY, entry)
         version = found.head.version if found.head else -1
-        self._bound.read(version, started_s)
         if held and version < held.version:
             raise Unreachable("The control store has lost results, and the ledger has not yet put them back.")
+        if found.head:  # A store that has lost its head does not show which results have yet to land.
+            self._bound.read(version, started_s)
         self._confirmed_s = self._host.now()
         return version
 
