@@ -1,7 +1,9 @@
 """A hutch that has lost its records, but has its identity, begins nothing anew. A new experiment needs no link."""
 
 import asyncio
+import shutil
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -10,6 +12,7 @@ from beamloop.archive import node as archive
 from beamloop.control import agent_node
 from beamloop.control.agent import witness
 from beamloop.control.store import open_store
+from beamloop.deploy import joining
 from beamloop.deploy.joining import found_if_alone
 from beamloop.net.access import folder_of, membership_of
 from beamloop.net.stamps import FOUNDED_SUFFIX, STAMP_SUFFIX, stamp_among
@@ -147,20 +150,28 @@ def test_a_backup_from_before_the_first_agent_uses_no_run_again():
     site.world.run(story())
 
 
-@pytest.mark.xfail(strict=True, reason="Its folders are exactly those with which a new experiment begins.")
-def test_a_backup_from_before_the_first_edge_node_uses_no_run_again():
+@pytest.mark.parametrize("put_back", [True, False])
+def test_a_backup_from_before_the_first_edge_node_uses_no_run_again(tmp_path, monkeypatch, put_back):
     site = Site()
+    nodes = tuple(replace(it, machine="one") for it in site.cluster.node)
+    cluster = replace(site.cluster, node=nodes, folder=str(tmp_path / "hutch"))
 
     async def story():
+        monkeypatch.setattr(joining, "time", SimpleNamespace(time=site.world.host("clock").unix_time))
+        found_if_alone(cluster, cluster.named("store0"))
+        backup = replace(cluster, folder=str(shutil.copytree(tmp_path / "hutch", tmp_path / "backup")))
         await site.take_a_run()
         identity = stamp_among(site.world.disks["edge0"].files, "edge0")
         site.lose_hutch(["store0"])
-        site.world.rollback("edge0", {identity + FOUNDED_SUFFIX: b""})
+        found_if_alone(started := backup if put_back else cluster, cluster.named("edge0"))
+        [founded] = folder_of(started, "edge0").glob(f"*{FOUNDED_SUFFIX}")
+        site.world.rollback("edge0", {identity + FOUNDED_SUFFIX: founded.read_bytes()})
         site.up(*HUTCH)
         await asyncio.sleep(15)
         return site.run_given
 
-    assert site.world.run(story()) != 1
+    run = site.world.run(story())
+    assert run > 1 if put_back else run == 1
 
 
 def test_whoever_founds_a_hutch_of_one_machine_says_so_in_the_first_edge_nodes_folder(tmp_path):

@@ -11,6 +11,7 @@ import fcntl
 import logging
 import os
 import secrets
+import time
 from contextlib import closing, suppress
 from typing import NoReturn
 
@@ -24,6 +25,7 @@ from beamloop.net.health import JOINING_GAUGE, Health, HealthRequest
 from beamloop.net.host import Connection, Host
 from beamloop.net.members_file import keep_members_saved
 from beamloop.net.stamps import (
+    DRAWN_SUFFIX,
     FOUNDED_SUFFIX,
     SPARE_SUFFIX,
     STAMP_SUFFIX,
@@ -92,13 +94,26 @@ def found_if_alone(cluster: Cluster, node: Node) -> None:
         lock = os.open(cluster.experiment_folder, os.O_RDONLY)
         try:
             fcntl.flock(lock, fcntl.LOCK_EX)
+            founders = [FolderDisk(folder_of(cluster, it.name)) for it in cluster.nodes("edge")[:1]]
             if not hutch_experiments_here(cluster):
                 identity = new_identity(cluster.experiment_path, secrets.token_bytes(6))
-                for edge in cluster.nodes("edge")[:1]:
-                    FolderDisk(folder_of(cluster, edge.name)).replace(identity + FOUNDED_SUFFIX)
+                for founder in founders:
+                    founder.replace(drawn := identity + DRAWN_SUFFIX, b"%d\n" % time.time())
+                    fcntl.flock(os.open(founder.folder / drawn, os.O_RDONLY), fcntl.LOCK_EX)
+                    founder.replace(identity + FOUNDED_SUFFIX)
                 disk.replace(identity + STAMP_SUFFIX)
+            elif [node] == cluster.nodes("edge")[:1]:
+                _note_ended_drawer(disk, prevailing(hutch_experiments_here(cluster)))
         finally:
             os.close(lock)
+
+
+def _note_ended_drawer(disk: FolderDisk, identity: str) -> None:
+    """Nobody holds the lock of a copy, so a backup from before this node's first start does not pass for new."""
+    with (disk.folder / (identity + DRAWN_SUFFIX)).open("rb") as drawn:
+        fcntl.flock(drawn, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        if not disk.read(identity + FOUNDED_SUFFIX):
+            disk.replace(identity + FOUNDED_SUFFIX, drawn.read())
 
 
 class _Joining:

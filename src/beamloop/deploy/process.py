@@ -22,7 +22,7 @@ import uvloop
 from beamloop.deploy.logs import log_as_json
 from beamloop.errors import InputError
 from beamloop.net.restarts import noting_restarts
-from beamloop.net.stamps import FOUNDED_SUFFIX, STAMP_SUFFIX
+from beamloop.net.stamps import DRAWN_SUFFIX, FOUNDED_SUFFIX, STAMP_SUFFIX
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -132,7 +132,9 @@ def _claim(folder: Path) -> None:
         descriptor = os.open(folder, os.O_RDONLY)
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)  # Held until the process ends.
         # A node vouches for what it finds, and a folder that was just copied into place may be only in memory.
-        has_data = any(path.suffix not in (STAMP_SUFFIX, FOUNDED_SUFFIX) for path in folder.iterdir())
+        has_data = any(
+            path.suffix not in (STAMP_SUFFIX, FOUNDED_SUFFIX, DRAWN_SUFFIX) for path in folder.iterdir()
+        )
         if has_data and _LIBC.syncfs(descriptor):
             raise OSError(code := ctypes.get_errno(), os.strerror(code))
     except BlockingIOError:

@@ -7,7 +7,9 @@ A running node keeps a spare, `IDENTITY.spare-stamp`. It is not empty, so it out
 
 The first edge node's folder also gets `IDENTITY.founded` when the identity is drawn. Nothing else tells a new
 experiment from one that has lost all of its records. Until that node keeps a watermark, it adds the time of its first
-two starts to the file. After the second, the folder may be a backup that was put back.
+two starts to the file. After the second, the folder may be a backup that was put back. On a hutch of one machine any
+node may draw. It puts the time into `IDENTITY.drawn`, and holds a lock on that while it runs. If it ends before the
+first edge node starts, its start counts as the first.
 
 A deleted experiment leaves `.deleted-IDENTITY` among the experiments, or repair would take that for a lost disk.
 """
@@ -23,6 +25,7 @@ from beamloop.errors import InputError
 STAMP_SUFFIX = ".experiment"
 SPARE_SUFFIX = ".spare-stamp"
 FOUNDED_SUFFIX = ".founded"
+DRAWN_SUFFIX = ".drawn"
 DELETED_PREFIX = ".deleted-"
 _UPGRADED = "-upgraded-"
 _DATA_FILE = re.compile(r".*\.(segment|ledger)|control\.sqlite|etcd|watermark")
