@@ -7,6 +7,7 @@ import pytest
 
 from beamloop.config.members import Member, MemberList, Stage
 from beamloop.net.calls import keep_trying
+from tests.archive.test_trimming import health_of
 from tests.members.test_changes import ChangingSite, node_of
 
 
@@ -106,4 +107,22 @@ def test_the_archive_finds_a_hutch_whose_edge_nodes_were_all_replaced_after_the_
         await asyncio.sleep(20)
         return site.active("archive0", "edge")
 
-    assert {"edge0", "edge1"} <= {*site.world.run(story())}
+    assert site.world.run(story()) == ["edge0", "edge1"]
+
+
+def test_an_edge_node_that_came_after_the_backup_is_retired_and_can_be_added_again():
+    site = BackedUpSite(edges=2, archives=2)
+
+    async def story():
+        await site.back_up()
+        await site.add("edge2")
+        await asyncio.sleep(5)
+        site.world.kill("edge2")
+        await site.put_back()
+        await asyncio.sleep(40)
+        assert not (await health_of(site, site.archives[0])).alarms
+        await site.add("edge2")
+        await asyncio.sleep(5)
+        return [site.active(name, "edge") for name in ("archive0", "edge0", "edge2")]
+
+    assert site.world.run(story()) == [["edge0", "edge1", "edge2"]] * 3

@@ -41,7 +41,8 @@ def reconciled(cluster: Cluster, known: MemberList, witnessed: MemberList, answe
 
     The edge is as the hutch now has it: a node that was retired in the forgotten past may have taken frames since. So
     it stays, with an entry that outranks the one which the archive knows. The archive was not put back, so its later
-    entries hold, but for a node that has lost its own and is in service again.
+    entries hold, but for a node that has lost its own and is in service again. An edge node that was added in that past
+    is retired, or the archive would wait for it. If it starts again, it hands over what it has.
     """
     present = {node.name: node for node in known.with_all(cluster).node}
 
@@ -52,6 +53,8 @@ def reconciled(cluster: Cluster, known: MemberList, witnessed: MemberList, answe
         is_read = node and later.stage.is_read and later.node.address == node.address
         if node and stage <= Stage.ACTIVE and serves and not is_read:
             return replace(known.entry(name) or Member(node, stage), turn=later.turn + 1)
+        if not (node or is_archive) and later.stage != Stage.RETIRED:
+            return replace(later, stage=Stage.RETIRED, undrained=True)
         return later if is_archive else None
 
     return known.merged(filter(None, (entry_for(it) for it in witnessed.entries if not known.includes(it))))
