@@ -22,3 +22,5 @@ since it trades stale results, which are marked, for lost frames.
 |---|---|---|
 | Four lanes of four threads, 1024 x 1024 at 10 kHz | 76% and 99.4% | 43% and 38% |
 | Two lanes of two threads at 2 kHz, beside four busy programs | 100% and 100% | 78% and 28% |
+
+`tests/edge/test_shared_machine.py` shows what is left, as an expected failure, beside the same load with threads that fit.

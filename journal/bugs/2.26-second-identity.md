@@ -18,3 +18,6 @@ of those. The founder's case waits for a stamp that is now never written, so it 
 files but not its data, is refused with an alarm.
 
 **Tried.** Giving such a folder its neighbours' identity was dropped unbuilt: it would take in any other beam time's folder too.
+
+**Why the rest stays.** The expected failure's folder has a segment and no stamp, beside a stamped one. So has a folder of another beam time of 0.2 that was put there, and the format of the segments is the same.
+No rule can take in the first and refuse the second, and a refusal with its cause loses nothing. Only an edge folder with batches of 0.4 could prove its experiment, by their signatures. That was not built.

@@ -17,3 +17,6 @@ makes the outcomes anyway, so nothing can protect them from it.
 has 37 random bits in place of 53. Frames of 0.3.0 whose edge copies were all lost before the upgrade need `trust-archive`.
 
 **Tried.** Marking only the streams kept other experiments out, but let the centre make up batches in a stream that it knew.
+
+Endorsing an old stream only up to its last known batch was tried too. It passes the expected failure, but closes nothing: an edge node that does not hold a batch within that range still
+took a made-up one under its name. It was not kept. Only a digest of every old batch would do, and each node would have to read all its rows at the upgrade, and hold all digests in memory.

@@ -6,6 +6,6 @@
 - **Fix:** If the store has not answered after 0.5 s, the node reads the epoch map from the witness, which lies on the edge nodes themselves. The frame then gets exactly its epoch's reducer.
   If that fails too, it keeps its pixels even as a blank. So do the raw frames of a node's first 10 s with edited settings, while no agent has said where the edit begins.
 - **Test:** `test_frames_from_before_a_restart_keep_their_settings_though_the_store_is_away` and the next two, in `tests/edge/test_settings_of_capture.py`. The first replaces a test
-  that accepted the later reducer.
+  that accepted the later reducer. On real processes, with store and agent stopped, the late hit got its peaks and its epoch's version. The kept pixels were tried only in virtual time.
 - **Cost:** Those blanks take disk and network.
 - **What is left:** Without an agent, nobody knows which frames were captured before an edit. Such a frame is in no verdict. If it is a blank by the edited settings it is in no export, but `read_folder` gives its pixels.

@@ -165,11 +165,10 @@ class Overload:
                 host,
                 self.nodes,
                 number,
-                threads=int(self._bottleneck != "nodes"),
                 on_saved=lambda _, info: self.saved_s.put(info["frame"], world.now() - self._began),
                 on_lost=lambda _, info, reason: self.lost.put(info["frame"], True),
                 build=lambda it, disk=host.disk: self._reducer(reducer_for_lane(world.random, it), disk),
-                **self._lane_options,
+                **{"threads": int(self._bottleneck != "nodes")} | self._lane_options,
             )
             self.lanes.append(lane)
             host.spawn(lane.run())
