@@ -25,3 +25,11 @@ A trial begins on the next fresh result, and is refused if none comes within 2 s
 **Attempts that failed.** The first fix alone left one refusal in 15 tests, right after the centre's return, at a load of 100 on 32 cores.
 The test was then eased, by letting its demo run on all cores and by waiting for the centre's backlog. A model that reviewed this undid both.
 On two busy cores the backlog outlasted that wait's 180 s, and the tests after it passed amid it. The unchanged test passed 15 of 15 in one run at a load of 90.
+
+**It came back on an overloaded machine.** The demo takes 180% of its two cores at 1,000 frames/s, and no less at 400. With those cores to itself and
+the browser, all 15 tests passed. With three busy loops beside them, the page's four failed, for two reasons:
+
+1. Results were 1 to 7 s old, but went on gaining frames. The page showed "No fresh frames are being counted", and the test waited for a trial that had been refused.
+   A trial that did begin ran well on such results. So a trial is now refused only if results are stale and gain no frame in 2 s.
+   The test is `test_a_trial_runs_on_results_that_are_late_but_gain_frames` in `tests/api/test_trial_client.py`.
+2. The starved indexer did not answer in time, so a trial was rightly undecided after the 60 s that the page's test waits. Only more CPU time mends that.

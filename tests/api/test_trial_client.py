@@ -3,6 +3,7 @@
 import threading
 
 import pytest
+from msgspec.structs import replace
 
 import beamloop
 from beamloop.api.trial_wording import with_report
@@ -33,6 +34,13 @@ def test_a_trial_is_refused_if_results_stay_stale_and_not_if_one_is_late(hutch):
             client.try_setting(jet_um=0.01, max_moves=4)
         assert hutch.instrument.orders == []
         threading.Timer(0.2, setattr, (hutch, "publishing", True)).start()
+        assert client.try_setting(jet_um=0.01, max_moves=4).ending == "limit"
+
+
+def test_a_trial_runs_on_results_that_are_late_but_gain_frames(hutch):
+    hutch.shown = lambda result: replace(result, edge=replace(result.edge, age_s=3.0, stale=True))
+    with beamloop.connect(hutch.urls) as client:
+        wait_until(lambda: client.current().edge.stale)
         assert client.try_setting(jet_um=0.01, max_moves=4).ending == "limit"
 
 

@@ -31,7 +31,7 @@ log = logging.getLogger(__name__)
 
 OWNER_SILENCE_S = 4.0
 LOOK_EVERY_S = 0.5
-FRESH_WITHIN_S = 2.0  # Results that stay stale for so long show that no trial could be judged.
+COUNTED_WITHIN_S = 2.0  # Results that gain no frame for so long show that no trial could be judged.
 HOLD_S = 0.25  # A client asks again at once, so it needs no timer, which a browser slows in a hidden tab.
 MAX_REASON_CHARS = 1000
 
@@ -87,7 +87,8 @@ class Trials:
             raise InputError(_busy(running))
         services, host = self._services, self._services.host
         epochs = await services.feed.epochs()
-        trial = planned(request, await self._next_fresh(epochs[max(epochs)]), services.cluster)
+        current = await self._next_counted(first := epochs[max(epochs)])
+        trial = planned(request, current, services.cluster, counting=_is_counting(first, current))
         _require_cell(trial, (epochs[number] for number in sorted(epochs, reverse=True)))
         marker = Command(command_id(request.id, BEGIN), request.epoch, by=request.by, decisions=decisions)
         if (reply := await services.steering.submit(marker, f"a trial via {host.name}")).status == "unknown":
@@ -104,13 +105,12 @@ class Trials:
         self._begun.put_nowait(TrialRunner(services, owner, trial, host.now()))
         return trial
 
-    async def _next_fresh(self, current: Result) -> Result:
-        """On a busy machine, each result may turn stale just before the next comes, though frames are being counted."""
-        feed = self._services.feed
+    async def _next_counted(self, first: Result) -> Result:
+        feed, current = self._services.feed, first
         with suppress(TimeoutError):
-            async with asyncio.timeout(FRESH_WITHIN_S):
-                while current.edge.stale and current.state == "open":
-                    await feed.news(FRESH_WITHIN_S)
+            async with asyncio.timeout(COUNTED_WITHIN_S):
+                while current.state == "open" and not _is_counting(first, current):
+                    await feed.news(COUNTED_WITHIN_S)
                     current = feed.held() or current
         return current
 
@@ -129,7 +129,12 @@ class Trials:
         return TrialRunner(self._services, owner, trial, busy_s) if owner else None
 
 
-def planned(request: TrialRequest, current: Result, cluster: Cluster) -> Trial:
+def _is_counting(earlier: Result, later: Result) -> bool:
+    """On a busy machine, results may stay stale though they gain frames. A trial then only takes longer."""
+    return not later.edge.stale or later.edge.coverage.included != earlier.edge.coverage.included
+
+
+def planned(request: TrialRequest, current: Result, cluster: Cluster, *, counting: bool) -> Trial:
     """Raises `InputError`, before anything has moved, unless both settings can be reached and judged."""
     if request.experiment not in ("", current.experiment):
         raise InputError(ANOTHER_EXPERIMENT)
@@ -142,7 +147,7 @@ def planned(request: TrialRequest, current: Result, cluster: Cluster) -> Trial:
             f"Epoch {request.epoch} is not the current one, which is {current.epoch}. "
             "Look at its setting, then ask again."
         )
-    if current.edge.stale or current.state != "open":
+    if not counting or current.state != "open":
         raise InputError(
             "No fresh frames are being counted, so nothing could be judged. See `beamloop status`."
         )
