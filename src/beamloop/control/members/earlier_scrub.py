@@ -99,7 +99,8 @@ class EarlierScrub:
             files.write_parity(disk, segment.name, segment.parity)
         elif files.is_filled(segment):
             with self._folders.claim(name):
-                files.seal_recovered(disk, segment)
+                pass  # Its writer has ended, and no later one appends to it. So readers need not be kept out.
+            files.seal_recovered(disk, segment)
 
     async def _require_present(self, name: str) -> None:
         if name not in await self._host.offload(self._folders.names):
