@@ -2,6 +2,7 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -10,8 +11,10 @@ from beamloop.control.agent.evidence import Span
 from beamloop.control.epics.counter import ImageCount
 from beamloop.control.instrument import Series
 from beamloop.errors import Unreachable
+from beamloop.storage.client import LogClient
 from tests.control.bench import Bench
 from tests.control.test_counter_pv_series import readings
+from tests.ledger.hutch import frame_records
 
 
 class PvBench(Bench):
@@ -20,6 +23,7 @@ class PvBench(Bench):
     def __init__(self, monkeypatch):
         super().__init__(counter_pv="images", counter_lag_s=0.1)
         self.pv_answers = self.counter_answers = True
+        self.shown = None  # An earlier arming whose count the PV keeps.
         self.instrument.extra = self._named
         monkeypatch.setattr(devices, "Channels", lambda: self)
 
@@ -37,7 +41,11 @@ class PvBench(Bench):
     async def read(self, name):
         if not self.pv_answers:
             raise Unreachable("The IOC is away.")
-        return [self.instrument.armings[-1].captured(self.world.now())]
+        return [(self.shown or self.instrument.armings[-1]).captured(self.world.now())]
+
+    async def save_first_frame(self, run):
+        log = LogClient(self.world.host("lane"), self.cluster.nodes("edge"))
+        await log.save(frame_records(np.arange(1), run, hit=False))
 
     def check(self):
         """A run's last epoch holds all its frames, or is a transition that takes those which were not counted."""
@@ -63,6 +71,7 @@ def test_frames_from_before_a_series_was_listed_never_count_under_a_later_settin
         await asyncio.sleep(2)
         if ends:
             bench.instrument.end()
+            await bench.save_first_frame(run=2)
         bench.counter_answers = True
         await asyncio.sleep(3)
         assert bench.map.current.setting["jet_um"] == 50 and bench.map.watermark.lag_s < 1
@@ -104,20 +113,62 @@ def test_a_series_that_waits_for_its_run_does_not_get_the_count_of_the_one_befor
 
 def test_a_finished_series_keeps_its_count_once_the_next_is_listed():
     count, first = ImageCount(lag_s=0.1, rate_hz=100), Series("a", 0, 0, ended=True)
-    for now in (0.0, 0.2):
-        count.join(30, (first,), Span(now, now))
+    for now, images in (0.0, 20), (0.15, 25), (0.2, 30):
+        count.join(images, (first,), Span(now, now))
     earlier, _ = count.join(0, (first, Series("b", 0, 0)), Span(0.3, 0.3))
     assert (earlier.captured, earlier.ended, earlier.may_grow) == (30, True, False)
 
 
-@pytest.mark.xfail(strict=True, reason="The same readings come from a series that has not started.")
-def test_a_series_that_stopped_before_the_pv_was_read_is_counted_without_ended():
-    assert readings(lambda t: (30, (Series("a", 0, 0),)), 4)[-1][-1].captured == 30
+@pytest.mark.parametrize("says_ended", [False, True])
+def test_a_series_that_stopped_before_the_pv_was_read_is_counted_once_a_frame_is_saved(
+    monkeypatch, says_ended
+):
+    bench = PvBench(monkeypatch)
+    bench.instrument.extra = lambda series: replace(series, captured=0, ended=series.ended and says_ended)
+
+    async def story():
+        bench.pv_answers = False
+        bench.instrument.restart()
+        await asyncio.sleep(1)
+        bench.instrument.end()
+        await bench.save_first_frame(run=2)
+        bench.pv_answers = True
+        await asyncio.sleep(2)
+        assert (bench.map.watermark.run, bench.map.watermark.frame) == (2, bench.map.watermark.captured)
+        assert bench.map.watermark.captured == bench.instrument.armings[1].captured(bench.world.now()) > 0
+
+    bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="The same readings come from a series that took 30 frames.")
 def test_a_series_that_ended_without_a_reset_of_the_pv_is_empty():
     assert readings(lambda t: (30, (Series("a", 0, 0, ended=True),)), 4)[-1][-1].captured == 0
+
+
+def test_frames_of_the_series_before_do_not_make_the_pv_believed(monkeypatch):
+    bench = PvBench(monkeypatch)
+
+    async def story():
+        await bench.save_first_frame(run=1)
+        await asyncio.sleep(1)
+        bench.instrument.end()
+        bench.shown = bench.instrument.armings[0]
+        await asyncio.sleep(0.5)
+        bench.instrument.restart(gap_s=100)
+        bench.instrument.extra = lambda series: replace(series, captured=0, ended=True)
+        await asyncio.sleep(3)
+        assert (bench.map.watermark.run, bench.map.watermark.captured) == (2, 0)
+
+    bench.run(story)
+
+
+def test_a_reset_is_believed_at_once_if_the_series_before_was_counted():
+    def story(t):
+        listed = tuple(Series(str(n), 0, 0) for n in range(int(2 * t) + 1))
+        return round(100 * t) % 50, listed
+
+    listed = readings(story, 3)
+    assert [it[-1].captured for it in listed[10:]] == [5 * tick % 50 for tick in range(10, 60)]
+    assert not any(it[-1].behind_s for it in listed[10:])
 
 
 def test_a_pv_that_was_reset_before_it_was_read_does_not_make_a_series_empty():

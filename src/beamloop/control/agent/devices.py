@@ -40,7 +40,7 @@ class Devices:
         self._lags = GatewayLags(config, {}, "")
         self._gateway_answers = False
         self.images_trouble: str | None = None
-        self._images = ImageCount(config.counter_lag_s, rate_hz)
+        self.images = ImageCount(config.counter_lag_s, rate_hz)
         self._channels: Channels | None = None
         self._epics: EpicsMotors | None = None
 
@@ -70,7 +70,7 @@ class Devices:
         sent = self._host.now()
         images = await self._read_images(self._channels, self._config.counter_pv)
         listed = await self._list_series(current)
-        return self._images.join(images, listed, Span(sent, self._host.now()))
+        return self.images.join(images, listed, Span(sent, self._host.now()))
 
     async def assign(self, series: str, run: int) -> None:
         await self._counters[0].call(AssignRun(series, run), Done, timeout_s=TIMEOUT_S)

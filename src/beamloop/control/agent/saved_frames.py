@@ -1,4 +1,4 @@
-"""While a step of the counter is doubted, asks the edge nodes how far the frames themselves have come."""
+"""While a reading of the counter is doubted, asks the edge nodes how far the frames themselves have come."""
 
 import asyncio
 from contextlib import closing, suppress
@@ -8,6 +8,7 @@ from typing import NoReturn
 from beamloop.config.cluster import Cluster, Node
 from beamloop.control.agent.leaps import MAX_FRAME
 from beamloop.control.agent.sequencer import Sequencer
+from beamloop.control.epics.counter import ImageCount
 from beamloop.errors import BeamloopError
 from beamloop.model.records import BatchId, Kind
 from beamloop.net.calls import Caller, expect
@@ -21,12 +22,12 @@ ASK_EVERY_S = 0.1
 TIMEOUT_S = 1.0
 
 
-async def keep_asking(host: Host, cluster: Cluster, sequencer: Sequencer) -> NoReturn:
+async def keep_asking(host: Host, cluster: Cluster, sequencer: Sequencer, images: ImageCount) -> NoReturn:
     edges = ByNode(host.membership.members, cluster.nodes("edge"), lambda node: node)
-    await edges.run_each(partial(_keep_asking_node, host, sequencer))
+    await edges.run_each(partial(_keep_asking_node, host, sequencer, images))
 
 
-async def _keep_asking_node(host: Host, sequencer: Sequencer, node: Node) -> NoReturn:
+async def _keep_asking_node(host: Host, sequencer: Sequencer, images: ImageCount, node: Node) -> NoReturn:
     with closing(Caller(host, node.address)) as caller:
         while True:
             if doubted := sequencer.doubted_from:
@@ -34,11 +35,15 @@ async def _keep_asking_node(host: Host, sequencer: Sequencer, node: Node) -> NoR
                     frame = await _newest_frame(caller, *doubted)
                     if doubted == sequencer.doubted_from:
                         sequencer.on_frame_saved(frame, host.now())
+            if (run := images.unproven_run) is not None:
+                with suppress(BeamloopError):
+                    if await _newest_frame(caller, run, 0) >= 0:
+                        images.on_frame_saved(run, host.now())
             await asyncio.sleep(ASK_EVERY_S)
 
 
 async def _newest_frame(caller: Caller, run: int, first_frame: int) -> int:
-    """The highest number in the last batch of each writer that has reached `first_frame`. 0 if none has."""
+    """The highest number in the last batch of each writer that has reached `first_frame`. -1 if none has."""
     found = await caller.call(AskRange(run, first_frame, MAX_FRAME), InRange, timeout_s=TIMEOUT_S)
     last = [
         BatchId(stream, bounds[-1] - 1)
@@ -48,4 +53,4 @@ async def _newest_frame(caller: Caller, run: int, first_frame: int) -> int:
     packet = await caller.exchange(FetchBatches(last[-MAX_BATCHES_A_FETCH:]), timeout_s=TIMEOUT_S)
     expect(packet, Fetched)
     of_run = [lot.records for lot in parse_lots(packet.payload) if lot.records.run == run]
-    return max((int(records.rows["frame"].max(initial=0)) for records in of_run), default=0)
+    return max((int(records.rows["frame"].max(initial=0)) for records in of_run), default=-1)

@@ -103,7 +103,9 @@ class Tenure:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(mover.keep_surveying())
             tasks.create_task(self._keep_reading(mover))
-            tasks.create_task(saved_frames.keep_asking(self._host, cluster, self.sequencer))
+            tasks.create_task(
+                saved_frames.keep_asking(self._host, cluster, self.sequencer, self._devices.images)
+            )
             tasks.create_task(self._keep_deciding(mover))
             tasks.create_task(self.committer.keep_committing())
             tasks.create_task(self.committer.keep_noting())

@@ -7,8 +7,9 @@ listed series has come since. Otherwise the gateway's own count stands. A PV tha
 count the detector's images, which a warning says.
 
 A counter that is no stream tells of each new series itself, and need not count. Until it counts a frame of the series,
-the PV is believed from when it shows 0 or changes, since the last count of the series before would stand still. Frames
-that were taken by then are late. A series whose last count nobody has read may grow.
+the PV may still show the last count of the series before, which would stand still. So it is believed from when it shows
+0 or changes, or a lag after a frame of this series is known to be saved. Frames that were taken by then are late. A
+series whose last count nobody has read may grow.
 """
 
 import math
@@ -35,6 +36,11 @@ class _Watched:
     before: Series  # As the last reading listed it.
     reset_by: float  # Until then the PV may still show the series before.
     began_after: float
+    old: tuple[int, float] = (
+        0,
+        math.inf,
+    )  # The least and the most that the series before can have left in the PV.
+    saved_at: float = math.inf  # By then, an edge node had one of its frames.
     last: int = 0  # Its latest value since `reset_by`.
     last_at: float | None = None
     started: bool = False  # It has left the series before behind.
@@ -56,6 +62,18 @@ class ImageCount:
         self._counter_counts = False
         self._final: dict[str, Series] = {}  # The listed series whose last count the PV has shown.
 
+    @property
+    def unproven_run(self) -> int | None:
+        """The run of a series that only a saved frame can show to have begun."""
+        watched = self._watched
+        if watched and _is_uncounted(watched.before) and not watched.started and watched.saved_at == math.inf:
+            return watched.before.run
+        return None
+
+    def on_frame_saved(self, run: int, now: float) -> None:
+        if self._watched and run == self.unproven_run:
+            self._watched.saved_at = now
+
     def join(self, images: int | None, listed: tuple[Series, ...], span: Span) -> tuple[Series, ...]:
         """`images` is None if the PV does not answer."""
         self._awake_at = math.inf if images is None else min(self._awake_at, span.received + self._lag_s)
@@ -65,7 +83,10 @@ class ImageCount:
         series, watched = listed[-1], self._watched
         if watched is None or watched.before.id != series.id:
             began_after = max(self._read_at, span.sent - _UNREAD_S)
-            watched = self._watched = _Watched(series, span.received + self._lag_s, began_after)
+            before, watched = watched, _Watched(series, span.received + self._lag_s, began_after)
+            if before and not self._counter_counts and [before.before.id] == [it.id for it in listed[-2:-1]]:
+                watched.old = before.believed, before.believed if before.final else math.inf
+            self._watched = watched
         watched.ended_at = min(watched.ended_at, span.received) if series.ended else math.inf
         if images is None or span.sent < self._awake_at:
             watched.tied, watched.before, watched.ahead = False, series, None
@@ -94,12 +115,12 @@ class ImageCount:
     def _see(self, watched: _Watched, images: int, series: Series, span: Span) -> None:
         punctual = not series.behind_s and not 0 < series.late_below >= series.captured
         running, watched.before = punctual and series.captured > watched.before.captured, series
-        if span.sent < watched.reset_by:
+        if span.sent < watched.reset_by and not (watched.started or _is_reset(watched, images)):
             return
         of_a_new_series = _RATE_MARGIN * self._rate_hz * (span.received - self._read_at + self._lag_s)
         watched.tied = images > of_a_new_series and (running or (watched.tied and images >= watched.last))
         if _is_uncounted(series) and not watched.started:
-            self._look_for_start(watched, images, series)
+            self._look_for_start(watched, images, series, span)
         else:
             watched.fell = watched.fell or images < watched.last
         watched.last, watched.last_at = images, span.sent
@@ -112,12 +133,12 @@ class ImageCount:
         elif running and watched.ahead is None:
             watched.ahead = series.captured, span.received
 
-    def _look_for_start(self, watched: _Watched, images: int, series: Series) -> None:
-        """A series that has ended will change the PV no more, and may have no other count."""
+    def _look_for_start(self, watched: _Watched, images: int, series: Series, span: Span) -> None:
         if watched.last_at is not None and images < watched.last:
             watched.began_after = watched.last_at
         changed = watched.last_at is not None and images != watched.last
-        watched.started = images == 0 or changed or (series.ended and not self._counter_counts)
+        proven = span.sent >= watched.saved_at + self._lag_s
+        watched.started = images == 0 or changed or proven or _is_reset(watched, images)
         if watched.started and images:
             watched.late = _as_count(images, series), self._read_at - watched.began_after
 
@@ -137,6 +158,10 @@ class ImageCount:
         return replace(
             series, captured=max(series.captured, _as_count(watched.believed, series)), ended=ended
         )
+
+
+def _is_reset(watched: _Watched, images: int) -> bool:
+    return not watched.old[0] <= images <= watched.old[1]
 
 
 def _is_uncounted(series: Series) -> bool:
