@@ -124,3 +124,25 @@ def test_a_recovery_goes_on_from_the_last_entry_before_one_that_the_archive_miss
         return site.instrument.armings[1].captured(site.instrument.motions[1].began)
 
     site.world.run(story())
+
+
+def test_a_recovery_from_an_archive_that_missed_the_first_entry_begins_beyond_its_runs(monkeypatch):
+    site, add = Site(), witness.Testimony.add
+
+    async def story():
+        await site.take_a_run()
+        testimony, _ = await Witness(site.world.host("asker"), site.cluster.nodes("edge")).gather()
+        missed = testimony.after(0)[0].place
+        site.lose_hutch(EDGES)
+        monkeypatch.setattr(witness.Testimony, "add", lambda self, it: it.place == missed or add(self, it))
+        site.up(*CENTRE, *HUTCH)
+        await asyncio.sleep(30)
+        assert site.run_given > 1
+        epochs = await site.epochs()
+        assert {epoch.run for epoch in epochs} == {site.run_given}
+        assert "another past" in str(await alarms_of(site, "agent0"))
+        monkeypatch.undo()
+        site.world.wipe("store0"), site.up("store0")
+        assert [it.run for it in await site.epochs()][: len(epochs)] == [it.run for it in epochs]
+
+    site.world.run(story())

@@ -14,7 +14,7 @@ If neither the store nor the witness has anything, the experiment is new or the 
 to be new, the archive is waited for: a fresh start would use its runs again, and set its whole past apart.
 
 An archive that was behind may give back later entries without earlier ones. Once every node has given all that it
-has, the store goes on from the last entry before the gap, and the rest is another past.
+has, the store goes on from the last entry before the gap, if there is one, and the rest is another past.
 """
 
 import logging
@@ -70,7 +70,7 @@ class Restorer:
         if not self._awaited_archive:
             heard = self._has_run() or not self._has_archive() or await self._caught_up()
             is_new = any(witness.founded.values()) and testimony.watermark is None
-            if not (heard or is_new or testimony.last or SEQUENCE_KEY in held):
+            if not (heard or is_new or testimony.has_entries or SEQUENCE_KEY in held):
                 raise Unreachable(AWAITS_ARCHIVE)
             self._awaited_archive = True
         testimony.require_own_past(int(held.get(SEQUENCE_KEY, 0)), int(held.get(OPENED_KEY, 0)))
@@ -132,7 +132,7 @@ class Restorer:
         mark = newest(testimony.watermark, *map(_watermark_in, (held, *(it.writes for it in lacking))))
         run_floor = max(testimony.run_floor, int(held.get(RUN_FLOOR_KEY, 0)))
         since = self._witness.restarted_since
-        if (last or sequence or since is not None) and not self._has_run():
+        if (testimony.has_entries or sequence or since is not None) and not self._has_run():
             run = max(run_floor, mark.run if mark else 0)
             run_floor = highest_possible_run(
                 run, last.unix_s if last else since or 0.0, self._host.unix_time()

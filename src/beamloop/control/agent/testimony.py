@@ -61,6 +61,7 @@ class Testimony:
         self.committed_beat = 0  # The store is known to have held a watermark with this beat.
         self.highest_term = self.last_opened = self.run_floor = 0
         self.members = MemberList()  # Of every past.
+        self.has_entries = False  # Of any past.
         self._set_apart: int | None = None
         self._entries: dict[tuple[int, int, int], Entry] = {}
         self._follows: dict[int, int] = {}  # By opening.
@@ -102,7 +103,7 @@ class Testimony:
         self.last_opened = max(self.last_opened, entry.opened)
         self.run_floor = max(self.run_floor, int(entry.writes.get(RUN_FLOOR_KEY, 0)))
         if entry.sequence:
-            self._entries[entry.place] = entry
+            self._entries[entry.place], self.has_entries = entry, True
         elif mark := entry.writes.get(WATERMARK_KEY):
             self._marks[entry.place] = newest(
                 self._marks.get(entry.place), msgspec.json.decode(mark, type=Watermark)
@@ -125,11 +126,11 @@ class Testimony:
         return next((it for it in range(sequence + 1, max(chain, default=0)) if it not in chain), None)
 
     def before_gap(self, sequence: int) -> "Testimony":
-        """As if the entries beyond that gap had yet to turn up. Unchanged if none would be left to go on from."""
+        """As if the entries beyond that gap had yet to turn up. Unchanged if the one before it is missing too."""
         chain, gap = self._chain().entries, self.gap_after(sequence)
-        if gap is None or gap - 1 not in chain:
+        if gap is None or (gap > 1 and gap - 1 not in chain):
             return self
-        earlier, end = copy(self), chain[gap - 1].place
+        earlier, end = copy(self), chain[gap - 1].place if gap > 1 else (0, 0, 0)
         earlier._entries = {place: entry for place, entry in self._entries.items() if place <= end}
         earlier._set_apart = None
         return earlier
