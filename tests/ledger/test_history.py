@@ -205,3 +205,23 @@ def test_a_ledger_with_an_old_checkpoint_lets_its_unchanged_epochs_go_at_once():
         assert {n: findings(hutch.seen.results[n]) for n in before} == before
 
     hutch.run(story)
+
+
+def test_frames_that_were_resent_long_after_their_capture_are_never_called_missing():
+    """They lie far behind their neighbours in the log, and no ledger has counted them."""
+    hutch = Hutch(ledgers=1)
+    late = np.arange(1000, 1020)
+    hutch.unsent = lambda frames: np.isin(frames, late)
+
+    async def story():
+        hutch.world.kill("ledger0")
+        await run_epochs(hutch, 2, 2, *[4] * 4)
+        await hutch.save(late)
+        await run_epochs(hutch, *[4] * 6)
+        await wipe_ledger(hutch)
+        while await is_reading(hutch):
+            assert not any(it.edge.missing for it in hutch.seen.results.values())
+            await asyncio.sleep(0.05)
+        await hutch.finish()
+
+    hutch.run(story)

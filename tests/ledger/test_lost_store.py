@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.control.epoch_map import PREFIX, EpochMap, revision_writes
+from beamloop.ledger import final_results
+from beamloop.ledger.floor import Floor
 from beamloop.ledger.saved_results import recall
 from beamloop.ledger.survey import of_kind
 from beamloop.model.indexing import Indexing, Revision
@@ -134,16 +136,72 @@ def test_a_copy_from_before_a_reindexing_is_not_used():
     hutch.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="The copy is older than the last results that were shown.")
-def test_an_epoch_that_became_final_after_the_last_copy_stays_final(monkeypatch):
+def stop_copying(monkeypatch):
+    monkeypatch.setattr("beamloop.ledger.saved_results.ResultSaver.note_commit", lambda *_: None)
+
+
+def finals_of(hutch):
+    return {number: findings(it) for number, it in hutch.seen.results.items() if it.state == "final"}
+
+
+@pytest.mark.parametrize("gaps", [False, True])
+@pytest.mark.parametrize("copied", [True, False])
+def test_an_epoch_that_became_final_after_the_last_copy_stays_final(monkeypatch, copied, gaps):
+    hutch = Hutch(ledgers=1)
+    hutch.unsent = lambda frames: (frames % 397 == 0) & gaps
+
+    async def story():
+        if not copied:
+            stop_copying(monkeypatch)
+        await run_epochs(hutch, *[2] * 6)
+        stop_copying(monkeypatch)
+        await run_epochs(hutch, 2, 2, 2)
+        final = finals_of(hutch)
+        assert len(final) >= 6
+        await lose_store_and_ledger(hutch)
+        assert await is_reading(hutch) == copied
+        for _ in range(300):
+            assert {hutch.seen.results[number].state for number in final} == {"final"}
+            assert not copied or {number: finals_of(hutch)[number] for number in final} == final
+            await asyncio.sleep(0.05)
+        await hutch.finish()
+
+    hutch.run(story)
+
+
+def test_a_saved_final_result_is_not_used_without_its_batches_or_for_another_epoch():
     hutch = Hutch(ledgers=1)
 
     async def story():
-        await run_epochs(hutch, *[2] * 6)
-        monkeypatch.setattr("beamloop.ledger.saved_results.ResultSaver.note_commit", lambda *_: None)
-        await run_epochs(hutch, 2, 2, 2)
-        final = [number for number, it in hutch.seen.results.items() if it.state == "final"]
-        await lose_store_and_ledger(hutch)
-        assert {hutch.seen.results[number].state for number in final} == {"final"}
+        await run_epochs(hutch, 2, 2, 3)
+        (known := EpochMap()).apply(await hutch.store.scan(PREFIX), None)
+        nodes = hutch.cluster.nodes("edge")
+        holdings = await LogClient(hutch.host, nodes).holdings(1.0)
+        held, ours = BatchSet.union(it.batches for it in holdings.values()), known.epochs[1]
+
+        async def recalled(held, **changes):
+            known.epochs[1] = replace(ours, **changes)
+            await final_results.recall(hutch.host, nodes, held, known, floor := Floor())
+            return floor.result(1)
+
+        assert (await recalled(held)).state == "final"
+        assert not await recalled(held - of_kind(held, Kind.OUTCOMES))
+        assert not await recalled(held, end_frame=ours.end_frame + 1)
+        assert not await recalled(held, end_frame=None)
+        assert not await recalled(held, indexing=Indexing(version=1))
+
+    hutch.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="The copy cannot tell what was shown of the backfilled epoch since.")
+def test_the_current_result_does_not_wait_for_an_old_epoch_that_was_just_backfilled(monkeypatch):
+    hutch = Hutch(ledgers=1)
+    hutch.unsent = lambda frames: frames == 100
+
+    async def story():
+        await run_epochs(hutch, 10, 4, 4)
+        stop_copying(monkeypatch)
+        await hutch.save(np.array([100]))
+        assert await lose_store_and_ledger(hutch) < 3
 
     hutch.run(story)

@@ -51,6 +51,30 @@ def test_its_kept_figures_stay_out_of_the_results(number):
     hutch.run(story)
 
 
+@pytest.mark.parametrize("same_indexer", [True, False])
+def test_its_figures_of_a_version_that_this_past_has_skipped_stay_out(same_indexer):
+    hutch = Hutch(ledgers=1)
+    revisions = revision_writes(1, [Revision((0,), Indexing(version=it), "") for it in (1, 2, 3)])
+
+    async def story():
+        await run_epochs(hutch, 2, 2)
+        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        ours, hutch.indexing = hutch.seen.results[0], False
+        indexing = replace(
+            ours.indexing, version=1, indexer=ours.indexing.indexer if same_indexer else "other"
+        )
+        theirs = replace(ours, version=10**9, indexing=indexing)
+        await hutch.log.save(
+            Pledge(Place(-1, 0), [], {result_key(0): msgspec.msgpack.encode(theirs)}).records()
+        )
+        await hutch.store.commit({}, revisions)
+        await asyncio.sleep(1)
+        await lose_store_and_ledger(hutch, revisions)
+        assert hutch.seen.results[0].indexing.version == (1 if same_indexer else 0)
+
+    hutch.run(story)
+
+
 def test_its_pledge_finishes_nothing_of_an_epoch_with_the_same_number():
     frames = np.setdiff1d(np.arange(48), [2])
     theirs = tally_of([epoch(0, 0, 48)], None, frame_records(frames), outcome_records(frames[is_hit(frames)]))

@@ -79,8 +79,11 @@ class Accounts:
             self.on_change(changes)
 
     def past_resending(self) -> Place | None:
-        """Frames before this can no longer be sent. None while this ledger knows itself to be behind."""
-        if not self.following.caught_up():
+        """Frames before this can no longer be sent. None while this ledger knows itself to be behind.
+
+        A frame may be saved at any time after its capture, so an unread batch may hold frames of any epoch.
+        """
+        if not self.following.caught_up() or self.following.deferred_news:
             return None
         place = self.clock.captured_before(self._host.now() - self._expiry_s)
         mark = self._watermark_within(HELD_FOR_S)

@@ -36,6 +36,7 @@ class Following:
         self.pause_s = float(np.interp(len(nodes), *NODES_AND_PAUSES_S))
         self.nodes = ByNode(host.membership.members, nodes, lambda node: node)
         self.deferred = BatchSet()  # Batches that count, and that `history` fetches instead.
+        self.deferred_news = BatchSet()  # Those of them that hold frames which no ledger has published.
         self._host = host
         self._reports = reports
         self._take = take
@@ -79,11 +80,12 @@ class Following:
         accepted.update(taken)
         for batch in taken:
             self.deferred.discard(batch)
+            self.deferred_news.discard(batch)
 
     def undefer(self) -> None:
         """Take what is left of the deferred batches from any node that comes to report them."""
         self._reports.vouch(self.deferred)
-        self.deferred = BatchSet()
+        self.deferred, self.deferred_news = BatchSet(), BatchSet()
         self._repeat.update(self._heard_at)
 
     def start_afresh(self) -> None:

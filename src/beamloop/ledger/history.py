@@ -21,7 +21,7 @@ from beamloop.config.cluster import Cluster
 from beamloop.control import epoch_map
 from beamloop.control.store import Store
 from beamloop.errors import Unreachable
-from beamloop.ledger import saved_results
+from beamloop.ledger import final_results, saved_results
 from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.book import Book
 from beamloop.ledger.floor import PROGRESS_KEY, Floor, Progress, progress_in
@@ -66,7 +66,7 @@ class History:
         self._following = accounts.following
         self._edge_log = edge_log
         self._floor = floor
-        # A batch may hold frames that are this much older than those of the batch before it.
+        # A batch seldom holds frames that are more than this older than those of the batch before it.
         self._disorder_s = cluster.detector.resend_window_s + 1.0
         self._position = _Positions([])
         self._read_from = math.inf  # All stored frames from this position on are counted.
@@ -112,6 +112,7 @@ class History:
             return
         log.warning("reading %d stored batches behind the new ones", len(deferred))
         self._following.deferred, self._batches_at_first = deferred, len(deferred)
+        self._following.deferred_news = of_kind(deferred - published, Kind.FRAMES)
         self._tally.unread = set(range(len(self._tally.books)))
         self._accounts.judge.withhold()
         self._position = _Positions(self._tally.books)
@@ -124,6 +125,16 @@ class History:
     def saver(self) -> saved_results.ResultSaver:
         """What the latest copy lacks then lies within the tail, which is read first anyway."""
         return saved_results.ResultSaver(self._host, self._edge_log, TAIL_S / 3, LEAST_BATCHES)
+
+    def final_results(self) -> final_results.FinalResults:
+        return final_results.FinalResults(self._accounts.reports, self._edge_log, LEAST_BATCHES)
+
+    async def recall_final_results(self) -> None:
+        """For a store that may have lost some. Call it once `covers_forgotten`."""
+        if self.reading:
+            held = self._accounts.reports.accepted | self._following.deferred
+            nodes = list(self._following.nodes.values())
+            await final_results.recall(self._host, nodes, held, self._accounts.map, self._floor)
 
     async def run(self) -> None:
         if not self.reading:
@@ -152,11 +163,14 @@ class History:
         """Whether `carried` reaches whatever was published after the commit that wrote `stored`.
 
         Such a result rested on the stored one's batches and some others. So it is enough to have counted all of the
-        others, and every window that they touch.
+        others, and every window that they touch. The results that became final since are saved, unless the history
+        was short then.
         """
-        if not self.reading or self._read_from == -math.inf:
+        if not self.reading:
             return True
-        if self._stored is None or not (self._recalled or (stored and self._stored <= stored.counted)):
+        if self._stored is None or len(self._stored) < LEAST_BATCHES:
+            return False
+        if not (self._recalled or (stored and self._stored <= stored.counted)):
             return False
         return self._following.deferred <= self._stored and self._read_from <= self._news_from()
 
@@ -223,6 +237,8 @@ class History:
         ] or books
         start, end = self._position.span_of(steady[-1])
         target = end - TAIL_S if end - start > TAIL_S else self._tail_of(steady[-2:][0])
+        if self._stored is not None and self._following.deferred_news:
+            return False
         if self._stored is not None and self.in_doubt:
             if not self._following.deferred <= self._stored:
                 return False

@@ -4,19 +4,21 @@ The books count only the new version, so those figures are the one part of a res
 """
 
 import asyncio
-from collections.abc import Iterable
 from contextlib import suppress
 from typing import NoReturn
 
-from beamloop.config.cluster import Node
-from beamloop.control.epoch_map import EpochMap
+from msgspec.structs import replace
+
 from beamloop.errors import Unreachable
+from beamloop.ledger.accounts import Accounts
 from beamloop.ledger.book import Book
 from beamloop.ledger.capture_clock import Place
 from beamloop.ledger.floor import Floor
 from beamloop.ledger.pledge import Pledge, read_own
 from beamloop.ledger.published import result_key, windows_prefix
+from beamloop.ledger.reindexing import geometry_shown, state_of
 from beamloop.ledger.saved_results import Entries, fits, results_in
+from beamloop.model.results import Result
 from beamloop.net.host import Host
 from beamloop.storage.client import LogClient
 
@@ -39,13 +41,22 @@ async def keep_saving(books: list[Book], floor: Floor, edge_log: LogClient) -> N
             saved |= {epoch.number: epoch.indexing.version for epoch in due[:EPOCHS_A_PLEDGE]}
 
 
-async def recall(host: Host, nodes: Iterable[Node], floor: Floor, known: EpochMap) -> None:
+async def recall(host: Host, accounts: Accounts, floor: Floor) -> None:
     """The logs may hold the figures of another past too, which stay out."""
-    async for records in read_own(host, nodes):
+    async for records in read_own(host, list(accounts.following.nodes.values())):
         kept = Pledge.read(records).kept
         for result in results_in(kept):
-            if fits(result, known) and result.indexing.version < known.epochs[result.epoch].indexing.version:
+            if fits(result, accounts.map) and _is_left_behind(result, accounts):
                 floor.restore(_of_epoch(kept, result.epoch))
+
+
+def _is_left_behind(result: Result, accounts: Accounts) -> bool:
+    """An epoch skips the versions that another past has used, which that may have indexed in another way."""
+    epoch, version = accounts.map.epochs[result.epoch], result.indexing.version
+    then = epoch.at_version(version)
+    ours = geometry_shown(then), accounts.tally.reader.unit_cell_of(then), state_of(then)
+    theirs = result.geometry, result.cell, replace(result.indexing, next_version=None, next_hits_refined=0)
+    return version < epoch.indexing.version and (version == 0 or ours == theirs)
 
 
 def _of_epoch(entries: Entries, number: int) -> Entries:

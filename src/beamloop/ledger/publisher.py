@@ -14,13 +14,13 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from beamloop.control.epoch_map import INHERITED, geometry_name
 from beamloop.control.store import Writes
 from beamloop.ledger import reindexing, tag_results
 from beamloop.ledger.accounts import UNKNOWN_AGE_S, Accounts
 from beamloop.ledger.assessment import Shown
 from beamloop.ledger.book import Book
 from beamloop.ledger.carried import Carried, as_published, warnings_while_unread
+from beamloop.ledger.final_results import FinalResults
 from beamloop.ledger.floor import PROGRESS_KEY, Floor, Progress, coverage, result_above
 from beamloop.ledger.indexing_watch import RemoteAge
 from beamloop.ledger.published import (
@@ -54,13 +54,16 @@ VERSIONS_A_TERM = 10**6
 
 
 class Publisher:
-    def __init__(self, accounts: Accounts, floor: Floor, address: str, experiment: str) -> None:
+    def __init__(
+        self, accounts: Accounts, floor: Floor, finals: FinalResults, address: str, experiment: str
+    ) -> None:
         self._experiment = experiment
         self._accounts = accounts
         self._tally = accounts.tally
         self._judge = accounts.judge
         self._remote_age = RemoteAge(accounts.clock)
         self._floor = floor
+        self._finals = finals
         self._carried = Carried(accounts.tally, floor)
         self._upheld: set[int] = (
             set()
@@ -138,9 +141,9 @@ class Publisher:
     def renew(self, book: Book) -> None:
         """A forgotten commit may have had any version and counts. So this result must be written before any head."""
         number = book.epoch.number
-        self._floor.raise_result(
-            replace(self._result(book, self._floor.result(number)), version=self._next())
-        )
+        new = self._result(book, old := self._floor.result(number))
+        self._finals.may_show(new, old)  # It may have been shown as final, so it cannot wait to be saved.
+        self._floor.raise_result(replace(new, version=self._next()))
         for page in self._due.pop(number, ()):
             self._floor.raise_windows(number, page, self._windows(book, page))
 
@@ -176,6 +179,8 @@ class Publisher:
     def _raise_result(self, book: Book, *, always: bool) -> None:
         old = self._floor.result(book.epoch.number)
         new = self._result(book, old)
+        if not self._finals.may_show(new, old):
+            new = replace(new, state="closed")
         if old and old.indexing.version != new.indexing.version:
             self._due[new.epoch].update(range(self._page_of(max(0, book.slice_count - 1)) + 1))
         if always or old is None or _content(new) != _content(old):
@@ -261,7 +266,7 @@ class Publisher:
             jet_steps=tuple(replace(step, unix_s=clock_time(step.frame)) for step in jet_steps),
             leap=book.sparse,
             cell=self._tally.reader.unit_cell_of(epoch),
-            geometry="" if (name := geometry_name(epoch)) == INHERITED else name,
+            geometry=reindexing.geometry_shown(epoch),
             indexing=reindexing.state_of(epoch),
             experiment=self._experiment,
             began_unix_s=clock_time(epoch.first_frame),

@@ -7,6 +7,7 @@ Coverage is left as the book has it: it counts outcomes of any version, so that 
 
 from msgspec.structs import replace
 
+from beamloop.control.epoch_map import INHERITED, geometry_name
 from beamloop.ledger.book import Book
 from beamloop.ledger.floor import Floor
 from beamloop.ledger.tag_results import with_outcomes_of
@@ -19,6 +20,10 @@ _ON_OUTCOMES = "second_cell:", "indexer:"
 def state_of(epoch: Epoch) -> IndexingState:
     indexer = epoch.indexing.indexer
     return IndexingState(epoch.indexing.version, indexer.name, indexer.options, has_cell=epoch.has_cell)
+
+
+def geometry_shown(epoch: Epoch) -> str:
+    return "" if (name := geometry_name(epoch)) == INHERITED else name
 
 
 def shown(new: Result, old: Result, book: Book, *, ready: bool) -> Result:

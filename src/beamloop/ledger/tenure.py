@@ -55,7 +55,8 @@ class Tenure:
         self._history = history
         self._dispatcher = dispatcher
         self._edge_log = edge_log
-        self._publisher = Publisher(accounts, floor, address, host.membership.experiment)
+        self._finals = history.final_results()
+        self._publisher = Publisher(accounts, floor, self._finals, address, host.membership.experiment)
 
     async def serve(self, lease: Lease) -> None:
         """Returns only after handing the lease to a fitter ledger."""
@@ -69,6 +70,8 @@ class Tenure:
     async def _work(self, lease: Lease) -> None:
         try:
             restored = await self._succeed(lease.term)
+            if restored:
+                await self._history.recall_final_results()
             self._publisher.begin(lease.term)
             self._accounts.on_change = self._publisher.note
             if restored:
@@ -83,6 +86,7 @@ class Tenure:
                 tasks.create_task(
                     kept_figures.keep_saving(self._accounts.tally.books, self._floor, self._edge_log)
                 )
+                tasks.create_task(self._finals.run(self._publisher.note))
                 tasks.create_task((saver := self._history.saver()).run())
                 await self._keep_publishing(lease, saver)
         finally:
@@ -109,9 +113,7 @@ class Tenure:
         if restored:
             await self._vouch_for_single_copies()
             if any(book.epoch.superseded for book in accounts.tally.books):
-                await kept_figures.recall(
-                    self._host, list(accounts.following.nodes.values()), floor, accounts.map
-                )
+                await kept_figures.recall(self._host, accounts, floor)
         progress = floor.progress
         accounts.following.vouch(progress.counted)
         give_up_at = self._host.now() + GIVE_UP_S
