@@ -390,8 +390,37 @@ def test_one_wild_timestamp_does_not_hide_later_lateness():
     assert series.late_below == 900
 
 
+def believed_of_bursts(images, link_hz, stalled_until=0.0):
+    """For each of 20 bursts at 1 Hz: when its last image was taken, and the earliest that is believed."""
+    random, stream, free_at = Random(0), Lateness(), stalled_until
+    for burst in range(20):
+        for time_s in (burst + number / 1000 for number in range(images)):
+            free_at = max(free_at, time_s) + 1 / link_hz
+            stream.on_empty((now := free_at + random.uniform(0, 0.002)) - 0.02)
+            origin = stream.origin or stream.begin(time_s, None, now)
+            stream.note(origin, time_s, now)
+        yield time_s, origin.taken_after(time_s)
+
+
+@pytest.mark.parametrize(("images", "link_hz"), [(50, 500), (100, 700), (200, 500)])
+def test_punctual_bursts_that_the_link_draws_out_are_believed(images, link_hz):
+    for taken, believed in list(believed_of_bursts(images, link_hz))[1:]:
+        assert believed == pytest.approx(taken, abs=0.02)
+
+
+@pytest.mark.parametrize("link_hz", [90, 105, 150, 700])
+@pytest.mark.parametrize("stalled_until", [0.5, 1.0, 3.3])
+def test_bursts_that_were_held_up_are_never_dated_late(link_hz, stalled_until):
+    assert all(believed < taken + 0.05 for taken, believed in believed_of_bursts(100, link_hz, stalled_until))
+
+
+LIKE_A_BACKLOG = pytest.mark.xfail(strict=True, reason="Crediting so slow a start lets wandering backlogs pass.")
+
+
 @pytest.mark.parametrize("break_s", [0.1, 0.4])
-@pytest.mark.parametrize(("rate_hz", "first_s"), [(100, 0.08), (20, 0.03)])
+@pytest.mark.parametrize(
+    ("rate_hz", "first_s"), [(100, 0.08), (20, 0.03), pytest.param(100, 0.2, marks=LIKE_A_BACKLOG)]
+)
 def test_rows_whose_first_images_are_a_little_slower_stay_punctual(rate_hz, first_s, break_s):
     random, stream = Random(0), Lateness()
     for row in range(20):
@@ -420,9 +449,6 @@ def believed_of_a_wandering_backlog(seed):
     return believed
 
 
-BY_CHANCE = pytest.mark.xfail(strict=True, reason="This link keeps the pace for long enough by chance.")
-
-
-@pytest.mark.parametrize("seed", [2, 10, pytest.param(124, marks=BY_CHANCE)])
+@pytest.mark.parametrize("seed", [2, 10, 124, 320, 336, 393, 620])
 def test_a_backlog_that_wanders_over_short_rows_does_not_pass_for_punctual(seed):
     assert believed_of_a_wandering_backlog(seed) == 0

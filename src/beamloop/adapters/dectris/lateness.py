@@ -8,6 +8,9 @@ the last image of the one before.
 A link that can barely carry the stream keeps that pace now and then by chance. So the pace counts only once it has been
 kept for as long as it was missed.
 
+Bursts that the link draws out keep no pace among themselves. But if the stream falls quiet between two, and the second
+begins as promptly as any image has come, then the link was waiting for it.
+
 Series that follow each other closely are joined by their dates, so that a delay which grows between them shows too.
 """
 
@@ -28,6 +31,7 @@ PATIENCE_S = 2.0  # A doubt that lasts longer is most likely a real backlog.
 
 _CLOCK_DRIFT = 2e-4  # The most that the detector's clock is taken to differ in pace from ours.
 _PACE_WINDOW_S, _WARY_PACE_WINDOW_S = 0.8, 3.0  # The second after a backlog, which may be draining slowly.
+_LONGEST_PACE_WINDOW_S = 5.0  # The wary one grows to this while the stream does not fall quiet.
 _JITTER_S = 0.015  # Of the promptest image of a quarter of the window. A shorter span gets less.
 _SURPRISE_S = 0.04  # An image that is this much prompter than was believed possible refutes the belief.
 _SLOW_START_S = 0.15
@@ -125,7 +129,7 @@ class Lateness:
         self.origin: Origin | None = None  # Of the newest image.
         self._arrivals: deque[_Arrival] = deque()
         self._pace, self._wary = _Pace(), False
-        self._paced_at = self._quiet_after = -math.inf
+        self._paced_at = self._quiet_after = self._resumed_at = -math.inf
 
     def begin(self, time_s: float, date_s: float | None, now: float) -> Origin:
         """For an image whose timestamp does not follow on from those so far. `note` must follow."""
@@ -149,6 +153,7 @@ class Lateness:
     def note(self, origin: Origin, time_s: float, now: float) -> None:
         """For the newest image that has come with this origin."""
         drift_s, latest = _CLOCK_DRIFT * (now - origin.seen_at), origin.latest
+        rested = origin.seen_at == self._quiet_after and time_s > origin.time_s + QUIET_S
         origin.time_s, origin.seen_at = time_s, now
         origin.latest, origin.surely_after = (
             min(latest + drift_s, now - time_s),
@@ -164,9 +169,13 @@ class Lateness:
             if origin is self.origin and origin.doubt_s > QUIET_S:
                 self._doubt(now, wary=True)
         if origin is self.origin:
+            if self._resumed_at <= self._quiet_after:
+                self._resumed_at = now
             self._arrivals.append(_Arrival(now, origin, now - time_s))
             self._pace.note(now - time_s, now)
             self._weigh_pace(origin, now)
+            if rested and abs(now - time_s - latest) <= _JITTER_S:
+                self._believe(origin)
 
     def on_empty(self, until: float) -> bool:
         """No socket had anything more by then. Returns whether the stream is quiet."""
@@ -185,19 +194,24 @@ class Lateness:
     def _weigh_pace(self, newest: Origin, now: float) -> None:
         self._wary |= -math.inf < self.doubted_since < now - PATIENCE_S
         since, arrivals = self._window_start(now), self._arrivals
-        while len(arrivals) > 1 and arrivals[1].at <= now - _WARY_PACE_WINDOW_S:
+        while len(arrivals) > 1 and arrivals[1].at <= now - _LONGEST_PACE_WINDOW_S:
             arrivals.popleft()
         if newest.doubt_s > 0 and arrivals[0].at <= since and now >= self._paced_at + _RECENT_S:
             self._paced_at = now
             self._believe_if_paced(since)
 
     def _window_start(self, end: float) -> float:
-        return end - (_WARY_PACE_WINDOW_S if self._wary else _PACE_WINDOW_S)
+        if not self._wary:
+            return end - _PACE_WINDOW_S
+        return min(max(self._resumed_at, end - _LONGEST_PACE_WINDOW_S), end - _WARY_PACE_WINDOW_S)
 
     def _believe_if_paced(self, since: float) -> None:
         for origin in self._paced(since) if self._pace.owed_s <= _FORGIVEN_S else ():
-            self.doubted_since, self._wary = -math.inf, False
-            origin.earliest = max(origin.earliest, origin.latest)
+            self._believe(origin)
+
+    def _believe(self, origin: Origin) -> None:
+        self.doubted_since, self._wary = -math.inf, False
+        origin.earliest = max(origin.earliest, origin.latest)
 
     def _paced(self, since: float) -> list[Origin]:
         """Those of the images that have come since then, if they kept their pace.
