@@ -1,9 +1,12 @@
 """Images that a gateway holds are not called missing while it, or the agent, is silent."""
 
 import asyncio
+from random import Random
 
 import pytest
 
+from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
+from beamloop.adapters.dectris.series import SeriesBook
 from tests.adapters.stream2 import end, start
 from tests.adapters.test_dectris_series import Dealt
 
@@ -26,3 +29,59 @@ def test_held_images_are_not_missing_through_a_pause(silent):
         assert await beamline.counts_when_final() == [[150, 150]]
 
     beamline.run(story)
+
+
+async def hold_images(beamline, holder):
+    """It gets every second image of a series, and cannot save them. Returns the cuts."""
+    beamline.sockets["gateway"].append(start())
+    cuts = beamline.world.partition([holder], ["edge0", "edge1"])
+    await beamline.deal(range(150), 1)
+    beamline.sockets["gateway"].append(end())
+    await asyncio.sleep(0.5)
+    return cuts
+
+
+@pytest.mark.parametrize("holder", ["gateway", "standby"])
+def test_held_images_are_not_missing_through_a_long_pause_of_either_gateway(holder):
+    beamline = Dealt()
+
+    async def story():
+        cuts = await hold_images(beamline, holder)
+        beamline.world.pause(holder)
+        await asyncio.sleep(40)
+        assert not any(
+            it.edge.missing or it.state == "final" for it in beamline.results if it.edge.coverage.captured
+        )
+        beamline.world.resume(holder)
+        beamline.world.heal(cuts)
+        assert await beamline.counts_when_final() == [[150, 150]]
+
+    beamline.run(story)
+
+
+@pytest.mark.parametrize("holder", ["gateway", "standby"])
+def test_the_images_of_a_gateway_whose_port_is_closed_are_soon_missing(holder):
+    beamline = Dealt()
+
+    async def story():
+        await hold_images(beamline, holder)
+        beamline.world.kill(holder)
+        await asyncio.sleep(15)
+        assert sum(it.edge.missing for it in beamline.results) == 75
+
+    beamline.run(story)
+
+
+def held_after(silence_s):
+    book = SeriesBook(0.1, Random(0), None, 0.0)
+    book.note(ReportSightings(0, [Sighting("a/1", images=9, numbers=(0, 8))], drained=False), 0.0)
+    return book.read(silence_s)[0].unsaved_from
+
+
+def test_a_gateway_whose_machine_is_gone_does_not_hold_results_up_for_ever():
+    assert (held_after(590), held_after(3600)) == (0, None)
+
+
+@pytest.mark.xfail(strict=True, reason="A gateway that is silent for so long looks like one that is gone.")
+def test_held_images_are_not_missing_after_a_silence_of_over_ten_minutes():
+    assert held_after(610) == 0

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 import msgspec
+from msgspec.structs import replace
 
 from beamloop.adapters.dectris.group import Group
 from beamloop.adapters.dectris.lead import ANSWER_WITHIN_S, Lead
@@ -23,7 +24,7 @@ from beamloop.adapters.dectris.protocol import (
 )
 from beamloop.config.instrument import InstrumentConfig
 from beamloop.control.instrument import Series, serve_counter
-from beamloop.errors import Refused, Unreachable
+from beamloop.errors import NotListening, Refused, Unreachable
 from beamloop.net.calls import Caller, Router
 from beamloop.net.health import Health, answer_health
 from beamloop.net.host import Host
@@ -81,6 +82,7 @@ class Counter:
                 caller.close()
 
     async def report(self, report: ReportSightings) -> SeriesKnown:
+        report = replace(report, place=self._place)
         if self._lead.book:
             return await self._note(report)
         if (leader := self._lead.leader) is None:
@@ -106,8 +108,11 @@ class Counter:
                     )
 
     async def _ask(self, place: int) -> LeadState | None:
-        with suppress(Unreachable, Refused):
+        try:
             return await self._others[place].call(AskLead(), LeadState, timeout_s=ANSWER_WITHIN_S)
+        except (Unreachable, Refused) as error:
+            if isinstance(error, NotListening) and self._lead.book:
+                self._lead.book.note_dead(place, self._host.now())
         return None
 
     async def _state(self, _: AskLead, __: memoryview) -> LeadState:

@@ -40,6 +40,7 @@ class ReportSightings(Message, frozen=True):
     oldest: tuple[str, int] | None = None  # The series and id of the oldest image that it has not saved.
     joins: bool = False  # Its first report: its socket is new.
     hung_up: bool = False  # It has told of all that it will ever get.
+    place: int | None = None  # Of its gateway, among the counter's addresses.
 
 
 class SeriesKnown(Message, frozen=True):
@@ -73,12 +74,21 @@ class Noted(msgspec.Struct, frozen=True):
     overdue: bool = False
 
 
+class Unsaved(msgspec.Struct, frozen=True):
+    """The oldest image that a receiver may yet save."""
+
+    place: int | None
+    series: str
+    number: int
+
+
 class BookCopy(msgspec.Struct, frozen=True):
     """What another gateway needs in order to carry on."""
 
     entries: list[Noted]
     listed: int
     lanes: list[int]
+    unsaved: dict[int, Unsaved] = {}  # By lane.
 
 
 class AskLead(Message, frozen=True):

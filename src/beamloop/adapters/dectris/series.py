@@ -14,11 +14,19 @@ import math
 from dataclasses import dataclass, field
 from random import Random
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from beamloop.adapters.dectris.count import Count
 from beamloop.adapters.dectris.lateness import UNKNOWN_DELAY_S, Lateness
-from beamloop.adapters.dectris.protocol import Arming, BookCopy, Noted, ReportSightings, SeriesKnown, Sighting
+from beamloop.adapters.dectris.protocol import (
+    Arming,
+    BookCopy,
+    Noted,
+    ReportSightings,
+    SeriesKnown,
+    Sighting,
+    Unsaved,
+)
 from beamloop.control.instrument import MAX_SERIES, Series, series_id
 
 LEAST_LAG_S = 0.1
@@ -28,7 +36,8 @@ _AWAIT_STRAGGLERS_S = 1.0  # After `end`.
 _AWAIT_END_S = 10.0  # After a series' last image. Its `end` may be lost, and overdue images must be saved.
 _IN_FLIGHT_S = 0.03  # A socket that is still empty after this holds nothing older.
 _RECEIVER_SILENCE_S = 5.0  # Then no series waits for it.
-_RECEIVER_GONE_S = 20.0  # Then what it held may be called missing.
+# Then what it held may be called missing. A machine that is gone looks like one that is paused or cut off.
+_RECEIVER_GONE_S, _STOPPING_RECEIVER_GONE_S = 600.0, 20.0
 _UNFED_S = 0.5  # A receiver that reads reports far more often.
 _MAX_REMEMBERED = 20_000  # Series. A socket's queue holds 1,000 messages.
 _REVIEW_S, _REVIEW_FRAMES, _LEAST_SHARE = 1.0, 8, 0.8
@@ -78,6 +87,11 @@ class _Progress:
     drained_at: float = -math.inf
     reached: _Entry | None = None
     unsaved_from: tuple[_Entry, int] | None = None  # It has nothing older, and will get nothing older.
+    place: int | None = None
+
+    def may_hold_images(self, now: float) -> bool:
+        hung_up = self.drained_at == math.inf
+        return now <= self.heard_at + (_STOPPING_RECEIVER_GONE_S if hung_up else _RECEIVER_GONE_S)
 
 
 class SeriesBook:
@@ -98,6 +112,9 @@ class SeriesBook:
             entry.run, entry.ended, entry.reboots, entry.overdue = it.run, it.ended, it.reboots, it.overdue
             entry.count.note_undated(it.captured, sure=True)
             entry.remembered = it is copy.entries[0]
+        for lane, (place, name, number) in ((lane, astuple(it)) for lane, it in copy.unsaved.items()):
+            oldest = (self._by_id[name], number) if name in self._by_id else (self._entries[0], -1)
+            self._receivers[lane] = _Progress(now, unsaved_from=oldest, place=place)
         self._front: _Entry | None = None  # The newest listed series that is not overdue.
         for entry in self._entries[: self._listed]:
             self._list(entry)
@@ -107,7 +124,12 @@ class SeriesBook:
         entries = [
             Noted(it.arming, it.count.seen, it.run, it.ended, it.reboots, it.overdue) for it in self._entries
         ]
-        return BookCopy(entries, self._listed, list(self._receivers))
+        unsaved = {
+            lane: Unsaved(it.place, it.unsaved_from[0].arming.id, it.unsaved_from[1])
+            for lane, it in self._receivers.items()
+            if it.unsaved_from and it.unsaved_from[0].run is not None and it.drained_at < math.inf
+        }
+        return BookCopy(entries, self._listed, list(self._receivers), unsaved)
 
     @property
     def newest(self) -> Arming | None:
@@ -121,7 +143,7 @@ class SeriesBook:
         if report.joins or report.lane not in self._receivers:
             self._receivers[report.lane] = _Progress(now)
         progress = self._receivers[report.lane]
-        progress.heard_at = now
+        progress.heard_at, progress.place = now, report.place
         if report.drained or report.sightings:
             self._fed_at = now
         for name, seen in report.counted.items():
@@ -148,6 +170,12 @@ class SeriesBook:
         delays_s = [math.inf, *(entry.count.delay_s(it.times_s[1], now) for entry, it in imaged)]
         return SeriesKnown(self._id, [it.arming.id for it in sighted], ready, waiting, delays_s[-1])
 
+    def note_dead(self, place: int, now: float) -> None:
+        """No process has the port of this gateway, so it holds nothing any more."""
+        for it in self._receivers.values():
+            if it.place == place and now > it.heard_at + _RECEIVER_SILENCE_S:
+                it.unsaved_from = None
+
     def assign(self, listed_as: str, run: int) -> None:
         for entry in self._entries[: self._listed]:
             if entry.listed_as == listed_as:
@@ -172,8 +200,8 @@ class SeriesBook:
             entry.arming.listed_as = series_id(entry.arming.key, entry.arming.start)
         self._front = self._front if entry.overdue else entry
 
-    def _awake(self, now: float, within_s: float = _RECEIVER_SILENCE_S) -> list[_Progress]:
-        return [it for it in self._receivers.values() if it.heard_at >= now - within_s]
+    def _awake(self, now: float) -> list[_Progress]:
+        return [it for it in self._receivers.values() if it.heard_at >= now - _RECEIVER_SILENCE_S]
 
     def _catch_up(self, now: float) -> bool:
         """Returns whether every image of the listed series is counted."""
@@ -231,7 +259,9 @@ class SeriesBook:
     def _unsaved(self, now: float) -> dict[_Entry, int]:
         """The oldest image that some receiver may yet save. -1: it is of a series before all that are listed."""
         oldest: dict[_Entry, int] = {}
-        for entry, number in filter(None, (it.unsaved_from for it in self._awake(now, _RECEIVER_GONE_S))):
+        for it in self._receivers.values():
+            it.unsaved_from = it.unsaved_from if it.may_hold_images(now) else None
+        for entry, number in filter(None, (it.unsaved_from for it in self._receivers.values())):
             if entry.run is not None and entry not in self._entries:
                 entry, number = self._entries[0], -1
             oldest[entry] = min(oldest.get(entry, number), number)
