@@ -414,7 +414,9 @@ def test_bursts_that_were_held_up_are_never_dated_late(link_hz, stalled_until):
     assert all(believed < taken + 0.05 for taken, believed in believed_of_bursts(100, link_hz, stalled_until))
 
 
-LIKE_A_BACKLOG = pytest.mark.xfail(strict=True, reason="Crediting so slow a start lets wandering backlogs pass.")
+LIKE_A_BACKLOG = pytest.mark.xfail(
+    strict=True, reason="Crediting so slow a start lets wandering backlogs pass."
+)
 
 
 @pytest.mark.parametrize("break_s", [0.1, 0.4])

@@ -26,7 +26,9 @@ from beamloop.net.host import Host
 from beamloop.storage.batchset import BatchSet
 from beamloop.storage.client import LogClient
 
-SAVE_EVERY_S = 0.25  # Unless a record is full. Restoring the control store reads every record, so they are few.
+SAVE_EVERY_S = (
+    0.25  # Unless a record is full. Restoring the control store reads every record, so they are few.
+)
 RESULTS_A_RECORD = 20
 
 

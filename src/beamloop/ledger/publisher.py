@@ -9,12 +9,13 @@ commit can hold.
 
 from collections.abc import Sequence
 from functools import partial
+from itertools import accumulate
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from beamloop.control.store import Writes
+from beamloop.control.store import MAX_COMMIT_BYTES, Writes
 from beamloop.ledger import reindexing, tag_results
 from beamloop.ledger.accounts import UNKNOWN_AGE_S, Accounts
 from beamloop.ledger.assessment import Shown
@@ -48,6 +49,8 @@ MAX_EPOCHS_A_COMMIT = 6
 MAX_PAGES_A_COMMIT = 24
 MAX_KEYS_A_COMMIT = 100
 MAX_NEW_EPOCHS_A_COMMIT = 90
+NEW_BYTES_A_COMMIT = MAX_COMMIT_BYTES // 4
+MAX_BYTES_A_COMMIT = MAX_COMMIT_BYTES * 7 // 8  # The rest is for the lease, and for versions that grow.
 LONG_EPOCH_WINDOWS = 600
 # Versions follow on from the floor. A lost store takes the floor with it, but terms then jump by thousands.
 VERSIONS_A_TERM = 10**6
@@ -109,9 +112,7 @@ class Publisher:
     def prepare(self) -> Writes:
         """The next commit. Pass it to `committed` once the store has confirmed it."""
         floor, books = self._floor, self._tally.books
-        while (key := result_key(self._stored_epoch + 1)) in floor.values and key not in floor.unwritten:
-            self._stored_epoch += 1
-        current = min(len(books) - 1, max(self._stored_epoch + MAX_NEW_EPOCHS_A_COMMIT, floor.newest_epoch))
+        current = self._advance()
         self._due.setdefault(current, set())
         budget = MAX_PAGES_A_COMMIT
         for number in sorted((it for it in self._due if it <= current), reverse=True)[:MAX_EPOCHS_A_COMMIT]:
@@ -123,12 +124,12 @@ class Publisher:
                 budget -= 1
             if not pages:
                 del self._due[number]
-        for number in [it for it in self._due if it < current and result_key(it) not in floor.values]:
-            self._raise_result(books[number], always=True)
         current_key = result_key(current)
         new = {result_key(number) for number in range(self._stored_epoch + 1, current)}
         others = [key for key in reversed(floor.unwritten) if key != current_key]
-        keys = sorted(others, key=lambda key: key not in new)[:MAX_KEYS_A_COMMIT]
+        progress = Progress(self._accounts.reports.counted(), self._tally.expired, self._term)
+        taken_bytes = 2 * len(floor.values[current_key]) + len(msgspec.msgpack.encode(progress))
+        keys = self._fitting(sorted(others, key=lambda key: key not in new), taken_bytes)
         for key in [*sorted(keys), current_key]:
             if key.startswith(RESULTS_PREFIX):
                 floor.raise_result(newest := replace(decode_result(floor.values[key]), version=self._next()))
@@ -136,7 +137,11 @@ class Publisher:
         shown = len(keys) == len(others) and not (
             self._due or self._tally.unread or self._tally.waits_for_pages()
         )
-        return {key: floor.values[key] for key in [*keys, current_key]} | head | self._progress(shown=shown)
+        return (
+            {key: floor.values[key] for key in [*keys, current_key]}
+            | head
+            | {PROGRESS_KEY: msgspec.msgpack.encode(replace(progress, shown=shown))}
+        )
 
     def renew(self, book: Book) -> None:
         """A forgotten commit may have had any version and counts. So this result must be written before any head."""
@@ -152,7 +157,7 @@ class Publisher:
 
         It leaves the progress alone, so that a successor, too, knows that the store was restored.
         """
-        keys = sorted(self._floor.unwritten)[:MAX_KEYS_A_COMMIT]
+        keys = self._fitting(sorted(self._floor.unwritten), 0)
         return {key: self._floor.values[key] for key in keys}
 
     def committed(self, writes: Writes) -> None:
@@ -160,9 +165,25 @@ class Publisher:
             if self._floor.values.get(key) == value:
                 self._floor.unwritten.pop(key, None)
 
-    def _progress(self, *, shown: bool) -> dict[str, bytes]:
-        progress = Progress(self._accounts.reports.counted(), self._tally.expired, self._term, shown=shown)
-        return {PROGRESS_KEY: msgspec.msgpack.encode(progress)}
+    def _advance(self) -> int:
+        """The epoch that the next commit makes the current one. The floor gets a result for each before it."""
+        floor, books, new_bytes = self._floor, self._tally.books, 0
+        while (key := result_key(self._stored_epoch + 1)) in floor.values and key not in floor.unwritten:
+            self._stored_epoch += 1
+        last = min(len(books) - 1, max(self._stored_epoch + MAX_NEW_EPOCHS_A_COMMIT, floor.newest_epoch))
+        for number in range(self._stored_epoch + 1, last):
+            if new_bytes > NEW_BYTES_A_COMMIT and number >= floor.newest_epoch:
+                return number
+            if (key := result_key(number)) not in floor.values:
+                self._raise_result(books[number], always=True)
+            new_bytes += len(floor.values[key])
+        return last
+
+    def _fitting(self, keys: list[str], taken_bytes: int) -> list[str]:
+        """The first of them, as many as a commit has room for."""
+        keys = keys[:MAX_KEYS_A_COMMIT]
+        totals = accumulate(len(key) + len(self._floor.values[key]) for key in keys)
+        return keys[: sum(taken_bytes + total <= MAX_BYTES_A_COMMIT for total in totals)]
 
     def _uphold(self, number: int) -> None:
         self._upheld.add(number)
