@@ -20,5 +20,5 @@ In the case, the first result came after 1.1 s of a reading of 2.9 s.
 in each tenure. Every restore of the store reads past these records.
 
 **What is left.** The first result still waits for the oldest record that the copy lacks, so backfill of an old epoch in the last 30 s makes it wait for
-that epoch. Data of 0.3.0 has no copy until 30 s after the upgrade. The verdict of an epoch that has been open for over 90 s stands still during any
+that epoch. It must: a viewer may have seen that backfill, and no lower count may be shown. That is an expected failure in the same file. Data of 0.3.0 has no copy until 30 s after the upgrade. The verdict of an epoch that has been open for over 90 s stands still during any
 reading, as the manual says: it rests on all of that epoch.

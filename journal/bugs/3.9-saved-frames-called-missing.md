@@ -16,6 +16,5 @@ A timestamp on each `caught_up` was rejected: the flag is as old as the queue th
 
 **Found again.** The model that reran the burst's case on a starved machine got `final` with 3,216 of 8,000 frames "missing". The ledger
 ignored `unsaved_from` once the watermark was 5 s old, as it is when the gateway is starved or full, or the agent is away. The book did the same for
-a receiver that was silent for 5 s. The watermark's word stands for ten minutes, and a receiver's for 20 s. Some limit must stay, since a dead
-gateway looks like a paused one and must not hold `final` up for ever. The test is `tests/adapters/test_dectris_held_images.py`. After a gateway's
-death, `missing` and `final` come 15 s later, or when another serves the counter.
+a receiver that was silent for 5 s. The watermark's word stands for ten minutes, and so does a receiver's (N262). Some limit must stay, since a dead
+gateway looks like a paused one and must not hold `final` up for ever. The test is `tests/adapters/test_dectris_held_images.py`.

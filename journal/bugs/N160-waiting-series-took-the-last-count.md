@@ -6,5 +6,4 @@
 - **Fix:** Once a later series is listed, the count of the one before stands still. So the PV is believed from when it shows 0 or changes, which holds for
   both kinds of counter. A standing value is believed only of a series that has ended, and only if its counter has never counted.
 - **Test:** `tests/control/test_counting_left_to_the_pv.py`.
-- **Cost:** A PV that stands still from its first reading on cannot show whose count it has. Without `ended`, such frames wait for the next arming. With
-  `ended`, an empty series that did not reset the PV gets the old count, as missing frames. Each has a strict xfail test.
+- **Cost:** A PV that stood still from its first reading on could not show whose count it had. N261 has the fix for that.

@@ -15,4 +15,6 @@ that the saved copy of the results already had. A pledge says where each of its 
 
 **Cost.** One more field in a pledge. Pledges of earlier releases lack it, and still go by number.
 
-**Not covered.** If both pasts index a shared epoch again, the other past twice, its figures for that epoch may show until this past's version is done.
+**A shared epoch that both pasts indexed again.** This past skips the other's versions, whose kept figures thus passed for ones that it had left behind. A
+test in virtual time confirmed that, and it was not run on real processes. Figures of a version above 0 are recalled only if their geometry, cell and indexer are those
+that this epoch has for that version. The test is `test_its_figures_of_a_version_that_this_past_has_skipped_stay_out`.

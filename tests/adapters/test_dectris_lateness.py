@@ -415,7 +415,7 @@ def test_bursts_that_were_held_up_are_never_dated_late(link_hz, stalled_until):
 
 
 LIKE_A_BACKLOG = pytest.mark.xfail(
-    strict=True, reason="Crediting so slow a start lets wandering backlogs pass."
+    strict=True, reason="So slow a start misses the pace for longer than a row keeps it."
 )
 
 
