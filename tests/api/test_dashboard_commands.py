@@ -1,6 +1,7 @@
 """The page's commands in a real browser, against the real agent: each is told, and Stop has the last word."""
 
 import json
+import re
 from urllib.request import Request, urlopen
 
 import pytest
@@ -255,3 +256,14 @@ def test_a_move_that_is_still_on_its_way_is_not_made_after_a_colleagues_stop(hut
     wait_until(lambda: ben.steer(stop=True).status != "unknown")
     assert deliver(hutch, held[0])["status"] == "rejected"
     assert not any(hutch.instrument.orders)
+
+
+def test_a_move_is_called_settled_only_once_the_next_can_follow(hutch, opened):
+    hutch.publishing = False
+    press_move(opened, jet_um="5")
+    expect(opened.locator("#reply")).to_contain_text(re.compile("settled|results"))
+    assert "settled" not in opened.inner_text("#reply")
+    hutch.publishing = True
+    expect(opened.locator("#reply")).to_contain_text("The move has settled")
+    press_move(opened, jet_um="+=2")
+    until(opened, lambda: hutch.instrument.values["jet_um"] == 7)

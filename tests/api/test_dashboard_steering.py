@@ -72,9 +72,9 @@ def test_a_double_click_does_not_override_a_colleague(colleague, page, sent):
     epoch = move(colleague, jet_um=-5.0).epoch
     expect(page.locator("#where")).to_contain_text(f"epoch {epoch} ")
     page.dblclick("#move", delay=150)
+    expect(page.locator("#reply")).to_contain_text("ana at 127.0.0.1 moved jet_um from 3 to -5")
     page.wait_for_timeout(500)
     assert len(sent) == 1
-    expect(page.locator("#reply")).to_contain_text("ana at 127.0.0.1 moved jet_um from 3 to -5")
     press_move_and_settle(page)
     assert colleague.current().setting["jet_um"] == 9
 
@@ -133,7 +133,7 @@ def test_a_long_move_that_is_stopped_shows_where_the_motor_is(colleague, page):
     }""")
     page.click("#stop")
     expect(page.locator("#reply")).to_contain_text("The motors have stopped")
-    stopped_at = colleague.current().setting["distance_mm"]
+    stopped_at = next(it for it in colleague.watch() if it.kind == "steady").setting["distance_mm"]
     expect(position).to_have_text(f"{stopped_at:.6g}")
     for shown, best in page.evaluate("seen"):
         assert 120 <= float(shown) <= stopped_at + 0.01 < 300

@@ -78,6 +78,7 @@ export async function stop() {
     command = newCommand({ epoch: reply.epoch, stop: true, across_series: true });
   }
   stopping = false;
+  countDecisions(); // So that this stop does not hold against the next move, should that one's count be slow.
   forget(command);
   tell(command, reply, line);
 }
@@ -152,7 +153,11 @@ async function follow({ id, epoch, stop }, line) {
   }
   // The next move is sent against the new epoch, so the page should have that first.
   const arrived = () => shown?.kind === "steady" && shown.epoch > epoch;
-  for (const until = now() + RESULT_WITHIN_S; !arrived() && now() < until; ) await pause(0.05);
+  for (const until = now() + RESULT_WITHIN_S; !arrived(); await pause(0.05)) {
+    if (now() < until) continue;
+    if (stop) break;
+    line("better", "✓ The move has been made. The results do not show it yet, and the next move must wait for them.", { open: true });
+  }
   return ["better", stop ? "✓ The motors have stopped." : "✓ The move has settled."];
 }
 

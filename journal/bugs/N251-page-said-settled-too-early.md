@@ -1,0 +1,9 @@
+# N251: the page said "settled" before the next move could follow
+
+- **Found by** a model that looked for why `tests/api/test_dashboard_steering.py` fails on an overloaded machine.
+- **How it showed:** With results over 1.5 s late, the page said that a move had settled while it still showed the old epoch. A move that was pressed then named that epoch, and was rejected.
+- **Cause:** The page waited only 1.5 s for the new epoch's result.
+- **Fix:** After that time it says that the move has been made, and that the results do not show it yet. "Settled" comes with the result.
+- **Test:** `test_a_move_is_called_settled_only_once_the_next_can_follow` in `tests/api/test_dashboard_commands.py`.
+- **Two races in the tests:** One counted requests 0.5 s after a click, before any need have been sent. Another took a stop's position from a result that could still be the transition's. Each now looks after the event.
+- **Cost:** None.
