@@ -9,9 +9,9 @@ from bluesky.plans import rel_scan
 from bluesky.utils import RunEngineInterrupted
 
 import beamloop
-from beamloop.adapters.scans import Verdicts
+from beamloop.adapters.scans import Verdicts, find_best
 from beamloop.api.transport import Transport
-from beamloop.errors import Unreachable
+from beamloop.errors import Refused, Unreachable
 from tests.api.support import wait_until
 
 
@@ -95,3 +95,16 @@ def test_a_new_target_for_one_knob_leaves_the_move_of_another(hutch, verdicts):
     statuses.append(jet.set(5))
     assert [status.exception(60) for status in statuses] == [None] * 3
     assert hutch.instrument.orders == [{"jet_um": 100}, None, {"dilution": 4}, {"jet_um": 5}]
+
+
+@pytest.mark.parametrize("knob", ["jet_um", "dilution"])
+def test_find_best_credits_no_position_with_a_colleagues_setting(hutch, verdicts, knob):
+    engine = RunEngine(context_managers=[])
+
+    def interfere(message):
+        if message.command == "trigger" and hutch.instrument.values["jet_um"] == 2:
+            move_elsewhere(hutch, **{knob: 10})
+
+    engine.msg_hook = interfere
+    with pytest.raises(Refused, match="Something else changed the setting"):
+        engine(find_best(verdicts, verdicts.knobs["jet_um"], [1, 2]))

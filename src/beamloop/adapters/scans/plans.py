@@ -6,6 +6,7 @@ from typing import Any
 from beamloop.adapters.scans.devices import NO_EPOCH, Knob, Verdicts
 from beamloop.api.wording import intervals
 from beamloop.errors import InputError, Refused, require
+from beamloop.model.results import Result
 
 
 def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Generator[Any, Any, float]:
@@ -26,12 +27,18 @@ def find_best(verdicts: Verdicts, knob: Knob, positions: Iterable[float]) -> Gen
     def scan() -> Generator[Any, Any, None]:
         nonlocal best
         earlier, verdicts.against = verdicts.against, NO_EPOCH
+        first: Result | None = None
         try:
             for place in places:
                 yield from stubs.checkpoint()
                 yield from stubs.mv(knob, place)
                 yield from stubs.trigger_and_read([verdicts, knob])
-                result = verdicts.result
+                if result := verdicts.result:
+                    first = first or result
+                    if result.setting != first.setting | {knob.name: place}:
+                        raise Refused(
+                            f"Something else changed the setting before {knob.name} = {place:g} was measured."
+                        )
                 if result is None or intervals(result)[metric := verdicts.metric_of(result)] is None:
                     continue  # Nothing was measured here, such as with the jet out of the beam.
                 if verdicts.against == NO_EPOCH or result.verdict[metric] == "better":
