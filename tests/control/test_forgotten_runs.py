@@ -9,8 +9,10 @@ from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control.agent import witness
 from beamloop.control.agent.other_pasts import highest_possible_run
 from beamloop.control.agent.witness import Witness
+from beamloop.control.keeping import FILE
+from beamloop.control.store import open_store
 from tests.control.test_lost_hutch import EDGES, Site
-from tests.control.test_one_history import CENTRE, HUTCH, alarms_of
+from tests.control.test_one_history import CENTRE, HUTCH, alarms_of, stored_map
 
 
 def backup_of(site):
@@ -144,5 +146,49 @@ def test_a_recovery_from_an_archive_that_missed_the_first_entry_begins_beyond_it
         monkeypatch.undo()
         site.world.wipe("store0"), site.up("store0")
         assert [it.run for it in await site.epochs()][: len(epochs)] == [it.run for it in epochs]
+
+    site.world.run(story())
+
+
+@pytest.mark.parametrize("has_entries", [False, True])
+def test_the_watermark_of_a_node_that_was_not_put_back_stretches_no_epoch(monkeypatch, has_entries):
+    site, add = Site(), witness.Testimony.add
+
+    async def story():
+        before = await site.take_a_run()
+        backup = backup_of(site)
+        testimony, _ = await Witness(site.world.host("asker"), site.cluster.nodes("edge")).gather()
+        missed = testimony.last.place[:2], testimony.last.sequence + 1
+        for position in 2.0, 3.0:
+            site.instrument.turn("jet_um", position)
+            await asyncio.sleep(5)
+        moved_at = site.instrument.armings[1].captured(site.instrument.motions[1].began)
+        later = backup_of(site)
+
+        def add_others(testimony, entry):
+            if (entry.place[:2], entry.sequence) != missed:
+                add(testimony, entry)
+
+        monkeypatch.setattr(witness.Testimony, "add", add_others)
+        backup["edge2"] = later["edge2"] if has_entries else backup["edge2"] | {FILE: later["edge2"][FILE]}
+        if has_entries:
+            backup["edge1"] = later["edge1"]
+        for name in CENTRE:
+            site.world.kill(name)
+        put_back(site, backup), site.up(*HUTCH)
+        await asyncio.sleep(20)
+        epochs = await site.epochs()
+        assert site.run_given > 1
+        assert before[-1].first_frame < epochs[len(before) - 1].end_frame <= moved_at
+        # That watermark has a higher beat than any since. A lost store must not go back to it.
+        mark = await watermark()
+        site.world.wipe("store0"), site.up("store0")
+        for _ in range(100):
+            assert (await watermark()).frame >= mark.frame and (await watermark()).run == mark.run
+            await asyncio.sleep(0.02)
+        assert (await site.epochs())[: len(epochs) - 1] == epochs[:-1]
+
+    async def watermark():
+        return (await stored_map(open_store(site.world.host("reader"), site.cluster))).watermark
 
     site.world.run(story())

@@ -3,14 +3,16 @@
 A watermark comes forty times a second, and only the newest matters. So a keeper appends it to a small file of its own,
 and not to the log. That sync runs beside those of the frames below it, which results must wait for anyway.
 
+A watermark holds only if no boundary below it is missing. So it names the entry of the witness that it follows.
+
 A keeper also remembers the highest term that it has heard of, and no agent of a lower one can commit. A lease could
 not ensure that: after a move to another machine there may be two stores, each with an agent that holds its lease.
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import xxhash
@@ -40,10 +42,24 @@ UNCOMMITTED_BEATS = 8  # For a line that does not say which beat was committed.
 T = TypeVar("T")
 
 
+class Follows(NamedTuple):
+    """The last entry of the witness before a watermark."""
+
+    opened: int  # See `Entry`.
+    sequence: int
+
+
+class Marked(NamedTuple):
+    watermark: Watermark | None = None
+    committed_beat: int = 0
+    follows: Follows | None = None  # Earlier releases did not say.
+
+
 class KeepWatermark(Message, frozen=True):
     watermark: Watermark | None
     term: int | None = None  # Of the agent that is about to commit.
     committed_beat: int = 0  # Of the newest watermark that the store is known to hold.
+    follows: Follows | None = None
 
 
 class AskKept(Message, frozen=True):
@@ -68,6 +84,11 @@ class Kept(Message, frozen=True):
     restarted_since: float | None = (
         None  # Then, if this is not its first process: the Unix time of the first.
     )
+    follows: Follows | None = None
+
+    @property
+    def marked(self) -> Marked:
+        return Marked(self.watermark, self.committed_beat, self.follows)
 
 
 class Outranked(Unreachable):
@@ -84,10 +105,20 @@ class _Line(msgspec.Struct, frozen=True):
 
     beat: int
     committed_beat: int | None = None
+    follows: Follows | None = None
 
 
 def newest(*marks: Watermark | None) -> Watermark | None:
     return max(filter(None, marks), key=lambda mark: mark.beat, default=None)
+
+
+def latest(marks: Iterable[Marked]) -> Marked:
+    """Beats are compared only within the store's latest opening. An earlier one may be of another past."""
+    marks = list(marks)
+    opened = max((it.follows.opened for it in marks if it.follows), default=0)
+    marks = [it for it in marks if not it.follows or it.follows.opened == opened]
+    found = max(marks, key=lambda it: it.watermark.beat if it.watermark else -1, default=Marked())
+    return found._replace(committed_beat=max((it.committed_beat for it in marks), default=0))
 
 
 class Keeper:
@@ -95,8 +126,7 @@ class Keeper:
 
     def __init__(self, host: Host, router: Router) -> None:
         self._host = host
-        self._kept: Watermark | None = None
-        self._committed_beat = 0
+        self._kept = Marked()
         self._fence = _Fence()
         self._loaded = self._served_an_agent = self._founded = False
         self._restarted_since: float | None = None
@@ -133,13 +163,14 @@ class Keeper:
                 self._served_an_agent = True
             return Kept(
                 self._host.name,
-                self._kept,
-                self._committed_beat,
+                self._kept.watermark,
+                self._kept.committed_beat,
                 self._fence.term,
                 self._fence.seal,
                 self._served_an_agent,
                 self._founded,
                 self._restarted_since,
+                self._kept.follows,
             )
 
     async def _raise_fence(self, fence: _Fence) -> None:
@@ -148,20 +179,21 @@ class Keeper:
             self._fence = fence
 
     async def _raise_to(self, offer: KeepWatermark) -> None:
-        kept, mark = self._kept, newest(self._kept, offer.watermark)
-        self._committed_beat = max(self._committed_beat, offer.committed_beat)
-        if offer.watermark and mark and not (self._lines and kept and _place(kept) == _place(mark)):
+        new = latest([self._kept, Marked(offer.watermark, offer.committed_beat, offer.follows)])
+        if offer.watermark and new.watermark and not (self._lines and _place(self._kept) == _place(new)):
             lines, self._lines = self._lines % MAX_LINES, 0
-            line = _line(msgspec.structs.asdict(mark) | {"committed_beat": self._committed_beat})
+            besides = {"committed_beat": new.committed_beat, "follows": new.follows}
+            line = _line(msgspec.structs.asdict(new.watermark) | besides)
             await self._host.offload(self._write, line, lines == 0)
             self._lines = lines + 1
-        self._kept = mark
+        self._kept = new
 
     def _load(self) -> None:
-        self._kept = newest(*self._read(FILE, Watermark))
-        for line in self._read(FILE, _Line):
+        def marked(mark: Watermark, line: _Line) -> Marked:
             committed = line.beat - UNCOMMITTED_BEATS if line.committed_beat is None else line.committed_beat
-            self._committed_beat = max(self._committed_beat, committed)
+            return Marked(mark, max(committed, 0), line.follows)
+
+        self._kept = latest(map(marked, self._read(FILE, Watermark), self._read(FILE, _Line)))
         self._fence = next(iter(self._read(FENCE_FILE, _Fence)), _Fence())
         founded = self._host.membership.experiment + FOUNDED_SUFFIX
         self._founded = founded in self._host.disk.sizes()
@@ -190,8 +222,8 @@ def _line(content: object) -> bytes:
     return b"%s %s\n" % (_checksum(text), text)
 
 
-def _place(mark: Watermark) -> tuple[int, int]:
-    return mark.run, mark.frame
+def _place(kept: Marked) -> object:
+    return kept.watermark and (kept.watermark.run, kept.watermark.frame, kept.follows and kept.follows.opened)
 
 
 def _checksum(text: bytes) -> bytes:
@@ -214,9 +246,15 @@ class Keepers:
         self._failed: dict[str, None] = {}  # The latest comes last.
         self._calls: dict[str, asyncio.Task[Kept | None]] = {}
 
-    async def keep(self, mark: Watermark | None, term: int | None = None, committed_beat: int = 0) -> None:
+    async def keep(
+        self,
+        mark: Watermark | None,
+        term: int | None = None,
+        committed_beat: int = 0,
+        follows: Follows | None = None,
+    ) -> None:
         """Raises `Unreachable` unless two nodes hold it, and know of no later term than this."""
-        wanted, request = min(COPIES, len(self._callers)), KeepWatermark(mark, term, committed_beat)
+        wanted, request = min(COPIES, len(self._callers)), KeepWatermark(mark, term, committed_beat, follows)
         asked: set[str] = set()
         waiting: set[asyncio.Task[Kept | None]] = set()
         answered: set[asyncio.Task[Kept | None]] = set()
@@ -254,8 +292,8 @@ class Keepers:
     async def keep_again(self, holders: Sequence[str]) -> None:
         """Put the newest that any of these holds on two nodes that stay."""
         answers = [await self.ask(name) for name in holders if name in self._callers]
-        if mark := newest(*(kept.watermark for kept in answers)):
-            await self.keep(mark, None, max(kept.committed_beat for kept in answers))
+        if (it := latest(kept.marked for kept in answers)).watermark:
+            await self.keep(it.watermark, None, it.committed_beat, it.follows)
 
     def close(self) -> None:
         for call in self._calls.values():

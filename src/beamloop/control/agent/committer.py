@@ -13,6 +13,7 @@ from beamloop.control.agent.state import Change
 from beamloop.control.agent.testimony import SEQUENCE_KEY, Entry
 from beamloop.control.agent.witness import Witness
 from beamloop.control.epoch_map import map_writes
+from beamloop.control.keeping import Follows
 from beamloop.control.lease import Lease
 from beamloop.control.store.protocol import fits_one_commit
 from beamloop.errors import Unreachable
@@ -151,9 +152,9 @@ class Committer:
     async def _keep(self, mark: Watermark | None) -> None:
         """It precedes every commit and follows its entry, so an agent that is fenced off has witnessed all it did."""
         try:
-            await self._witness.keepers.keep(
-                mark, self._lease.term, self._newest[1].beat if self._newest else 0
-            )
+            committed_beat = self._newest[1].beat if self._newest else 0
+            follows = Follows(self._opened, self._next - 1) if mark else None
+            await self._witness.keepers.keep(mark, self._lease.term, committed_beat, follows)
         except Unreachable as error:
             self.trouble = f"The watermark waits. {error}"
             raise

@@ -15,6 +15,7 @@ to be new, the archive is waited for: a fresh start would use its runs again, an
 
 An archive that was behind may give back later entries without earlier ones. Once every node has given all that it
 has, the store goes on from the last entry before the gap, if there is one, and the rest is another past.
+A backup does so without the archive too, since an edge node that came after it may have some of the later entries.
 """
 
 import logging
@@ -68,8 +69,8 @@ class Restorer:
         testimony, silent = await witness.gather(self._patience_s)
         testimony, held = await self._compared(testimony, silent)
         if not self._awaited_archive:
-            heard = self._has_run() or not self._has_archive() or await self._caught_up()
-            is_new = any(witness.founded.values()) and testimony.watermark is None
+            heard = self._has_run(testimony) or not self._has_archive() or await self._caught_up()
+            is_new = any(witness.founded.values()) and not (testimony.watermark or testimony.kept.watermark)
             if not (heard or is_new or testimony.has_entries or SEQUENCE_KEY in held):
                 raise Unreachable(AWAITS_ARCHIVE)
             self._awaited_archive = True
@@ -89,10 +90,10 @@ class Restorer:
         held = await self._store.read(keys=keys, prefixes=[lease.PREFIX])
         patience_s, self._patience_s = self._patience_s, min(2 * self._patience_s, MAX_PATIENCE_S)
         sequence, mark = int(held.get(SEQUENCE_KEY, 0)), _watermark_in(held)
-        # The edge nodes' own watermark may then lie beyond a gap, and would put frames under the wrong setting.
         trails_keepers = (mark.beat if mark else 0) < testimony.committed_beat
-        may_end_at_gap = not (silent or trails_keepers) and self._has_archive()
-        if may_end_at_gap and testimony.gap_after(sequence) and await self._caught_up():
+        # A watermark that does not say what it follows may lie beyond a gap, and put frames under the wrong setting.
+        may_end_at_gap = not (silent or (trails_keepers and not testimony.kept.follows))
+        if may_end_at_gap and testimony.gap_after(sequence) and await self._gap_stays(held):
             testimony = testimony.before_gap(sequence)
         is_old = len(testimony.after(sequence)) > 1 or trails_keepers
         if silent and (SEQUENCE_KEY not in held or is_old):
@@ -102,9 +103,13 @@ class Restorer:
         self._patience_s = patience_s
         return testimony, held
 
-    def _has_run(self) -> bool:
+    async def _gap_stays(self, held: dict[str, bytes]) -> bool:
+        is_backup = SEQUENCE_KEY in held and not any(self._witness.served_an_agent.values())
+        return (self._has_archive() and await self._caught_up()) or is_backup
+
+    def _has_run(self, testimony: Testimony) -> bool:
         """Whether some edge node has run since the last agent did. Only that shows that nothing is forgotten."""
-        return any(self._witness.served_an_agent.values())
+        return any(self._witness.served_an_agent.values()) and not testimony.has_forgotten
 
     def _has_archive(self) -> bool:
         return bool(archives_of(self._host, self._cluster))
@@ -118,9 +123,9 @@ class Restorer:
         if held.get(CLAIM_KEY) == self.seal and floor >= testimony.highest_term:
             return floor
         floor = lease.next_floor(held, testimony.highest_term)
-        opened = max(
-            testimony.last_opened + 1, int(held.get(OPENED_KEY, 0)) + 1, round(1000 * self._host.unix_time())
-        )
+        kept = follows.opened if (follows := testimony.kept.follows) else 0
+        last_opened = max(testimony.last_opened, int(held.get(OPENED_KEY, 0)), kept)
+        opened = max(last_opened + 1, round(1000 * self._host.unix_time()))
         expected = {SEAL_KEY: self.seal} | {key: held.get(key) for key in (CLAIM_KEY, lease.FLOOR_KEY)}
         writes = {CLAIM_KEY: self.seal, lease.FLOOR_KEY: b"%d" % floor, OPENED_KEY: b"%d" % opened}
         writes[FOLLOWS_KEY] = held.get(OPENED_KEY, b"0")
@@ -132,7 +137,7 @@ class Restorer:
         mark = newest(testimony.watermark, *map(_watermark_in, (held, *(it.writes for it in lacking))))
         run_floor = max(testimony.run_floor, int(held.get(RUN_FLOOR_KEY, 0)))
         since = self._witness.restarted_since
-        if (testimony.has_entries or sequence or since is not None) and not self._has_run():
+        if (testimony.has_entries or sequence or since is not None) and not self._has_run(testimony):
             run = max(run_floor, mark.run if mark else 0)
             run_floor = highest_possible_run(
                 run, last.unix_s if last else since or 0.0, self._host.unix_time()

@@ -18,7 +18,7 @@ import msgspec
 
 from beamloop.config.members import MemberList
 from beamloop.control.epoch_map import WATERMARK_KEY, highest_version_in
-from beamloop.control.keeping import newest
+from beamloop.control.keeping import Follows, Marked, latest, newest
 from beamloop.control.lease import restored_between
 from beamloop.errors import Corrupt
 from beamloop.model.epochs import Watermark
@@ -57,8 +57,7 @@ class Testimony:
     """What has been read from the witness, in any order and any number of times."""
 
     def __init__(self) -> None:
-        self.kept: Watermark | None = None  # The newest that an edge node keeps.
-        self.committed_beat = 0  # The store is known to have held a watermark with this beat.
+        self._kept: dict[Follows | None, Marked] = {}  # By the edge nodes.
         self.highest_term = self.last_opened = self.run_floor = 0
         self.members = MemberList()  # Of every past.
         self.has_entries = False  # Of any past.
@@ -69,8 +68,25 @@ class Testimony:
 
     @property
     def watermark(self) -> Watermark | None:
-        """A noted one holds only if no boundary below it is missing, so only behind the last entry."""
-        return newest(self.kept, self._marks.get(last.place) if (last := self.last) else None)
+        """One holds only if no boundary below it is missing. So a noted one does only behind the last entry."""
+        chain = self._chain().entries
+        kept = latest(it for it in self._kept.values() if _follows(it, chain))
+        return newest(kept.watermark, self._marks.get(chain[max(chain)].place) if chain else None)
+
+    @property
+    def kept(self) -> Marked:
+        """The newest that an edge node keeps, whether it holds or not."""
+        return latest(self._kept.values())
+
+    @property
+    def committed_beat(self) -> int:
+        """The store is known to have held a watermark with this beat."""
+        return self.kept.committed_beat
+
+    @property
+    def has_forgotten(self) -> bool:
+        """Whether an edge node has seen entries that the witness no longer has, as after a backup was put back."""
+        return not _follows(self.kept, self._chain().entries)
 
     @property
     def last(self) -> Entry | None:
@@ -90,6 +106,9 @@ class Testimony:
         ours = {entry.place for entry in self._chain().entries.values()}
         apart = (entry for place, entry in self._entries.items() if place not in ours)
         return max((highest_version_in(entry.writes) for entry in apart), default=0)
+
+    def hear(self, kept: Marked) -> None:
+        self._kept[kept.follows] = latest([self._kept.get(kept.follows, kept), kept])
 
     def add(self, entry: Entry) -> None:
         if entry.opened != self.last_opened:
@@ -189,6 +208,14 @@ class Testimony:
             if not (following[0].first < term[0].first == term[-1].sequence)
         ]
         return in_time + terms[-1:]
+
+
+def _follows(kept: Marked, chain: dict[int, Entry]) -> bool:
+    """Whether the entry before this watermark is part of that history."""
+    if not kept.follows:
+        return True
+    entry = chain.get(kept.follows.sequence)
+    return entry.opened <= kept.follows.opened if entry else kept.follows.sequence <= max(chain, default=0)
 
 
 def _same_opening(earlier: Entry, later: Entry) -> bool:

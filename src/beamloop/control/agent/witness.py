@@ -14,7 +14,7 @@ import numpy as np
 from beamloop.config.cluster import Node
 from beamloop.config.members import MemberList
 from beamloop.control.agent.testimony import SEQUENCE_KEY, Entry, Testimony
-from beamloop.control.keeping import Keepers, Kept, newest
+from beamloop.control.keeping import Keepers, Kept
 from beamloop.errors import BeamloopError, Unreachable
 from beamloop.model.records import DETAIL_TYPE, ROW_TYPE, Author, Kind, Records
 from beamloop.net.host import Host
@@ -129,8 +129,7 @@ class Witness:
         self.founded[node.name] = kept.founded
         if kept.founded:
             self.restarted_since = kept.restarted_since
-        testimony.kept = newest(testimony.kept, kept.watermark)
-        testimony.committed_beat = max(testimony.committed_beat, kept.committed_beat)
+        testimony.hear(kept.marked)
         testimony.highest_term = max(testimony.highest_term, kept.term)
 
     async def _read_all(self, node: Node) -> None:
