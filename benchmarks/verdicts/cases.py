@@ -245,7 +245,7 @@ TRUST = [
 
 _DIP = {"upset": -0.69}
 _FIRST = {"changes_a_run": 1, "quiet_moves": 4}
-# Moves that upset the jet for a moment, and jets that are nothing like a normal wander. All lie on 10% over 0.5 s.
+# Moves that upset the jet for a moment, and jets that are nothing like a normal wander. Most lie on 10% over 0.5 s.
 ODD_JETS = {
     "halved, back over 1 s": _jet(**_DIP),
     "halved, back over 0.33 s": _jet(**_DIP, upset_s=(0.33, 0.33)),
@@ -270,6 +270,8 @@ ODD_JETS = {
     "a pump": _jet(pump=0.3),
     "a nozzle that clogs": _jet(clog=0.05),
     "a raster": _jet(raster_s=2),
+    "two levels, a flip in 15 s": _jet(sigma=0.03, flip_gap_s=15),
+    "two levels, a flip in 10 s, moves of 1.5 s": _jet(sigma=0.03, flip_gap_s=10, move_s=1.5),
 }
 # The first few such moves of a shift are just like changes, so these are played in shifts of 50.
 _LONG_UPSETS = [

@@ -47,6 +47,8 @@ class Setting:
     upsets_indexing: bool = False  # It is the indexing rate that is upset.
     burst_gap_s: float = 0.0  # Mean time between bursts of about 0.1 s, whose height has a Pareto tail.
     flicker_s: float = 0.0  # For each such time, a coin gives twice the hits or none.
+    flip_gap_s: float = 0.0  # Mean time between two flips of a jet that has two levels.
+    flip_factor: float = 0.5  # Of the second level.
     pump: float = 0.0  # The amplitude of a swing at 0.3 Hz.
     clog: float = 0.0  # The loss in a second, of a nozzle that clears every 15 s.
     raster_s: float = 0.0  # The time for a row that is three times as dense in its middle.
@@ -71,7 +73,7 @@ class Setting:
     def has_one_rate(self) -> bool:
         """Whether `true_hit_rate` is what its intervals should hold."""
         habits = self.burst_gap_s, self.flicker_s, self.clog, self.pump, self.upset, self.upset_sigma
-        return not any((self.drift, self.slow_sigma, self.trace, *habits))
+        return not any((self.drift, self.slow_sigma, self.trace, self.flip_gap_s, *habits))
 
 
 @dataclass(frozen=True)
@@ -96,6 +98,7 @@ class Jet:
         self.trace_place = int(self.slow_random.integers(1 << 30))
         self.habit_random = random.spawn(1)[0]  # For upsets, and all that is not wander.
         self.clock_s = self.habit_random.uniform(0, 100)
+        self.flips = 0
 
     def frames(self, setting: Setting, seconds: float) -> Frames:
         random, count = self.random, round(seconds * self.rate_hz)
@@ -150,6 +153,10 @@ class Jet:
         if setting.flicker_s:
             tosses = (times_s / setting.flicker_s).astype(int)
             factor *= 2.0 * random.integers(2, size=tosses[-1] - tosses[0] + 1)[tosses - tosses[0]]
+        if setting.flip_gap_s:
+            flips = self.flips + np.cumsum(random.random(steps) < STEP_S / setting.flip_gap_s)
+            self.flips = int(flips[-1])
+            factor *= setting.flip_factor ** (flips % 2)
         if setting.burst_gap_s:
             kicks = (random.random(steps) < STEP_S / setting.burst_gap_s) * (1 + random.pareto(1.5, steps))
             factor *= 1 + lfilter([1], [1, -np.exp(-STEP_S / 0.1)], kicks)

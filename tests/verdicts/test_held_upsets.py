@@ -99,8 +99,17 @@ def test_the_first_upset_that_holds_for_under_two_seconds_gets_no_verdict():
         assert first_call_s(review, 1, Look(hit_rate=0.1), 1.8, 3, calm, seed, every_s=0.1) == np.inf
 
 
-@pytest.mark.xfail(
-    strict=True, reason="On a steady jet, smaller jumps of the hit rate are called than are scored."
-)
 def test_a_small_upset_of_a_steady_jet_is_called_only_at_the_first_move():
     assert called_moves(Look(hit_rate=0.156), 6, 12, Look(hit_rate=0.2), moves=3) in ([], [1])
+
+
+@pytest.mark.parametrize("upset", [Look(hit_rate=0.625), Look(hit_rate=0.5, resolution_a=3.19)])
+def test_any_upset_that_is_large_enough_to_be_called_makes_the_next_verdicts_wait(upset):
+    assert called_moves(upset, 6, 12, Look(hit_rate=0.5), moves=4) in ([], [1])
+
+
+def test_a_small_change_that_lasts_is_still_called_after_a_small_upset():
+    review, calm, changed = Review(GRID), Look(hit_rate=0.2), Look(hit_rate=0.15)
+    first_call_s(review, 0, calm, 0, 12, calm)
+    first_call_s(review, 1, changed, 4, 12, calm)
+    assert 4 < first_call_s(review, 2, changed, 0, 12, changed) <= 8

@@ -16,12 +16,12 @@ from msgspec.structs import replace
 from beamloop.config.verdicts import VerdictConfig
 from beamloop.model.results import Call, Interval, Verdict
 from beamloop.verdicts.estimate import Estimate
-from beamloop.verdicts.evidence import Evidence
+from beamloop.verdicts.evidence import Evidence, Lessons
 from beamloop.verdicts.explanation import Question, explain
 from beamloop.verdicts.mixture import Errors
 from beamloop.verdicts.outcomes import RESOLUTION_WANDER
 from beamloop.verdicts.ratios import STANDARDS, YIELD_AFTER_A_FACTOR, ratios_between
-from beamloop.verdicts.steps import STEP_VARIANCE
+from beamloop.verdicts.steps import SHORTEST_PART_S, STEP_VARIANCE
 from beamloop.verdicts.wander import CRYSTALS, JET, LONGEST_WALK_S
 
 MOST_JUMPS = 12  # A longer route through the moves in between is not tried.
@@ -29,6 +29,8 @@ MOST_JUMPS = 12  # A longer route through the moves in between is not tried.
 UNSEEN_WALK, UNSEEN_VARIANCE = 0.005**2, 0.3**2
 # Before a shift has shown how often its jet steps, it counts as having had this many steps in this time.
 PRIOR_STEPS, PRIOR_WATCHED_S = 0.1, 120.0
+# A step that the jet makes again: the variance of its size, and the time without any that a shift starts with.
+SAME_STEP_VARIANCE, SAME_STEP_PRIOR_S = 0.08**2, 15.0
 WIDEST_SHOWN = (
     1000.0  # A ratio whose limits are further apart than this factor says nothing, and is left out.
 )
@@ -147,8 +149,19 @@ def _gap_errors(pair: Pair) -> dict[str, Errors]:
     chance = -math.expm1(-unwatched_s * (after.steps + PRIOR_STEPS) / (after.watched_s + PRIOR_WATCHED_S))
     if after.steps - len(pair.later.steps) > before.steps and pair.gap_s > unwatched_s + 1:
         chance = 1.0
-    step = Errors.around_zero(np.array([1 - chance, chance]), np.array([0.0, STEP_VARIANCE]))
+    step = _step_errors(chance, unwatched_s, after)
     hits = Errors.around_zero(after.jet.belief, JET.walk * walk_s + unseen).plus(step)
     indexing = Errors.around_zero(after.index_rate, CRYSTALS.walk * walk_s)
     resolution = Errors.around_zero(after.resolution, CRYSTALS.walk * walk_s * RESOLUTION_WANDER**2)
     return {"hit_rate": hits, "index_rate": indexing, "yield": hits.plus(indexing), "resolution": resolution}
+
+
+def _step_errors(chance: float, unwatched_s: float, lessons: Lessons) -> Errors:
+    """`chance` is that of a step of any size. A jet that flips between two levels also makes the same ones again."""
+    sizes = np.array([size for size in lessons.step_sizes if size])
+    blind_s = unwatched_s + 2 * SHORTEST_PART_S  # No step is found that lies right beside a move.
+    count = lessons.steps * len(sizes) / max(len(lessons.step_sizes), 1)
+    again = -math.expm1(-blind_s * count / (lessons.watched_s + SAME_STEP_PRIOR_S))
+    weights = np.r_[(1 - again) * np.array([1 - chance, chance]), np.full(len(sizes), again) / len(sizes)]
+    variances = np.r_[0.0, STEP_VARIANCE, np.full(len(sizes), SAME_STEP_VARIANCE)]
+    return Errors.of(weights, weights, np.r_[0.0, 0.0, sizes], variances)

@@ -122,7 +122,7 @@ class Standard:
         call: Call = "undecided"
         if claims["same"][0] <= limits.low and limits.high <= claims["same"][1]:
             call = "same"
-        elif self._differs_from_one(ratio):
+        elif self.differs_from_one(ratio):
             call = "better" if (ratio.log_value > 0) == self.higher_is_better else "worse"
         elif standing in claims and _is_likely(ratio, *claims[standing]):
             call = standing
@@ -131,7 +131,7 @@ class Standard:
         low, high = claims[call]
         return call, Interval(limits.value, max(limits.low, low), min(limits.high, high))
 
-    def _differs_from_one(self, ratio: Estimate) -> bool:
+    def differs_from_one(self, ratio: Estimate) -> bool:
         sign = 1 if ratio.log_value > 0 else -1
         bound, normals = self._normals(ratio, sign, _AT_THE_EFFECT if self.is_aimed else _ANYWHERE)
         error = abs(ratio.log_value) - bound

@@ -21,7 +21,7 @@ from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.moves import Memory, priors, remember
 from beamloop.verdicts.rates import hit_counts
 from beamloop.verdicts.ratios import STANDARDS, ratios_between
-from beamloop.verdicts.reversals import SETTLED_S, WATCHED_S, Reversals, turn_of
+from beamloop.verdicts.reversals import SETTLED_S, WATCHED_S, Reversals, small_turn_back, turn_of
 from beamloop.verdicts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.study import Levels, Noise, Stretch
 from beamloop.verdicts.upset import SETTLING_S, shapes
@@ -34,6 +34,7 @@ FIT_SLICES = (
 CONFIRM_S = 1.5
 MEASURE_S = 10.0  # A step's factor is worked out again until the step is this old.
 KEPT_STEPS = 32  # Of one epoch: the first, and the newest.
+KEPT_SIZES = 16  # Of the shift's steps.
 
 # The filters have found the step already. This only asks which metric made it.
 _OF_A_STEP = Standard(odds=6.0, effect=0.7)
@@ -61,6 +62,9 @@ class Lessons:
     steps: int = 0
     watched_s: float = 0.0  # The time in which those steps were seen.
     reversals: Reversals = field(default_factory=Reversals)
+    step_sizes: tuple[
+        float, ...
+    ] = ()  # The newest, on the log scale. 0 if unsure, or perhaps the end of an upset.
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -143,6 +147,9 @@ def weigh(
         last,
         earlier.reversals,
     )
+    sizes = [math.log(step.factor.value) if step.factor else 0.0 for step in found]
+    if sizes and step_s < WATCHED_S and earlier.reversals.jumps_to(start.estimates):
+        sizes[0] = 0.0
     if earlier.reversals.is_wary:
         start = _reaching_to(start, settled)
     elif step_s < SETTLING_S:
@@ -156,6 +163,7 @@ def weigh(
         earlier.steps + len(found),
         earlier.watched_s + mean.seconds,
         reversals,
+        (*earlier.step_sizes, *sizes)[-KEPT_SIZES:],
     )
     start = replace(start, ends_at_step=bool(found))
     return Evidence(lessons, mean, start, last, (*found[:1], *found[1:][1 - KEPT_STEPS :]))
@@ -176,14 +184,18 @@ def _watch(
     watched = min(data.stop, first + math.ceil(WATCHED_S / whole.slice_s))
     held, settled = dict(start.estimates), Levels()
     ends = dict.fromkeys(held, steps[0]) if steps and steps[0] < watched else {}
-    for metric, series in whole.crystal_series().items():
+    for metric, series in whole.series().items():
         # Where no step cuts the epoch, its start is blurred with what came after the turn.
-        turn = turn_of(series, watched + settling)
-        if first < turn < ends.get(metric, watched):
-            part = whole.between(first, turn)
-            before = part.at_start(learn(part), may_grow=False).estimates
-            if metric in before:
-                held[metric], ends[metric] = before[metric], turn
+        turn, is_jet = turn_of(series, watched + settling), metric == "hit_rate"
+        if not first < turn < ends.get(metric, watched):
+            continue
+        # A jet that wanders has a turn in every epoch, so only one that undoes a verdict ends a hold.
+        if is_jet and not small_turn_back(series, turn, watched + settling, earlier.before(metric)):
+            continue
+        part = whole.between(first, turn)
+        before = part.at_start(learn(part), may_grow=False).estimates.get(metric)
+        if before and (not is_jet or earlier.could_call(metric, before)):
+            held[metric], ends[metric] = before, turn
     jumps = earlier.jumps_to(held)
     if earlier.is_wary or jumps:
         back = max((ends.get(metric, first) for metric in jumps), default=first)

@@ -10,8 +10,10 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from beamloop.verdicts.estimate import Estimate
+from beamloop.verdicts.ratios import STANDARDS
 from beamloop.verdicts.study import Levels
 from beamloop.verdicts.upset import SETTLING_S, UNSETTLED_S
 from beamloop.verdicts.wander import Series
@@ -22,12 +24,20 @@ SETTLED_S = 2.5  # The level that an epoch has settled at rests on this much of 
 UNITS = {"hit_rate": 1.0, "index_rate": 0.25, "resolution": 0.1}
 LEAST_JUMP, LEAST_DEVIATIONS = 0.3, 3.0  # In those units, and in errors of counting.
 TURN_DEVIATIONS = 5.0  # In errors of counting.
+SURE_STEP = 0.5  # A turn of the hit rate that is larger, on the log scale, is left to the search for steps.
 # How far a metric may go by itself while it is watched: the variance on the real jet that drifted most. A step that
 # leads most of the way back is far rarer than that, so one is enough.
 DRIFT_VARIANCE, STEP_BACK_VARIANCE = 0.1, 0.01
 WARY_DEVIATIONS = 2.2
 FADING = 0.92  # At each move. A step that reversed a halving then counts for 35 moves without a jump.
 LONGER_HOLD = 1.25  # The next jump may hold for this much longer than the longest did.
+
+
+class Jump(NamedTuple):
+    """On the log scale. However small it is, one that could be called weighs as much as a halving."""
+
+    size: float
+    unit: float
 
 
 class Reversals(NamedTuple):
@@ -47,18 +57,28 @@ class Reversals(NamedTuple):
         """How long the next epoch must last to say anything of its level. A step takes a moment to show."""
         return max(SETTLING_S, LONGER_HOLD * self.held_s) + 0.5 if self.is_wary else UNSETTLED_S
 
-    def jumps_to(self, start: Mapping[str, Estimate]) -> dict[str, float]:
-        """Those that are large enough to be called."""
+    def jumps_to(self, start: Mapping[str, Estimate]) -> dict[str, Jump]:
+        """Those that could be called, or nearly so."""
         jumps = {}
         for metric, before in self.log_rates:
             if now := start.get(metric):
-                jump = now.log_value - before
-                variance = (now.below if jump > 0 else now.above).variance
+                size, unit = now.log_value - before, UNITS[metric]
+                variance = (now.below if size > 0 else now.above).variance
                 if metric != "hit_rate":  # Wander alone makes jumps this small, at both sides of the move.
                     variance += 2 * now.errors.variance
-                if abs(jump) > max(LEAST_JUMP * UNITS[metric], LEAST_DEVIATIONS * math.sqrt(variance)):
-                    jumps[metric] = jump
+                if self.could_call(metric, now):
+                    jumps[metric] = Jump(size, min(unit, abs(size) / math.log(2)))
+                elif abs(size) > max(LEAST_JUMP * unit, LEAST_DEVIATIONS * math.sqrt(variance)):
+                    jumps[metric] = Jump(size, unit)
         return jumps
+
+    def could_call(self, metric: str, now: Estimate) -> bool:
+        """Whether this level would get a verdict, if the one before the move were known exactly."""
+        return STANDARDS[metric].differs_from_one(replace(now, log_value=now.log_value - self.before(metric)))
+
+    def before(self, metric: str) -> float:
+        """Its level before the move, or NaN."""
+        return dict(self.log_rates).get(metric, math.nan)
 
     def after(
         self, start: Mapping[str, Estimate], settled: Levels, end: Levels, steps_s: Mapping[str, float]
@@ -66,14 +86,13 @@ class Reversals(NamedTuple):
         """With one more epoch. `steps_s` has the metrics that stepped or turned while it was watched."""
         score, variance = FADING * self.score, FADING**2 * self.variance
         held_s = self.held_s if self.is_wary else 0.0
-        for metric, jump in self.jumps_to(start).items():
+        for metric, (jump, unit) in self.jumps_to(start).items():
             if later := settled.estimates.get(metric):
                 # A jump to no hits at all has no size, and nothing is more than wholly reversed.
                 share = (start[metric].log_value - later.log_value) / jump
                 share, noise = min(max(share, -1.0), 1.0), DRIFT_VARIANCE
                 if metric in steps_s and share > 2 / 3:
                     noise, held_s = STEP_BACK_VARIANCE, max(held_s, steps_s[metric])
-                unit = UNITS[metric]
                 weight = min(jump**2, unit**2) / (noise * unit**2 + later.variance)
                 score, variance = score + share * weight, variance + weight
         rates = tuple((it, end.estimates[it].log_value) for it in UNITS if it in end.estimates)
@@ -93,3 +112,13 @@ def turn_of(series: Series, end: int) -> int:
     excess = (weights * (values[:end] - np.average(values[:end], weights=weights))).cumsum()[:-1]
     deviations = np.abs(excess) / np.sqrt(np.maximum(before * (1 - before / total), 1e-9 * total))
     return int(deviations.argmax()) + 1 if deviations.max() > TURN_DEVIATIONS else 0
+
+
+def small_turn_back(series: Series, turn: int, end: int, before: float) -> bool:
+    """Whether a share goes at least halfway back to the level `before` at this turn, by less than a sure step."""
+    values, noise = series
+    held, later = (
+        math.log(max(np.average(values[part], weights=1 / noise[part] + 1e-9), 1e-9))
+        for part in (slice(turn), slice(turn, end))
+    )
+    return abs(held - later) < SURE_STEP and abs(later - before) < abs(held - before) / 2

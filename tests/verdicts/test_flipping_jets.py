@@ -1,0 +1,34 @@
+"""A jet with two levels may flip while the motor runs, which looks just like a change. In virtual time."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from benchmarks.verdicts.cases import Case, twofold_hits
+from benchmarks.verdicts.jet import Setting
+from benchmarks.verdicts.watch import play
+
+FLIPPING = Setting(0.0, sigma=0.03, flip_gap_s=10, move_s=1.5)
+
+
+def changes(case, runs):
+    return [it for run in range(runs) for it in play(case, run, seed=1, direct=True)]
+
+
+def test_a_jet_that_flips_between_two_levels_gets_few_false_verdicts():
+    assert np.mean([bool(it.wrong) for it in changes(Case("flips", FLIPPING), runs=6)]) <= 0.05
+
+
+def test_a_change_that_no_flip_could_make_is_still_called():
+    def tenfold(setting, _):
+        return replace(setting, hit_prob=0.44 - setting.hit_prob)
+
+    found = changes(Case("flips", FLIPPING, tenfold, hit_probs=(0.04,)), runs=1)
+    assert np.mean([it.time_s("hit_rate") <= 6 for it in found]) >= 0.85
+
+
+@pytest.mark.xfail(strict=True, reason="A flip during the move leaves the same frames.")
+def test_twofold_changes_are_called_on_a_jet_that_often_flips_by_as_much():
+    found = changes(Case("flips", FLIPPING, twofold_hits, hit_probs=(0.16,)), runs=1)
+    assert np.mean([it.time_s("hit_rate") < np.inf for it in found]) >= 0.9
