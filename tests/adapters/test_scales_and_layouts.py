@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from beamloop.errors import InputError
-from beamloop.science.calibration import Calibration
+from beamloop.science.calibration import Calibration, read_calibration
 from tests.adapters.masters import GEOMETRY, SHAPE, frames, master, pixels, prepared, put
 from tests.adapters.test_cbf import write_pilatus
 
@@ -40,6 +40,14 @@ def test_a_scale_from_elsewhere_takes_the_place_of_the_files(path):
 def test_so_does_an_adu_per_ev_whose_energy_comes_from_the_file(path):
     write_scaled(path)
     assert pixels(path, geometry="adu_per_eV = 0.0016\n" + UNSCALED) == pytest.approx(20 * frames(2))
+
+
+@pytest.mark.parametrize("scale", [0.76, 1.25])
+def test_a_scale_near_one_is_applied_once(path, scale):
+    write_scaled(path)
+    prepared(path, adu_per_photon=scale)
+    assert read_calibration(path.with_name("calibration.npz")).photons_per_adu() == pytest.approx(1 / scale)
+    assert pixels(path, geometry=f"adu_per_photon = {scale}\n" + UNSCALED) == pytest.approx(20 * frames(2))
 
 
 def test_a_geometry_without_a_scale_does_not_make_photons_of_adu(path):

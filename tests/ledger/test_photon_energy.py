@@ -22,12 +22,15 @@ TEXTS = {INHERITED: GEOMETRY.text(), "corrected": dataclasses.replace(GEOMETRY, 
 
 
 @pytest.mark.parametrize(
-    ("own_ev", "corrected", "used_ev"), [(9000, False, 9000), (0, False, 9500), (9000, True, 12800)]
+    ("own_ev", "corrected", "used_ev"),
+    [(9000, "", 9000), (0, "", 9500), (9000, "since", 12800), (9000, "before it opened", 12800)],
 )
 def test_a_frames_own_counts_unless_it_is_impossible_or_corrected(own_ev, corrected, used_ev):
     rows, peaks, epoch = np.zeros(1, ROW), np.ones(1, PEAK), OPENED
     rows["photon_ev"], rows["n_peaks"] = own_ev, 1
-    if corrected:
+    if corrected == "before it opened":
+        epoch = replace(epoch, indexing=Indexing(geometry="corrected"))
+    elif corrected:
         epoch = replace(
             epoch, indexing=Indexing(1, geometry="corrected"), superseded=((Indexing(), NO_CELL),)
         )
@@ -36,7 +39,14 @@ def test_a_frames_own_counts_unless_it_is_impossible_or_corrected(own_ev, correc
     q = reader.vectors(Records(Kind.FRAMES, 1, rows, peaks), epoch)
     assert q == pytest.approx(GEOMETRY.q([1], [1], photon_ev=used_ev))
     subject = Subject(
-        cluster, epoch, None, reader.geometry_text(epoch), True, False, screened_with=TEXTS[INHERITED]
+        cluster,
+        epoch,
+        None,
+        reader.geometry_text(epoch),
+        True,
+        False,
+        screened_with=reader.geometry_text(epoch.at_version(0)),
+        loaded=TEXTS[INHERITED],
     )
     hits = Hits(rows, peaks, np.empty(0, np.uint8), np.zeros(1, int), np.empty(0, CRYSTAL))
     assert f"photon_energy_eV = {used_ev}.0" in Renderer(subject).render(hits, 0).stream.decode()

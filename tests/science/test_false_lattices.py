@@ -167,3 +167,11 @@ def test_a_second_form_that_differs_only_in_its_long_edge_is_found():
     (found,) = find_cells(hits(THAUMATIN, 30, 4) + hits(other, 20, 5), 0.075, [THAUMATIN])
     assert patterns.is_same_lattice(found.cell, other)
     assert found.indexed >= 18
+
+
+def test_real_cubic_stills_are_seldom_indexed_with_every_edge_tripled(shared):
+    cell = read_cell(shared / "data/cell/cpv.cell")
+    indexer = Indexer(replace(cell, a=3 * cell.a, b=3 * cell.b, c=3 * cell.c))
+    with np.load(shared / "data/peaks/cpv.npz") as data:
+        lists = [q[:n] for q, n in zip(data["Q"][:60], data["NP"], strict=False)]
+    assert sum(bool(indexer.index(q)) for q in lists) <= 3

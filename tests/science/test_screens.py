@@ -52,8 +52,8 @@ def salt(rng, geometry, distance_mm=None):
     return on_detector(geometry, vectors, distance_mm)[:30] + rng.normal(0, 0.1, (30, 2))
 
 
-def tilted():
-    (panel,), tilt = LARGE.panels, np.radians(15)
+def tilted(degrees=15):
+    (panel,), tilt = LARGE.panels, np.radians(degrees)
     turned = replace(panel, fs=(np.cos(tilt), 0.0, np.sin(tilt)), offset_m=-1024 * np.sin(tilt) * 75e-6)
     return replace(LARGE, panels=(turned,), distance_mm=100.0)
 
@@ -79,6 +79,14 @@ def test_salt_on_a_tilted_detector_is_no_hit(rng):
 
 def test_salt_on_a_tilted_detector_that_has_moved_is_no_hit(rng):
     assert are_hits(tilted(), [salt(rng, tilted(), 150.0) for _ in range(60)], 150.0).sum() <= 8
+
+
+@pytest.mark.parametrize("distance_mm", [55.0, 70.0])
+def test_salt_on_a_steeply_tilted_detector_that_has_moved_very_close_is_no_hit(rng, distance_mm):
+    assert (
+        are_hits(tilted(30), [salt(rng, tilted(30), distance_mm) for _ in range(200)], distance_mm).sum()
+        <= 16
+    )
 
 
 def test_salt_among_crystals_is_no_hit_soon_after_a_detector_with_a_step_moves(rng):

@@ -113,6 +113,16 @@ def test_epochs_far_apart_are_compared_by_the_moves_between_them_and_not_by_wher
     assert review.best(range(4)) == 3
 
 
+@pytest.mark.parametrize("unstable", [np.r_[level(0.3, 6), level(0.075, 8)], np.geomspace(0.3, 0.075, 280)])
+def test_a_setting_that_does_not_last_spoils_no_comparison_across_it(unstable):
+    review = Review(GRID)
+    for number, shares in enumerate([level(0.3, 14), unstable, level(0.15, 14), level(0.3, 14)]):
+        stay(review, number, shares)
+    assert review.verdict(2, 0).yield_ != "better"
+    assert review.verdict(3, 0).yield_ not in ("better", "worse")
+    assert review.best(range(3)) == 0
+
+
 def test_the_best_setting_is_never_one_that_a_comparison_shows_to_be_beaten():
     review = Review(GRID)
     finished(review, 0, 0.091 / 0.6, seconds=45)

@@ -21,12 +21,13 @@ CALM = Look()
 
 
 def first_call_s(review, number, upset, hold_s, stay_s, after=CALM, seed=0, every_s=0.5):
-    """When any metric of this stay first has a direction."""
+    """When any metric of this stay first has a direction. `upset` may be a list, with a `Look` for each look."""
     hand, random = Hand(review, number, number * 10_000_000), np.random.default_rng([seed, number])
     frames, times_s = round(every_s * GRID.rate_hz), [np.inf]
     for look in range(round(stay_s / every_s)):
         is_upset = (look * frames + np.arange(frames)) / GRID.rate_hz < hold_s
-        hit_rate, index_rate, resolution_a, spread = np.where(is_upset[:, None], upset, after).T
+        now = upset[look % len(upset)] if isinstance(upset, list) else upset
+        hit_rate, index_rate, resolution_a, spread = np.where(is_upset[:, None], now, after).T
         is_hit = random.random(frames) < hit_rate
         hits = hand.capture(is_hit)
         limits_a = resolution_a[is_hit] * np.exp(spread[is_hit] * random.normal(size=len(hits)))
@@ -113,3 +114,14 @@ def test_a_small_change_that_lasts_is_still_called_after_a_small_upset():
     first_call_s(review, 0, calm, 0, 12, calm)
     first_call_s(review, 1, changed, 4, 12, calm)
     assert 4 < first_call_s(review, 2, changed, 0, 12, changed) <= 8
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (Look(hit_rate=0.01, resolution_a=3.42), Look(resolution_a=3.42)),
+        (Look(hit_rate=0.008), Look(hit_rate=0.02)),
+    ],
+)
+def test_an_upset_that_ends_in_two_stages_is_called_only_at_the_first_move(first, second):
+    assert called_moves([first] * 4 + [second] * 10, 7, 14, moves=4) in ([], [1])

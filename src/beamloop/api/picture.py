@@ -71,7 +71,7 @@ class Assembler:
 
     def picture(self, hit: LatestHit, records: Records) -> HitPicture:
         """`records` holds that one frame, with its pixels."""
-        photon_ev = float(records.rows["photon_ev"][0])
+        photon_ev = math.nan if hit.energy_corrected else float(records.rows["photon_ev"][0])
         geometry = self._geometry.supplied(hit.distance_mm, None if math.isnan(photon_ev) else photon_ev)
         predicted = [
             place

@@ -58,7 +58,12 @@ def map_writes(epochs: list[Epoch], watermark: Watermark | None) -> dict[str, by
 
 def geometry_name(epoch: Epoch) -> str:
     """Of the one that its hits are indexed with."""
-    return epoch.indexing.geometry or (epoch.setup.geometry if epoch.setup else INHERITED)
+    return epoch.indexing.geometry or loaded_geometry_name(epoch)
+
+
+def loaded_geometry_name(epoch: Epoch) -> str:
+    """Of the one that the edge nodes had."""
+    return epoch.setup.geometry if epoch.setup else INHERITED
 
 
 def basis_of(epoch: Epoch) -> str:

@@ -15,6 +15,7 @@ from beamloop.control.readable import distance_in
 from beamloop.errors import Corrupt, InputError
 from beamloop.model.entries import FINDINGS_SHIFT, Mark
 from beamloop.model.epochs import Epoch
+from beamloop.model.indexing import Indexing
 from beamloop.model.records import Records, RowFlag, Table
 from beamloop.model.results import UnitCell
 from beamloop.science.cell import parse_cell, read_cell
@@ -22,7 +23,7 @@ from beamloop.science.geometry import Geometry, geometry_for, stored_geometry
 from beamloop.science.geometry.layout import possible_energies
 from beamloop.science.screening import Finding, Screener
 
-VERSION = 3  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
+VERSION = 4  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
 
 Marks = npt.NDArray[np.uint16]
 Floats = npt.NDArray[np.floating]
@@ -78,12 +79,16 @@ class Reader:
     def min_peaks_of(self, epoch: Epoch) -> int:
         return epoch.setup.min_peaks if epoch.setup else int(epoch.setting.get("min_peaks", self._min_peaks))
 
+    def is_energy_corrected(self, epoch: Epoch) -> bool:
+        """Whether it is indexed with another photon energy than the edge nodes had loaded."""
+        if not epoch.indexing.geometry:
+            return False
+        loaded = msgspec.structs.replace(epoch, indexing=Indexing())
+        return self.geometry_of(epoch).photon_ev != self.geometry_of(loaded).photon_ev
+
     def energies(self, rows: Table, epoch: Epoch) -> Floats:
         """Each frame's own photon energy, or NaN for the geometry's. A correction of that overrules them all."""
-        if (
-            epoch.superseded
-            and self.geometry_of(epoch).photon_ev != self.geometry_of(epoch.at_version(0)).photon_ev
-        ):
+        if self.is_energy_corrected(epoch):
             return np.full(len(rows), np.nan, np.float32)
         return possible_energies(rows["photon_ev"])
 

@@ -11,7 +11,7 @@ from beamloop.science.geometry import EV_ANGSTROM, Geometry
 from beamloop.science.photons import Array
 
 _RING_WIDTH = 0.003  # Of its radius.
-_WIDEST_TANGENT = 2.5  # Of the angle at which the detector's corners may lie.
+_WIDEST_TANGENT = 6.0  # Of the angle at which the detector's corners may lie.
 _FIRST_PEAKS, _MOST_PEAKS = 64, 1024  # A search takes twice as many as the one before.
 _PEAKS_OF_A_HIT = 48
 _BINS, _BINS_AROUND = 1024, 16

@@ -3,6 +3,9 @@
 For neighbours that is the jump from the end of one to the start of the other, less sure the longer the move took. For
 two that lie further apart there are two routes: straight across the gap, with all the drift that it may hold, or along
 the jumps of the moves in between. The route with the smaller error is taken, whatever it says.
+
+What happened within the stays in between may be the doing of their settings, and have ended with them. So the limits of
+the second route take that in, less a trend that both of the compared epochs show too.
 """
 
 import math
@@ -69,6 +72,10 @@ def judge(pair: Pair, moves: Sequence[Pair], terms: Terms, config: VerdictConfig
     for metric, across in ratios.items():
         if jumps and all(metric in each for each in jumps):
             along = reduce(Estimate.times, (each[metric] for each in jumps))
+            between = across.log_value - along.log_value
+            trends = [_trend(each, metric) * pair.gap_s for each in (pair.earlier, pair.later)]
+            lower, higher = -between + min(max(trends), 0.0), between - max(min(trends), 0.0)
+            along = along.reaching(max(lower, 0.0), max(higher, 0.0))
             ratios[metric] = min(across, along, key=_error)
     if "resolution" in ratios:
         ratios["resolution"] = ratios["resolution"].widened(math.log1p(terms.resolution_doubt))
@@ -107,6 +114,12 @@ def judge(pair: Pair, moves: Sequence[Pair], terms: Terms, config: VerdictConfig
         detail=detail,
         frames=new.frames,
     )
+
+
+def _trend(evidence: Evidence, metric: str) -> float:
+    """How far the metric went in each second of a stay, on the log scale."""
+    start, end = (each.estimates.get(metric) for each in (evidence.start, evidence.end))
+    return (end.log_value - start.log_value) / evidence.mean.seconds if start and end else 0.0
 
 
 def _says_something(ratio: Interval) -> bool:

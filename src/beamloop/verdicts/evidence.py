@@ -19,9 +19,10 @@ from beamloop.model.results import Interval
 from beamloop.verdicts.estimate import Standard
 from beamloop.verdicts.mixture import Floats
 from beamloop.verdicts.moves import Memory, priors, remember
+from beamloop.verdicts.outcomes import agreement_of, dispersion_of
 from beamloop.verdicts.rates import hit_counts
 from beamloop.verdicts.ratios import STANDARDS, ratios_between
-from beamloop.verdicts.reversals import SETTLED_S, WATCHED_S, Reversals, small_turn_back, turn_of
+from beamloop.verdicts.reversals import SETTLED_S, WATCHED_S, Reversals, last_turn, small_turn_back, turn_of
 from beamloop.verdicts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.study import Levels, Noise, Stretch
 from beamloop.verdicts.upset import SETTLING_S, shapes
@@ -65,6 +66,12 @@ class Lessons:
     step_sizes: tuple[
         float, ...
     ] = ()  # The newest, on the log scale. 0 if unsure, or perhaps the end of an upset.
+    agreement: float = 0.0  # The chance that two hits close together show the same crystal.
+
+    def __post_init__(self) -> None:
+        for name in "index_rate", "resolution":  # Checkpoints of earlier releases lack the roughest wander.
+            if lacking := len(CRYSTALS.first_belief) - len(belief := getattr(self, name)):
+                object.__setattr__(self, name, np.pad(belief, (0, lacking)))
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -116,7 +123,10 @@ def weigh(
     hits, repeat = hit_counts(tallies, earlier.repeat)
     with_data = np.flatnonzero(hits.trials)
     first, end, size = int(with_data[0]), int(with_data[-1]) + 1, len(tallies)
-    whole = Stretch(tallies, sent, hits, shapes((np.arange(size) - first + 0.5) * slice_s), slice_s)
+    agreement = agreement_of(tallies, earlier.agreement)
+    dispersion = max(hits.dispersion, dispersion_of(tallies, agreement))
+    ages_s = (np.arange(size) - first + 0.5) * slice_s
+    whole = Stretch(tallies, sent, hits, shapes(ages_s), slice_s, dispersion)
     profile = learn_profile(tallies[-FIT_SLICES:], earlier.profile)
     before = priors(earlier.jet, earlier.index_rate, earlier.resolution)
     places = {step.place for step in steps if step.place < size}
@@ -164,6 +174,7 @@ def weigh(
         earlier.watched_s + mean.seconds,
         reversals,
         (*earlier.step_sizes, *sizes)[-KEPT_SIZES:],
+        agreement,
     )
     start = replace(start, ends_at_step=bool(found))
     return Evidence(lessons, mean, start, last, (*found[:1], *found[1:][1 - KEPT_STEPS :]))
@@ -183,11 +194,13 @@ def _watch(
     first, settling = data.start, math.ceil(SETTLED_S / whole.slice_s)
     watched = min(data.stop, first + math.ceil(WATCHED_S / whole.slice_s))
     held, settled = dict(start.estimates), Levels()
-    ends = dict.fromkeys(held, steps[0]) if steps and steps[0] < watched else {}
+    # An upset may end in stages, and holds until the last.
+    steps = [place for place in steps if place < watched]
+    ends = dict.fromkeys(held, steps[-1]) if steps else {}
     for metric, series in whole.series().items():
         # Where no step cuts the epoch, its start is blurred with what came after the turn.
         turn, is_jet = turn_of(series, watched + settling), metric == "hit_rate"
-        if not first < turn < ends.get(metric, watched):
+        if not first < turn < (steps[0] if is_jet and steps else watched):
             continue
         # A jet that wanders has a turn in every epoch, so only one that undoes a verdict ends a hold.
         if is_jet and not small_turn_back(series, turn, watched + settling, earlier.before(metric)):
@@ -195,7 +208,8 @@ def _watch(
         part = whole.between(first, turn)
         before = part.at_start(learn(part), may_grow=False).estimates.get(metric)
         if before and (not is_jet or earlier.could_call(metric, before)):
-            held[metric], ends[metric] = before, turn
+            held[metric] = before
+            ends[metric] = max(ends.get(metric, turn), last_turn(series, turn, watched, settling))
     jumps = earlier.jumps_to(held)
     if earlier.is_wary or jumps:
         back = max((ends.get(metric, first) for metric in jumps), default=first)

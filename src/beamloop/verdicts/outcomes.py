@@ -16,7 +16,7 @@ from beamloop.model.records import Status, Table
 from beamloop.science.jit import kernel
 from beamloop.verdicts.estimate import TYPICAL_DEVIATIONS, Estimate, Side
 from beamloop.verdicts.mixture import Errors, Floats
-from beamloop.verdicts.rates import counting_limit, log_share, variance_out_to
+from beamloop.verdicts.rates import EARLIER_HITS, counting_limit, log_share, variance_out_to
 from beamloop.verdicts.steps import Counts
 from beamloop.verdicts.tally import CODE_ORIGIN, CODE_STEP, CODES
 from beamloop.verdicts.wander import Series, effective_count
@@ -29,6 +29,11 @@ MIN_PREFIX = 40  # A shorter one would be chosen only for a lucky run of quick o
 MIN_CRYSTALS = 8  # Fewer have no median worth showing.
 RESOLUTION_WANDER = 0.15  # Resolution wanders on the same grid as the indexing rate, scaled by this.
 LEAST_SPREAD = 0.005  # Of the crystals' resolutions, relative to their mean.
+# Neighbouring hits that agree less often than this may only follow the indexing rate, which the filters see.
+LEAST_AGREEMENT = 0.4
+FORGETTING_HITS = (
+    200  # The first seconds of an epoch may hold one crystal, and must not undo what earlier ones showed.
+)
 
 _INDEXED, _NONE = Status.INDEXED.value, Status.NONE.value
 _WEIGHT, _UNANSWERED, _SAMPLED, _SUCCESSES = range(4)  # The rows of a prefix's counts.
@@ -49,11 +54,34 @@ class Prefix(NamedTuple):
 ErrorsOf = Callable[[Floats], Errors]
 
 
+def agreement_of(tallies: Table, earlier: float) -> float:
+    """The chance that two hits close together show the same crystal, by how seldom their outcomes differ.
+
+    A crystal that crosses the beam slowly need not give a run of hits, but it gives a run of outcomes.
+    """
+    _, _, answered, indexed = _columns(tallies)
+    answered, indexed = answered[answered > 0], indexed[answered > 0]
+    rates, rate = indexed / answered, indexed.sum() / max(answered.sum(), 1)
+    within = 2 * (indexed * (1 - rates)).sum()
+    between = (rates[1:] + rates[:-1] - 2 * rates[1:] * rates[:-1]).sum()
+    by_chance = 2 * rate * (1 - rate) * answered.sum()
+    agreeing = by_chance - within - between
+    chance = max((agreeing + hits * earlier) / (by_chance + hits) for hits in (EARLIER_HITS, FORGETTING_HITS))
+    return min(float(chance), 0.999) if chance > LEAST_AGREEMENT else 0.0
+
+
+def dispersion_of(tallies: Table, agreement: float) -> float:
+    """Of the outcomes. Two hits of one slice lie a third of its hits apart, on average."""
+    answered = tallies["answered"]
+    repeat = agreement ** (1 / max((answered.sum() / max(np.count_nonzero(answered), 1) + 1) / 3, 1))
+    return float((1 + repeat) / (1 - repeat))
+
+
 class Outcomes:
     """The sample of some consecutive slices. Each estimate takes a factor by which each slice is to count."""
 
     def __init__(self, tallies: Table, sent: Table, dispersion: float) -> None:
-        """`dispersion` is that of the hits."""
+        """`dispersion` is that of the outcomes, if all hits had one."""
         self._tallies, self._sent, self._dispersion = tallies, sent.compress(sent["usable"]), dispersion
         self._counts = _columns(tallies)
         self.hits, _, answered, indexed = self._counts.sum(axis=1).tolist()
@@ -111,14 +139,29 @@ class Outcomes:
         unknown = 0.5 * prefix.unanswered / prefix.indexed
         counting = counting_limit(0.5, crystals, upper=True) - 0.5
         scattered = 0.5 * hidden_hits / (1 - hidden_hits) / prefix.indexed
-        median, *sides = _quantiles(
-            cumulative, first_code, (unknown, unknown + counting, unknown + scattered, 0.34)
+        errors = errors_of(prefix.stands_for)
+        spread = sum(side[0] for side in _quantiles(cumulative, first_code, (0.34,))[1:]) / 2
+        # The filters follow the mean. Between two kinds of crystal, a change of mix takes the median further.
+        mix = min(TYPICAL_DEVIATIONS * math.sqrt(errors.variance) / (2 * max(spread, LEAST_SPREAD)), 0.25)
+        reaches = (
+            unknown,
+            unknown + counting,
+            unknown + min(counting + mix, max(counting, 0.3)),
+            unknown + scattered,
         )
+        median, *sides = _quantiles(cumulative, first_code, reaches)
         below, above = (
-            Side(unanswered, variance_out_to(counted - unanswered + CODE_STEP), hidden - unanswered)
-            for unanswered, counted, hidden, _ in sides
+            Side(
+                unanswered,
+                max(
+                    variance_out_to(counted - unanswered + CODE_STEP),
+                    variance_out_to(mixed - unanswered) - 2 * errors.variance,
+                ),
+                hidden - unanswered,
+            )
+            for unanswered, counted, mixed, hidden in sides
         )
-        return Estimate(median, below, above, errors_of(prefix.stands_for)), (sides[0][3] + sides[1][3]) / 2
+        return Estimate(median, below, above, errors), spread
 
     def _weighted(self, length: int, factors: Floats) -> Prefix:
         return Prefix(*_weighted(self._prefixes[length], factors, self._dispersion))

@@ -114,6 +114,15 @@ def turn_of(series: Series, end: int) -> int:
     return int(deviations.argmax()) + 1 if deviations.max() > TURN_DEVIATIONS else 0
 
 
+def last_turn(series: Series, turn: int, end: int, beyond: int) -> int:
+    """Of this one and those that follow it before `end`. The slices up to `beyond` more are looked at."""
+    while (
+        0 < (further := turn_of(Series(*(each[turn:] for each in series)), end + beyond - turn)) < end - turn
+    ):
+        turn += further
+    return turn
+
+
 def small_turn_back(series: Series, turn: int, end: int, before: float) -> bool:
     """Whether a share goes at least halfway back to the level `before` at this turn, by less than a sure step."""
     values, noise = series

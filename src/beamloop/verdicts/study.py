@@ -92,6 +92,7 @@ class Stretch:
     hits: Counts
     shapes: Floats  # Of an upset, from the move that began the epoch.
     slice_s: float
+    outcome_dispersion: float
 
     def __len__(self) -> int:
         return len(self.tallies)
@@ -103,7 +104,8 @@ class Stretch:
         sent["slice"] -= first
         events, trials, dispersion = self.hits
         hits = Counts(events[first:end], trials[first:end], dispersion)
-        return Stretch(self.tallies[first:end], sent, hits, self.shapes[:, first:end].copy(), self.slice_s)
+        shapes = self.shapes[:, first:end].copy()
+        return Stretch(self.tallies[first:end], sent, hits, shapes, self.slice_s, self.outcome_dispersion)
 
     def learn(self, priors: Sequence[Beliefs], profile: Profile, steps: list[int]) -> tuple[Noise, list[int]]:
         """`priors` are in the order of `Noise`. Also returns the steps: those that are known already, and any more."""
@@ -159,7 +161,7 @@ class Stretch:
 
     @cached_property
     def _outcomes(self) -> Outcomes:
-        return Outcomes(self.tallies, self.sent, self.hits.dispersion)
+        return Outcomes(self.tallies, self.sent, self.outcome_dispersion)
 
     def _levels(self, noise: Noise, weighting: "_Mean | _AtMove") -> Levels:
         hits, frames, dispersion = self.hits

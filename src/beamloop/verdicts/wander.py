@@ -103,7 +103,7 @@ JET = WanderModel(
 )
 # The quality of the crystals mostly holds still.
 CRYSTALS = WanderModel(
-    sizes={0.004: 40, 0.02: 4, 0.045: 3, 0.1: 2, 0.2: 0.7, 0.4: 0.3},
+    sizes={0.004: 40, 0.02: 4, 0.045: 3, 0.1: 2, 0.2: 0.7, 0.4: 0.3, 0.9: 0.2},
     times_s=dict.fromkeys([0.06, 0.25, 0.8, 2.5], 1),
     drifts={0.0: 50, 0.07: 1, 0.18: 0.5, 0.45: 0.25},
     fresh_start=0.02,

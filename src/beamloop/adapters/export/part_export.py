@@ -21,7 +21,7 @@ from beamloop.adapters.export.setups import SetupWriter
 from beamloop.adapters.export.source import Found, Source, work_bytes
 from beamloop.adapters.export.transitions import geometry_known
 from beamloop.adapters.parts import NO_EPOCH, Part, ended_epochs
-from beamloop.control.epoch_map import geometry_name
+from beamloop.control.epoch_map import geometry_name, loaded_geometry_name
 from beamloop.errors import BeamloopError, InputError
 from beamloop.science.photons import Array
 from beamloop.storage.batchset import BatchSet
@@ -91,9 +91,19 @@ class PartExporter:
         number = part.number if part.divided else None
         opened = source.map.geometries.get(geometry_name(epoch.at_version(0)), "")
         screened = opened if opened != geometry else ""
+        loaded = source.map.geometries.get(loaded_geometry_name(epoch), "") if epoch.indexing.geometry else ""
         known = geometry_known(epoch, source.map, source.cluster.instrument)
         known = known and is_complete(source.reader.geometry_from(geometry), epoch)
-        return Subject(source.cluster, epoch, number, geometry, known, self._pixels, screened_with=screened)
+        return Subject(
+            source.cluster,
+            epoch,
+            number,
+            geometry,
+            known,
+            self._pixels,
+            screened_with=screened,
+            loaded=loaded,
+        )
 
     def drop_placed(self) -> None:
         """Removes each file of unplaced hits once their epochs' files hold them all."""

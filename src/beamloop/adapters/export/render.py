@@ -38,7 +38,7 @@ class Subject(msgspec.Struct, frozen=True):
     screened_with: str = (
         ""  # The geometry that the epoch opened with, if it has been indexed again with another.
     )
-
+    loaded: str = ""  # The geometry that the edge nodes had, if it is indexed with another.
     misfit_pixels: int = 0  # The size of its frames, if they are those of a part whose geometry has another.
 
     @property
@@ -87,7 +87,9 @@ class Renderer:
             epoch.number != NO_EPOCH and not subject.misfit_pixels and is_complete(self.geometry, epoch)
         )
         opened = reader.geometry_from(subject.screened_with or subject.geometry)
-        self._overruled = opened.photon_ev != self.geometry.photon_ev
+        loaded = reader.geometry_from(subject.loaded or subject.geometry)
+        self._overruled = loaded.photon_ev != self.geometry.photon_ev
+        self._screened_overruled = loaded.photon_ev != opened.photon_ev
         if not self._complete:
             return
         self.geometry = self.geometry.supplied(distance_of(epoch))
@@ -108,9 +110,8 @@ class Renderer:
                 peaks["fs"], peaks["ss"], None, np.repeat(photon_ev, rows["n_peaks"])
             )
             if self._subject.screened_with:
-                screened = self._screened.q(
-                    peaks["fs"], peaks["ss"], None, np.repeat(own_ev, rows["n_peaks"])
-                )
+                each_ev = None if self._screened_overruled else np.repeat(own_ev, rows["n_peaks"])
+                screened = self._screened.q(peaks["fs"], peaks["ss"], None, each_ev)
             findings = self._screener.screen(rows, screened, None, self._min_peaks)
             if self._subject.geometry_known:
                 stream = self.format.text(

@@ -82,7 +82,7 @@ def open_hdf5(
         distance, energy = believed_distance(distance_mm, geometry), believed_energy(photon_ev)
         # What `adu_per_eV` makes of a photon shows only once the energy is known.
         known_ev = np.ravel(energy.values)[np.isfinite(np.ravel(energy.values))]
-        if geometry and not geometry.supplied(photon_ev=next(iter(known_ev), None)).counts_photons:
+        if geometry and geometry.supplied(photon_ev=next(iter(known_ev), None)).scales_files:
             parts = [replace(part, scale=None) for part in parts]
         daq_rec = series.beside_frames(file, "daq_rec", events)
         unit = nexus.attribute(file[series.stacks[0].name], "units").lower()

@@ -106,7 +106,7 @@ def prepare(request: Request, folder: Path) -> tuple[Path, list[FrameFile]]:
 
 def _scale_from(geometry: Geometry, files: list[FrameFile], folder: Path) -> Path | None:
     """A calibration for frames that are corrected already, but not in photons, as the geometry says."""
-    if geometry.counts_photons:
+    if not geometry.scales_files:
         return None
     if any(panel.adu_per_ev == 1 for panel in geometry.panels):
         first = next(frame for file in files for frame in file.frames())

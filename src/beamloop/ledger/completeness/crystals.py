@@ -170,7 +170,7 @@ class StretchReader:
                 )
                 # A frame's own photon energy stands for those after it in the stretch.
                 crystals["photon_ev"][starts[place] :] = np.nan_to_num(
-                    records.rows["photon_ev"], nan=geometry_ev
+                    self.reader.energies(records.rows, epoch), nan=geometry_ev
                 )
                 q = self.reader.vectors(records, epoch)
                 stretch.spotted.append(Spotted(crystals[starts[place]].tobytes(), q.tobytes()))

@@ -85,6 +85,12 @@ class Geometry:
         return all(abs(panel.adu_of_a_photon(self.photon_ev) - 1) <= 0.25 for panel in self.panels)
 
     @property
+    def scales_files(self) -> bool:
+        """Whether it gives a scale to be applied. An `adu_per_photon` is meant as it is, however near to 1."""
+        exact = (panel.adu_per_photon or 1 for panel in self.panels if not panel.adu_per_ev)
+        return not self.counts_photons or any(scale != 1 for scale in exact)
+
+    @property
     def possible_distances_mm(self) -> tuple[float, float]:
         """The camera lengths at which the farthest panel lies behind the sample, and inside a hutch."""
         offset_mm = 1000 * max(panel.offset_m for panel in self.panels)

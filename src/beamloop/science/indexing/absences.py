@@ -3,7 +3,8 @@
 A cell with a doubled edge holds every peak of the true one, all with an even index. So do a real crystal's strongest
 peaks if its cell has two halves that are nearly alike. But one sharp peak with an odd index vouches for that cell.
 
-Only the edges are examined. A cell that merely leaves out the centering gives the right edges and indices.
+The edges are examined, and for thirds also the diagonals of the faces: a tripled cube holds the true one in turned
+positions too. A cell that merely leaves out the centering gives the right edges and indices, and passes.
 """
 
 import math
@@ -11,25 +12,32 @@ import math
 import numpy as np
 import numpy.typing as npt
 
-from beamloop.science.indexing.algebra import Floats, dot, product
+from beamloop.science.indexing.algebra import Floats, dot
 from beamloop.science.indexing.fit import Errors
 from beamloop.science.jit import kernel
 
 # Log likelihood ratios: that the other indices are rare, and that the peaks which have them are no strays.
 _RARE, _REAL = 7.0, 4.0
+_DIRECTIONS = np.array(
+    [*np.eye(3), (1, 1, 0), (1, -1, 0), (1, 0, 1), (1, 0, -1), (0, 1, 1), (0, 1, -1)], float
+)
 _FEWEST_LAYERS = 4  # The peaks of one layer all have the same index.
 
 
 @kernel()
 def has_a_multiplied_edge(basis: Floats, to_conventional: Floats, errors: Errors) -> bool:
     """`basis` is primitive."""
-    indices, edges = np.zeros(len(errors.hkl), np.int64), product(to_conventional, basis)
-    for axis in range(3):
+    indices, step, edge = np.zeros(len(errors.hkl), np.int64), np.empty(3), np.empty(3)
+    for number in range(len(_DIRECTIONS)):
+        for i in range(3):
+            step[i] = dot(_DIRECTIONS[number], to_conventional[:, i])
+        for i in range(3):
+            edge[i] = dot(step, basis[:, i])
         for peak in range(len(indices)):
-            indices[peak] = round(dot(to_conventional[axis], errors.hkl[peak]))
-        for factor in 2, 3:
+            indices[peak] = round(dot(step, errors.hkl[peak]))
+        for factor in range(2 if number < 3 else 3, 4):
             if _others_are_rare(indices, factor, errors) and not _others_are_real(
-                indices, factor, edges[axis], errors
+                indices, factor, edge, errors
             ):
                 return True
     return False
