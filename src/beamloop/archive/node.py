@@ -153,8 +153,9 @@ class Archive:
 
     def _held(self) -> dict[str, BatchSet]:
         holdings = {node.name: one.whole for node, one in self.storage.peers.answering()}
-        if self._members.known.stage(self._name).is_read and not self.storage.log.hung:
-            holdings[self._name] = self.storage.log.whole.copy()
+        log = self.storage.log
+        if self._members.known.stage(self._name).is_read and not (log.hung or log.failed):
+            holdings[self._name] = log.whole.copy()
         return holdings
 
     def _held_apart(self) -> BatchSet:

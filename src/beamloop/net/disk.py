@@ -9,6 +9,7 @@ from shutil import disk_usage
 
 from beamloop.net.wire import Buffer, as_bytes
 
+_LARGEST_PAGE_BYTES = 2 << 20
 _PARTIAL = ".partial"
 _MAX_PIECES = 1024  # Linux's IOV_MAX.
 
@@ -52,6 +53,12 @@ class FolderDisk:
             return [_read(descriptor, *span) for span in spans]
         finally:
             os.close(descriptor)
+
+    def uncache(self, name: str, offset: int, size: int) -> None:
+        with (self.folder / name).open("rb", buffering=0) as file:
+            first = offset - offset % _LARGEST_PAGE_BYTES  # Only whole pages are dropped.
+            size += offset - first + -(offset + size) % _LARGEST_PAGE_BYTES
+            os.posix_fadvise(file.fileno(), first, size, os.POSIX_FADV_DONTNEED)
 
     def append(self, name: str, *parts: Buffer) -> None:
         self._prepare()

@@ -56,6 +56,9 @@ class Disk(Protocol):
     def gather(self, name: str, spans: Sequence[tuple[int, int]]) -> list[bytes]:
         """Like a `read` for each offset and size."""
 
+    def uncache(self, name: str, offset: int, size: int) -> None:
+        """The next read of these bytes goes to the medium, if they are synced."""
+
     def append(self, name: str, *parts: Buffer) -> None:
         """Creates the file if needed. Until `sync` returns, a power loss may keep none, some or all of it."""
 

@@ -7,6 +7,7 @@ dropped.
 """
 
 import asyncio
+import errno
 import logging
 import math
 from collections import OrderedDict
@@ -53,6 +54,7 @@ class Log:
         self.precedence = Precedence(host, self.space)
         self.listeners: list[Callable[[list[Batch]], None]] = []  # Told of new batches, without their pixels.
         self.disk_error = ""  # `upkeep` clears it.
+        self._failing_since = math.inf
         self.mended_batches = 0
         self.damaged_batches = 0  # Beyond mending.
         self.remains: dict[BatchId, Remains] = {}  # Of those, for `salvage` to take.
@@ -94,6 +96,19 @@ class Log:
         if self.host.now() < next(iter(self._disk_calls.values()), math.inf) + HUNG_AFTER_S:
             return ""
         return f"The disk has not answered for over {HUNG_AFTER_S:.0f} s. Check or replace it."
+
+    @property
+    def failed(self) -> bool:
+        """The disk has given errors for so long that its copies do not count. They may be only in memory."""
+        return self.host.now() >= self._failing_since + HUNG_AFTER_S
+
+    def note_error(self, doing: str, error: OSError) -> None:
+        self.disk_error = f"The disk failed a {doing} ({error.strerror or error}). Check or replace it."
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            self._failing_since = min(self._failing_since, self.host.now())
+
+    def clear_error(self) -> None:
+        self.disk_error, self._failing_since = "", math.inf
 
     @property
     def waited_s(self) -> float:
@@ -201,13 +216,15 @@ class Log:
         sizes = entries["table_end"].astype(np.int64) + entries["pixel_bytes"] * pixels
         return entries[: np.searchsorted(np.cumsum(sizes), max_bytes) + 1]
 
-    async def read_entries(self, segment: Segment, entries: Table, *, pixels: bool) -> list[Batch]:
+    async def read_entries(
+        self, segment: Segment, entries: Table, *, pixels: bool, cold: bool = False
+    ) -> list[Batch]:
         """What can be neither read nor mended is left out, and no longer vouched for."""
         if not len(entries):
             return []
         try:
             batches, n_mended, certain = await self.on_disk(
-                files.read_entries, self.host.disk, segment, entries, pixels
+                files.read_entries, self.host.disk, segment, entries, pixels, cold
             )
         except (OSError, Corrupt) as error:
             self._set_aside(segment, error)
@@ -291,7 +308,7 @@ class Log:
         try:
             await self.on_disk(self._write, segment, batches)
         except OSError as error:
-            self.disk_error = f"The disk failed a write ({error.strerror or error}). Check or replace it."
+            self.note_error("write", error)
             log.warning("%s: %s", self.host.name, self.disk_error)
             self.volumes.open_segment = None
             return self.disk_error
@@ -347,4 +364,4 @@ class Log:
             self.volumes.set_aside(segment, error)
             self._indexes.pop(segment.name, None)
             if isinstance(error, OSError) and not isinstance(error, FileNotFoundError):
-                self.disk_error = f"The disk failed a read ({error.strerror}). Check or replace it."
+                self.note_error("read", error)

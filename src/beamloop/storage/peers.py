@@ -192,6 +192,8 @@ class Peers:
         asked_at = self._host.now()
         try:
             holdings = await ask_holdings(caller, peer.node, POLL_TIMEOUT_S)
+            if holdings.failed:
+                raise Refused("Its disk has failed.")
         except BeamloopError as error:
             peer.wrong_address = str(error) if isinstance(error, OtherNode) else ""
             # One that has never answered may be starting together with this node.

@@ -156,6 +156,7 @@ class Holdings(Message, frozen=True):
     copied_per_s: float = 0.0  # The bytes of its second copies that partners have lately confirmed.
     # The digest of its `EarlierStock`. Unset until it has one, and from an older release.
     earlier: str | msgspec.UnsetType = msgspec.UNSET
+    failed: bool = False  # Its disk has. It gives what it can still read, but counts as no copy.
 
 
 class AskEarlier(Message, frozen=True):

@@ -67,9 +67,10 @@ class Scrub:
 
         async def read_some(unread: BatchSet, pixels: bool) -> BatchSet:
             entries = await log.choose_in(segment, unread, pixels=pixels, max_bytes=CHUNK_BYTES)
-            return BatchSet.of(
-                one.header.id for one in await log.read_entries(segment, entries, pixels=pixels)
-            )
+            # After an error, the page cache may have the only good bytes.
+            cold = not (log.disk_error or segment.recovered or segment.damaged)
+            batches = await log.read_entries(segment, entries, pixels=pixels, cold=cold)
+            return BatchSet.of(one.header.id for one in batches)
 
         for pixels in True, False:
             unread = segment.whole.copy() if pixels else segment.batches - segment.whole

@@ -277,10 +277,15 @@ def load_again(disk: Disk, name: str, size_bytes: int) -> Segment:
     return segment
 
 
-def read_entries(disk: Disk, segment: Segment, entries: Table, pixels: bool) -> Reading:
+def read_entries(disk: Disk, segment: Segment, entries: Table, pixels: bool, cold: bool = False) -> Reading:
+    """`cold`: from the medium, and not from the page cache."""
     places = _places(entries, pixels)
     runs = _runs(places)
     try:
+        if cold:
+            disk.uncache(
+                segment.name, first := min(it.start for it in places), max(it.end for it in places) - first
+            )
         pieces = disk.gather(segment.name, [(run[0].start, run[-1].end - run[0].start) for run in runs])
     except OSError:
         pieces = [b""] * len(runs)

@@ -241,6 +241,7 @@ class Storage:
             unreached=self.unreached,
             copied_per_s=self.writer.copied.per_s(self._host.now()),
             earlier=(self.earlier.digest if self.earlier else "") or UNSET,
+            failed=self.log.failed,
         )
 
     async def _follow(self, request: FollowLog, connection: Connection) -> None:

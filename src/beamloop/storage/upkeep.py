@@ -111,7 +111,7 @@ class Upkeep:
         if log.disk_error:
             await self._host.offload(disk.replace, PROBE_NAME, bytes(4096))
             await self._host.offload(disk.read, PROBE_NAME)
-            log.disk_error = ""
+            log.clear_error()
 
     async def seal(self) -> None:
         for segment in self._closed():

@@ -209,6 +209,7 @@ def short_of_copies(
     `earlier` is what the tier held once the node had stopped taking batches. Later ones do not depend on it.
     """
     kept = {node.name: answers[node.name] for node in staying if node.name in answers}
+    kept = {holder: held for holder, held in kept.items() if not held.failed}
     existing = earlier & BatchSet.union(held.batches for held in answers.values())
     places = places_of(staying, {holder: held.device for holder, held in kept.items()})
     twice = held_apart({holder: held.batches for holder, held in kept.items()}, places)

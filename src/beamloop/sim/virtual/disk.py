@@ -37,6 +37,9 @@ class VirtualDisk:
     def gather(self, name: str, spans: Sequence[tuple[int, int]]) -> list[bytes]:
         return [self.read(name, *span) for span in spans]
 
+    def uncache(self, name: str, offset: int, size: int) -> None:
+        """It has no cache."""
+
     def append(self, name: str, *parts: Buffer) -> None:
         self._check()
         data, room = b"".join(parts), self.free_bytes()
