@@ -58,6 +58,7 @@ def node(
         found_if_alone(everyone, chosen)
     host = host_in(everyone, chosen.name, chosen.role in REMOTE_ROLES)
     host.membership.members.learn(known)
+    host.membership.members.listed = (*cluster.nodes("edge"), *cluster.nodes("archive"))
     host.membership.members.earlier_experiments = earlier_experiments(cluster, chosen.name)
     if not log_only:
         host.membership.members.earlier_folders = RealEarlierFolders(

@@ -59,6 +59,7 @@ class Members:
     def __init__(self) -> None:
         self.known = MemberList()  # Replaced at each change, so `is` tells whether there was one.
         self.saved = MemberList()  # What is synced in the node's folder.
+        self.listed: tuple[Node, ...] = ()  # The edge and archive nodes of this node's cluster file.
         self.earlier_experiments: tuple[str, ...] = ()  # Those of which this node has a folder too.
         self.earlier_folders: EarlierFolders | None = None
         self._waiting: list[asyncio.Future[None]] = []

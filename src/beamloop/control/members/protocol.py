@@ -90,6 +90,7 @@ class MembersTold(Message, frozen=True):
     listening: bool = True  # On every port that it needs.
     hung: bool = False  # Its disk is, so it can neither take a batch nor give one.
     handed_over: HandedOver = msgspec.field(default_factory=HandedOver)
+    listed: tuple[Node, ...] = ()  # See `Members`. Empty from an older release.
 
 
 def hear_members(
@@ -116,6 +117,7 @@ def hear_members(
             listening(),
             hung,
             handed_over(),
+            members.listed,
         )
 
     async def lists(_: AskEarlierLists, __: memoryview) -> EarlierLists:

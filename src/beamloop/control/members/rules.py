@@ -76,6 +76,17 @@ def added(cluster: Cluster, known: MemberList, node: Node) -> Member:
     return replace(before, node=node, stage=Stage.INVITED, turn=turn, in_place_of=listed)
 
 
+def unknown_to_some(
+    known: MemberList, files: Mapping[str, Sequence[Node]], edges: Sequence[Node]
+) -> list[Node]:
+    """Nodes that the cluster file of one of `edges` lists, and another lacks. `files` are by the name of their node."""
+    names = [{node.name for node in listed} for listed in files.values() if listed]
+    lines = {node.name: node for edge in edges for node in files.get(edge.name, ())}
+    return [
+        it for name, it in lines.items() if not known.entry(name) and not all(name in its for its in names)
+    ]
+
+
 def advanced(entry: Member) -> Member:
     """At its next stage."""
     if entry.stage.is_leaving:

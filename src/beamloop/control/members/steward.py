@@ -9,9 +9,11 @@ import asyncio
 import logging
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 from typing import NoReturn
 
 import msgspec
+from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster, Node
 from beamloop.config.members import Member, MemberList, Stage
@@ -67,6 +69,8 @@ class Steward:
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_telling())
+            if self._members.listed:
+                tasks.create_task(self._keep_comparing_files())
             if self._members.earlier_folders:
                 tasks.create_task(keep_level(self._host, self._cluster))
             tasks.create_task(keep_witnessed(self._members, self._witness))
@@ -81,6 +85,23 @@ class Steward:
             with suppress(TimeoutError):
                 async with asyncio.timeout(STEP_EVERY_S if self.progress else IDLE_EVERY_S):
                     await self._members.changed_from(known)
+
+    async def _keep_comparing_files(self) -> NoReturn:
+        """A machine that missed a change of nodes before this experiment began has a cluster file without them."""
+        while True:
+            with suppress(BeamloopError):
+                answers, known = await self._tell_all(), self._members.known
+                files = {name: it.listed for name, it in answers.items()} | {"": self._members.listed}
+                lacking = rules.unknown_to_some(known, files, known.read(self._cluster.nodes("edge")))
+                running = await self._tell(lacking)  # An old file may also list nodes that are gone.
+                for node in (it for it in lacking if it.name in running):
+                    await self._decide(partial(self._entry_of_listed, node))
+            await asyncio.sleep(IDLE_EVERY_S)
+
+    def _entry_of_listed(self, node: Node, known: MemberList) -> Member:
+        return known.entry(node.name) or replace(
+            rules.added(self._cluster, known, node), stage=Stage.ACTIVE, turn=1
+        )
 
     async def _add(self, request: AddNode, _: memoryview) -> ChangeBegun:
         await self._tell_all()
