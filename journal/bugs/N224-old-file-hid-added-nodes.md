@@ -2,8 +2,9 @@
 
 - **Found by** a model that tested the operator's tools on real processes.
 - **How it showed:** Two edge nodes were added while the centre was away, and `experiment new` was run on every machine. 1,825 of 2,255 acknowledged frames then reached no archive node, with a backlog of 0 and no alarm.
+  If it was the ledger's machine that missed the change, epochs became `final` with every frame missing.
 - **Cause:** The hutch's file got the nodes as plain lines, and the centre's did not. Only changes within an experiment were passed on, and nothing compared the files.
 - **Fix:** Each node tells the agents which edge and archive nodes its file lists. A node that an edge node's file has, that another file lacks, and that answers, gets an entry in the list of members. Every process learns that as it does an added node.
-- **Test:** `tests/members/test_different_files.py`, and the finder's case.
+- **Test:** `tests/members/test_different_files.py`, and both of the finder's cases.
 - **Cost:** Each agent asks the archive nodes, ledgers and agents every 3 s too. Until it has, a backlog can read 0. `MembersTold` has a new field.
 - **Left:** An old file that still lists a retired node makes its machine wait for that node. The archive's alarm names it.

@@ -216,3 +216,30 @@ def test_a_crash_of_the_reducer_does_not_end_the_sender():
     sender.start()
     sender.join()
     assert sender.exitcode == 0
+
+
+@pytest.mark.parametrize("settled", [True, False])
+def test_changed_pixels_count_as_damage_only_if_their_block_was_not_settled(monkeypatch, settled):
+    site, send, spoilt = Site(), VirtualConnection.send, []
+
+    def send_changed(connection, message, *payload, **call):
+        if isinstance(message, FrameBlock) and connection.peer.host == "edge0" and len(spoilt) < 3:
+            spoilt.append(connection)
+            payload = (np.full_like(PIXELS, 7), *payload[1:])
+        send(connection, message, *payload, **call)
+
+    monkeypatch.setattr(VirtualConnection, "send", send_changed)
+
+    async def story():
+        await site.start(lanes=1)
+        for frame in range(3):
+            if settled:
+                site.world.pause("edge0")
+            site.lanes[0].offer(1, info_for(frame, 1), PIXELS)
+            await site.flush()
+            site.world.resume("edge0")
+            await asyncio.sleep(2)
+        return [connection in site.lanes[0]._connections.values() for connection in spoilt]
+
+    assert site.world.run(story()) == [settled] * 3
+    assert site.times_stored() == dict.fromkeys(range(3), 2)

@@ -7,7 +7,14 @@ from typing import Any
 
 from beamloop.edge.blocks import HUNG_AFTER_S
 from beamloop.edge.packing import unpack, unpack_records, unpack_tags
-from beamloop.edge.protocol import REDUCER_FAILED, FrameBlock, LaneState, RecordBlock
+from beamloop.edge.protocol import (
+    REDUCER_FAILED,
+    DamagedOnTheWay,
+    FrameBlock,
+    LaneState,
+    RecordBlock,
+    SealedFrameBlock,
+)
 from beamloop.edge.recall import NotRecalled
 from beamloop.edge.reduction import LiveReducer
 from beamloop.edge.succession import Position
@@ -27,6 +34,7 @@ class ReducedBlock(Message, frozen=True):
     reason: str = ""
     overloaded: bool = False
     waits_for: list[Position] = []  # Frames whose reducer must be built before the block is sent again.
+    changed: bool = False  # It failed its checksum.
 
 
 def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packet) -> Packet:
@@ -34,6 +42,10 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
     block = packet.message
     if isinstance(block, LaneState):
         return Packet(block)
+    if isinstance(block, DamagedOnTheWay):
+        raise Corrupt("A block of frames failed its checksum.")
+    if isinstance(block, SealedFrameBlock) and not block.matches(packet.payload):
+        return Packet(ReducedBlock(block.ticket, len(packet.payload), None, changed=True))
     if not isinstance(block, FrameBlock | RecordBlock):
         raise Corrupt(f"This port takes only frames, not {type(block).__name__}. Use the port before it.")
     try:

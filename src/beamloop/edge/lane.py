@@ -29,7 +29,13 @@ from beamloop.edge.dialling import Dialling
 from beamloop.edge.lane_reducer import Build, LaneReducer
 from beamloop.edge.outbox import Channel, Outbox
 from beamloop.edge.packing import Packed, Pixels, pack, pack_records, pack_tags, sealed
-from beamloop.edge.protocol import BEHIND_TOLD_EVERY_S, MAX_FRAMES_A_BLOCK, BlockAnswers, LaneState
+from beamloop.edge.protocol import (
+    BEHIND_TOLD_EVERY_S,
+    MAX_FRAMES_A_BLOCK,
+    BlockAnswers,
+    DamagedOnTheWay,
+    LaneState,
+)
 from beamloop.edge.ranking import ranked
 from beamloop.errors import InputError
 from beamloop.model.records import FRAME_INFO, Table
@@ -385,6 +391,8 @@ class Lane:
             if block := self._outbox.saved(channel, ticket, now):
                 self._on_saved(block.run, block.info)
                 self._settled.set()
+        if any(ticket in self._outbox.blocks for ticket in answers.changed):
+            self._connections[channel].send(DamagedOnTheWay())
         for ticket in answers.refused:
             self._outbox.refused(channel, ticket, now)
         for ticket, reason in answers.rejected:

@@ -114,10 +114,10 @@ class Edge:
                 if block.overloaded:
                     self._overloaded_until = self._host.now() + OVERLOAD_LASTS_S
                     self._storage.log.precedence.note_shortage()
-                if block.waits_for:
+                if block.waits_for or block.changed:
                     self._recall.want(block.waits_for)
                     sender.answered_bytes += block.raw_bytes
-                    self._answer(sender, refused=(block.ticket,))
+                    self._answer(sender, refused=(block.ticket,), changed=(block.ticket,) * block.changed)
                 elif block.records is None:
                     self._reject(sender, block)
                 else:
@@ -212,6 +212,7 @@ class Edge:
         saved: tuple[int, ...] = (),
         refused: tuple[int, ...] = (),
         rejected: tuple[tuple[int, str], ...] = (),
+        changed: tuple[int, ...] = (),
     ) -> None:
         credit_bytes = sender.answered_bytes + WINDOW_BYTES
         known = self._host.membership.members.known
@@ -232,6 +233,7 @@ class Edge:
                 crowded=now < self._crowded_until,
                 members=members,
                 pattern_frames=self._pattern_frames,
+                changed=changed,
             )
         )
 

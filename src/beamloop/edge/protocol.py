@@ -7,7 +7,6 @@ import msgspec
 import numpy.typing as npt
 
 from beamloop.config.members import MemberList
-from beamloop.errors import Corrupt
 from beamloop.model.setups import Setup
 from beamloop.net.wire import Buffer, Message, SelfChecking, checksum_of
 
@@ -56,8 +55,14 @@ class SealedFrameBlock(FrameBlock, SelfChecking, frozen=True, omit_defaults=True
     checksum: int = 0
 
     def check(self, payload: memoryview) -> None:
-        if checksum_of([payload]) != self.checksum:
-            raise Corrupt("A block of frames failed its checksum.")
+        """The node's intake asks `matches`. A block that another node has saved may have changed on its way."""
+
+    def matches(self, payload: memoryview) -> bool:
+        return checksum_of([payload]) == self.checksum
+
+
+class DamagedOnTheWay(Message, frozen=True):
+    """From a lane: a block that the node has called `changed` was not settled, so its buffer was not used again."""
 
 
 class RecordBlock(Message, frozen=True, omit_defaults=True):
@@ -115,6 +120,7 @@ class BlockAnswers(Message, frozen=True, omit_defaults=True):
     crowded: bool = False  # A lane on its machine is behind with reducing, so old records should wait.
     members: MemberList | None = None  # The nodes that were added or retired, whenever that is news here.
     pattern_frames: Count = 0  # After so many frames the pattern of tags repeats. 0: there is none.
+    changed: tuple[int, ...] = ()  # Those of `refused` that failed their checksum.
 
 
 class AskSetup(Message, frozen=True):
