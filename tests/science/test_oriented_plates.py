@@ -37,11 +37,12 @@ def test_the_cell_of_plates_is_found(stills):
     assert [patterns.is_same_lattice(it.cell, PLATE) for it in found] == [True]
 
 
-def test_a_few_rough_stills_of_plates_get_no_false_cell():
+@pytest.mark.parametrize("cell", [PLATE, Cell.from_space_group((50, 70, 300, 90, 90, 90), "P212121")])
+def test_a_few_rough_stills_of_plates_get_their_cell_and_no_other(cell):
     """Their peaks miss the Ewald sphere by up to a quarter of the long edge's spacing."""
-    stills = plates(PLATE, range(15, 45), 3.5, 1e-3, 3e-4)
+    stills = plates(cell, range(15, 45), 3.5, 1e-3, 3e-4)
     found = find_cells([patterns.on_detector(q, 100.0) for q, _ in stills], 0.1)
-    assert all(patterns.is_same_lattice(it.cell, PLATE) for it in found)
+    assert [patterns.is_same_lattice(it.cell, cell) for it in found] == [True]
 
 
 def test_three_forms_that_are_equally_common_are_found():

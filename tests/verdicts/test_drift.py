@@ -120,6 +120,7 @@ def test_a_setting_that_does_not_last_spoils_no_comparison_across_it(unstable):
         stay(review, number, shares)
     assert review.verdict(2, 0).yield_ != "better"
     assert review.verdict(3, 0).yield_ not in ("better", "worse")
+    assert review.verdict(3, 0).change["yield"].value == pytest.approx(1, abs=0.15)
     assert review.best(range(3)) == 0
 
 

@@ -74,8 +74,8 @@ def judge(pair: Pair, moves: Sequence[Pair], terms: Terms, config: VerdictConfig
             along = reduce(Estimate.times, (each[metric] for each in jumps))
             between = across.log_value - along.log_value
             trends = [_trend(each, metric) * pair.gap_s for each in (pair.earlier, pair.later)]
-            lower, higher = -between + min(max(trends), 0.0), between - max(min(trends), 0.0)
-            along = along.reaching(max(lower, 0.0), max(higher, 0.0))
+            own = max(between - max(min(trends), 0.0), 0.0) + min(between - min(max(trends), 0.0), 0.0)
+            along = replace(along, log_value=along.log_value + own).reaching(max(own, 0.0), max(-own, 0.0))
             ratios[metric] = min(across, along, key=_error)
     if "resolution" in ratios:
         ratios["resolution"] = ratios["resolution"].widened(math.log1p(terms.resolution_doubt))

@@ -30,6 +30,7 @@ MOST_CELLS = 3
 _SEARCHES = (200.0, 24), (SHELLS_A[-1], 8)  # In turn: the longest vector, and the most frames to guess from.
 _FRAMES_TO_TEST = 40
 _VOLUME_THAT_FITS_ANYTHING = 3e8  # In cubic angstrom: the lattice points lie as close as the peaks' errors.
+_SAME_VOLUME = 0.03
 _AGREEING_GUESSES = 3  # Once this many frames have given the best cell, no more are asked.
 _CONVINCING_SHARE = 0.3  # Of the frames that a cell is tested on.
 _CONVINCING_CRYSTALS = 6  # Fewer must also explain most of their peaks.
@@ -112,11 +113,15 @@ def _best_guess(patterns: list[Pattern], *, trust_centre: bool) -> Cell | None:
 
 
 def _chosen(candidates: list[_Candidate]) -> _Candidate:
-    """The likeliest, unless a far smaller cell is good too. A large supercell also indexes another form by chance."""
+    """The likeliest, unless a cell that it is a multiple of is good too. A supercell also indexes another form by chance."""
     best = max(candidates, key=_evidence)
-    smaller = [it for it in candidates if _volume(it.indexer.cell) < 0.6 * _volume(best.indexer.cell)]
+    smaller = [it for it in candidates if _is_multiple(_volume(best.indexer.cell) / _volume(it.indexer.cell))]
     good = [it for it in smaller if _explains_most(it.indexed) and _evidence(it) > _evidence(best) / 3]
     return max(good, key=_evidence, default=best)
+
+
+def _is_multiple(ratio: float) -> bool:
+    return round(ratio) > 1 and abs(ratio / round(ratio) - 1) < _SAME_VOLUME
 
 
 def _ends_the_search(best: _Candidate, frames: int) -> bool:
@@ -140,7 +145,7 @@ def _guesses(patterns: list[Pattern], longest_a: float) -> Iterator[Floats]:
 def _also_indexes(cell: Cell, earlier: Indexed) -> bool:
     """Then it is an earlier form again, or a supercell that has swept up that form's poor frames."""
     some = [pattern for pattern, _ in earlier[:_FRAMES_TO_TEST]]
-    return len(index_all(some, Indexer(cell, max_crystals=1))) > 0.3 * len(some)
+    return len(index_all(some, Indexer(cell, max_crystals=1))) > 0.15 * len(some)
 
 
 def _evidence(candidate: _Candidate) -> float:
