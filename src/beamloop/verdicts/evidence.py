@@ -22,7 +22,7 @@ from beamloop.verdicts.moves import Memory, priors, remember
 from beamloop.verdicts.outcomes import agreement_of, dispersion_of
 from beamloop.verdicts.rates import hit_counts
 from beamloop.verdicts.ratios import STANDARDS, ratios_between
-from beamloop.verdicts.reversals import SETTLED_S, WATCHED_S, Reversals, last_turn, small_turn_back, turn_of
+from beamloop.verdicts.reversals import SETTLED_S, WATCHED_S, Reversals, last_turn, turn_of
 from beamloop.verdicts.strata import Profile, bias_between, learn_profile
 from beamloop.verdicts.study import Levels, Noise, Stretch
 from beamloop.verdicts.upset import SETTLING_S, shapes
@@ -63,9 +63,8 @@ class Lessons:
     steps: int = 0
     watched_s: float = 0.0  # The time in which those steps were seen.
     reversals: Reversals = field(default_factory=Reversals)
-    step_sizes: tuple[
-        float, ...
-    ] = ()  # The newest, on the log scale. 0 if unsure, or perhaps the end of an upset.
+    # Of the newest steps, on the log scale. 0 if one is unsure, or may be the end of an upset.
+    step_sizes: tuple[float, ...] = ()
     agreement: float = 0.0  # The chance that two hits close together show the same crystal.
 
     def __post_init__(self) -> None:
@@ -197,19 +196,13 @@ def _watch(
     # An upset may end in stages, and holds until the last.
     steps = [place for place in steps if place < watched]
     ends = dict.fromkeys(held, steps[-1]) if steps else {}
-    for metric, series in whole.series().items():
+    for metric, series in whole.crystal_series().items():
         # Where no step cuts the epoch, its start is blurred with what came after the turn.
-        turn, is_jet = turn_of(series, watched + settling), metric == "hit_rate"
-        if not first < turn < (steps[0] if is_jet and steps else watched):
-            continue
-        # A jet that wanders has a turn in every epoch, so only one that undoes a verdict ends a hold.
-        if is_jet and not small_turn_back(series, turn, watched + settling, earlier.before(metric)):
-            continue
-        part = whole.between(first, turn)
-        before = part.at_start(learn(part), may_grow=False).estimates.get(metric)
-        if before and (not is_jet or earlier.could_call(metric, before)):
-            held[metric] = before
-            ends[metric] = max(ends.get(metric, turn), last_turn(series, turn, watched, settling))
+        if first < (turn := turn_of(series, watched + settling)) < watched:
+            part = whole.between(first, turn)
+            if before := part.at_start(learn(part), may_grow=False).estimates.get(metric):
+                held[metric] = before
+                ends[metric] = max(ends.get(metric, turn), last_turn(series, turn, watched, settling))
     jumps = earlier.jumps_to(held)
     if earlier.is_wary or jumps:
         back = max((ends.get(metric, first) for metric in jumps), default=first)

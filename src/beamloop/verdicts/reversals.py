@@ -24,7 +24,6 @@ SETTLED_S = 2.5  # The level that an epoch has settled at rests on this much of 
 UNITS = {"hit_rate": 1.0, "index_rate": 0.25, "resolution": 0.1}
 LEAST_JUMP, LEAST_DEVIATIONS = 0.3, 3.0  # In those units, and in errors of counting.
 TURN_DEVIATIONS = 5.0  # In errors of counting.
-SURE_STEP = 0.5  # A turn of the hit rate that is larger, on the log scale, is left to the search for steps.
 # How far a metric may go by itself while it is watched: the variance on the real jet that drifted most. A step that
 # leads most of the way back is far rarer than that, so one is enough.
 DRIFT_VARIANCE, STEP_BACK_VARIANCE = 0.1, 0.01
@@ -66,19 +65,11 @@ class Reversals(NamedTuple):
                 variance = (now.below if size > 0 else now.above).variance
                 if metric != "hit_rate":  # Wander alone makes jumps this small, at both sides of the move.
                     variance += 2 * now.errors.variance
-                if self.could_call(metric, now):
+                if STANDARDS[metric].differs_from_one(replace(now, log_value=size)):
                     jumps[metric] = Jump(size, min(unit, abs(size) / math.log(2)))
                 elif abs(size) > max(LEAST_JUMP * unit, LEAST_DEVIATIONS * math.sqrt(variance)):
                     jumps[metric] = Jump(size, unit)
         return jumps
-
-    def could_call(self, metric: str, now: Estimate) -> bool:
-        """Whether this level would get a verdict, if the one before the move were known exactly."""
-        return STANDARDS[metric].differs_from_one(replace(now, log_value=now.log_value - self.before(metric)))
-
-    def before(self, metric: str) -> float:
-        """Its level before the move, or NaN."""
-        return dict(self.log_rates).get(metric, math.nan)
 
     def after(
         self, start: Mapping[str, Estimate], settled: Levels, end: Levels, steps_s: Mapping[str, float]
@@ -121,13 +112,3 @@ def last_turn(series: Series, turn: int, end: int, beyond: int) -> int:
     ):
         turn += further
     return turn
-
-
-def small_turn_back(series: Series, turn: int, end: int, before: float) -> bool:
-    """Whether a share goes at least halfway back to the level `before` at this turn, by less than a sure step."""
-    values, noise = series
-    held, later = (
-        math.log(max(np.average(values[part], weights=1 / noise[part] + 1e-9), 1e-9))
-        for part in (slice(turn), slice(turn, end))
-    )
-    return abs(held - later) < SURE_STEP and abs(later - before) < abs(held - before) / 2

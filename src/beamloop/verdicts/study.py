@@ -128,12 +128,14 @@ class Stretch:
             Learned(CRYSTALS, priors[2].after(resolution), resolution, RESOLUTION_WANDER),
         ), steps
 
-    def series(self) -> dict[str, Series]:
-        """The two rates and the resolution, slice by slice, each on a scale of its own."""
-        outcomes, hits = self._outcomes, self.hits
+    def crystal_series(self) -> dict[str, Series]:
+        """The indexing rate and the resolution, slice by slice, each on a scale of its own."""
+        outcomes = self._outcomes
+        indexed, answered, dispersion = outcomes.index_counts()
+        variance = dispersion * outcomes.rate_guess * (1 - outcomes.rate_guess)
+        noise = np.divide(variance, answered, out=np.full(len(answered), np.inf), where=answered > 0)
         return {
-            "hit_rate": _shares(hits, (hits.events.sum() + 0.5) / (hits.trials.sum() + 1)),
-            "index_rate": _shares(outcomes.index_counts(), outcomes.rate_guess),
+            "index_rate": Series(indexed / np.maximum(answered, 1), noise),
             "resolution": outcomes.resolution_series(),
         }
 
@@ -193,13 +195,6 @@ class Stretch:
             estimates["yield"] = estimates["hit_rate"]  # No yield can exceed the hit rate.
         seconds = np.count_nonzero(frames) * self.slice_s
         return Levels(estimates, delivery, tuple(mixes), spread, n_frames, seconds)
-
-
-def _shares(counts: Counts, usual: float) -> Series:
-    events, trials, dispersion = counts
-    variance = dispersion * usual * (1 - usual)
-    noise = np.divide(variance, trials, out=np.full(len(trials), np.inf), where=trials > 0)
-    return Series(events / np.maximum(trials, 1), noise)
 
 
 class _Mean(NamedTuple):
