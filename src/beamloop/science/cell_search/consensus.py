@@ -113,7 +113,7 @@ def _best_guess(patterns: list[Pattern], *, trust_centre: bool) -> Cell | None:
 
 
 def _chosen(candidates: list[_Candidate]) -> _Candidate:
-    """The likeliest, unless a cell that it is a multiple of is good too. A supercell also indexes another form by chance."""
+    """The likeliest, unless it is a supercell of one that is good too. That also indexes another form by chance."""
     best = max(candidates, key=_evidence)
     smaller = [it for it in candidates if _is_multiple(_volume(best.indexer.cell) / _volume(it.indexer.cell))]
     good = [it for it in smaller if _explains_most(it.indexed) and _evidence(it) > _evidence(best) / 3]
