@@ -82,6 +82,15 @@ def test_a_distance_alone_is_a_correction_unless_a_knob_gives_it():
         with_knob.reindex(geometry=GEOMETRY.supplied(103).text())
 
 
+def test_a_distance_that_a_knob_overrules_takes_no_epoch_from_before_a_sideways_move():
+    shift, moved = Shift(distance_mm=KnobConfig((50, 300))), shifted(8)
+    shift.open()
+    shift.open(parse_geometry(moved))
+    with pytest.raises(InputError, match="coffset"):
+        shift.reindex(geometry=shifted(8, GEOMETRY.supplied(101)))
+    assert shift.reindex(geometry=moved) == [0]
+
+
 def test_a_correction_of_some_epochs_can_be_carried_on_to_the_others_with_that_fault():
     shift = Shift()
     for geometry in parse_geometry(shifted(30)), GEOMETRY, GEOMETRY:

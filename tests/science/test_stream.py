@@ -9,7 +9,7 @@ from beamloop.cli.main import main
 from beamloop.errors import InputError
 from beamloop.model.records import PEAK
 from beamloop.science.cell import Cell
-from beamloop.science.geometry import tiled_geometry
+from beamloop.science.geometry import parse_geometry, tiled_geometry
 from beamloop.science.stream import Chunk, StreamCrystal, StreamReader, StreamWriter, read_stream
 from tests.science.patterns import is_correct
 
@@ -100,3 +100,15 @@ def test_a_chunks_unset_camera_length_is_not_believed():
     chunk = Chunk("a.cxi", None, np.array([(10, 20, 500)], PEAK), {"average_camera_length": "0.000000 m"})
     with pytest.raises(InputError, match="0 mm is impossible"):
         chunk.q(geometry)
+
+
+def test_modules_keep_their_rows_if_the_last_lacks_a_panel():
+    text = "photon_energy = 12000\nclen = 0.12\nres = 5000\ndim0 = %\ndim2 = ss\ndim3 = fs\n"
+    for n in range(5):
+        keys = {"dim1": n // 2, "min_fs": 0, "max_fs": 99, "min_ss": n % 2 * 50, "max_ss": n % 2 * 50 + 49}
+        keys |= {"corner_x": -50, "corner_y": 50 * n - 125, "fs": "x", "ss": "y"}
+        text += "".join(f"p{n}/{key} = {value}\n" for key, value in keys.items())
+    geometry, peaks = parse_geometry(text), np.zeros(1, PEAK)
+    peaks["fs"], peaks["ss"] = 10, 20
+    chunk = Chunk("a.h5", None, peaks, panels=["p4"])
+    assert chunk.q(geometry) == pytest.approx(geometry.q([10], [220]))

@@ -59,7 +59,7 @@ class Chunk:
         """The peaks' scattering vectors, with this frame's photon energy, and its distance if that varies."""
         numbers, ss = self.panel_numbers(geometry), self.peaks["ss"]
         if self.panels is not None and geometry.n_slabs > 1:  # The file counts rows within a module.
-            slab_rows = -(-geometry.shape[0] // geometry.n_slabs)
+            slab_rows = geometry.slab_rows
             ss = (
                 ss
                 + np.array([panel.rows.start // slab_rows * slab_rows for panel in geometry.panels])[numbers]

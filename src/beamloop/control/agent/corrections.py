@@ -207,6 +207,11 @@ def _checked(text: str, newest: Epoch, cluster: Cluster, catalogue: Catalogue) -
         for name, ignored in zip(VALUES, set_elsewhere, strict=True)
         if not ignored and getattr(geometry, name) is not None
     )
+    # With another `clen`, though a knob overrules it, this is not the loaded file that earlier epochs are to get.
+    own_clen = is_set and cluster.detector.distance_mm is None and not newest.indexing.geometry
+    is_idle = own_clen and geometry.distance_mm not in (None, old.distance_mm)
+    if is_idle and layout_of(geometry) == layout_of(old) and geometry.photon_ev == old.photon_ev:
+        raise InputError(NOTHING_TO_DO)
     geometry = geometry.supplied(*(None if name in gives else getattr(old, name) for name in VALUES))
     if (layout := layout_of(geometry)) != layout_of(old):
         return _Target(geometry, layout, gives)

@@ -5,7 +5,7 @@ array indices: the centre of the first pixel is (0.0, 0.0). Scattering vectors a
 The distance and the photon energy may be unknown, because reduction needs neither; what needs one says so.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Any
 
@@ -62,6 +62,7 @@ class Geometry:
     dataset: str | None = None  # Where a data file keeps its frames.
     # Data files may hold a frame as (modules, rows, columns). These modules are stacked, in order, along the rows.
     n_slabs: int = 1
+    slab_rows: int = field(default=0, compare=False)  # Of each, if there are several.
     names_layer: bool = False  # A `dim` line says which layer of a stored frame to read.
     unusual_axis: str | None = (
         None  # The line, if any, by which data files hold their frames in another order.

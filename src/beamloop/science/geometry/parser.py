@@ -144,6 +144,7 @@ def parse_geometry(text: str) -> Geometry:
         groups=tuple(f"{entry.key} = {entry.value}" for entry in sections.groups),
         dataset=datasets[0].value if datasets else None,
         n_slabs=n_slabs,
+        slab_rows=slab_rows * (n_slabs > 1),
         names_layer=any(
             entry.value.isdecimal() for keys in sections.panels.values() for entry in _dimensions(keys)
         ),
