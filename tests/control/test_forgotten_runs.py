@@ -9,6 +9,7 @@ from beamloop.config.members import Member, MemberList, Stage
 from beamloop.control.agent import witness
 from beamloop.control.agent.other_pasts import highest_possible_run
 from beamloop.control.agent.witness import Witness
+from beamloop.control.agent_node import Agent
 from beamloop.control.keeping import FILE
 from beamloop.control.store import open_store
 from tests.control.test_lost_hutch import EDGES, Site
@@ -190,5 +191,28 @@ def test_the_watermark_of_a_node_that_was_not_put_back_stretches_no_epoch(monkey
 
     async def watermark():
         return (await stored_map(open_store(site.world.host("reader"), site.cluster))).watermark
+
+    site.world.run(story())
+
+
+def test_a_start_that_wrote_nothing_takes_no_run_beyond_what_a_backup_allows_for(monkeypatch):
+    site = Site()
+
+    async def story():
+        await site.take_a_run()
+        backup = backup_of(site)
+        for name in *HUTCH, *CENTRE, "instrument":
+            site.world.kill(name)
+        await asyncio.sleep(1000)
+        with monkeypatch.context() as patch:  # The store is opened, but no agent gets as far as an entry.
+            patch.setattr(Agent, "_serve", lambda *_: asyncio.Event().wait())
+            site.up(*HUTCH)
+            await asyncio.sleep(10)
+        put_back(site, backup_of(site)), site.up(*HUTCH)
+        await asyncio.sleep(10)
+        used = site.run_given
+        put_back(site, backup), site.up(*HUTCH)
+        await asyncio.sleep(10)
+        assert site.run_given > used > 10_000
 
     site.world.run(story())

@@ -131,17 +131,28 @@ class Restorer:
         writes[FOLLOWS_KEY] = held.get(OPENED_KEY, b"0")
         return floor if await self._store.commit(expected, writes) else None
 
+    def _run_floor(
+        self, held: dict[str, bytes], testimony: Testimony, run: int, now: float
+    ) -> tuple[int, bool]:
+        """And whether it is a leap. Each number leaps from its own date, so no time counts twice.
+
+        A second count would take this past beyond what a backup allows for. A floor of another past always leaps.
+        """
+        own, since = int(held.get(RUN_FLOOR_KEY, 0)), self._witness.restarted_since
+        floors = {it: at for it, at in ({own: 0.0} | testimony.run_floors).items() if it and it >= run}
+        has_past = testimony.has_entries or SEQUENCE_KEY in held or since is not None
+        if not (has_past and not self._has_run(testimony)) and max(floors, default=0) <= own:
+            return max([own, *testimony.run_floors]), False
+        last_s = testimony.last.unix_s if testimony.last else since or 0.0
+        dated = [(run, last_s), *((it, at or last_s * (it == own)) for it, at in floors.items())]
+        return max(highest_possible_run(it, at, now) for it, at in dated), True
+
     async def _open(self, held: dict[str, bytes], testimony: Testimony, floor: int) -> None:
         sequence, ours = held.get(SEQUENCE_KEY), {SEAL_KEY: self.seal, lease.FLOOR_KEY: b"%d" % floor}
         lacking, last = testimony.after(int(sequence or 0)), testimony.last
         mark = newest(testimony.watermark, *map(_watermark_in, (held, *(it.writes for it in lacking))))
-        run_floor = max(testimony.run_floor, int(held.get(RUN_FLOOR_KEY, 0)))
-        since = self._witness.restarted_since
-        if (testimony.has_entries or sequence or since is not None) and not self._has_run(testimony):
-            run = max(run_floor, mark.run if mark else 0)
-            run_floor = highest_possible_run(
-                run, last.unix_s if last else since or 0.0, self._host.unix_time()
-            )
+        now = self._host.unix_time()
+        run_floor, leapt = self._run_floor(held, testimony, mark.run if mark else 0, now)
         if lacking:
             # Only the last can be one whose saving was never finished. Later entries will rest on it.
             await self._witness.save(lacking[-1])
@@ -150,10 +161,10 @@ class Restorer:
                 return
             sequence = writes[SEQUENCE_KEY]
         floors = {RUN_FLOOR_KEY: b"%d" % run_floor} if run_floor else {}
-        if floor:  # A ledger may publish under it before any agent has written.
+        if floor or leapt:  # A ledger may publish under it before any agent has written.
             follows = max(int(held.get(FOLLOWS_KEY, 0)), last.opened if last else 0)
             noted = floors | {FOLLOWS_KEY: b"%d" % follows}
-            await self._witness.save(Entry(floor, 0, 0, noted, int(held.get(OPENED_KEY, 0))))
+            await self._witness.save(Entry(floor, 0, 0, noted, int(held.get(OPENED_KEY, 0)), now * leapt))
         opening = {**lease.ending_all(held, floor), **map_writes([], mark), **floors}
         if await self._store.commit(
             ours | {SEQUENCE_KEY: sequence}, opening | {SEAL_KEY: None, RESULTS_HEAD_KEY: None}

@@ -58,7 +58,8 @@ class Testimony:
 
     def __init__(self) -> None:
         self._kept: dict[Follows | None, Marked] = {}  # By the edge nodes.
-        self.highest_term = self.last_opened = self.run_floor = 0
+        self.highest_term = self.last_opened = 0
+        self.run_floors: dict[int, float] = {}  # Of every past, with the Unix time of each leap, or 0.
         self.members = MemberList()  # Of every past.
         self.has_entries = False  # Of any past.
         self._set_apart: int | None = None
@@ -120,7 +121,8 @@ class Testimony:
             self.members = self.members.merged(msgspec.json.decode(members, type=MemberList).entries)
         self.highest_term = max(self.highest_term, entry.term)
         self.last_opened = max(self.last_opened, entry.opened)
-        self.run_floor = max(self.run_floor, int(entry.writes.get(RUN_FLOOR_KEY, 0)))
+        if floor := int(entry.writes.get(RUN_FLOOR_KEY, 0)):
+            self.run_floors[floor] = self.run_floors.get(floor) or entry.unix_s
         if entry.sequence:
             self._entries[entry.place], self.has_entries = entry, True
         elif mark := entry.writes.get(WATERMARK_KEY):
