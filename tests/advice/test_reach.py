@@ -1,5 +1,6 @@
 """Which earlier epochs an offer names."""
 
+import msgspec
 import pytest
 
 from beamloop.advice.reach import Earlier, with_reach
@@ -46,3 +47,10 @@ def test_a_fault_without_an_offer_asks_nobody_to_apply_one():
     found = Advice(9, "here", 200, 200, 180, 170, GeometryAdvice(off, off, off, True, False, 1.0, False))
     (warning,) = with_words(found, has_cell=True).warnings
     assert APPLY not in warning and "not on offer" in warning
+
+
+@pytest.mark.xfail(strict=True, reason="An offer lists its epochs one by one, and every result repeats it.")
+def test_an_offer_does_not_grow_with_the_epochs_that_it_reaches():
+    earlier = [Earlier(number, "here", None, 0, 0) for number in range(100_000)][::-1]
+    offered = msgspec.structs.replace(advice(cell=CELL), epoch=100_000)
+    assert len(msgspec.msgpack.encode(with_reach(offered, earlier))) < 10_000

@@ -34,6 +34,15 @@ def test_the_means_are_those_of_the_whole_epoch_and_its_steps_stay():
     assert seconds == pytest.approx([100, 450], abs=1)
 
 
+@pytest.mark.parametrize("turn_s", [1, 2])
+def test_a_rhythm_of_whole_seconds_is_seen_in_all_its_phases(turn_s):
+    hand = Hand(Review(GRID))
+    for seed in range(0, 400 // turn_s, 2):
+        hand.capture(np.r_[flags(0.003, turn_s, seed), flags(0.001, turn_s, seed + 1)])
+    assert hand.sample.kept.dropped
+    assert hand.report().hit_rate.value == pytest.approx(0.002, rel=0.15)
+
+
 def test_the_next_move_is_judged_against_its_end():
     long_epoch(review := Review(GRID), [0.08] * 4 + [0.02] * 2)
     hand = Hand(review, 1, 10**7)

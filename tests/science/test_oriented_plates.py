@@ -50,3 +50,10 @@ def test_three_forms_that_are_equally_common_are_found():
     cells = [Cell(a, b, c, 80, 85, 75) for a, b, c in ((40, 50, 60), (45, 66, 80), (57, 72, 95))]
     lists = [patterns.crystal(random, cell, 50, 2.5, cell_error=0)[0] for cell in cells * 15]
     assert [it.indexed for it in find_cells([patterns.on_detector(q, 100.0) for q in lists], 0.1)] == [15] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="No still alone shows enough layers of so long an edge.")
+def test_the_cell_of_rough_plates_with_a_very_long_edge_is_found():
+    cell = Cell.from_space_group((62, 62, 340, 90, 90, 90), "P41212")
+    stills = plates(cell, range(15, 45), 3.5, 1e-3, 3e-4)
+    assert find_cells([patterns.on_detector(q, 100.0) for q, _ in stills], 0.1)

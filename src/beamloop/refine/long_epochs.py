@@ -1,7 +1,7 @@
 """Keeps the cost of judging an epoch within a bound, however long its setting is kept.
 
-After twenty minutes, tallies are kept for the first five minutes, for the last five, and for every second, fourth or
-eighth second and so on. Verdicts rest on the two ends, as in any epoch. The means rest on those evenly spread seconds,
+After twenty minutes, tallies are kept for the first five minutes, for the last five, and for one second in two, four or
+eight and so on. Verdicts rest on the two ends, as in any epoch. The means rest on those evenly spread seconds,
 and their limits are those of that sample. The counts in results are the ledger's, and stay exact.
 """
 
@@ -11,7 +11,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from beamloop.model.records import Table
-from beamloop.refine.hash_order import Integers
+from beamloop.refine.hash_order import Integers, sample_key
+from beamloop.science.jit import kernel
 from beamloop.verdicts.evidence import KEPT_STEPS, Evidence, Lessons, Step, weigh
 
 END_SLICES = 6000
@@ -34,7 +35,7 @@ class KeptSlices:
         return _tail_start(size) == self.tail_start
 
     def are_spread(self, indices: Integers) -> Table:
-        return np.asarray(indices // GROUP_SLICES % self._stride == 0)
+        return _are_chosen(np.asarray(indices // GROUP_SLICES, np.int64), self._stride)
 
     def indices(self, size: int) -> Integers:
         """The slice of each row."""
@@ -54,6 +55,19 @@ class KeptSlices:
         if index >= self.tail_start:
             return index - self.dropped
         return int(self.rows_of(np.array([index]))[0])
+
+
+@kernel()
+def _are_chosen(groups: Integers, stride: int) -> Table:
+    """One of each `stride` groups. Each halving tosses a coin for every pair, so no rhythm is seen in one phase."""
+    chosen = np.ones(len(groups), np.bool_)
+    for place in range(len(groups)):
+        level = 0
+        while 1 << level < stride and chosen[place]:
+            rank = groups[place] >> level
+            chosen[place] = rank & 1 == sample_key(level, rank >> 1) & 1
+            level += 1
+    return chosen
 
 
 def _tail_start(size: int) -> int:

@@ -17,7 +17,7 @@ from beamloop.model.clock_time import unix_time_of
 from beamloop.model.entries import Grid
 from beamloop.model.records import Table
 from beamloop.model.results import Interval, JetStep, Verdict
-from beamloop.refine.long_epochs import weigh_kept
+from beamloop.refine.long_epochs import KeptSlices, weigh_kept
 from beamloop.refine.sample import Book, Sample, compile_kernels
 from beamloop.refine.tag_review import TagReview
 from beamloop.verdicts.comparison import Pair, Terms, judge
@@ -298,4 +298,5 @@ def warm_up() -> None:
     """Compile or load every kernel, so that the first result does not wait for them."""
     evidence = weigh(tallies := compile_kernels(), np.zeros(0, SENT), Lessons(), (), 1.0)
     tag_ratios(tallies, tallies)
+    KeptSlices()
     judge(Pair(evidence, evidence, 1.0), (), Terms(0), VerdictConfig())
