@@ -454,3 +454,30 @@ def believed_of_a_wandering_backlog(seed):
 @pytest.mark.parametrize("seed", [2, 10, 124, 320, 336, 393, 620])
 def test_a_backlog_that_wanders_over_short_rows_does_not_pass_for_punctual(seed):
     assert believed_of_a_wandering_backlog(seed) == 0
+
+
+@pytest.mark.parametrize("lag_s", [0.25, 0.5])
+@pytest.mark.parametrize("stall_s", [0.15, 2.0])
+def test_a_stall_adds_to_a_constant_delay_that_the_lag_declares(lag_s, stall_s):
+    book, delay_s = SeriesBook(lag_s, Random(0), None, 0.0), 0.8 * lag_s
+    for number in range(201):
+        now = number / 100 + delay_s + stall_s * (number == 200)
+        tell(book, 0, number, number / 100, now)
+        (series,) = book.read(now)
+    assert (series.captured, series.late_below) == (201, 201)
+    assert lag_s + series.behind_s >= delay_s + stall_s
+
+
+@pytest.mark.parametrize("paused_at", [0.53, 0.47])
+def test_a_short_series_does_not_speak_for_those_that_came_after_a_pause(paused_at):
+    stream, origin, woke_at = Lateness(), None, 2.5
+    for time_s in (number / 100 for number in range(50)):
+        now = time_s if time_s < paused_at else woke_at
+        origin = origin or stream.begin(time_s, None, now)
+        stream.note(origin, time_s, now)
+    waited = []
+    for row in range(6):
+        waited.append(stream.begin(0.02, None, now := woke_at + row / 1000))
+        stream.note(waited[-1], 0.02, now)
+    assert stream.on_empty(woke_at + 1)
+    assert all(it.taken_after(0.0) <= 0.9 for it in waited)

@@ -11,6 +11,8 @@ from beamloop.adapters.dectris.lateness import PATIENCE_S, QUIET_S, UNKNOWN_DELA
 from beamloop.adapters.dectris.protocol import Sighting
 from beamloop.control.instrument import BEHIND_KEPT_S
 
+_PUNCTUAL_S = 0.07  # Behind the promptest image. The rest of the counter's lag may be a delay that all share.
+_SPARE_S = 0.03  # What that lag is taken to have beyond such a delay.
 _WORST_KEPT_S = 30.0  # For an agent that has missed some readings.
 _WILD_STEP = 1 << 17  # An id so far beyond the count needs a second one near it.
 
@@ -27,13 +29,18 @@ class _Stamp(NamedTuple):
         )
 
 
+def _lateness_s(delay_s: float) -> float:
+    """Beyond the counter's lag, nearly all of which even the promptest image may have taken."""
+    return delay_s - _SPARE_S if delay_s > _PUNCTUAL_S else 0.0
+
+
 class Count:
-    def __init__(self, first_frame: int, allowed_s: float, stream: Lateness) -> None:
+    def __init__(self, first_frame: int, patience_s: float, stream: Lateness) -> None:
         self.seen = self.captured = (
             first_frame  # One more than the highest id that came, and that is counted.
         )
-        self.late_below, self.worst_s = 0, 0.0  # Lateness is what a delay has beyond the allowed one.
-        self._allowed_s, self._stream = allowed_s, stream
+        self.late_below, self.worst_s = 0, 0.0
+        self._patience_s, self._stream = patience_s, stream  # The first is for an image that was overtaken.
         self._newest = _Stamp(None, 0.0)
         # The first image that is not counted was taken no earlier than this, and exactly then if it has come itself.
         self._next, self._next_came = self._newest, False
@@ -78,8 +85,8 @@ class Count:
         self._waits_since, origin = min(self._waits_since, now), self._newest.origin
         if origin and origin.doubt_s > QUIET_S and now < self._stream.doubted_since + PATIENCE_S:
             return False
-        if (late_s := self._next.delay_s(now) - self._allowed_s) > 0:
-            if origin and not self._next_came and now < self._waits_since + self._allowed_s / 2:
+        if late_s := _lateness_s(self._next.delay_s(now)):
+            if origin and not self._next_came and now < self._waits_since + self._patience_s:
                 return False
             recent = self._late and now < self._late[-1][0] + _WORST_KEPT_S
             self.late_below, self.worst_s = self.seen, max(late_s, self.worst_s if recent else 0.0)
@@ -103,13 +110,13 @@ class Count:
 
     def waiting_s(self, now: float) -> float:
         """How late the images that have come, and are not counted, are by now."""
-        return max(self._next.delay_s(now) - self._allowed_s, 0.0) if self.captured < self.seen else 0.0
+        return _lateness_s(self._next.delay_s(now)) if self.captured < self.seen else 0.0
 
     def behind_s(self, now: float, *, quiet: bool) -> float:
         """The worst lateness of the last moment, and of images that may still be queued behind the latest."""
         late_s = [late_s for at, late_s in self._late if at > now - BEHIND_KEPT_S]
         if not quiet and (origin := self._newest.origin):
-            late_s.append(self._newest.delay_s(origin.seen_at) - self._allowed_s)
+            late_s.append(_lateness_s(self._newest.delay_s(origin.seen_at)))
         return max(self.waiting_s(now), *late_s, 0.0)
 
     def _is_believed(self, lowest: int, highest: int) -> bool:

@@ -17,6 +17,7 @@ Series that follow each other closely are joined by their dates, so that a delay
 import math
 from bisect import bisect_right
 from collections import deque
+from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import compress, groupby, islice
 from typing import NamedTuple
@@ -218,6 +219,7 @@ class Lateness:
 
         Nothing is known of the breaks between series, so the changes of pace within each are added up. A series speaks
         for itself and for those that follow it, never for the one before, which may have ended a backlog.
+        Nor does it speak across a long break, which may have been a pause of the reader.
         """
         first = max(bisect_right(self._arrivals, since, key=lambda it: it.at) - 1, 0)
         window = groupby(islice(self._arrivals, first, None), lambda it: it.origin)
@@ -234,8 +236,19 @@ class Lateness:
             np.cumsum([np.diff(it[:, 1]).var() if len(it) > 1 else 0 for it in arrivals.values()])
         )
         allowed_s = np.minimum(_JITTER_S * spans_s / _PACE_WINDOW_S + 2 * scatter_s, _JITTER_S)
-        paced = (spans_s >= _LEAST_SPAN_S) & (worst_s <= allowed_s)
+        paced = (_spans_since_a_break(arrivals.values()) >= _LEAST_SPAN_S) & (worst_s <= allowed_s)
         return list(compress(arrivals, paced)) if paced[-1] else []
+
+
+def _spans_since_a_break(arrivals: Iterable[Table]) -> Table:
+    """For each series, the time that its timestamps span, with those of the series that it follows closely."""
+    spans_s, span_s, last_taken = [], 0.0, -math.inf
+    for its in arrivals:
+        times_s, began = its[:, 0] - its[:, 1], its[:, 1].min()
+        span_s = np.ptp(times_s) + span_s * (began <= last_taken + QUIET_S)
+        spans_s.append(span_s)
+        last_taken = began + times_s[-1]
+    return np.array(spans_s)
 
 
 def _promptest_of_quarters(arrivals: Table, offsets_s: Table) -> list[float]:

@@ -30,7 +30,6 @@ from beamloop.adapters.dectris.protocol import (
 from beamloop.control.instrument import MAX_SERIES, Series, series_id
 
 LEAST_LAG_S = 0.1
-_UNSEEN_LAG_S = 0.03  # What the promptest image is taken to need from its exposure to here.
 _AWAIT_START_S = 0.5  # Then frames go on with the geometry's `max_adu`.
 _AWAIT_STRAGGLERS_S = 1.0  # After `end`.
 _AWAIT_END_S = 10.0  # After a series' last image. Its `end` may be lost, and overdue images must be saved.
@@ -96,7 +95,7 @@ class _Progress:
 
 class SeriesBook:
     def __init__(self, counter_lag_s: float, random: Random, copy: BookCopy | None, now: float) -> None:
-        self._allowed_s = counter_lag_s - _UNSEEN_LAG_S
+        self._patience_s = counter_lag_s / 2
         self._id = random.getrandbits(62)
         copy = copy or BookCopy([], 0, [])
         self._stream, self._quiet, self._fed_at = Lateness(), False, now
@@ -300,7 +299,7 @@ class SeriesBook:
         return entry
 
     def _remember(self, arming: Arming, now: float) -> _Entry:
-        entry = _Entry(arming, Count(arming.first_frame, self._allowed_s, self._stream), now, now)
+        entry = _Entry(arming, Count(arming.first_frame, self._patience_s, self._stream), now, now)
         self._by_id[arming.id] = self._by_key[arming.key] = entry
         for known in self._by_id, self._by_key:
             if len(known) > _MAX_REMEMBERED:
