@@ -243,3 +243,18 @@ def test_changed_pixels_count_as_damage_only_if_their_block_was_not_settled(monk
 
     assert site.world.run(story()) == [settled] * 3
     assert site.times_stored() == dict.fromkeys(range(3), 2)
+
+
+def test_info_that_is_used_again_changes_no_frame_that_was_offered():
+    site = Site()
+
+    async def story():
+        await site.start(lanes=1)
+        info = info_for(0, 1)
+        for frame in range(3):
+            info["frame"] = frame
+            site.lanes[0].offer(1, info, PIXELS)
+        await site.flush()
+
+    site.world.run(story())
+    assert sorted(site.saved_at) == sorted(site.times_stored()) == [0, 1, 2]

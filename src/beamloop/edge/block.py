@@ -23,3 +23,10 @@ class Block:
     last_death: tuple[int, float] = -1, 0.0  # The node's place, and the time.
     on_last_try: bool = False  # It was held back after those deaths, and then let go.
     irreducible: bool = False  # The lane's reducer failed on it. A node tries too, and says what is wrong.
+    offered_info: Table | None = None  # The sender's own array, of which `info` is a copy.
+
+    @property
+    def reported_info(self) -> Table:
+        """A sender may know the block by its own array. That is handed back unless it has been written to."""
+        own = self.offered_info
+        return own if own is not None and own.tobytes() == self.info.tobytes() else self.info

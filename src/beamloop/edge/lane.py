@@ -134,7 +134,7 @@ class Lane:
         """Queue frames that are saved or lost together. Never waits: when the buffer is full, the oldest are
         lost.
 
-        `info` is a `FRAME_INFO` row for each frame. Neither it nor the pixels may change until the block is
+        `info` is a `FRAME_INFO` row for each frame. It is copied. The pixels may not change until the block is
         settled. A function in place of pixels is called on another thread, each time that they are needed.
         `tags` has, for each frame, the place of its tag among the cluster file's `names`.
         """
@@ -143,7 +143,7 @@ class Lane:
                 f"`info` must be an array of 1 to {MAX_FRAMES_A_BLOCK} FRAME_INFO rows, one a frame."
             )
         ticket = next(self._tickets)
-        block = Block(ticket, run, info, pixels, 0, self._host.now())
+        block = Block(ticket, run, info.copy(), pixels, 0, self._host.now(), offered_info=info)
         if tags is not None:
             block.tags = pack_tags(tags, len(info))
         if not callable(pixels):
@@ -389,7 +389,7 @@ class Lane:
             self._follow()
         for ticket in answers.saved:
             if block := self._outbox.saved(channel, ticket, now):
-                self._on_saved(block.run, block.info)
+                self._on_saved(block.run, block.reported_info)
                 self._settled.set()
         if any(ticket in self._outbox.blocks for ticket in answers.changed):
             self._connections[channel].send(DamagedOnTheWay())
@@ -419,7 +419,7 @@ class Lane:
             self._lose(block, reason)
 
     def _lose(self, block: Block, reason: str) -> None:
-        self._on_lost(block.run, block.info, reason)
+        self._on_lost(block.run, block.reported_info, reason)
         self._settled.set()
 
 
