@@ -47,6 +47,14 @@ def test_real_changes_in_between_are_called_and_do_not_end_the_wait():
     assert called_s(review, 6, held(2, 0.02)) == np.inf
 
 
+def test_the_short_stays_of_a_trial_do_not_end_the_wait():
+    review = after_one_hold(3)
+    for number in range(2, 32):
+        stay(review, number, level(0.05 if number % 2 else 0.1, 2))
+    stay(review, 32, level(0.1, 12))
+    assert called_s(review, 33, held(3)) == np.inf
+
+
 def test_the_wait_is_as_long_as_the_hold_was():
     assert called_s(after_one_hold(6), 2, held(7)) == np.inf
 

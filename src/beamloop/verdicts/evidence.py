@@ -209,7 +209,7 @@ def _watch(
         low, high = max((first + 3 * watched) // 4, back), min(max(watched, back + settling), data.stop)
         settled = whole.between(low, high).at_end(noise)
     steps_s = {metric: (place - first) * whole.slice_s for metric, place in ends.items()}
-    return earlier.after(held, settled, last, steps_s), settled
+    return earlier.after(held, settled, last, steps_s, len(data) * whole.slice_s), settled
 
 
 def _reaching_to(levels: Levels, other: Levels) -> Levels:

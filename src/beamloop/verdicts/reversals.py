@@ -72,9 +72,18 @@ class Reversals(NamedTuple):
         return jumps
 
     def after(
-        self, start: Mapping[str, Estimate], settled: Levels, end: Levels, steps_s: Mapping[str, float]
+        self,
+        start: Mapping[str, Estimate],
+        settled: Levels,
+        end: Levels,
+        steps_s: Mapping[str, float],
+        seconds: float,
     ) -> "Reversals":
         """With one more epoch. `steps_s` has the metrics that stepped or turned while it was watched."""
+        rates = tuple((it, end.estimates[it].log_value) for it in UNITS if it in end.estimates)
+        if self.is_wary and seconds < self.unsettled_s:  # Too short to show whether its jump lasts.
+            fading = FADING ** (seconds / WATCHED_S)
+            return Reversals(fading * self.score, fading**2 * self.variance, self.held_s, rates)
         score, variance = FADING * self.score, FADING**2 * self.variance
         held_s = self.held_s if self.is_wary else 0.0
         for metric, (jump, unit) in self.jumps_to(start).items():
@@ -86,7 +95,6 @@ class Reversals(NamedTuple):
                     noise, held_s = STEP_BACK_VARIANCE, max(held_s, steps_s[metric])
                 weight = min(jump**2, unit**2) / (noise * unit**2 + later.variance)
                 score, variance = score + share * weight, variance + weight
-        rates = tuple((it, end.estimates[it].log_value) for it in UNITS if it in end.estimates)
         return Reversals(score, variance, held_s, rates)
 
 
