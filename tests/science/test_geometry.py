@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 
 import beamloop
 from beamloop.errors import InputError
-from beamloop.science.geometry import parse_geometry, read_geometry
+from beamloop.science.geometry import parse_geometry, read_geometry, tiled_geometry
 
 TWO_PANELS = """\
 clen = 100 mm
@@ -201,3 +201,11 @@ def test_a_bad_area_with_its_limits_swapped_is_refused():
     area = "bad_x/min_x = 10\nbad_x/max_x = -10\nbad_x/min_y = 0\nbad_x/max_y = 5\n"
     with pytest.raises(InputError, match="below min_x"):
         parse_geometry(TWO_PANELS + area)
+
+
+def test_another_camera_length_between_two_panels_is_refused():
+    text = tiled_geometry((64, 64), 0.1, 100, 9500, (2, 1)).text()
+    second = text.index(f"{parse_geometry(text).panels[1].name}/")
+    with pytest.raises(InputError, match="coffset"):
+        parse_geometry(f"{text[:second]}clen = 0.2\n{text[second:]}")
+    assert parse_geometry(f"{text}\nclen = 0.2\n").distance_mm == 200

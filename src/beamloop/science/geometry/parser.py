@@ -6,6 +6,7 @@ import re
 from collections.abc import Callable
 from dataclasses import replace
 from functools import lru_cache
+from itertools import pairwise
 from pathlib import Path
 from typing import TypeVar
 
@@ -108,6 +109,7 @@ def parse_geometry(text: str) -> Geometry:
         )
     _check_keys(sections)
     _refuse_what_is_not_modelled(sections)
+    _refuse_distances_between_panels(sections)
     distance = _distance(sections)
     photon = _photon_energy(sections.file_wide)
     panels = [_panel(name, keys, sections.file_wide) for name, keys in sections.panels.items()]
@@ -199,6 +201,17 @@ def _header(entry: Entry, units: dict[str, float]) -> HeaderValue | None:
         return None
     path, _, unit = " ".join(entry.value.split()).partition(" ")
     return HeaderValue(path, entry.factor(unit, units), units is _WAVELENGTH_A)
+
+
+def _refuse_distances_between_panels(sections: Sections) -> None:
+    """Some versions of CrystFEL give a second `clen` to the panels after it, and others to all."""
+    starts = [
+        min(entry.line for entries in keys.values() for entry in entries if "/" in entry.key)
+        for keys in sections.panels.values()
+    ]
+    for earlier, entry in pairwise(sections.file_wide.get("clen", [])):
+        if entry.value != earlier.value and min(starts) < entry.line < max(starts):
+            raise entry.error("panels share one camera length. Give each its own `coffset` instead.")
 
 
 def _distance(sections: Sections) -> float | HeaderValue | None:
