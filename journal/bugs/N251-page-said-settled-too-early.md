@@ -7,3 +7,5 @@
 - **Test:** `test_a_move_is_called_settled_only_once_the_next_can_follow` in `tests/api/test_dashboard_commands.py`.
 - **Two races in the tests:** One counted requests 0.5 s after a click, before any need have been sent. Another took a stop's position from a result that could still be the transition's. Each now looks after the event.
 - **Cost:** None.
+- **Under load:** All 7 tests pass on two cores, also beside 8 busy loops. Beside 16 or more, 4 failed before the fix, two of them in this way. Two still do: they must
+  see or stop a move of 2 to 5 s while it lasts, and results and the browser are then slower than that. One of those also failed once beside a second demo on the same two cores.

@@ -267,3 +267,14 @@ def test_a_move_is_called_settled_only_once_the_next_can_follow(hutch, opened):
     expect(opened.locator("#reply")).to_contain_text("The move has settled")
     press_move(opened, jet_um="+=2")
     until(opened, lambda: hutch.instrument.values["jet_um"] == 7)
+
+
+def test_a_move_that_got_no_answer_for_half_a_minute_is_withdrawn(hutch, opened):
+    with hutch.without("api0"):
+        press_move(opened, jet_um="100")
+        expect(opened.locator("#reply")).to_contain_text("No answer yet")
+        opened.evaluate(
+            "() => { const now = performance.now.bind(performance); performance.now = () => now() + 31000; }"
+        )
+    expect(opened.locator("#reply")).to_contain_text(re.compile("settled|✕"))
+    assert hutch.instrument.orders == []

@@ -108,3 +108,29 @@ def test_find_best_credits_no_position_with_a_colleagues_setting(hutch, verdicts
     engine.msg_hook = interfere
     with pytest.raises(Refused, match="Something else changed the setting"):
         engine(find_best(verdicts, verdicts.knobs["jet_um"], [1, 2]))
+
+
+def test_a_plan_goes_on_after_a_stop_that_got_no_answer_until_its_move_was_over(hutch, verdicts, monkeypatch):
+    jet, steer, hutch.instrument.move_s = verdicts.knobs["jet_um"], verdicts.client.steer, 1
+    monkeypatch.setattr(verdicts.client, "steer", lambda **fields: steer(**fields, timeout_s=0))
+    monkeypatch.setattr("beamloop.adapters.scans.moves.EPOCH_WITHIN_S", 10)
+    jet.set(100)
+    wait_until(lambda: hutch.instrument.targets and verdicts.client.current().kind == "transition")
+    with hutch.without("api0"):
+        with pytest.raises(Unreachable):
+            jet.stop()
+        hutch.settled(0)
+    assert jet.set(50).exception(60) is None
+
+
+@pytest.mark.parametrize("pausing", [False, True])
+def test_a_move_that_another_knobs_stop_has_dropped_is_a_success_only_in_a_pause(hutch, verdicts, pausing):
+    jet, dilution, hutch.instrument.move_s = verdicts.knobs["jet_um"], verdicts.knobs["dilution"], 60
+    stopped, dropped = jet.set(100), dilution.set(4)
+    wait_until(lambda: hutch.instrument.targets)
+    jet.stop()
+    assert stopped.exception(60) is None
+    if pausing:
+        dilution.stop()
+    assert (dropped.exception(60) is None) == pausing
+    assert hutch.instrument.orders == [{"jet_um": 100}, None]

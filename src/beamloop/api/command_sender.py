@@ -180,7 +180,8 @@ class CommandSender:
         return decision
 
     def knows_last_outcome(self) -> bool:
-        """It asks, if the last command's reply was `unknown`."""
+        """It asks, if the last command's reply was `unknown`, and goes on with a stop."""
+        self.pursue_stop()
         if (errand := self._errand) and not errand.command.stop:
             return False
         if (last := self.last_command) and last.id in self._undecided:

@@ -118,7 +118,7 @@ class Verdicts:
             time.sleep(min(LOOK_AGAIN_S, left_s()))
         if result.state != "open":
             raise Refused(
-                f"Something else changed the setting while epoch {result.epoch} was being measured."
+                f"Something else changed the setting, or the series ended, while epoch {result.epoch} was measured."
             )
         if self._is_stale(result):
             what = "result" if result.edge.stale else "yield"
@@ -201,7 +201,8 @@ class Knob:
     def stop(self, success: bool = True) -> None:
         """Bluesky calls this at the end of every plan, and to pause it.
 
-        It halts a move of this device's own, and those that wait behind it. They fail unless `success` is true.
+        It halts a move of this device's own, and those that wait behind it. They fail unless `success` is true
+        and their own knob is stopped too.
         """
         self._verdicts.moves.stop(self.name, excused=success)
 

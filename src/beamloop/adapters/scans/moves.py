@@ -13,6 +13,7 @@ from beamloop.errors import Refused, Unreachable
 from beamloop.model.commands import Reply
 
 EPOCH_WITHIN_S = 60.0
+OWN_STOP_WITHIN_S = 5.0  # To pause a plan, Bluesky stops all its devices, one after the other.
 
 
 @dataclass(eq=False)
@@ -27,6 +28,7 @@ class Move:
     halted: bool = False
     excused: bool = False  # It was halted as planned, as for a pause, so it has not failed.
     answered: threading.Event = field(default_factory=threading.Event)
+    unwanted: threading.Event = field(default_factory=threading.Event)  # Its own knob was told so.
     over: threading.Event = field(default_factory=threading.Event)
 
 
@@ -42,7 +44,7 @@ class Moves:
         """It takes the place of this knob's earlier move. The cleanup of an aborted plan comes before its stop."""
         with self._changing:
             earlier = [move for move in self._unfinished if move.knob == knob and not move.halted]
-            _halt(earlier, excused=True)
+            self._halt(knob, earlier, excused=True)
         self._stop_motors(earlier)
         with self._changing:
             self._unfinished.append(move := Move(knob, value, None if earlier else basis))
@@ -52,6 +54,8 @@ class Moves:
         """Returns once the steady epoch after it has begun, so that the next command can be accepted."""
         try:
             self._steer(move)
+            if move.excused and not move.unwanted.wait(OWN_STOP_WITHIN_S):
+                move.excused = False
         except Exception:
             if not move.halted:
                 self.stop(move.knob, excused=False)
@@ -68,7 +72,7 @@ class Moves:
         with self._changing:
             running = [move for move in self._unfinished if not move.halted]
             first = next((place for place, move in enumerate(running) if move.knob == knob), len(running))
-            _halt(running[first:], excused=excused)
+            self._halt(knob, running[first:], excused=excused)
         self._stop_motors(running[first:])
 
     def wait_for_stop(self) -> None:
@@ -80,6 +84,13 @@ class Moves:
                 raise Unreachable(
                     f"{move.knob} has not come to rest within {EPOCH_WITHIN_S:g} s of its stop."
                 )
+
+    def _halt(self, knob: str, moves: list[Move], *, excused: bool) -> None:
+        for move in moves:
+            move.excused, move.halted = excused, True
+        for move in self._unfinished:
+            if move.knob == knob:
+                move.unwanted.set()
 
     def _stop_motors(self, halted: list[Move]) -> None:
         """Only if one of these moves is under way, since a stop would halt anybody's."""
@@ -132,8 +143,3 @@ class Moves:
             except Unreachable:
                 if self._client.decision(reply).failure:
                     raise
-
-
-def _halt(moves: list[Move], *, excused: bool) -> None:
-    for move in moves:
-        move.excused, move.halted = excused, True

@@ -6,6 +6,7 @@ import { askForToken, get, now, pause, post } from "./server.js";
 
 const OWN_COMMANDS_KEPT = 16;
 const COUNT_WITHIN_S = 1;
+const WITHDRAW_AFTER_S = 30; // By then nobody expects the motor to obey.
 const RESULT_WITHIN_S = 1.5;
 const STOP_OUTLASTS_RELOAD_MS = 60000;
 
@@ -107,8 +108,10 @@ function decide(command, line, { withdrawn = false } = {}) {
   const { id, epoch, by } = command;
   let breaker;
   let mayHaveArrived = withdrawn;
+  const withdrawAt = command.stop ? Infinity : now() + WITHDRAW_AFTER_S;
   async function ask() {
     for (;;) {
+      withdrawn ||= now() > withdrawAt;
       const [status, reply] = await post("commands", withdrawn ? { id, epoch, by, withdraw: true } : command, (breaker = new AbortController()));
       if (status === 403) askForToken(reply.detail);
       if (status === 200) ownIds = [...ownIds, id].slice(-OWN_COMMANDS_KEPT);
