@@ -59,3 +59,13 @@ def test_a_spot_that_saturates_the_rough_sums_is_found_once_and_in_place(dtype, 
     frame = rng.poisson(add_spots(np.ones(SHAPE), at, photons, 1.0)).astype(dtype)
     (peaks,) = Reducer(tiled_geometry(SHAPE, 0.1, 100, 9000)).find_peaks([frame])
     assert len(peaks) == 20 and match(peaks, at)[0].max() < 0.1
+
+
+@pytest.mark.parametrize(("sigma", "photons"), [(0.8, 1e5), (1.2, 1e6), (2.0, 1e7)])
+def test_a_spot_whose_middle_is_flagged_as_saturated_is_one_peak(sigma, photons):
+    rng = np.random.default_rng(5)
+    at = scattered(rng, SHAPE, 6, apart=48)
+    counts = rng.poisson(add_spots(np.ones(SHAPE), at, photons, sigma))
+    frame = np.where(counts > 4000, 65535, counts).astype(np.uint16)
+    (peaks,) = Reducer(tiled_geometry(SHAPE, 0.1, 100, 9000)).find_peaks([frame])
+    assert len(peaks) == 6 and match(peaks, at)[0].max() < 2.5

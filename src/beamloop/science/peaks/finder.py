@@ -26,6 +26,7 @@ from beamloop.science.peaks.local_measure import Surroundings, measure_locally, 
 from beamloop.science.peaks.local_scan import Boxes, find_local_candidates, find_local_tops, new_boxes
 from beamloop.science.peaks.measure import Patch, Shape, measure, new_patch
 from beamloop.science.peaks.plan import Plan, make_plan
+from beamloop.science.peaks.saturated import join_saturated
 from beamloop.science.peaks.scan import ROW_SHIFT, Scan, find_candidates, new_scan, saturated_noise
 from beamloop.science.peaks.sieve import Sieve, units_a_photon
 from beamloop.science.photons import Array, Conversion, Converter, Raw, for_frame, frame_of
@@ -191,6 +192,7 @@ def _find(
                 found[begin:],
                 count - begin,
             )
+        join_saturated(frame, sound, n_columns, found[begin:count])
         count = begin + _set_streaks_aside(found[begin:count], number, signal)
     return len(rows), count
 
