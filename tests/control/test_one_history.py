@@ -78,6 +78,28 @@ def test_a_witness_that_holds_a_late_agents_entry_keeps_its_successors_term():
     assert chain(*entries) == [(1, 1), (1, 2), (3, 3), (3, 4), (3, 5)]
 
 
+def test_a_late_entry_does_not_replace_the_one_that_an_opening_has_applied():
+    bench = Bench()
+
+    async def story():
+        await asyncio.sleep(2)
+        reader = Witness(bench.world.host("asker"), bench.cluster.nodes("edge"))
+        for name in "agent0", "agent1", "store0":
+            bench.world.kill(name)
+        last = (await reader.gather())[0].last
+        number = last.sequence + 1
+        uncommitted = replace(last, sequence=number, writes={witness.SEQUENCE_KEY: b"%d" % number})
+        await reader.save(uncommitted)
+        for name in "agent0", "agent1", "store0":
+            bench.world.start(name)
+        await asyncio.sleep(5)
+        await reader.save(replace(uncommitted, term=last.term + 1, first=number))
+        testimony, _ = await reader.gather()
+        assert testimony.after(last.sequence)[0] == uncommitted and not testimony.set_apart
+
+    bench.run(story)
+
+
 def test_a_witness_that_two_stores_have_written_follows_the_later_one():
     entries = (1, 1, 1), (1, 1, 2), (1, 1, 3), (1, 1, 4), (10_001, 2, 2)
     assert chain(*entries) == [(1, 1), (10_001, 2)]

@@ -27,6 +27,7 @@ from beamloop.control import lease
 from beamloop.control.agent.other_pasts import archives_of, caught_up_with_archive, highest_possible_run
 from beamloop.control.agent.state import HEAD_KEY, Head
 from beamloop.control.agent.testimony import (
+    APPLIED_KEY,
     FOLLOWS_KEY,
     OPENED_KEY,
     RUN_FLOOR_KEY,
@@ -164,6 +165,8 @@ class Restorer:
         if floor or leapt:  # A ledger may publish under it before any agent has written.
             follows = max(int(held.get(FOLLOWS_KEY, 0)), last.opened if last else 0)
             noted = floors | {FOLLOWS_KEY: b"%d" % follows}
+            if lacking:
+                noted[APPLIED_KEY] = msgspec.json.encode(lacking[-1].place)
             await self._witness.save(Entry(floor, 0, 0, noted, int(held.get(OPENED_KEY, 0)), now * leapt))
         opening = {**lease.ending_all(held, floor), **map_writes([], mark), **floors}
         if await self._store.commit(

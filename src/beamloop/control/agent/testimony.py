@@ -26,6 +26,7 @@ from beamloop.model.epochs import Watermark
 SEQUENCE_KEY = "agent/sequence"  # Of the newest entry that the store holds.
 OPENED_KEY = "agent/opened"  # `Entry.opened`, for the terms of this opening.
 FOLLOWS_KEY = "agent/follows"  # The newest earlier opening that this one knew of.
+APPLIED_KEY = "agent/applied"  # The `place` of the last entry that an opening has written to the store.
 RUN_FLOOR_KEY = "agent/run-floor"  # New runs lie above it.
 MEMBERS_KEY = "members"
 
@@ -65,6 +66,7 @@ class Testimony:
         self._set_apart: int | None = None
         self._entries: dict[tuple[int, int, int], Entry] = {}
         self._follows: dict[int, int] = {}  # By opening.
+        self._applied: set[tuple[int, int, int]] = set()
         self._marks: dict[tuple[int, int, int], Watermark | None] = {}  # By the entry that they follow.
 
     @property
@@ -116,6 +118,9 @@ class Testimony:
             self._set_apart = None
         if follows := entry.writes.get(FOLLOWS_KEY):
             self._follows[entry.opened] = max(int(follows), self._follows.get(entry.opened, 0))
+            self._set_apart = None
+        if applied := entry.writes.get(APPLIED_KEY):
+            self._applied.add(msgspec.json.decode(applied, type=tuple[int, int, int]))
             self._set_apart = None
         if members := entry.writes.get(MEMBERS_KEY):
             self.members = self.members.merged(msgspec.json.decode(members, type=MemberList).entries)
@@ -179,6 +184,13 @@ class Testimony:
         set_apart = sum(entry.opened in passed_over for entry in self._entries.values())
         for term in self._terms(entry for entry in self._entries.values() if entry.opened not in passed_over):
             first = term[0].first
+            if (
+                first in chain
+                and chain[first].place in self._applied
+                and chain[first].opened == term[0].opened
+            ):
+                set_apart += len(term) - 1
+                continue  # It would replace an entry that the next opening has built on.
             if first < last and _same_opening(chain[last], term[0]):
                 continue  # It would undo more than one entry, so it was begun on a store that had lost some.
             # Only a committed entry is followed by a note. Without one, the last may never have been.
