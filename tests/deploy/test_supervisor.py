@@ -94,6 +94,24 @@ def test_a_port_in_use_stops_the_start_with_its_name(cluster_file):
         asyncio.run(story())
 
 
+@pytest.mark.system
+def test_a_node_whose_disk_is_gone_is_waited_for_while_the_others_run(cluster_file, caplog):
+    async def story():
+        async with Supervisor(cluster_file) as supervisor:
+            store, ledger = map(supervisor.cluster.named, ("store0", "ledger0"))
+            (folder := supervisor.cluster.experiment_folder / "ledger0").symlink_to("unmounted/ledger0")
+            supervisor.start_all([store, ledger])
+            starting = asyncio.create_task(supervisor.wait_ready(outlast_disks=True))
+            async with asyncio.timeout(120):
+                while len(supervisor.crashes) < 2 or not await supervisor.health(store):
+                    await asyncio.sleep(0.1)
+            assert not starting.done() and f"Cannot use the folder {folder}" in caplog.text
+            starting.cancel()
+
+    read_cluster(cluster_file).experiment_folder.mkdir(exist_ok=True)
+    asyncio.run(story())
+
+
 SUPERVISING = """
 import asyncio, pathlib, sys
 from beamloop.deploy.process import run_process

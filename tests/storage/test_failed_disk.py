@@ -1,9 +1,12 @@
 """A disk that fails every write, while its files can still be read from memory."""
 
 import asyncio
+from contextlib import closing
 
 import pytest
 
+from beamloop.net.calls import Caller
+from beamloop.storage.copies import ask_holdings
 from beamloop.storage.segment import SEGMENT_SUFFIX
 from tests.storage.site import Site
 
@@ -20,6 +23,26 @@ def test_the_batches_of_a_failed_disk_get_two_copies_elsewhere():
 
     site.world.run(story())
     assert site.fewest_copies(site.edges[1:]) == 2
+
+
+def test_a_failed_archive_disk_is_no_copy_for_trimming():
+    site = Site(edges=2, archives=2)
+
+    async def archived():
+        with closing(Caller(site.world.host("asker"), site.edges[0].address)) as caller:
+            return (await ask_holdings(caller, site.edges[0], 1.0)).archived
+
+    async def story():
+        await site.start()
+        await site.beam(2)
+        await asyncio.sleep(3)
+        assert await archived()
+        site.world.disks["archive0"].failing = True
+        await site.beam(1)
+        await asyncio.sleep(20)
+        assert not await archived()
+
+    site.world.run(story())
 
 
 def test_the_archive_still_gets_what_lies_only_on_failed_disks():

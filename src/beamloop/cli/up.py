@@ -68,7 +68,9 @@ def up(
                 arguments = [*gateway.split(), str(supervisor.cluster_file)]
                 supervisor.start(GATEWAY, [sys.executable, "-m", "beamloop", "gateway", *arguments])
             # Other machines may come up much later, and these nodes wait for them.
-            await supervisor.wait_ready(timeout_s=float("inf"), progress=say_waiting, with_results=False)
+            await supervisor.wait_ready(
+                timeout_s=float("inf"), progress=say_waiting, with_results=False, outlast_disks=True
+            )
             print("Ready. Ctrl-C stops every node.", flush=True)
             await keep_saying_store_alarms()
 

@@ -27,6 +27,7 @@ from beamloop.net.stamps import DRAWN_SUFFIX, FOUNDED_SUFFIX, STAMP_SUFFIX
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
+UNUSABLE_FOLDER = "Cannot use the folder"
 SUPERVISOR_VARIABLE = "BEAMLOOP_SUPERVISOR"
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG = 1
@@ -141,5 +142,5 @@ def _claim(folder: Path) -> None:
         raise InputError(f"Another process is using {folder}. This node is running already.") from None
     except OSError as error:
         raise InputError(
-            f"Cannot use {folder}: {error.strerror}. Check `data` in the cluster file."
+            f"{UNUSABLE_FOLDER} {folder}: {error.strerror}. Check its disk, and `data` in the cluster file."
         ) from None

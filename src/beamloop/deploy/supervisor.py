@@ -16,7 +16,7 @@ from beamloop.config.cluster import Node
 from beamloop.config.file import read_cluster
 from beamloop.deploy import finishing
 from beamloop.deploy.logs import last_words_in, logs_of, rotate
-from beamloop.deploy.process import SUPERVISOR_VARIABLE, postpone_forced_exit
+from beamloop.deploy.process import SUPERVISOR_VARIABLE, UNUSABLE_FOLDER, postpone_forced_exit
 from beamloop.errors import BeamloopError
 from beamloop.net.access import host_in
 from beamloop.net.calls import Caller
@@ -44,6 +44,7 @@ class Supervisor:
             tuple[str, str]
         ] = []  # The newest ends that nobody asked for: name and last words.
         self._gave_up = ""  # Why the latest process that was not killed ended.
+        self._without_disk: dict[str, str] = {}  # Why, for each that could not use its folder.
         self._commands: dict[str, Sequence[str]] = {}
         self._keepers: dict[str, asyncio.Task[None]] = {}
         self._host = host_in(self.cluster, "supervisor")
@@ -124,22 +125,26 @@ class Supervisor:
         progress: Callable[[list[str]], None] = lambda _: None,
         *,
         with_results: bool = True,
+        outlast_disks: bool = False,
     ) -> None:
         """Wait for the nodes started here that have a port. If any gives up meanwhile, raise with its reason.
 
         An API node has no results until the detector is first armed. Without `with_results`, it only has to answer,
         and nodes that can learn their experiment only from machines that are not up yet are not waited for.
+        With `outlast_disks`, a node that cannot use its folder is named and waited for, while the others run.
         """
         nodes = self.members.known.applied_to(self.cluster).node
         waiting = [node for node in nodes if node.name in self.processes and node.address]
         deadline, self._gave_up = time.monotonic() + timeout_s, ""
+        self._without_disk.clear()
         explain_at = time.monotonic() + _EXPLAIN_EVERY_S
         while waiting:
             progress([node.name for node in waiting])
             await asyncio.sleep(0.1)
             answers = dict(zip(waiting, await asyncio.gather(*map(self.health, waiting)), strict=True))
-            if self._gave_up:
-                raise BeamloopError(self._gave_up)
+            for reason in filter(None, [self._gave_up, *self._without_disk.values()]):
+                if reason == self._gave_up or not outlast_disks:
+                    raise BeamloopError(reason)
             joining_s = {node: it.gauges.get(JOINING_GAUGE, 0.0) for node, it in answers.items() if it}
             waiting = [
                 node
@@ -187,7 +192,12 @@ class Supervisor:
             last_words = last_words_in(self.log_of(name)) if code > 0 else f"it ended with status {code}."
             # One that was added by mistake must not keep the others from starting, since they are needed to retire it.
             if code > 0 and self.members.known.stage(name).is_read:
-                self._gave_up = f"{name} could not start: {last_words} (Its log is {self.log_of(name)}.)"
+                reason = f"{name} could not start: {last_words} (Its log is {self.log_of(name)}.)"
+                if not last_words.startswith(UNUSABLE_FOLDER):
+                    self._gave_up = reason
+                elif self._without_disk.get(name) != reason:
+                    self._without_disk[name] = reason
+                    log.warning(reason)
             self.crashes = [*self.crashes[-999:], (name, last_words)]
             pause_s = RESTART_PAUSE_S[0] if time.monotonic() > began + 30 else min(2 * pause_s, longest_s)
             log.info("%s ended, and starts again in %.1f s: %s", name, pause_s, last_words)
