@@ -29,6 +29,8 @@ SUSPECT_S = 0.15  # After this much silence, a standby looks whether the holder 
 
 # A restored store may have forgotten terms, so it starts them again this far above the highest that is known.
 _TERMS_SKIPPED = 10_000
+_ESTABLISHED_BEATS = 30
+_PATIENT_FOR_S = 60.0
 _COMMITS_TO_TAKE_OVER = 2  # At least: one takes the lease, and one confirms it.
 _COMMITS_TIMED = 3
 _NOBODY = ""
@@ -83,6 +85,11 @@ class Lease:
         self._renewed_at = host.now()
         self._commits_s = deque([0.0], maxlen=_COMMITS_TIMED)
 
+    @property
+    def established(self) -> bool:
+        """Whether its holder has kept it through the work of taking over."""
+        return self._beat >= _ESTABLISHED_BEATS
+
     def unexpired(self) -> bool:
         """Whether no standby can have acted yet. For where nothing can be fenced: a pause may follow at once.
 
@@ -129,8 +136,14 @@ class Lease:
                     await self.commit({})
 
 
-async def acquire(host: Host, store: Store, name: str, rivals: Sequence[Node] = ()) -> Lease:
-    """Wait until the lease is free, silent for `EXPIRY_S`, or held by a process that has ended."""
+async def acquire(
+    host: Host, store: Store, name: str, rivals: Sequence[Node] = (), patience_s: float = EXPIRY_S
+) -> Lease:
+    """Wait until the lease is free, silent for `EXPIRY_S`, or held by a process that has ended.
+
+    For the first minute, the silence must last for `patience_s`.
+    """
+    patient_until = host.now() + _PATIENT_FOR_S
     key, token = PREFIX + name, host.random.getrandbits(63)
     seen: bytes | None = None
     silent_s, looked = 0.0, False
@@ -142,7 +155,8 @@ async def acquire(host: Host, store: Store, name: str, rivals: Sequence[Node] = 
             silent_s = silent_s + POLL_S if entry == seen else 0.0
             looked, seen = looked and entry == seen, entry
             holder = holder_in(entry) if entry else None
-            free = holder is None or holder.node in (host.name, _NOBODY) or silent_s >= EXPIRY_S
+            expired = silent_s >= (patience_s if host.now() < patient_until else EXPIRY_S)
+            free = holder is None or holder.node in (host.name, _NOBODY) or expired
             if holder and not free and silent_s >= SUSPECT_S and not looked:
                 looked = True
                 rival = next((it for it in rivals if it.name == holder.node), None)
@@ -167,15 +181,24 @@ async def _has_ended(host: Host, node: Node) -> bool:
 
 
 async def lead(
-    host: Host, store: Store, name: str, work: Callable[[Lease], Awaitable[None]], rivals: Sequence[Node] = ()
+    host: Host,
+    store: Store,
+    name: str,
+    work: Callable[[Lease], Awaitable[None]],
+    rivals: Sequence[Node] = (),
+    most_patience_s: float = EXPIRY_S,
 ) -> NoReturn:
     """Run `work` whenever this node holds the lease, and cancel it when the lease is lost.
 
     Each of `rivals` must listen on its address for as long as it holds the lease.
     If `work` returns or lets `Unreachable` escape, it starts again under a new term.
+
+    Taking over may itself keep a node silent for too long, and then two would depose each other for ever. So one that
+    is deposed as soon as it has taken over gives the other twice the time, up to `most_patience_s`.
     """
+    patience_s = EXPIRY_S
     while True:
-        lease = await acquire(host, store, name, rivals)
+        lease = await acquire(host, store, name, rivals, patience_s)
         log.info("active as %s, term %d", name, lease.term)
         try:
             async with asyncio.TaskGroup() as tasks:
@@ -187,4 +210,8 @@ async def lead(
             while isinstance(cause, BaseExceptionGroup):
                 cause = cause.exceptions[0]
             log.warning("standing by as %s: %s", name, cause)
+            if lease.established:
+                patience_s = EXPIRY_S
+            elif isinstance(cause, Deposed):
+                patience_s = min(2 * patience_s, most_patience_s)
         await asyncio.sleep(POLL_S)

@@ -63,6 +63,7 @@ from beamloop.storage.client import LogClient
 log = logging.getLogger(__name__)
 
 LEASE = "ledger"
+MOST_PATIENCE_S = 20.0  # With a ledger that takes over. That work grows with the number of epochs.
 FOLD_EVERY_S = 0.025
 TIMER_S = 0.002  # How early a timer may fire.
 VOUCH_EVERY_S = 1.0
@@ -218,7 +219,7 @@ class Ledger:
             while not accounts.following.caught_up():
                 await asyncio.sleep(FOLD_EVERY_S)
             self._ready = True
-            await lead(host, self._store, LEASE, self._tenure.serve, self._ledgers)
+            await lead(host, self._store, LEASE, self._tenure.serve, self._ledgers, MOST_PATIENCE_S)
 
     async def _keep_advising(self) -> None:
         accounts = self._accounts
