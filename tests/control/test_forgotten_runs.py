@@ -11,6 +11,7 @@ from beamloop.control.agent.other_pasts import highest_possible_run
 from beamloop.control.agent.witness import Witness
 from beamloop.control.agent_node import Agent
 from beamloop.control.keeping import FILE
+from beamloop.control.lease import holder_in
 from beamloop.control.store import open_store
 from tests.control.test_lost_hutch import EDGES, Site
 from tests.control.test_one_history import CENTRE, HUTCH, alarms_of, stored_map
@@ -214,5 +215,25 @@ def test_a_start_that_wrote_nothing_takes_no_run_beyond_what_a_backup_allows_for
         put_back(site, backup), site.up(*HUTCH)
         await asyncio.sleep(10)
         assert site.run_given > used > 10_000
+
+    site.world.run(story())
+
+
+def test_a_backup_uses_no_term_again_so_the_versions_of_results_go_on_rising():
+    site = Site()
+
+    async def term_after_a_start_from(backup):
+        put_back(site, backup), site.up(*HUTCH)
+        await asyncio.sleep(20)
+        return holder_in(await open_store(site.world.host("reader"), site.cluster).get("lease/agent")).term
+
+    async def story():
+        await site.take_a_run()
+        backup = backup_of(site)
+        for name in CENTRE:
+            site.world.kill(name)
+        await term_after_a_start_from(backup)
+        forgotten = await term_after_a_start_from(backup_of(site))
+        assert await term_after_a_start_from(backup) > forgotten
 
     site.world.run(story())
