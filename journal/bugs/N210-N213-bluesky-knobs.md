@@ -14,3 +14,7 @@
 **Cost.** Reading a position waits up to 30 s for an API, and for the lag after a stop. A plan that gives a knob a second target without waiting no longer visits the first.
 
 **What is left.** A device cannot tell that its plan was aborted. So a cleanup that moves only other knobs waits for the move under way.
+
+**Failed first.** A model that reviewed this found two faults, which the same file now tests. While the ledger was paused, the check believed the same old result as the
+position, and the client's own earlier move carried the epoch over (N303). Such a move now names that result's epoch. And an absolute move soon after a look at the position
+was refused for one's own move in between (N300). A look no longer counts if the knob was moving, or the client has sent a command since.

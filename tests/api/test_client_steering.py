@@ -533,16 +533,16 @@ def test_a_plan_that_is_stopped_halts_a_move_whose_answer_hangs(hutch, ana, monk
 
 @pytest.mark.parametrize("hangs", ["/decisions", "/commands", "/trials"])
 def test_what_lay_in_a_paused_api_is_not_done_after_anybody_s_stop(hutch, ana, run, monkeypatch, hangs):
-    request, paused = Transport.request, [True]
+    exchange, paused = Transport._exchange, [True]
 
-    def wakes_after_a_stop(self, path, body=None, **options):
+    def wakes_after_a_stop(self, url, path, body):
         if path.endswith(hangs) and paused and paused.pop():
             wait_until(lambda: "Nothing is moving" in run("steer", "--stop")[1])
             time.sleep(1.1)
-        return request(self, path, body, **options)
+        return exchange(self, url, path, body)
 
     ana.current()
-    monkeypatch.setattr(Transport, "request", wakes_after_a_stop)
+    monkeypatch.setattr(Transport, "_exchange", wakes_after_a_stop)
     if hangs == "/trials":
         with pytest.raises(InputError, match="stopped before it began"):
             ana.try_setting(jet_um=5)
@@ -565,8 +565,8 @@ def test_a_plan_that_is_stopped_as_its_move_is_handed_to_the_client_moves_nothin
     knob, prepare, withdraw = Verdicts(ana).knobs["jet_um"], ana.prepare_move, ana.withdraw_undecided
     handing, withdrawn = threading.Event(), threading.Event()
 
-    def held_up(targets):
-        send = prepare(targets)
+    def held_up(*arguments):
+        send = prepare(*arguments)
         return lambda: (handing.set(), withdrawn.wait(60), send())[-1]
 
     monkeypatch.setattr(ana, "prepare_move", held_up)
@@ -593,3 +593,28 @@ def test_a_stop_that_is_not_seen_to_reach_every_motor_exits_with_3(hutch, ana, r
         hutch.stop("instrument")
     code, text = run("steer", "--stop")
     assert (code, "may still be moving" in text) == (3, True)
+
+
+@pytest.mark.parametrize("sender", ["terminal", "knob"])
+@pytest.mark.parametrize("stopped_meanwhile", [False, True])
+def test_a_stop_holds_against_a_move_whose_first_question_hung(
+    hutch, ana, run, monkeypatch, sender, stopped_meanwhile
+):
+    knob, exchange, paused = Verdicts(ana).knobs["jet_um"], Transport._exchange, [True]
+
+    def stop():
+        with beamloop.connect(hutch.urls) as ben:
+            wait_until(lambda: "Nothing is moving" in (ben.steer(stop=True).reason or ""))
+
+    def hangs_once(*arguments):
+        if paused and paused.pop():
+            if stopped_meanwhile:
+                stop()
+            time.sleep(1.1)
+        return exchange(*arguments)
+
+    stop()
+    time.sleep(0.2)
+    monkeypatch.setattr(Transport, "_exchange", hangs_once)
+    failed = run("steer", "jet_um=5")[0] if sender == "terminal" else knob.set(5).exception(60)
+    assert bool(failed) == stopped_meanwhile

@@ -30,7 +30,7 @@ class SlowClient:
     def withdraw_undecided(self):
         """Its commands are decided at once."""
 
-    def prepare_move(self, targets):
+    def prepare_move(self, targets, epoch):
         return lambda: self.steer(targets)
 
     def steer(self, targets=None, stop=False, timeout_s=10):

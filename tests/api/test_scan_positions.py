@@ -51,7 +51,7 @@ def test_no_position_is_taken_from_memory_while_the_api_is_away(hutch, verdicts)
 def test_a_relative_move_from_an_outdated_position_fails(hutch, verdicts, monkeypatch):
     jet, current = verdicts.knobs["jet_um"], verdicts.client.current
     monkeypatch.setattr(verdicts.client, "current", lambda: move_elsewhere(hutch, jet_um=150) or current())
-    assert "has been moved since" in str(jet.set(jet.position + 1).exception(60))
+    assert "has changed since" in str(jet.set(jet.position + 1).exception(60))
     assert hutch.instrument.orders == [{"jet_um": 150}]
 
 
@@ -134,3 +134,32 @@ def test_a_move_that_another_knobs_stop_has_dropped_is_a_success_only_in_a_pause
         dilution.stop()
     assert (dropped.exception(60) is None) == pausing
     assert hutch.instrument.orders == [{"jet_um": 100}, None]
+
+
+def test_a_relative_move_does_not_start_from_before_the_clients_own_move(hutch, verdicts):
+    client, jet = verdicts.client, verdicts.knobs["jet_um"]
+    client.current()
+    hutch.publishing = False
+    client.wait_for_move(client.steer(jet_um=30))
+    status = jet.set(jet.position + 1)
+    wait_until(lambda: status.done or len(hutch.instrument.orders) > 1)
+    hutch.publishing = True
+    assert status.exception(60) and hutch.instrument.orders == [{"jet_um": 30}]
+
+
+@pytest.mark.parametrize("by_the_plan", [False, True])
+def test_a_look_at_the_position_does_not_hold_against_ones_own_moves(
+    hutch, verdicts, monkeypatch, by_the_plan
+):
+    monkeypatch.setattr("beamloop.adapters.scans.devices.RELATIVE_WITHIN_S", 60)
+    client, jet = verdicts.client, verdicts.knobs["jet_um"]
+    if by_the_plan:
+        hutch.publishing, status = False, jet.set(30)
+        wait_until(lambda: hutch.instrument.orders)
+    start, hutch.publishing = jet.position, True
+    if by_the_plan:
+        assert status.exception(60) is None
+    else:
+        client.steer(jet_um=30)
+        next(client.follow())
+    assert jet.set(start).exception(60) is None

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from beamloop.api.agent_record import count_decisions
+from beamloop.api.agent_record import read_head
 from beamloop.config.instrument import KnobConfig
 from beamloop.control.agent.devices import Devices
 from tests.control.bench import Bench
@@ -136,13 +136,13 @@ def test_a_move_that_lay_in_a_paused_api_is_not_made_after_a_stop(counted):
 
     async def story():
         await asyncio.sleep(1)
-        decisions = await count_decisions(bench.store) if counted else None
+        decisions = (await read_head(bench.store)).decisions if counted else None
         delayed = bench.command(set={"jet_um": 5.0}, decisions=decisions)
         await bench.send(stop=True)
         bench.world.kill(await bench.active_agent())
         await asyncio.sleep(10)
         assert (await bench.steering.submit(delayed, "tester")).status == "rejected"
-        await bench.change(set={"jet_um": 6.0}, decisions=await count_decisions(bench.store))
+        await bench.change(set={"jet_um": 6.0}, decisions=(await read_head(bench.store)).decisions)
 
     bench.run(story)
 

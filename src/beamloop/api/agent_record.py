@@ -13,8 +13,8 @@ from beamloop.model.epochs import Epoch
 EPOCHS_A_READ = 16
 
 
-async def count_decisions(store: Store) -> int:
-    return msgspec.json.decode(await store.get(HEAD_KEY) or b"{}", type=Head).decisions
+async def read_head(store: Store) -> Head:
+    return msgspec.json.decode(await store.get(HEAD_KEY) or b"{}", type=Head)
 
 
 class AgentRecord:

@@ -162,9 +162,9 @@ class Client:
         }
         return self._sender.prepare(fields, epoch, id)(timeout_s)
 
-    def prepare_move(self, targets: Mapping[str, float | str]) -> Callable[[], Reply]:
+    def prepare_move(self, targets: Mapping[str, float | str], epoch: int | None) -> Callable[[], Reply]:
         """Returns at once. Calling the result is like `steer`, but the move counts as undecided from now on."""
-        send = self._sender.prepare({"set": dict(targets), "by": self._name}, None, None)
+        send = self._sender.prepare({"set": dict(targets), "by": self._name}, epoch, None)
         return partial(send, DECIDED_WITHIN_S)
 
     def withdraw_undecided(self) -> bool:

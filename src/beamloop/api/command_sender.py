@@ -31,7 +31,6 @@ from beamloop.model.trials import TrialRequest
 R = TypeVar("R", Command, TrialRequest)
 
 RETRY_PAUSE_S = 0.05
-COUNT_WITHIN_S = 1.0
 NO_EPOCH = -1  # A command against it is rejected, with the number of the current one.
 
 
@@ -99,11 +98,13 @@ class CommandSender:
         return epoch
 
     def count_decisions(self) -> int:
-        """A slow answer may include a stop from after the question. A sender that has seen nothing takes any."""
-        asked_s, known = time.monotonic(), self._decisions
-        with suppress(Unreachable):
-            self._decisions = decoded(self._transport.request("/api/v1/decisions"), Decisions).count
-        return known if self._shown and time.monotonic() > asked_s + COUNT_WITHIN_S else self._decisions
+        """If this or the questions just before it were held up, the count may include a stop from meanwhile."""
+        try:
+            answer = decoded(self._transport.request("/api/v1/decisions"), Decisions)
+        except Unreachable:
+            return self._decisions
+        self._decisions, held_up_s = answer.count, self._transport.take_hold_up_s()
+        return 0 if held_up_s and answer.stop_age_s < held_up_s else answer.count
 
     def prepare(self, fields: dict[str, Any], epoch: int | None, id: str | None) -> Callable[[float], Reply]:
         """`fields` is what the command is to do, and who sends it. The result sends it, within so many seconds."""

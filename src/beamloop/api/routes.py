@@ -9,7 +9,7 @@ from typing import Annotated, Literal
 import msgspec
 from fastapi import HTTPException, Path, Query, Request, Response
 
-from beamloop.api.agent_record import count_decisions
+from beamloop.api.agent_record import read_head
 from beamloop.api.documents import MAX_OWN_COMMANDS, Decisions, NodeReport, Sequel
 from beamloop.api.guard import decoded_body
 from beamloop.api.schema import Routes, as_json
@@ -159,7 +159,8 @@ def add_command_routes(routes: Routes, services: Services) -> None:
     async def decisions() -> Response:
         """How many commands have been decided. A move or trial that names this count is rejected after a later stop."""
         async with _prompt_store():
-            return as_json(Decisions(await count_decisions(services.store)))
+            head = await read_head(services.store)
+        return as_json(Decisions(head.decisions, services.host.unix_time() - head.last_stop.unix_s))
 
     @routes.get("/commands/{id:path}", Decision)
     async def command(id: str) -> Response:

@@ -3,6 +3,7 @@
 It is built on `http.client`, which a short command imports in a fraction of the time of any other client.
 """
 
+import math
 import os
 import queue
 import ssl
@@ -26,6 +27,9 @@ T = TypeVar("T")
 
 ANSWER_WITHIN_S = 5.0
 STREAM_SILENCE_S = 0.75  # Three of the server's keep-alives. After it, another address is tried.
+HOLD_UP_S = (
+    1.0  # A question that takes longer was held up. Those with a shorter gap between them count as one.
+)
 MAX_IDLE_S = 30.0  # Less than the server's limit, so that an idle connection is rarely found closed.
 
 
@@ -57,6 +61,7 @@ class Transport:
         self._process = os.getpid()
         self._lock = threading.RLock()
         self._idle: dict[str, tuple[HTTPConnection, float]] = {}
+        self._hold_up = (-math.inf, -math.inf)  # When the last began and ended.
 
     def request(self, path: str, body: bytes | None = None, *, everywhere: bool = False) -> Answer:
         """The first answer that is not "unavailable". A request may be sent more than once.
@@ -80,6 +85,11 @@ class Transport:
                 advice = "Try again, or see which node is in trouble with `beamloop status`."
             self._demote(url)
         raise Unreachable(f"No answer from beamloop ({'; '.join(failures)}). {advice}")
+
+    def take_hold_up_s(self) -> float:
+        """How long ago a hold-up began that has only just ended, or 0."""
+        (began_s, ended_s), self._hold_up = self._hold_up, (-math.inf, -math.inf)
+        return time.monotonic() - began_s if time.monotonic() < ended_s + HOLD_UP_S else 0.0
 
     def events(self, path: str) -> Iterator[dict[bytes, bytes]]:
         """The fields of each server-sent event from one address, empty for a keep-alive, until it fails."""
@@ -108,10 +118,15 @@ class Transport:
                 self._idle.popitem()[1][0].close()
 
     def _attempt(self, url: str, path: str, body: bytes | None) -> tuple[str, Answer | Exception]:
+        asked_s = time.monotonic()
         try:
             return url, self._exchange(url, path, body)
         except (OSError, HTTPException) as error:
             return url, error
+        finally:
+            if body is None and time.monotonic() > asked_s + HOLD_UP_S:
+                began_s, ended_s = self._hold_up
+                self._hold_up = began_s if asked_s < ended_s + HOLD_UP_S else asked_s, time.monotonic()
 
     def _attempts(
         self, urls: Sequence[str], path: str, body: bytes | None

@@ -9,7 +9,7 @@ from typing import Annotated, NoReturn
 from fastapi import HTTPException, Path, Request, Response
 from msgspec.structs import replace
 
-from beamloop.api.agent_record import AgentRecord, count_decisions
+from beamloop.api.agent_record import AgentRecord, read_head
 from beamloop.api.guard import decoded_body
 from beamloop.api.routes import ANOTHER_EXPERIMENT
 from beamloop.api.schema import Routes, as_json
@@ -80,7 +80,7 @@ class Trials:
 
         This process may pause, and lose its turn. So it gets no permit if a stop or another trial has come meanwhile.
         """
-        decisions = await count_decisions(self._services.store)
+        decisions = (await read_head(self._services.store)).decisions
         if request.decisions is not None:
             decisions = min(decisions, request.decisions)
         if running := await self._store.running():

@@ -10,13 +10,14 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from beamloop.adapters.scans.moves import Moves
 from beamloop.api.client import Client
 from beamloop.api.documents import Instrument
 from beamloop.api.wording import intervals, yield_is_stale
 from beamloop.errors import InputError, Refused, Unreachable
+from beamloop.model.commands import Command
 from beamloop.model.results import Interval, Result
 
 NO_EPOCH = -1
@@ -165,6 +166,14 @@ class Verdicts:
         return {f"{self.name}_{key}": value for key, value in values.items()}
 
 
+class _Look(NamedTuple):
+    """At a knob's position."""
+
+    setting: float | str | None
+    at_s: float
+    last_command: Command | None
+
+
 class Knob:
     """A motor. Its move is done once the new setting's epoch has begun, and fails if it is rejected."""
 
@@ -174,16 +183,15 @@ class Knob:
         self.name, self.limits = name, limits
         self.hints = {"fields": [name]}
         self._verdicts = verdicts
-        self._basis: float | str | None = (
-            None  # Its setting when `position` was last read, and when that was.
-        )
-        self._basis_s = -math.inf
+        self._look: _Look | None = None
 
     @property
     def position(self) -> float:
         """A move that follows at once fails if this turns out to be outdated."""
+        is_moving = self._verdicts.moves.is_moving(self.name)
         position, result = self._locate()
-        self._basis, self._basis_s = result.setting.get(self.name), time.monotonic()
+        look = _Look(result.setting.get(self.name), time.monotonic(), self._verdicts.client.last_command)
+        self._look = None if is_moving else look
         return position
 
     def check_value(self, value: float) -> None:
@@ -192,10 +200,9 @@ class Knob:
 
     def set(self, value: float) -> Status:
         moves = self._verdicts.moves
-        basis, self._basis = (
-            self._basis if time.monotonic() < self._basis_s + RELATIVE_WITHIN_S else None,
-            None,
-        )
+        look, self._look, basis = self._look, None, None
+        if look and time.monotonic() < look.at_s + RELATIVE_WITHIN_S:
+            basis = look.setting if look.last_command is self._verdicts.client.last_command else None
         return self._verdicts.begin(partial(moves.carry_out, moves.add(self.name, value, basis)))
 
     def stop(self, success: bool = True) -> None:

@@ -5,12 +5,14 @@ behind it: the next one would otherwise be sent before its own device is told to
 """
 
 import threading
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
 
 from beamloop.api.client import Client
+from beamloop.api.documents import Sequel
 from beamloop.errors import Refused, Unreachable
 from beamloop.model.commands import Reply
+from beamloop.model.results import Result
 
 EPOCH_WITHIN_S = 60.0
 OWN_STOP_WITHIN_S = 5.0  # To pause a plan, Bluesky stops all its devices, one after the other.
@@ -75,6 +77,10 @@ class Moves:
             self._halt(knob, running[first:], excused=excused)
         self._stop_motors(running[first:])
 
+    def is_moving(self, knob: str) -> bool:
+        with self._changing:
+            return any(move.knob == knob and not move.halted for move in self._unfinished)
+
     def wait_for_stop(self) -> None:
         """Until the results show where a halted move has ended."""
         with self._changing:
@@ -112,13 +118,12 @@ class Moves:
         if move.halted:
             return
         current = client.current()
+        epoch = None if move.basis is None else self._epoch_of_basis(move, current)
         with self._changing:
             if move.halted:
                 return
-            if move.basis is not None and current.setting.get(move.knob) != move.basis:
-                raise Refused(f"{move.knob} has been moved since its position was read.")
             # Both in one step, or a stop in between would find nothing to withdraw.
-            move.issued, send = True, client.prepare_move({move.knob: move.value})
+            move.issued, send = True, client.prepare_move({move.knob: move.value}, epoch)
         try:
             reply = send()
             move.sent = reply.status != "rejected"
@@ -134,6 +139,15 @@ class Moves:
         with closing(client.follow(timeout_s=EPOCH_WITHIN_S)) as results:
             if next(results, None) is None:
                 raise Unreachable(f"{move.knob} has moved, but no epoch began within {EPOCH_WITHIN_S:g} s.")
+
+    def _epoch_of_basis(self, move: Move, current: Result) -> int:
+        """The result may be old. So only the detector advances its epoch, and not even this client's own moves."""
+        if current.kind != "steady" or current.setting.get(move.knob) != move.basis:
+            raise Refused(f"The setting has changed since the position of {move.knob} was read.")
+        with suppress(Unreachable):
+            sequel: Sequel = self._client.get(f"epochs/{current.epoch}/sequel", Sequel)
+            return sequel.epoch
+        return current.epoch
 
     def _wait_for(self, reply: Reply) -> None:
         """For as long as the cluster shows the move under way. Its time limit is the cluster's."""

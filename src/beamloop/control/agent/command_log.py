@@ -26,7 +26,10 @@ from beamloop.model.trials import trial_behind
 
 
 class CommandLog:
-    def __init__(self, cluster: Cluster, head: Head, agent: str, now: float) -> None:
+    def __init__(
+        self, cluster: Cluster, head: Head, agent: str, now: float, unix_time: Callable[[], float]
+    ) -> None:
+        self._unix_time = unix_time
         self._cluster = cluster
         self._config = cluster.instrument
         self._head = head
@@ -93,7 +96,7 @@ class CommandLog:
                     reply = replace(reply, reason=f"{reply.reason} {ENDS_A_TRIAL}")
                 decision = self._log(stored, sender, reply, "rejected", {})
                 if stored.stop:
-                    self._head.last_stop = LastStop(decision.number, current, stored.by)
+                    self._head.last_stop = LastStop(decision.number, current, stored.by, self._unix_time())
             return reply
         head, self._timed_from = self._head, now
         if cell or not (command.stop or command.confirm):  # A stop may come when the sample is in already.

@@ -15,11 +15,11 @@ class Dating:
     """Reads the wall clock for the epoch map. `captured` is always the counter's newest reading."""
 
     def __init__(self, unix_time: Callable[[], float], rate_hz: float) -> None:
-        self._unix_time = unix_time
+        self.unix_time = unix_time
         self._rate_hz = rate_hz
 
     def starting_at(self, frame: int, captured: int) -> FrameTimes:
-        return ((frame, round(self._unix_time() - (captured - frame) / self._rate_hz, 3)),)
+        return ((frame, round(self.unix_time() - (captured - frame) / self._rate_hz, 3)),)
 
     def taking_over(self, before: Epoch | None, frame: int, captured: int) -> FrameTimes:
         """`before` is the open epoch. It has dated the frames that are counted, and that count may be old."""
@@ -30,7 +30,7 @@ class Dating:
     def age_s(self, epoch: Epoch, frame: int) -> float:
         """How long ago the counter stood at this frame. Infinite for an epoch that was stored without clock times."""
         unix_s = unix_time_of(epoch.frame_times, frame, self._rate_hz)
-        return math.inf if unix_s is None else max(self._unix_time() - unix_s, 0.0)
+        return math.inf if unix_s is None else max(self.unix_time() - unix_s, 0.0)
 
     def after_leap(self, epoch: Epoch, captured: int) -> FrameTimes:
         """The numbers just below the counter are of frames that were taken a moment ago."""
@@ -42,7 +42,7 @@ class Dating:
         expected_s = unix_time_of(epoch.frame_times, captured, self._rate_hz)
         if expected_s is None:
             return self.starting_at(epoch.first_frame, captured)
-        if abs(self._unix_time() - expected_s) <= MAX_ERROR_S:
+        if abs(self.unix_time() - expected_s) <= MAX_ERROR_S:
             return epoch.frame_times
         frame = max(captured_before, epoch.first_frame)
         earlier = tuple(pair for pair in epoch.frame_times if pair[0] < frame)

@@ -66,7 +66,7 @@ class Sequencer:
         self.other_past = corrections.OtherPast(timeline.run_floor)
         self._cluster = cluster
         self._config = config = cluster.instrument
-        self._log = CommandLog(cluster, head, agent, now)
+        self._log = CommandLog(cluster, head, agent, now, timeline.unix_time)
         self._counted_at = self._read_at = self._steady_since = now
         # Readings asked for before this may still show the knobs as they were before the latest order, change or rest.
         self._trusted_from = now + config.readback_lag_s

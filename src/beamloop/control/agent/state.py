@@ -47,6 +47,7 @@ class LastStop(msgspec.Struct, frozen=True):
     decision: int = 0  # Its number.
     epoch: int | None = None  # The one that was current.
     by: str = ""
+    unix_s: float = 0.0
 
     def has_overtaken(self, command: Command) -> bool:
         issued_before = command.decisions is not None and command.decisions < self.decision

@@ -40,6 +40,7 @@ class Timeline:
         self.counts = Counts(config, mark.captured if mark else 0)
         self._config = config
         self._dating = dating
+        self.unix_time = dating.unix_time
         self._headers = headers
         self._beat = max(mark.beat if mark else 0, term * _BEATS_PER_TERM)
         self._unwritten: dict[int, Epoch] = {}
