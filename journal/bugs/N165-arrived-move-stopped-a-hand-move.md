@@ -10,3 +10,5 @@
   `test_a_move_that_starts_late_and_jams_is_stopped_at_its_time_limit` guards that.
 - **After a stall:** The next motion may be a person's, or the command's own, and no reading tells which. So it gets the whole time limit anew.
   `test_a_move_by_hand_is_not_stopped_for_a_command_that_has_stalled` shows it, and it ran on real processes. A move that pauses is stopped that much later.
+- **Failed first (N302):** Every rest began the limit anew, so a motor that hunts was never stopped. A model that reviewed this showed it. Now only the first rest does.
+  The test is `test_a_motor_that_hunts_for_its_target_is_stopped`.

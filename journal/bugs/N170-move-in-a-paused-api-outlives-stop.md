@@ -5,7 +5,7 @@
   10 s later, and the move was made.
 - **Cause:** That stop is rejected, so it outdates nothing, and a request did not say when it was issued.
 - **Fix:** The clients and the page read how many commands have been decided, and name that count in a move or a trial. The agent keeps the number
-  of the last rejected stop, and rejects what is older.
+  of the last stop until a move is accepted, and rejects what is older.
   If the count, or a question just before it, was held up for over 1 s, the client does not use it unless the last stop is older. Only then are clocks compared, the agent's and the API's.
 - **Failed first (N301):** Only the count itself was timed, and only by a client that had seen a result. A model that reviewed this showed that `beamloop steer` and
   Bluesky hang in an earlier question, and then moved. `test_a_stop_holds_against_a_move_whose_first_question_hung` guards that.

@@ -18,3 +18,6 @@
 **Failed first.** A model that reviewed this found two faults, which the same file now tests. While the ledger was paused, the check believed the same old result as the
 position, and the client's own earlier move carried the epoch over (N303). Such a move now names that result's epoch. And an absolute move soon after a look at the position
 was refused for one's own move in between (N300). A look no longer counts if the knob was moving, or the client has sent a command since.
+
+**Caused by the fix of N213, and open (N304).** A stop halts every motor, so a second target for a moving knob also halts a motor that the plan drives itself. The cleanup after an
+abort looks the same to a device, and a gateway cannot stop one knob. The fix stays, since an abort that stops nothing is worse. The same file has the expected failure.

@@ -179,3 +179,37 @@ def test_a_move_by_hand_is_not_stopped_for_a_command_that_has_stalled(knob):
         assert (await bench.decision(reply.id)).state == "failed"
 
     bench.run(story)
+
+
+def test_a_motor_that_hunts_for_its_target_is_stopped():
+    bench = Bench(move_timeout_s=3.0, more_knobs={"dilution": KnobConfig((0.1, 64.0), lag_s=1.0)})
+    instrument = bench.instrument
+
+    async def story():
+        instrument.stalls_at = 5.0
+        await bench.send(set={"dilution": 30.0})
+        for turn in range(6):
+            await asyncio.sleep(0.8)
+            instrument.turn("dilution", 6.0 + turn)
+        assert [targets for _, targets in instrument.actuations] == [{"dilution": 30.0}, {}]
+
+    bench.run(story)
+
+
+@pytest.mark.parametrize("epoch_ends_by", ["the stop", "a series"])
+def test_a_stop_holds_against_an_earlier_move_that_names_a_later_epoch(epoch_ends_by):
+    bench = Bench()
+
+    async def story():
+        await asyncio.sleep(1)
+        decisions = (await read_head(bench.store)).decisions
+        if epoch_ends_by == "the stop":
+            bench.instrument.turn("jet_um", 9.0)
+            await bench.until(lambda: bench.map.current.kind == "transition")
+        await bench.send(stop=True)
+        if epoch_ends_by == "a series":
+            bench.instrument.restart()
+        await asyncio.sleep(2)
+        assert "sent Stop" in (await bench.send(set={"jet_um": 5.0}, decisions=decisions)).reason
+
+    bench.run(story)

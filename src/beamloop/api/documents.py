@@ -56,7 +56,7 @@ class Decisions(msgspec.Struct, frozen=True):
     """How many commands have been decided."""
 
     count: int
-    stop_age_s: float  # Since the last stop that was rejected, by the cluster's wall clocks.
+    stop_age_s: float  # Since the last stop, by the cluster's wall clocks.
 
 
 class News(msgspec.Struct, frozen=True):

@@ -35,6 +35,7 @@ class CommandLog:
         self._head = head
         self._unwritten: list[Decision] = []
         self._timed_from = now
+        self._first_rest_at: float | None = None
         self._too_long = f"{rules.TOO_LONG}{self._config.move_timeout_s:g} s, and "
         if (move := head.move) and move.state == "accepted":
             may_be_written = bool(move.targets) and head.told_records[0] == move.reply.order
@@ -94,11 +95,9 @@ class CommandLog:
             if earlier is None and stored.id == command.id:
                 if self._head.permit.is_interrupted_by(stored):
                     reply = replace(reply, reason=f"{reply.reason} {ENDS_A_TRIAL}")
-                decision = self._log(stored, sender, reply, "rejected", {})
-                if stored.stop:
-                    self._head.last_stop = LastStop(decision.number, current, stored.by, self._unix_time())
+                self._log(stored, sender, reply, "rejected", {})
             return reply
-        head, self._timed_from = self._head, now
+        head, self._timed_from, self._first_rest_at = self._head, now, None
         if cell or not (command.stop or command.confirm):  # A stop may come when the sample is in already.
             head.cell_asked = cell
         if head.move:
@@ -134,9 +133,10 @@ class CommandLog:
             return Order(move.reply.order, move.command.id, targets, self._head.move_stamp)
         return None
 
-    def on_settled(self, now: float) -> None:
-        """The next motion may be the command's or a person's, so it gets the whole time limit."""
-        self._timed_from = now
+    def on_settled(self, since: float, now: float) -> None:
+        """The motion after a command's first rest may be a person's, so it gets the whole time limit."""
+        if self._first_rest_at in (None, since):
+            self._first_rest_at, self._timed_from = since, now
 
     def is_current(self, order: Order) -> bool:
         return self._head.move is not None and self._head.move.reply.order == order.order
@@ -186,6 +186,10 @@ class CommandLog:
         reindexed: dict[int, int] | None = None,
     ) -> Decision:
         self._head.decisions += 1
+        if command.stop:
+            self._head.last_stop = LastStop(self._head.decisions, command.by, self._unix_time())
+        elif targets and not command.confirm:
+            self._head.last_stop = LastStop()
         if not (is_beginning(command) and self._head.last_stop.has_overtaken(command)):
             self._head.permit = self._head.permit.after(command, self._head.decisions)
         sender = sender[: rules.MAX_TEXT_CHARS]

@@ -183,7 +183,7 @@ class Sequencer:
         self._rests.see(reading, lags_end, move.targets if move else {}, span.received, trusted=trusted)
         rest = self._rests.current
         if move and rest and self._rests.settled(rest, move.targets, span):
-            self._log.on_settled(span.received)
+            self._log.on_settled(rest.since, span.received)
             if not differing(self._config, move.targets, reading.values):
                 self._settled_order = self.head.order
         self._cross(span)

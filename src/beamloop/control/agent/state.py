@@ -42,16 +42,14 @@ class Order(NamedTuple):
 
 
 class LastStop(msgspec.Struct, frozen=True):
-    """One that is rejected ends no epoch, but a move that was on its way must not be made after it."""
+    """Unless a move has been accepted since. One that was on its way must not be made after it, accepted or not."""
 
     decision: int = 0  # Its number.
-    epoch: int | None = None  # The one that was current.
     by: str = ""
     unix_s: float = 0.0
 
     def has_overtaken(self, command: Command) -> bool:
-        issued_before = command.decisions is not None and command.decisions < self.decision
-        return issued_before and command.epoch == self.epoch
+        return command.decisions is not None and command.decisions < self.decision
 
 
 class Head(msgspec.Struct):
