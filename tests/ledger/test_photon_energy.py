@@ -19,11 +19,19 @@ from tests.control.test_headers import GEOMETRY, checked
 
 OPENED = Epoch(0, "steady", 1, 0, 9, {}, cell=NO_CELL)
 TEXTS = {INHERITED: GEOMETRY.text(), "corrected": dataclasses.replace(GEOMETRY, photon_ev=12800.0).text()}
+TEXTS["rounded"] = dataclasses.replace(GEOMETRY, photon_ev=9500.4).text()
 
 
 @pytest.mark.parametrize(
     ("own_ev", "corrected", "used_ev"),
-    [(9000, "", 9000), (0, "", 9500), (9000, "since", 12800), (9000, "before it opened", 12800)],
+    [
+        (9000, "", 9000),
+        (0, "", 9500),
+        (9000, "since", 12800),
+        (9510, "before it opened", 12800),
+        (10300, "before it opened", 10300),
+        (10300, "rounded", 10300),
+    ],
 )
 def test_a_frames_own_counts_unless_it_is_impossible_or_corrected(own_ev, corrected, used_ev):
     rows, peaks, epoch = np.zeros(1, ROW), np.ones(1, PEAK), OPENED
@@ -32,7 +40,9 @@ def test_a_frames_own_counts_unless_it_is_impossible_or_corrected(own_ev, correc
         epoch = replace(epoch, indexing=Indexing(geometry="corrected"))
     elif corrected:
         epoch = replace(
-            epoch, indexing=Indexing(1, geometry="corrected"), superseded=((Indexing(), NO_CELL),)
+            epoch,
+            indexing=Indexing(1, geometry="rounded" if corrected == "rounded" else "corrected"),
+            superseded=((Indexing(), NO_CELL),),
         )
     reader = reader_for(cluster := make_cluster([]))
     reader.geometries = TEXTS

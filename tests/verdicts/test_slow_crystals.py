@@ -46,3 +46,18 @@ def called_moves(crystals, rate_hz, seed):
 def test_moves_without_effect_are_seldom_called(crystals, rate_hz, monkeypatch):
     monkeypatch.setattr(books, "GRID", Grid.at(rate_hz))
     assert sum(called_moves(crystals, rate_hz, seed) for seed in range(3)) <= 0.05 * 3 * MOVES
+
+
+@pytest.mark.parametrize(("rate_hz", "indexing"), [(120, 1.0), (1000, 0.95), (10_000, 1.0)])
+def test_one_collapse_of_indexing_is_a_step_and_its_cure_is_called(rate_hz, indexing, monkeypatch):
+    monkeypatch.setattr(books, "GRID", Grid.at(rate_hz))
+    review, random = Review(books.GRID), np.random.default_rng(0)
+
+    def go_on(hand, seconds, share):
+        hits = hand.capture(random.random(round(seconds * rate_hz)) < 0.2)
+        hand.answer(hits, random.random(len(hits)) < share)
+        return hand.report()
+
+    go_on(hand := books.Hand(review), 12.02, indexing)
+    assert go_on(hand, 15, 0.0).jet_steps[0].factor.high < 0.5
+    assert go_on(books.Hand(review, 1, 10**6), 2, indexing).verdict.yield_ == "better"

@@ -11,6 +11,7 @@ from beamloop.api.documents import HitPicture
 from beamloop.model.insights import LatestHit
 from beamloop.model.records import Records, Table
 from beamloop.science.cell import parse_cell
+from beamloop.science.energies import own_energies
 from beamloop.science.geometry import Geometry
 from beamloop.science.indexing import predict_spots
 from beamloop.science.pixels import MASKED, decompress
@@ -71,7 +72,7 @@ class Assembler:
 
     def picture(self, hit: LatestHit, records: Records) -> HitPicture:
         """`records` holds that one frame, with its pixels."""
-        photon_ev = math.nan if hit.energy_corrected else float(records.rows["photon_ev"][0])
+        photon_ev = float(own_energies(records.rows["photon_ev"], hit.overruled_ev)[0])
         geometry = self._geometry.supplied(hit.distance_mm, None if math.isnan(photon_ev) else photon_ev)
         predicted = [
             place

@@ -169,7 +169,7 @@ class Desk:
             crystals["basis"].tolist(),
             crystals["resolution_a"].tolist(),
             self._tally.reader.geometry_text(epoch),
-            self._tally.reader.is_energy_corrected(epoch),
+            self._tally.reader.overruled_ev(epoch),
         )
         return LatestHitAnswer(hit)
 

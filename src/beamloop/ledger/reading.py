@@ -19,8 +19,8 @@ from beamloop.model.indexing import Indexing
 from beamloop.model.records import Records, RowFlag, Table
 from beamloop.model.results import UnitCell
 from beamloop.science.cell import parse_cell, read_cell
+from beamloop.science.energies import NONE_OVERRULED, Overruled, overruled_by, own_energies
 from beamloop.science.geometry import Geometry, geometry_for, stored_geometry
-from beamloop.science.geometry.layout import possible_energies
 from beamloop.science.screening import Finding, Screener
 
 VERSION = 4  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
@@ -79,18 +79,15 @@ class Reader:
     def min_peaks_of(self, epoch: Epoch) -> int:
         return epoch.setup.min_peaks if epoch.setup else int(epoch.setting.get("min_peaks", self._min_peaks))
 
-    def is_energy_corrected(self, epoch: Epoch) -> bool:
-        """Whether it is indexed with another photon energy than the edge nodes had loaded."""
+    def overruled_ev(self, epoch: Epoch) -> Overruled:
         if not epoch.indexing.geometry:
-            return False
+            return NONE_OVERRULED
         loaded = msgspec.structs.replace(epoch, indexing=Indexing())
-        return self.geometry_of(epoch).photon_ev != self.geometry_of(loaded).photon_ev
+        return overruled_by(*map(self.geometry_of, (loaded, epoch.at_version(0), epoch)))
 
     def energies(self, rows: Table, epoch: Epoch) -> Floats:
-        """Each frame's own photon energy, or NaN for the geometry's. A correction of that overrules them all."""
-        if self.is_energy_corrected(epoch):
-            return np.full(len(rows), np.nan, np.float32)
-        return possible_energies(rows["photon_ev"])
+        """Each frame's own photon energy, or NaN for the geometry's."""
+        return own_energies(rows["photon_ev"], self.overruled_ev(epoch))
 
     def vectors(self, records: Records, epoch: Epoch) -> npt.NDArray[np.float32]:
         """(n, 3) scattering vectors of the peaks, in 1/angstrom."""

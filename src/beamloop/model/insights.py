@@ -59,4 +59,4 @@ class LatestHit(Snapshot, frozen=True):
     bases: list[list[list[float]]]  # For each crystal: its conventional vectors as rows, in angstrom.
     resolutions_a: list[float]
     geometry: str = ""  # The text of the epoch's geometry. Empty: the one that the cluster file names.
-    energy_corrected: bool = False  # The geometry's photon energy overrules the frame's own.
+    overruled_ev: tuple[float, float] = (0.0, 0.0)  # A frame's own energy in this range gives way.

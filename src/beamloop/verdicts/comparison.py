@@ -172,6 +172,8 @@ def _gap_errors(pair: Pair) -> dict[str, Errors]:
 def _step_errors(chance: float, unwatched_s: float, lessons: Lessons) -> Errors:
     """`chance` is that of a step of any size. A jet that flips between two levels also makes the same ones again."""
     sizes = np.array([size for size in lessons.step_sizes if size])
+    alike = abs(abs(sizes) - abs(sizes)[:, None]) < 3 * math.sqrt(2 * SAME_STEP_VARIANCE)
+    sizes = sizes[alike.sum(axis=1) > 1]  # One step is no habit.
     blind_s = unwatched_s + 2 * SHORTEST_PART_S  # No step is found that lies right beside a move.
     count = lessons.steps * len(sizes) / max(len(lessons.step_sizes), 1)
     again = -math.expm1(-blind_s * count / (lessons.watched_s + SAME_STEP_PRIOR_S))

@@ -31,6 +31,7 @@ RESOLUTION_WANDER = 0.15  # Resolution wanders on the same grid as the indexing 
 LEAST_SPREAD = 0.005  # Of the crystals' resolutions, relative to their mean.
 # Neighbouring hits that agree less often than this may only follow the indexing rate, which the filters see.
 LEAST_AGREEMENT = 0.4
+BLOCK_SLICES = 400
 FORGETTING_HITS = (
     200  # The first seconds of an epoch may hold one crystal, and must not undo what earlier ones showed.
 )
@@ -57,17 +58,53 @@ ErrorsOf = Callable[[Floats], Errors]
 def agreement_of(tallies: Table, earlier: float) -> float:
     """The chance that two hits close together show the same crystal, by how seldom their outcomes differ.
 
-    A crystal that crosses the beam slowly need not give a run of hits, but it gives a run of outcomes.
+    A crystal that crosses the beam slowly need not give a run of hits, but it gives a run of outcomes. So does a step
+    of the indexing rate, so only many runs count.
     """
     _, _, answered, indexed = _columns(tallies)
-    answered, indexed = answered[answered > 0], indexed[answered > 0]
-    rates, rate = indexed / answered, indexed.sum() / max(answered.sum(), 1)
-    within = 2 * (indexed * (1 - rates)).sum()
-    between = (rates[1:] + rates[:-1] - 2 * rates[1:] * rates[:-1]).sum()
-    by_chance = 2 * rate * (1 - rate) * answered.sum()
-    agreeing = by_chance - within - between
+    agreeing, by_chance = _agreeing(answered, indexed)
     chance = max((agreeing + hits * earlier) / (by_chance + hits) for hits in (EARLIER_HITS, FORGETTING_HITS))
     return min(float(chance), 0.999) if chance > LEAST_AGREEMENT else 0.0
+
+
+@kernel(nogil=False)
+def _agreeing(answered: Floats, indexed: Floats) -> tuple[float, float]:
+    """By how many fewer neighbouring outcomes differ than by chance, and how many would. Each block may step twice."""
+    agreeing = by_chance = 0.0
+    blocks = max(round(len(answered) / BLOCK_SLICES), 1)
+    for block in range(blocks):
+        low, high = block * len(answered) // blocks, (block + 1) * len(answered) // blocks
+        cut = _best_cut(answered, indexed, low, high)[0]
+        before, after = _best_cut(answered, indexed, low, cut), _best_cut(answered, indexed, cut, high)
+        first, second = (before[0], cut) if before[1] > after[1] else (cut, after[0])
+        # A step may lie within either slice beside a cut.
+        for start, stop in (low, first - 1), (first + 1, second - 1), (second + 1, high):
+            hits = successes = differing = 0.0
+            last = -1.0
+            for index in range(start, stop):
+                if answered[index]:
+                    rate = indexed[index] / answered[index]
+                    hits, successes = hits + answered[index], successes + indexed[index]
+                    differing += 2 * indexed[index] * (1 - rate) + (last >= 0) * (
+                        last + rate - 2 * last * rate
+                    )
+                    last = rate
+            expected = 2 * successes * (1 - successes / max(hits, 1.0))
+            agreeing, by_chance = agreeing + expected - differing, by_chance + expected
+    return agreeing, by_chance
+
+
+@kernel(nogil=False)
+def _best_cut(answered: Floats, indexed: Floats, low: int, high: int) -> tuple[int, float]:
+    """Where two rates best explain these slices, and by how much they lower the sum of squares."""
+    total, best, most, before, excess = answered[low:high].sum(), low, 0.0, 0.0, 0.0
+    rate = indexed[low:high].sum() / max(total, 1.0)
+    for index in range(low, high):
+        before, excess = before + answered[index], excess + indexed[index] - rate * answered[index]
+        gain = excess**2 * total / max(before * (total - before), 1.0)
+        if gain > most:
+            best, most = index + 1, gain
+    return best, most
 
 
 def dispersion_of(tallies: Table, agreement: float) -> float:

@@ -17,8 +17,8 @@ from beamloop.ledger.reading import distance_of, reader_for
 from beamloop.model.epochs import Epoch
 from beamloop.model.records import Table
 from beamloop.science.cell import Cell, parse_cell
+from beamloop.science.energies import overruled_by, own_energies
 from beamloop.science.geometry import Geometry
-from beamloop.science.geometry.layout import possible_energies
 from beamloop.science.photons import Array
 from beamloop.science.screening import Finding, Screener
 from beamloop.science.stream import Chunk, ChunkFormat, StreamCrystal
@@ -88,8 +88,8 @@ class Renderer:
         )
         opened = reader.geometry_from(subject.screened_with or subject.geometry)
         loaded = reader.geometry_from(subject.loaded or subject.geometry)
-        self._overruled = loaded.photon_ev != self.geometry.photon_ev
-        self._screened_overruled = loaded.photon_ev != opened.photon_ev
+        self._overruled = overruled_by(loaded, opened, self.geometry)
+        self._screened_overruled = overruled_by(loaded, opened, opened)
         if not self._complete:
             return
         self.geometry = self.geometry.supplied(distance_of(epoch))
@@ -100,17 +100,15 @@ class Renderer:
 
     def render(self, hits: Hits, first_event: int) -> Rendered:
         rows, peaks = hits.rows, hits.peaks
-        own_ev = possible_energies(rows["photon_ev"])
-        photon_ev = np.where(
-            np.isnan(own_ev) | self._overruled, np.float64(self.geometry.photon_ev or np.nan), own_ev
-        )
+        own_ev = own_energies(rows["photon_ev"], self._overruled)
+        photon_ev = np.where(np.isnan(own_ev), np.float64(self.geometry.photon_ev or np.nan), own_ev)
         stream, findings = b"", np.zeros(len(rows), np.uint8)
         if self._complete:
             screened = q = self.geometry.q(
                 peaks["fs"], peaks["ss"], None, np.repeat(photon_ev, rows["n_peaks"])
             )
             if self._subject.screened_with:
-                each_ev = None if self._screened_overruled else np.repeat(own_ev, rows["n_peaks"])
+                each_ev = own_energies(rows["photon_ev"], self._screened_overruled).repeat(rows["n_peaks"])
                 screened = self._screened.q(peaks["fs"], peaks["ss"], None, each_ev)
             findings = self._screener.screen(rows, screened, None, self._min_peaks)
             if self._subject.geometry_known:
