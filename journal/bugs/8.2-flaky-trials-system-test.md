@@ -34,4 +34,4 @@ the browser, all 15 tests passed. With three busy loops beside them, the page's 
    The test is `test_a_trial_runs_on_results_that_are_late_but_gain_frames` in `tests/api/test_trial_client.py`.
 2. The starved indexer did not answer in time, so a trial was rightly undecided after the 60 s that the page's test waits. Only more CPU time mends that.
 
-With the three loops, three of the four still fail: one in that way, and two whose trial did not begin, for a reason that was not captured. Without them, all 15 pass on two cores.
+With the three loops, two or three of the four still fail. The demo falls ever further behind, and where the page's words were captured, a trial was refused on results that were 33 s old and gained nothing. Without them, all 15 pass on two cores.

@@ -618,3 +618,30 @@ def test_a_stop_holds_against_a_move_whose_first_question_hung(
     monkeypatch.setattr(Transport, "_exchange", hangs_once)
     failed = run("steer", "jet_um=5")[0] if sender == "terminal" else knob.set(5).exception(60)
     assert bool(failed) == stopped_meanwhile
+
+
+def test_looking_at_results_does_not_send_an_old_stop_again(hutch, ana):
+    ana.current()
+    with hutch.without("api0"):
+        assert ana.steer(stop=True, timeout_s=0).status == "unknown"
+    hutch.instrument.move_s = 60
+    with beamloop.connect(hutch.ready().urls) as colleague:
+        colleague.steer(jet_um=100)
+    wait_until(lambda: hutch.instrument.targets)
+    list(ana.follow(timeout_s=1))
+    assert hutch.instrument.orders == [{"jet_um": 100}]
+
+
+def test_ones_own_stop_does_not_hold_against_the_next_move_if_decisions_cannot_be_counted(
+    hutch, ana, monkeypatch
+):
+    def uncounted(self, path, *more, **options):
+        if path.endswith("/decisions"):
+            raise Unreachable("The API is restarting.")
+        return request(self, path, *more, **options)
+
+    request = Transport.request
+    ana.steer(stop=True)
+    next(ana.follow())
+    monkeypatch.setattr(Transport, "request", uncounted)
+    assert ana.steer(jet_um=5).status == "accepted"

@@ -30,6 +30,9 @@ class SlowClient:
     def withdraw_undecided(self):
         """Its commands are decided at once."""
 
+    def withdraw_stop(self):
+        """Its stops are answered at once."""
+
     def prepare_move(self, targets, epoch):
         return lambda: self.steer(targets)
 

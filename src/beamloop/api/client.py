@@ -171,6 +171,10 @@ class Client:
         """Withdraw what other threads are still sending, and stop nothing. True if one had been accepted."""
         return any(reply.status == "accepted" for reply in self._sender.withdraw_undecided())
 
+    def withdraw_stop(self) -> None:
+        """Take back the last command, if that is a stop which got no answer."""
+        self._sender.withdraw_stop()
+
     def reindex(
         self,
         *,

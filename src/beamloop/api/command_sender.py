@@ -157,6 +157,12 @@ class CommandSender:
         if self._stop_unheard and (errand := self._errand) and errand.command.stop:
             errand.go_on(0.0)
 
+    def withdraw_stop(self) -> None:
+        """Likewise, but take it back. It is tried once."""
+        errand = self._errand
+        if self._stop_unheard and errand and errand.command.stop:
+            self._stop_unheard = self._post(_withdrawal(errand.command), 0.0).status == "unknown"
+
     @contextmanager
     def withdrawable(self, command: Command, stops: int) -> Iterator[None]:
         """For a request that makes the server send `command`. It was asked for after so many `stops`."""
@@ -181,8 +187,7 @@ class CommandSender:
         return decision
 
     def knows_last_outcome(self) -> bool:
-        """It asks, if the last command's reply was `unknown`, and goes on with a stop."""
-        self.pursue_stop()
+        """It asks, if the last command's reply was `unknown`."""
         if (errand := self._errand) and not errand.command.stop:
             return False
         if (last := self.last_command) and last.id in self._undecided:

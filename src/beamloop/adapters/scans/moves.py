@@ -136,6 +136,7 @@ class Moves:
             if not move.halted:
                 raise
         move.sent = False
+        client.withdraw_stop()  # It could only halt somebody else's move now, and the next command would wait for it.
         with closing(client.follow(timeout_s=EPOCH_WITHIN_S)) as results:
             if next(results, None) is None:
                 raise Unreachable(f"{move.knob} has moved, but no epoch began within {EPOCH_WITHIN_S:g} s.")

@@ -187,7 +187,7 @@ class CommandLog:
     ) -> Decision:
         self._head.decisions += 1
         if command.stop:
-            self._head.last_stop = LastStop(self._head.decisions, command.by, self._unix_time())
+            self._head.last_stop = LastStop(self._head.decisions, command.id, command.by, self._unix_time())
         elif targets and not command.confirm:
             self._head.last_stop = LastStop()
         if not (is_beginning(command) and self._head.last_stop.has_overtaken(command)):

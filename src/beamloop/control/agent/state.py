@@ -45,11 +45,13 @@ class LastStop(msgspec.Struct, frozen=True):
     """Unless a move has been accepted since. One that was on its way must not be made after it, accepted or not."""
 
     decision: int = 0  # Its number.
+    id: str = ""
     by: str = ""
     unix_s: float = 0.0
 
     def has_overtaken(self, command: Command) -> bool:
-        return command.decisions is not None and command.decisions < self.decision
+        is_older = command.decisions is not None and command.decisions < self.decision
+        return is_older and command.after != self.id
 
 
 class Head(msgspec.Struct):
