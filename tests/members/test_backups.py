@@ -4,8 +4,10 @@ import asyncio
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from beamloop.config.members import Member, MemberList, Stage
+from beamloop.control.members.protocol import AddNode
 from beamloop.net.calls import keep_trying
 from tests.archive.test_trimming import health_of
 from tests.members.test_changes import ChangingSite, node_of
@@ -126,3 +128,27 @@ def test_an_edge_node_that_came_after_the_backup_is_retired_and_can_be_added_aga
         return [site.active(name, "edge") for name in ("archive0", "edge0", "edge2")]
 
     assert site.world.run(story()) == [["edge0", "edge1", "edge2"]] * 3
+
+
+def test_a_new_node_may_have_the_address_of_one_that_the_hutch_has_forgotten():
+    site, edge3 = (
+        BackedUpSite(edges=2, archives=2),
+        replace(node_of("edge3"), address=node_of("edge2").address),
+    )
+
+    async def story():
+        await site.back_up()
+        await site.add("edge2")
+        await asyncio.sleep(5)
+        for name in "edge2", "archive0", "archive1":
+            site.world.kill(name)
+        await site.put_back()
+        site.world.start("edge3", partial(site._run, edge3))
+        await site.change(AddNode(edge3))
+        for node in site.archives:
+            site.world.start(node.name)
+        await asyncio.sleep(40)
+        lists = (site.world.host(name).membership.members.known for name in ("archive0", "edge0", "agent0"))
+        return [known.applied_to(site.cluster).nodes("edge") for known in lists]
+
+    assert site.world.run(story()) == [[*site.edges, edge3]] * 3

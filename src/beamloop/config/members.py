@@ -93,10 +93,20 @@ class MemberList(msgspec.Struct, frozen=True):
         return [node for node in self.ever(nodes) if self.stage(node.name) == Stage.ACTIVE]
 
     def with_all(self, cluster: Cluster) -> Cluster:
-        """With every node that was ever added or retired."""
+        """With every node that was ever added or retired.
+
+        Two pasts may have given one port to two nodes. The one in service keeps it, and the other has no real address.
+        """
         names = {node.name for node in cluster.node}
         added = (entry.node for entry in self.entries if entry.node.name not in names)
-        return replace(cluster, node=(*map(self._as_added, cluster.node), *added))
+        nodes = {node.name: node for node in (*map(self._as_added, cluster.node), *added)}
+        taken: set[str] = set()
+        for node in sorted(nodes.values(), key=lambda it: not self.stage(it.name).is_read):
+            if taken & (ports := {node.address, node.second_address} if node.address else set()):
+                nodes[node.name] = replace(node, address=f"{node.name}.invalid:1")
+            else:
+                taken |= ports
+        return replace(cluster, node=tuple(nodes.values()))
 
     def applied_to(self, cluster: Cluster) -> Cluster:
         """With only the nodes whose logs are read."""
