@@ -19,5 +19,6 @@
 position, and the client's own earlier move carried the epoch over (N303). Such a move now names that result's epoch. And an absolute move soon after a look at the position
 was refused for one's own move in between (N300). A look no longer counts if the knob was moving, or the client has sent a command since.
 
-**Caused by the fix of N213, and open (N304).** A stop halts every motor, so a second target for a moving knob also halts a motor that the plan drives itself. The cleanup after an
-abort looks the same to a device, and a gateway cannot stop one knob. The fix stays, since an abort that stops nothing is worse. The same file has the expected failure.
+**Caused by the fix of N213 (N304).** A stop halts every motor, so a second target for a moving knob also halted a motor that the plan drove itself. The cleanup after an
+abort looks the same to a device, and a gateway cannot stop one knob. So the stop is now sent only if no other knob has left its setting, and otherwise the target waits, as it used to.
+That look delays the stop by 0.3 s. A motor that the results do not show by then is still halted, and the abort of such a plan while another motor moves stops nothing until its cleanup is over.

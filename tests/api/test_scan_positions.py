@@ -165,13 +165,13 @@ def test_a_look_at_the_position_does_not_hold_against_ones_own_moves(
     assert jet.set(start).exception(60) is None
 
 
-@pytest.mark.xfail(
-    strict=True, reason="It looks like the cleanup after an abort, and a stop is for all motors."
-)
 def test_a_new_target_does_not_stop_a_motor_that_the_plan_drives_itself(hutch, verdicts):
     jet, hutch.instrument.move_s = verdicts.knobs["jet_um"], 3
     jet.set(100)
     wait_until(lambda: hutch.instrument.targets)
     hutch.instrument.targets["dilution"], hutch.instrument.move_s = 30.0, 0.02
-    jet.set(5).exception(60)
+    hutch.instrument.values["dilution"] = 3.0
+    wait_until(lambda: verdicts.client.current().readback.get("dilution") == 3)
+    assert jet.set(5).exception(60) is None
     assert hutch.instrument.values["dilution"] == 30
+    assert hutch.instrument.orders == [{"jet_um": 100}, {"jet_um": 5}]

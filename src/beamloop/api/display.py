@@ -50,7 +50,8 @@ def add_display_routes(routes: Routes, services: Services) -> None:
         """The frame rate, and the knobs with their limits."""
         knobs = {name: _finite(knob.limits) for name, knob in cluster.instrument.knobs.items()}
         manual = [name for name, knob in cluster.instrument.knobs.items() if knob.manual]
-        return as_json(Instrument(cluster.detector.rate_hz, knobs, manual))
+        tolerances = {name: knob.tolerance for name, knob in cluster.instrument.knobs.items()}
+        return as_json(Instrument(cluster.detector.rate_hz, knobs, manual, tolerances))
 
     @routes.get("/cards", list[Card])
     async def cards(since: Count = 0) -> Response:

@@ -77,8 +77,8 @@ class Verdicts:
         self.hints = {"fields": [f"{name}_{metric}", f"{name}_{metric}_verdict"]}
         # One thread, since a second move would be rejected while the first is under way.
         self._worker = ThreadPoolExecutor(1, name)
-        self.moves = Moves(client)
         knobs: Instrument = client.get("instrument", Instrument)
+        self.moves = Moves(client, knobs.tolerances)
         self.knobs = {knob: Knob(self, knob, limits) for knob, limits in knobs.knobs.items() if limits}
 
     def begin(self, work: Callable[[], None]) -> Status:

@@ -5,16 +5,19 @@ behind it: the next one would otherwise be sent before its own device is told to
 """
 
 import threading
+import time
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 
 from beamloop.api.client import Client
 from beamloop.api.documents import Sequel
+from beamloop.api.trial_course import same_position
 from beamloop.errors import Refused, Unreachable
 from beamloop.model.commands import Reply
 from beamloop.model.results import Result
 
 EPOCH_WITHIN_S = 60.0
+SHOWN_WITHIN_S = 0.3  # From the start of a motor until results show that.
 OWN_STOP_WITHIN_S = 5.0  # To pause a plan, Bluesky stops all its devices, one after the other.
 
 
@@ -37,19 +40,28 @@ class Move:
 class Moves:
     """`carry_out` runs on one thread, in the order of `add`. The other methods may be called from any."""
 
-    def __init__(self, client: Client) -> None:
-        self._client = client
+    def __init__(self, client: Client, tolerances: dict[str, float]) -> None:
+        self._client, self._tolerances = client, tolerances
         self._unfinished: list[Move] = []
         self._changing = threading.Lock()
 
     def add(self, knob: str, value: float, basis: float | str | None) -> Move:
-        """It takes the place of this knob's earlier move. The cleanup of an aborted plan comes before its stop."""
+        """It takes the place of this knob's earlier move. The cleanup of an aborted plan comes before its stop.
+
+        A stop halts every motor. So while another is moving, it waits for that move instead.
+        """
+        with self._changing:
+            is_under_way = any(
+                move.knob == knob and move.sent and not move.halted for move in self._unfinished
+            )
+        waits = is_under_way and self._another_has_moved(knob)
         with self._changing:
             earlier = [move for move in self._unfinished if move.knob == knob and not move.halted]
-            self._halt(knob, earlier, excused=True)
-        self._stop_motors(earlier)
+            halted = [move for move in earlier if not (waits and move.issued)]
+            self._halt(knob, halted, excused=True)
+        self._stop_motors(halted)
         with self._changing:
-            self._unfinished.append(move := Move(knob, value, None if earlier else basis))
+            self._unfinished.append(move := Move(knob, value, None if earlier or is_under_way else basis))
         return move
 
     def carry_out(self, move: Move) -> None:
@@ -90,6 +102,18 @@ class Moves:
                 raise Unreachable(
                     f"{move.knob} has not come to rest within {EPOCH_WITHIN_S:g} s of its stop."
                 )
+
+    def _another_has_moved(self, knob: str) -> bool:
+        """In the transition that is open. If no API can say, a stop is safer."""
+        time.sleep(SHOWN_WITHIN_S)
+        with suppress(Unreachable):
+            result: Result = self._client.get("epochs/current", Result)
+            return any(
+                not same_position(value, result.setting.get(name, value), self._tolerances[name])
+                for name, value in result.readback.items()
+                if name != knob and name in self._tolerances
+            )
+        return False
 
     def _halt(self, knob: str, moves: list[Move], *, excused: bool) -> None:
         for move in moves:
