@@ -164,6 +164,26 @@ def test_an_earlier_experiment_outlasts_the_replacement_of_all_its_edge_nodes_at
     assert (site.folder("edge3") / keeping.FILE).read_bytes().count(b"its watermark") == 1
 
 
+def test_a_hand_over_that_waits_for_a_quota_says_so_and_goes_on_once_that_is_raised(tmp_path, monkeypatch):
+    site = SecondBeamTime(tmp_path, monkeypatch, hit_bytes=4000)
+    roomy, held_bytes = site.cluster, sum(it.stat().st_size for it in site.folder("edge1").glob("*.segment"))
+    nodes = (replace(it, disk_gib=held_bytes / 2**30) if it.name == "edge1" else it for it in roomy.node)
+    site.cluster = replace(roomy, node=tuple(nodes))
+
+    async def story():
+        await site.start()
+        await begin(site.world.host("operator"), site.cluster, RetireNode("edge0"))
+        await asyncio.sleep(10)
+        assert "`disk_gib`" in site.stewards["agent0"].progress["edge0"].waits_for
+        site.cluster = roomy
+        site.world.kill("edge1")
+        site.world.start("edge1", partial(site._run, roomy.named("edge1")))
+        await site.retire("edge0")
+
+    site.world.run(story())
+    assert site.copies_of_the_first("edge1", "edge2") == 2
+
+
 def test_the_copies_go_to_two_racks(tmp_path, monkeypatch):
     site = SecondBeamTime(tmp_path, monkeypatch, edges=4, racks="AABB")
 

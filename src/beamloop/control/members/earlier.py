@@ -37,6 +37,9 @@ from beamloop.storage.service import Storage
 from beamloop.storage.upkeep import Upkeep
 
 AGAIN_AFTER_S = 2.0
+LIMITS = (
+    "A node takes up to half of its free space, and up to `disk_gib` of each experiment, which you can raise."
+)
 WATERMARK_BYTES = 4096  # Of the end of its file.
 
 
@@ -124,7 +127,9 @@ class HandOver:
                         raise Refused("The command has changed.")
                     self._progress = {entry: HandedOver(f"{len(wanted):,} batches of {name} to be copied")}
                     if not await self._spread(batches, pixels, takers, places, in_place):
-                        raise Refused(f"No two nodes in two racks have room for {name}. {reasons}".strip())
+                        raise Refused(
+                            f"No two nodes in two racks have room for {name}. {LIMITS} {reasons}".strip()
+                        )
                     wanted -= BatchSet.of(batch.header.id for batch in batches)
         if log.volumes.unreadable or log.damaged_batches:
             raise Refused(f"Some files of {name} cannot be read.")
@@ -149,7 +154,7 @@ class HandOver:
                 wanted -= copied
                 while batches := await log.read(wanted, pixels=pixels, max_bytes=CHUNK_BYTES):
                     if not await self._spread(batches, pixels, takers, {to: to}, {self._node.name: wanted}):
-                        raise Refused(f"{to} has no room.")
+                        raise Refused(f"{to} has no room. {LIMITS}")
                     copied.update(BatchSet.of(batch.header.id for batch in batches))
                     wanted -= copied
                 if wanted:
