@@ -1,6 +1,7 @@
 """One set of tests for the real host and the virtual one, so that the simulation cannot drift from reality."""
 
 import asyncio
+import gc
 import socket
 import time
 from contextlib import closing
@@ -51,6 +52,7 @@ def run(request, tmp_path):
         if request.param == "virtual":
             world = World()
             return world.run(story(world.host("a"), world.host("b"), address))
+        gc.collect()  # Or the garbage of earlier tests may be collected during a handshake, which has 2 s.
         credentials = make_credentials(tmp_path / "credentials") if request.param == "tls" else None
         hosts = [RealHost(name, tmp_path / name, credentials, [address]) for name in "ab"]
         return (asyncio.run if request.param == "asyncio" else uvloop.run)(story(*hosts, address))
