@@ -8,6 +8,7 @@ import pytest
 from beamloop.adapters.dectris.protocol import ReportSightings, Sighting
 from beamloop.adapters.dectris.series import SeriesBook
 from tests.adapters.stream2 import end, start
+from tests.adapters.test_dectris import frames
 from tests.adapters.test_dectris_series import Dealt
 
 
@@ -68,6 +69,23 @@ def test_the_images_of_a_gateway_whose_port_is_closed_are_soon_missing(holder):
         beamline.world.kill(holder)
         await asyncio.sleep(15)
         assert sum(it.edge.missing for it in beamline.results) == 75
+
+    beamline.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="Only the silent gateway could tell a restarted one what it holds.")
+def test_held_images_are_not_missing_though_the_other_gateway_restarts():
+    beamline = Dealt()
+
+    async def story():
+        await hold_images(beamline, "standby")
+        beamline.world.pause("standby")
+        beamline.world.kill("gateway")
+        beamline.world.start("gateway")
+        await asyncio.sleep(3)
+        beamline.sockets["gateway"] += [start(2, number_of_images=5), *frames(*range(5), series=2), end(2)]
+        await asyncio.sleep(20)
+        assert not any(it.edge.missing for it in beamline.results)
 
     beamline.run(story)
 

@@ -144,6 +144,21 @@ def test_a_series_that_ended_without_a_reset_of_the_pv_is_empty():
     assert readings(lambda t: (30, (Series("a", 0, 0, ended=True),)), 4)[-1][-1].captured == 0
 
 
+NO_WITNESS = pytest.mark.xfail(strict=True, reason="It looks like an empty series that did not reset the PV.")
+
+
+@pytest.mark.parametrize("saved", [True, pytest.param(False, marks=NO_WITNESS)])
+def test_short_series_of_one_length_are_counted_though_the_pv_never_changes(saved):
+    count = ImageCount(lag_s=0.2, rate_hz=2000)
+    for tick in range(60):
+        now, (number, within) = tick / 40, divmod(tick, 12)
+        if saved and within == 6:
+            count.on_frame_saved(number + 1, now)
+        listed = tuple(Series(str(n), 0, 0, run=n + 1, ended=True) for n in range(number + 1))
+        joined = count.join(20, listed, Span(now, now))
+    assert [(it.captured, it.ended) for it in joined[1:]] == [(20, True)] * 4
+
+
 def test_frames_of_the_series_before_do_not_make_the_pv_believed(monkeypatch):
     bench = PvBench(monkeypatch)
 

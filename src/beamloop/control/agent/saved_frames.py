@@ -19,6 +19,7 @@ from beamloop.storage.protocol import MAX_BATCHES_A_FETCH, AskRange, FetchBatche
 from beamloop.storage.streams import stream_kind
 
 ASK_EVERY_S = 0.1
+ASK_FOR_A_PV_EVERY_S = 0.02  # The answer must come before the next series is armed.
 TIMEOUT_S = 1.0
 
 
@@ -39,7 +40,7 @@ async def _keep_asking_node(host: Host, sequencer: Sequencer, images: ImageCount
                 with suppress(BeamloopError):
                     if await _newest_frame(caller, run, 0) >= 0:
                         images.on_frame_saved(run, host.now())
-            await asyncio.sleep(ASK_EVERY_S)
+            await asyncio.sleep(ASK_FOR_A_PV_EVERY_S if images.counts_alone else ASK_EVERY_S)
 
 
 async def _newest_frame(caller: Caller, run: int, first_frame: int) -> int:

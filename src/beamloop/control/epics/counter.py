@@ -8,8 +8,8 @@ count the detector's images, which a warning says.
 
 A counter that is no stream tells of each new series itself, and need not count. Until it counts a frame of the series,
 the PV may still show the last count of the series before, which would stand still. So it is believed from when it shows
-0 or changes, or a lag after a frame of this series is known to be saved. Frames that were taken by then are late. A
-series whose last count nobody has read may grow.
+0 or changes, or once a saved frame shows that this series began over a lag ago. Frames that were taken by then are
+late. A series whose last count nobody has read may grow.
 """
 
 import math
@@ -61,6 +61,11 @@ class ImageCount:
         self._awake_at = math.inf  # For one lag, an IOC that wakes may answer with what it knew before.
         self._counter_counts = False
         self._final: dict[str, Series] = {}  # The listed series whose last count the PV has shown.
+
+    @property
+    def counts_alone(self) -> bool:
+        """Whether the counter has so far left all counting to the PV."""
+        return self._watched is not None and not self._counter_counts
 
     @property
     def unproven_run(self) -> int | None:
@@ -137,7 +142,8 @@ class ImageCount:
         if watched.last_at is not None and images < watched.last:
             watched.began_after = watched.last_at
         changed = watched.last_at is not None and images != watched.last
-        proven = span.sent >= watched.saved_at + self._lag_s
+        begun_by = min(watched.saved_at, watched.ended_at) if watched.saved_at < math.inf else math.inf
+        proven = span.sent >= begun_by + self._lag_s
         watched.started = images == 0 or changed or proven or _is_reset(watched, images)
         if watched.started and images:
             watched.late = _as_count(images, series), self._read_at - watched.began_after
