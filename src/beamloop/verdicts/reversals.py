@@ -33,7 +33,7 @@ LONGER_HOLD = 1.25  # The next jump may hold for this much longer than the longe
 
 
 class Jump(NamedTuple):
-    """On the log scale. However small it is, one that could be called weighs as much as a halving."""
+    """On the log scale. However small it is, one that is scored weighs as much as a halving."""
 
     size: float
     unit: float
@@ -65,10 +65,9 @@ class Reversals(NamedTuple):
                 variance = (now.below if size > 0 else now.above).variance
                 if metric != "hit_rate":  # Wander alone makes jumps this small, at both sides of the move.
                     variance += 2 * now.errors.variance
-                if STANDARDS[metric].differs_from_one(replace(now, log_value=size)):
+                is_large = abs(size) > max(LEAST_JUMP * unit, LEAST_DEVIATIONS * math.sqrt(variance))
+                if is_large or STANDARDS[metric].differs_from_one(replace(now, log_value=size)):
                     jumps[metric] = Jump(size, min(unit, abs(size) / math.log(2)))
-                elif abs(size) > max(LEAST_JUMP * unit, LEAST_DEVIATIONS * math.sqrt(variance)):
-                    jumps[metric] = Jump(size, unit)
         return jumps
 
     def after(
