@@ -65,3 +65,10 @@ def test_a_frames_own_counts_unless_it_is_impossible_or_corrected(own_ev, correc
 def test_a_detector_that_was_told_another_energy_is_warned_of():
     [warning] = checked(DetectorHeader(photon_ev=12000.0)).warnings
     assert "12000 eV where beamloop has 9500" in warning
+
+
+@pytest.mark.xfail(strict=True, reason="A sender's third value is just like a later change of the energy.")
+def test_a_correction_also_overrules_a_sender_that_was_wrong_in_another_way():
+    rows, reader = np.zeros(1, ROW), reader_for(make_cluster([]))
+    rows["photon_ev"], reader.geometries = 9000, TEXTS
+    assert np.isnan(reader.energies(rows, replace(OPENED, indexing=Indexing(geometry="corrected")))).all()

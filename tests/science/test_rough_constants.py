@@ -69,3 +69,11 @@ def test_a_spot_whose_middle_is_flagged_as_saturated_is_one_peak(sigma, photons)
     frame = np.where(counts > 4000, 65535, counts).astype(np.uint16)
     (peaks,) = Reducer(tiled_geometry(SHAPE, 0.1, 100, 9000)).find_peaks([frame])
     assert len(peaks) == 6 and match(peaks, at)[0].max() < 2.5
+
+
+def test_bright_spots_on_both_sides_of_a_flagged_gap_stay_two():
+    at = np.array([[100.0, 93.0], [100.0, 107.0]])
+    frame = np.random.default_rng(5).poisson(add_spots(np.ones(SHAPE), at, 5000, 0.8)).astype(np.uint16)
+    frame[96:105] = 65535
+    (peaks,) = Reducer(tiled_geometry(SHAPE, 0.1, 100, 9000)).find_peaks([frame])
+    assert match(peaks, at)[0].max() < 0.5

@@ -61,3 +61,16 @@ def test_one_collapse_of_indexing_is_a_step_and_its_cure_is_called(rate_hz, inde
     go_on(hand := books.Hand(review), 12.02, indexing)
     assert go_on(hand, 15, 0.0).jet_steps[0].factor.high < 0.5
     assert go_on(books.Hand(review, 1, 10**6), 2, indexing).verdict.yield_ == "better"
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_indexing_that_drops_out_twice_is_not_blamed_on_the_next_move(seed, monkeypatch):
+    monkeypatch.setattr(books, "GRID", Grid.at(240))
+    review, random = Review(books.GRID), np.random.default_rng(seed)
+    for number, shares in enumerate([[0.95] * 18 + [0] * 3 + [0.95] * 5 + [0] * 4, [0] * 10]):
+        hand = books.Hand(review, number, number * 10**6)
+        for share in shares:
+            hits = hand.capture(random.random(240) < 0.2)
+            hand.answer(hits, random.random(len(hits)) < share)
+            verdict = hand.report().verdict
+            assert not number or "worse" not in (verdict.yield_, verdict.index_rate)

@@ -113,7 +113,8 @@ class Stretch:
         counts = Counts(hits, exposures(self.tallies, profile) * (frames > 0), dispersion)
         jet, steps = fit_share(JET, priors[0].feared, counts, steps, shapes, slice_s)
         if (outcomes := self._outcomes).has_answers:
-            counts = outcomes.index_counts()
+            # Runs of outcomes may be steps too, so what they add to the dispersion must not hide those.
+            counts = Outcomes(self.tallies, self.sent, dispersion).index_counts()
             index_rate, steps = fit_share(CRYSTALS, priors[1].feared, counts, steps, shapes, slice_s)
             jumps = np.zeros(len(self))
             jumps[steps] = 1.0

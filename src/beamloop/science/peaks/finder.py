@@ -192,7 +192,7 @@ def _find(
                 found[begin:],
                 count - begin,
             )
-        join_saturated(frame, sound, n_columns, found[begin:count])
+        join_saturated(frame, sound, (n_rows, n_columns), found[begin:count])
         count = begin + _set_streaks_aside(found[begin:count], number, signal)
     return len(rows), count
 
