@@ -11,3 +11,6 @@
 **Test.** `tests/ledger/test_photon_energy.py`. Both cases pass on real processes.
 
 **Cost.** Marks can change, so `ledger/reading.py` has a new version, and a ledger counts again once after the upgrade. `LatestHit` has a new field.
+
+**What is left (N334).** Once the edge nodes load the corrected file, the correction ends, and a sender's wrong energy counts again. A model that reviewed this fix found it on real processes.
+A fix would carry the replaced value in `Indexing`, and was not tried. The same test file has the expected failure. [N330](N330-one-correction-overruled-later-energies.md) narrowed the rule above.

@@ -10,6 +10,6 @@
 
 **Test.** `tests/verdicts/test_slow_crystals.py`. On real processes none of 16 moves is called.
 
-**Cost.** Such a stream has few independent crystals, so its verdicts are slow. Above an agreement of 0.4, an epoch with a very large step of the indexing rate is taken for one too.
+**Cost.** Such a stream has few independent crystals, so its verdicts are slow. It caused [N331](N331-steps-of-indexing-passed-for-slow-crystals.md).
 
 **What failed.** The larger wander alone left up to 33%, on the indexing rate. With a short memory, the first crystal of an epoch undid what was known, which left 14%.

@@ -11,4 +11,4 @@ Very sharp spots at a thousand times saturation gave nine.
 
 **Test.** `science/rough_constants::a_spot_whose_middle_is_flagged_as_saturated_is_one_peak`. It was not run on a live cluster.
 
-**Cost.** One pass over a frame's peaks for each bright one. Two such spots on both sides of a narrow gap that reads as too high become one. A joined peak can lie some pixels off.
+**Cost.** One pass over a frame's peaks for each bright one. A joined peak can lie some pixels off.

@@ -14,7 +14,9 @@ from beamloop.model.epochs import Epoch
 from beamloop.model.header import DetectorHeader
 from beamloop.model.indexing import NO_CELL, Indexing
 from beamloop.model.records import CRYSTAL, PEAK, ROW, Kind, Records
+from beamloop.science.geometry import parse_geometry
 from tests.api.support import make_cluster
+from tests.control.test_corrections import Shift
 from tests.control.test_headers import GEOMETRY, checked
 
 OPENED = Epoch(0, "steady", 1, 0, 9, {}, cell=NO_CELL)
@@ -72,3 +74,17 @@ def test_a_correction_also_overrules_a_sender_that_was_wrong_in_another_way():
     rows, reader = np.zeros(1, ROW), reader_for(make_cluster([]))
     rows["photon_ev"], reader.geometries = 9000, TEXTS
     assert np.isnan(reader.energies(rows, replace(OPENED, indexing=Indexing(geometry="corrected")))).all()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="An epoch that loads the corrected file keeps no trace of the old value.",
+)
+def test_a_correction_outlasts_the_loading_of_the_corrected_file():
+    shift, rows, reader = Shift(), np.zeros(1, ROW), reader_for(make_cluster([]))
+    shift.open(GEOMETRY)
+    shift.reindex(geometry=TEXTS["corrected"])
+    shift.open(parse_geometry(TEXTS["corrected"]))
+    rows["photon_ev"], reader.geometries = GEOMETRY.photon_ev, shift.catalogue._geometries
+    assert np.isnan(reader.energies(rows, shift.catalogue.epochs[-1])).all()

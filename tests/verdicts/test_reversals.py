@@ -1,9 +1,13 @@
 """Once jumps have been seen to reverse, later ones must last before they are called. In virtual time."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from beamloop.refine.review import Review
+from benchmarks.verdicts.cases import ODD_TRUST
+from benchmarks.verdicts.watch import play
 from tests.refine.books import GRID
 from tests.verdicts.test_drift import drifting, go_on, level, stay
 
@@ -77,6 +81,11 @@ def test_a_smooth_upset_that_looks_like_drift_is_called_only_in_the_first_moves(
     stays = np.split(jet[300:], 10)
     times_s = [called_s(review, 1 + n, shares * np.exp(-1.2 * upset)) for n, shares in enumerate(stays)]
     assert times_s[3:] == [np.inf] * 7
+
+
+def test_a_slow_upset_at_every_move_keeps_the_shift_wary():
+    (case,) = (it for it in ODD_TRUST if it.name == "halved, back over 6 s")
+    assert sum(bool(it.wrong) for it in play(replace(case, changes_a_run=26), 2, 52183, direct=True)) <= 1
 
 
 def test_a_step_that_undoes_nothing_makes_nobody_wait():
