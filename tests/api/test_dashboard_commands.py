@@ -258,15 +258,19 @@ def test_a_move_that_is_still_on_its_way_is_not_made_after_a_colleagues_stop(hut
     assert not any(hutch.instrument.orders)
 
 
-def test_a_move_is_called_settled_only_once_the_next_can_follow(hutch, opened):
+@pytest.mark.parametrize("stopped", [False, True])
+def test_the_next_move_waits_for_results_that_show_the_last(hutch, opened, stopped):
     hutch.publishing = False
     press_move(opened, jet_um="5")
-    expect(opened.locator("#reply")).to_contain_text(re.compile("settled|results"))
-    assert "settled" not in opened.inner_text("#reply")
-    hutch.publishing = True
     expect(opened.locator("#reply")).to_contain_text("The move has settled")
     press_move(opened, jet_um="+=2")
-    until(opened, lambda: hutch.instrument.values["jet_um"] == 7)
+    if stopped:
+        opened.click("#stop")
+    hutch.publishing = True
+    expect(opened.locator("#reply")).to_contain_text(
+        "Nothing was sent" if stopped else "The move has settled"
+    )
+    assert list(filter(None, hutch.instrument.orders)) == [{"jet_um": 5}, {"jet_um": 7}][: 2 - stopped]
 
 
 def test_a_move_that_got_no_answer_for_half_a_minute_is_withdrawn(hutch, opened):

@@ -16,9 +16,15 @@ let ownIds = [];
 let decisions = 0; // As last heard.
 let shown = null;
 let stopping = false;
+let settledFrom = null; // The epoch that this page's last move ended, from when that has settled until results show it.
 
 export const isSending = () => stopping || undecided.size > 0;
-export const noteShown = (result) => (shown = result);
+export const lacksOwnMove = () => settledFrom !== null && !(shown?.kind === "steady" && shown.epoch > settledFrom);
+
+export function noteShown(result) {
+  if (!lacksOwnMove()) settledFrom = null;
+  shown = result;
+}
 
 export function sender() {
   const name = byId("name").value.trim();
@@ -155,12 +161,8 @@ async function follow({ id, epoch, stop }, line) {
     return ["worse", stopped ? `✕ The ${stop ? "stop was overtaken by another" : "move was accepted, and then stopped"}.` : `✕ The ${stop ? "stop" : "move"} failed. ${decision.failure}`];
   }
   // The next move is sent against the new epoch, so the page should have that first.
-  const arrived = () => shown?.kind === "steady" && shown.epoch > epoch;
-  for (const until = now() + RESULT_WITHIN_S; !arrived(); await pause(0.05)) {
-    if (now() < until) continue;
-    if (stop) break;
-    line("better", "✓ The move has been made. The results do not show it yet, and the next move must wait for them.", { open: true });
-  }
+  settledFrom = epoch;
+  for (const until = now() + RESULT_WITHIN_S; lacksOwnMove() && now() < until; ) await pause(0.05);
   return ["better", stop ? "✓ The motors have stopped." : "✓ The move has settled."];
 }
 

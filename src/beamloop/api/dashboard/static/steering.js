@@ -1,13 +1,14 @@
 // The steering form. A move is issued against the epoch that was on show when the person began to edit it, so that it
 // is rejected if somebody else has changed anything since. Only a deliberate press sends one.
 
-import { countDecisions, isSending, noteShown, say, sequelOf, stop, submit } from "./commands.js";
+import { countDecisions, isSending, lacksOwnMove, noteShown, say, sequelOf, stop, submit } from "./commands.js";
 import { targetOf } from "./entry.js";
 import { byId, element, knobValue, positionText, setText } from "./page.js";
 import { now, pause } from "./server.js";
 import { beginTrial } from "./trial.js";
 
 const READ_S = 2; // A button rests for so long after a colleague has changed what it would do.
+const OWN_MOVE_SHOWN_WITHIN_S = 10;
 const REQUEST = /^manual: Set (.*), then confirm\.$/s;
 
 const rows = new Map();
@@ -153,16 +154,29 @@ async function confirm() {
 // What the form asks for, and against which epoch. Nothing if it is not to be sent.
 async function formFields(ifEmpty) {
   if (!filled().length) return say("same", ifEmpty);
+  stopsAtPress = stops;
+  const counting = countDecisions();
+  if (lacksOwnMove() && !(await waitForOwnMove())) return;
   const [result, targets] = [shown, maySend() && readTargets(shown.setting)];
   if (!targets) return;
   // A knob that is there already is left alone: it may be one that a person sets, or one with a long lag.
   const changes = targets.filter(([knob, value]) => value !== result.setting[knob]);
-  stopsAtPress = stops;
   say("undecided", "Sending…");
-  const [decisions, epoch] = await Promise.all([countDecisions(), sequelOf(seenEpoch ?? result.epoch, result)]);
+  const [decisions, epoch] = await Promise.all([counting, sequelOf(seenEpoch ?? result.epoch, result)]);
   // A Stop that was pressed during that wait has the last word.
   if (stops === stopsAtPress) return { ...against(epoch), decisions, set: Object.fromEntries(changes.length ? changes : targets) };
   say("worse", "✕ Nothing was sent, since Stop was pressed first.", { clearing: false });
+}
+
+// Late results still have the epoch and the setting from before it. False if nothing is to be sent.
+async function waitForOwnMove() {
+  const typed = () => JSON.stringify(filled().map(([knob, { input }]) => [knob, input.value]));
+  const [atPress, until] = [typed(), now() + OWN_MOVE_SHOWN_WITHIN_S];
+  say("undecided", "Waiting for the results to show the last move…");
+  while (lacksOwnMove() && stops === stopsAtPress && now() < until) await pause(0.05);
+  const why = stops > stopsAtPress ? "Stop was pressed first" : lacksOwnMove() ? "the results do not show the last move yet" : typed() !== atPress && "the form was changed meanwhile";
+  if (why) say("worse", `✕ Nothing was sent, since ${why}.`, { clearing: false });
+  return !why;
 }
 
 // If any field cannot be read, nothing is sent.
