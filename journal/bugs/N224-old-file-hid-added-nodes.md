@@ -8,3 +8,5 @@
 - **Test:** `tests/members/test_different_files.py`, and both of the finder's cases.
 - **Cost:** Each agent asks the archive nodes, ledgers and agents every 3 s too. Until it has, a backlog can read 0. `MembersTold` has a new field.
 - **Left:** An old file that still lists a retired node makes its machine wait for that node. The archive's alarm names it.
+- **Test of what is left:** `test_an_experiment_begins_though_the_agents_file_lists_a_node_that_was_retired_before`, an expected failure. With that file on the agents' machines the store stays closed,
+  and their alarm names the node. It opens once the line is gone and they are restarted.

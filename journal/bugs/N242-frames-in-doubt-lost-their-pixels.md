@@ -9,3 +9,5 @@
   that accepted the later reducer. On real processes, with store and agent stopped, the late hit got its peaks and its epoch's version. The kept pixels were tried only in virtual time.
 - **Cost:** Those blanks take disk and network.
 - **What is left:** Without an agent, nobody knows which frames were captured before an edit. Such a frame is in no verdict. If it is a blank by the edited settings it is in no export, but `read_folder` gives its pixels.
+- **Test of what is left:** `test_a_hit_from_before_an_edit_that_no_agent_has_placed_stays_a_hit`, an expected failure. It also shows that a frame which arrives after those 10 s loses its pixels.
+  Keeping them for as long as no agent runs was not tried: every raw blank would be stored whole, and fill the disks.

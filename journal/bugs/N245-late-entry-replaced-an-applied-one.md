@@ -7,3 +7,4 @@
 - **Fix:** The opening's note names the last entry that it has applied, and no later term of the opening before replaces that.
 - **Test:** `test_a_late_entry_does_not_replace_the_one_that_an_opening_has_applied`, in `tests/control/test_one_history.py`.
 - **Cost:** One more key in that note. An agent that ends between applying the entry and writing the note still leaves the gap.
+- **Test of what is left:** `test_a_late_entry_does_not_replace_one_whose_agent_ended_just_after_applying_it`, an expected failure.

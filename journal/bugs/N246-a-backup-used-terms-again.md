@@ -6,3 +6,4 @@
 - **Fix:** When no edge node has been running, it skips a block for every 10 s since the last known opening, much as run numbers leap.
 - **Test:** `test_a_backup_uses_no_term_again_so_the_versions_of_results_go_on_rising`, in `tests/control/test_forgotten_runs.py`.
 - **Cost:** Larger terms and versions. The leaps end about three months into an experiment, where versions would cease to be exact in a browser, and there is none from a copy of 0.3.0 or earlier, which has no date. Viewers must then be restarted after a restore.
+- **Test of what is left:** `test_an_undated_backup_uses_no_term_again` and the next, which are expected failures. The first leaves out the date, and does not use a folder of 0.3.0.

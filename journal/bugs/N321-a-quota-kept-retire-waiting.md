@@ -6,3 +6,4 @@
 - **Fix:** The message and the manual name the quota. The hand-over goes on once it is raised.
 - **Test:** `test_a_hand_over_that_waits_for_a_quota_says_so_and_goes_on_once_that_is_raised`, in `tests/members/test_earlier_experiments.py`, in virtual time only.
 - **Cost:** That `retire` still waits for the operator, where it used to exceed the quota. Leaving out the spare pixels was not tried: it needs a recent word from the archive about an experiment that does not run.
+- **Test of what is left:** `test_spare_pixels_do_not_keep_a_hand_over_waiting_for_a_quota`, an expected failure.

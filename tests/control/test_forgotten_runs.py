@@ -6,13 +6,14 @@ import pytest
 from msgspec.structs import replace
 
 from beamloop.config.members import Member, MemberList, Stage
-from beamloop.control.agent import witness
+from beamloop.control.agent import restoring, witness
 from beamloop.control.agent.other_pasts import highest_possible_run
 from beamloop.control.agent.witness import Witness
 from beamloop.control.agent_node import Agent
 from beamloop.control.keeping import FILE
 from beamloop.control.lease import holder_in
 from beamloop.control.store import open_store
+from beamloop.sim.virtual.world import VirtualHost
 from tests.control.test_lost_hutch import EDGES, Site
 from tests.control.test_one_history import CENTRE, HUTCH, alarms_of, stored_map
 
@@ -219,21 +220,55 @@ def test_a_start_that_wrote_nothing_takes_no_run_beyond_what_a_backup_allows_for
     site.world.run(story())
 
 
+async def term_after_a_start_from(site, backup):
+    put_back(site, backup), site.up(*HUTCH)
+    await asyncio.sleep(20)
+    return holder_in(await open_store(site.world.host("reader"), site.cluster).get("lease/agent")).term
+
+
+async def terms_before_and_after_putting_back(site):
+    """A backup that is made now, with the archive away from then on."""
+    backup = backup_of(site)
+    for name in CENTRE:
+        site.world.kill(name)
+    await term_after_a_start_from(site, backup)
+    return await term_after_a_start_from(site, backup_of(site)), await term_after_a_start_from(site, backup)
+
+
 def test_a_backup_uses_no_term_again_so_the_versions_of_results_go_on_rising():
     site = Site()
 
-    async def term_after_a_start_from(backup):
-        put_back(site, backup), site.up(*HUTCH)
-        await asyncio.sleep(20)
-        return holder_in(await open_store(site.world.host("reader"), site.cluster).get("lease/agent")).term
+    async def story():
+        await site.take_a_run()
+        return await terms_before_and_after_putting_back(site)
+
+    forgotten, term = site.world.run(story())
+    assert term > forgotten
+
+
+@pytest.mark.xfail(strict=True, reason="Release 0.3.0 did not date the openings of the store.")
+def test_an_undated_backup_uses_no_term_again(monkeypatch):
+    site = Site()
+
+    async def story():
+        with monkeypatch.context() as patch:
+            patch.setattr(restoring, "OPENED_KEY", "agent/unread")
+            await site.take_a_run()
+        return await terms_before_and_after_putting_back(site)
+
+    forgotten, term = site.world.run(story())
+    assert term > forgotten
+
+
+@pytest.mark.xfail(strict=True, reason="Terms leap no further than keeps versions exact in a browser.")
+def test_a_backup_of_an_experiment_that_is_a_hundred_days_old_uses_no_term_again(monkeypatch):
+    site, unix_time = Site(), VirtualHost.unix_time
 
     async def story():
         await site.take_a_run()
-        backup = backup_of(site)
-        for name in CENTRE:
-            site.world.kill(name)
-        await term_after_a_start_from(backup)
-        forgotten = await term_after_a_start_from(backup_of(site))
-        assert await term_after_a_start_from(backup) > forgotten
+        put_back(site, backup_of(site))
+        monkeypatch.setattr(VirtualHost, "unix_time", lambda host: unix_time(host) + 100 * 86_400)
+        return await terms_before_and_after_putting_back(site)
 
-    site.world.run(story())
+    forgotten, term = site.world.run(story())
+    assert term > forgotten

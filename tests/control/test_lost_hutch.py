@@ -15,7 +15,7 @@ from beamloop.control.store import open_store
 from beamloop.deploy import joining
 from beamloop.deploy.joining import found_if_alone
 from beamloop.net.access import folder_of, membership_of
-from beamloop.net.stamps import FOUNDED_SUFFIX, STAMP_SUFFIX, stamp_among
+from beamloop.net.stamps import DRAWN_SUFFIX, FOUNDED_SUFFIX, STAMP_SUFFIX, stamp_among
 from beamloop.sim.seeded.strangers import run_stamped
 from beamloop.sim.store import run_store
 from tests.control.bench import Bench
@@ -172,6 +172,29 @@ def test_a_backup_from_before_the_first_edge_node_uses_no_run_again(tmp_path, mo
 
     run = site.world.run(story())
     assert run > 1 if put_back else run == 1
+
+
+@pytest.mark.xfail(strict=True, reason="Such a copy does not say when its identity was drawn.")
+def test_an_earlier_releases_backup_from_before_the_first_edge_node_uses_no_run_again(tmp_path):
+    site = Site()
+    nodes = tuple(replace(it, machine="one") for it in site.cluster.node)
+    cluster = replace(site.cluster, node=nodes, folder=str(tmp_path / "hutch"))
+    found_if_alone(cluster, cluster.named("store0"))
+    newer_files = shutil.ignore_patterns(f"*{DRAWN_SUFFIX}")
+    copy = shutil.copytree(tmp_path / "hutch", tmp_path / "backup", ignore=newer_files)
+
+    async def story():
+        await site.take_a_run()
+        identity = stamp_among(site.world.disks["edge0"].files, "edge0")
+        site.lose_hutch(["store0"])
+        found_if_alone(backup := replace(cluster, folder=str(copy)), cluster.named("edge0"))
+        [founded] = folder_of(backup, "edge0").glob(f"*{FOUNDED_SUFFIX}")
+        site.world.rollback("edge0", {identity + FOUNDED_SUFFIX: founded.read_bytes()})
+        site.up(*HUTCH)
+        await asyncio.sleep(15)
+        return site.run_given
+
+    assert site.world.run(story()) != 1
 
 
 def test_whoever_founds_a_hutch_of_one_machine_says_so_in_the_first_edge_nodes_folder(tmp_path):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from beamloop.config.cluster import Node
 from beamloop.control import agent_node, lease
 from beamloop.control.agent import witness
+from beamloop.control.agent.testimony import APPLIED_KEY
 from beamloop.control.agent.witness import Entry, Witness
 from beamloop.control.epoch_map import PREFIX, EpochMap, map_writes
 from beamloop.control.steering import Steering
@@ -96,6 +97,39 @@ def test_a_late_entry_does_not_replace_the_one_that_an_opening_has_applied():
         await reader.save(replace(uncommitted, term=last.term + 1, first=number))
         testimony, _ = await reader.gather()
         assert testimony.after(last.sequence)[0] == uncommitted and not testimony.set_apart
+
+    bench.run(story)
+
+
+@pytest.mark.xfail(strict=True, reason="The next agent finds nothing to apply, so its note names no entry.")
+def test_a_late_entry_does_not_replace_one_whose_agent_ended_just_after_applying_it(monkeypatch):
+    bench, save, applied = Bench(), Witness.save, asyncio.Event()
+
+    async def save_all_but_the_note(self, entry):
+        if APPLIED_KEY in entry.writes:
+            applied.set()
+            await asyncio.Event().wait()
+        return await save(self, entry)
+
+    async def story():
+        await asyncio.sleep(2)
+        reader = Witness(bench.world.host("asker"), bench.cluster.nodes("edge"))
+        for name in "agent0", "agent1", "store0":
+            bench.world.kill(name)
+        last = (await reader.gather())[0].last
+        number = last.sequence + 1
+        uncommitted = replace(last, sequence=number, writes={witness.SEQUENCE_KEY: b"%d" % number})
+        await reader.save(uncommitted)
+        with monkeypatch.context() as patch:
+            patch.setattr(Witness, "save", save_all_but_the_note)
+            bench.world.start("store0"), bench.world.start("agent0")
+            await applied.wait()
+            bench.world.kill("agent0")
+        bench.world.start("agent1")
+        await asyncio.sleep(5)
+        await reader.save(replace(uncommitted, term=last.term + 1, first=number))
+        testimony, _ = await reader.gather()
+        assert testimony.after(last.sequence)[0] == uncommitted
 
     bench.run(story)
 

@@ -178,6 +178,28 @@ def test_the_backlog_of_an_edit_that_no_agent_has_placed_keeps_its_pixels(it):
     it.hutch.run(story)
 
 
+@pytest.mark.xfail(strict=True, reason="Only an agent can say which frames were captured before an edit.")
+@pytest.mark.parametrize(("late_s", "kept"), [(0, "n_peaks"), (20, "pixel_bytes")])
+def test_a_hit_from_before_an_edit_that_no_agent_has_placed_stays_a_hit(it, late_s, kept):
+    async def story():
+        world = it.hutch.world
+        await it.start(threads=0, window_s=60)
+        await asyncio.sleep(0.5)
+        for name in "agent0", "agent1", *EDGES:
+            world.kill(name)
+        it.offer(spotted())
+        world.pause("lane")
+        it.hutch.edits = {"min_peaks": 20}
+        for name in EDGES:
+            world.start(name)
+        await asyncio.sleep(late_s)
+        world.resume("lane")
+        await it.lane.flush()
+        assert it.rows()[0][kept]
+
+    it.hutch.run(story)
+
+
 def test_records_outlast_an_outage_from_which_the_nodes_return_with_other_settings(it, monkeypatch):
     async def story():
         await it.start(window_s=1.0)

@@ -6,6 +6,8 @@ from copy import copy
 import pytest
 from msgspec.structs import replace
 
+from tests.control.test_lost_hutch import EDGES, Site
+from tests.control.test_one_history import CENTRE
 from tests.members.test_changes import ChangingSite, node_of
 
 
@@ -44,3 +46,18 @@ def test_a_node_that_is_gone_does_not_come_back_through_an_old_file():
         return site.world.host("agent0").membership.members.known.entries
 
     assert not site.world.run(story())
+
+
+@pytest.mark.xfail(strict=True, reason="Nothing tells a node that was retired before from one that is down.")
+def test_an_experiment_begins_though_the_agents_file_lists_a_node_that_was_retired_before():
+    site = Site()
+
+    async def story():
+        site.up("store0", *EDGES, *CENTRE)
+        site.arm()
+        site.cluster = replace(site.cluster, node=(*site.cluster.node, node_of("edge9")))
+        site.up("agent0", "agent1")
+        await asyncio.sleep(30)
+
+    site.world.run(story())
+    assert site.run_given

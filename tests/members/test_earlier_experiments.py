@@ -20,6 +20,7 @@ from beamloop.net.members_file import FILE, encode_members
 from beamloop.net.real import RealHost
 from beamloop.storage.offline import read_folder
 from tests.members.test_changes import ChangingSite, node_of
+from tests.storage.site import EveryThirdHits
 
 
 def write_whole(cluster, path):
@@ -182,6 +183,24 @@ def test_a_hand_over_that_waits_for_a_quota_says_so_and_goes_on_once_that_is_rai
 
     site.world.run(story())
     assert site.copies_of_the_first("edge1", "edge2") == 2
+
+
+@pytest.mark.xfail(strict=True, reason="The pixels go along, though the archive holds them twice.")
+def test_spare_pixels_do_not_keep_a_hand_over_waiting_for_a_quota(tmp_path, monkeypatch):
+    monkeypatch.setattr("tests.members.test_changes.EveryThirdHits", partial(EveryThirdHits, 16_000))
+    site = SecondBeamTime(tmp_path, monkeypatch)
+    held_bytes = sum(it.stat().st_size for it in site.folder("edge1").glob("*.segment"))
+    quota_gib = 1.2 * held_bytes / 2**30
+    nodes = (replace(it, disk_gib=quota_gib) if it.name == "edge1" else it for it in site.cluster.node)
+    site.cluster = replace(site.cluster, node=tuple(nodes))
+
+    async def story():
+        await site.start()
+        await begin(site.world.host("operator"), site.cluster, RetireNode("edge0"))
+        await asyncio.sleep(20)
+        return site.world.host("agent0").membership.members.known.entry("edge0").stage
+
+    assert site.world.run(story()) == Stage.RETIRED
 
 
 def test_the_copies_go_to_two_racks(tmp_path, monkeypatch):
