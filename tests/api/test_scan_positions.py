@@ -5,7 +5,9 @@ from contextlib import suppress
 
 import pytest
 from bluesky import RunEngine
+from bluesky.plan_stubs import mv
 from bluesky.plans import rel_scan
+from bluesky.preprocessors import finalize_wrapper
 from bluesky.utils import RunEngineInterrupted
 
 import beamloop
@@ -175,3 +177,28 @@ def test_a_new_target_does_not_stop_a_motor_that_the_plan_drives_itself(hutch, v
     assert jet.set(5).exception(60) is None
     assert hutch.instrument.values["dilution"] == 30
     assert hutch.instrument.orders == [{"jet_um": 100}, {"jet_um": 5}]
+
+
+@pytest.mark.xfail(strict=True, reason="A device cannot tell a cleanup from two knobs that move together.")
+def test_an_abort_stops_the_move_of_a_plan_whose_cleanup_moves_another_knob(hutch, verdicts):
+    engine, hutch.instrument.move_s = RunEngine(context_managers=[]), 3
+
+    def abort():
+        wait_until(lambda: hutch.instrument.targets)
+        hutch.instrument.move_s = 0.02
+        engine.abort()
+
+    threading.Thread(target=abort).start()
+    with suppress(RunEngineInterrupted):
+        engine(finalize_wrapper(mv(verdicts.knobs["jet_um"], 100), mv(verdicts.knobs["dilution"], 4)))
+    assert hutch.instrument.orders == [{"jet_um": 100}, None, {"dilution": 4}]
+
+
+@pytest.mark.xfail(strict=True, reason="A stop is for all motors, and no result shows that another moves.")
+def test_a_new_target_does_not_stop_a_motor_that_results_do_not_show_moving(hutch, verdicts):
+    jet, hutch.instrument.move_s = verdicts.knobs["jet_um"], 60
+    jet.set(100)
+    wait_until(lambda: hutch.instrument.targets)
+    hutch.instrument.targets["dilution"], hutch.instrument.move_s = 30.0, 0.02
+    jet.set(5).exception(10)
+    assert hutch.instrument.values["dilution"] == 30
