@@ -101,7 +101,6 @@ def test_a_late_entry_does_not_replace_the_one_that_an_opening_has_applied():
     bench.run(story)
 
 
-@pytest.mark.xfail(strict=True, reason="The next agent finds nothing to apply, so its note names no entry.")
 def test_a_late_entry_does_not_replace_one_whose_agent_ended_just_after_applying_it(monkeypatch):
     bench, save, applied = Bench(), Witness.save, asyncio.Event()
 
@@ -129,7 +128,7 @@ def test_a_late_entry_does_not_replace_one_whose_agent_ended_just_after_applying
         await asyncio.sleep(5)
         await reader.save(replace(uncommitted, term=last.term + 1, first=number))
         testimony, _ = await reader.gather()
-        assert testimony.after(last.sequence)[0] == uncommitted
+        assert testimony.after(last.sequence)[0] == uncommitted and not testimony.set_apart
 
     bench.run(story)
 

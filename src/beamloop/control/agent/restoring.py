@@ -87,7 +87,7 @@ class Restorer:
 
     async def _compared(self, testimony: Testimony, silent: str | None) -> tuple[Testimony, dict[str, bytes]]:
         """What to go on from, and what the store has. Raises `Unreachable` if it needs the silent node."""
-        keys = [SEQUENCE_KEY, WATERMARK_KEY, CLAIM_KEY, OPENED_KEY, FOLLOWS_KEY, RUN_FLOOR_KEY]
+        keys = [SEQUENCE_KEY, WATERMARK_KEY, CLAIM_KEY, OPENED_KEY, FOLLOWS_KEY, RUN_FLOOR_KEY, APPLIED_KEY]
         held = await self._store.read(keys=keys, prefixes=[lease.PREFIX])
         patience_s, self._patience_s = self._patience_s, min(2 * self._patience_s, MAX_PATIENCE_S)
         sequence, mark = int(held.get(SEQUENCE_KEY, 0)), _watermark_in(held)
@@ -155,10 +155,13 @@ class Restorer:
         mark = newest(testimony.watermark, *map(_watermark_in, (held, *(it.writes for it in lacking))))
         now = self._host.unix_time()
         run_floor, leapt = self._run_floor(held, testimony, mark.run if mark else 0, now)
+        commits, applied = _commits(lacking), held.get(APPLIED_KEY)
         if lacking:
             # Only the last can be one whose saving was never finished. Later entries will rest on it.
             await self._witness.save(lacking[-1])
-        for writes in _commits(lacking):
+            # The store has this with the entry, so the next agent notes it if this one ends first.
+            applied = commits[-1][APPLIED_KEY] = msgspec.json.encode(lacking[-1].place)
+        for writes in commits:
             if not await self._store.commit(ours | {SEQUENCE_KEY: sequence}, writes):
                 return
             sequence = writes[SEQUENCE_KEY]
@@ -166,8 +169,8 @@ class Restorer:
         if floor or leapt:  # A ledger may publish under it before any agent has written.
             follows = max(int(held.get(FOLLOWS_KEY, 0)), last.opened if last else 0)
             noted = floors | {FOLLOWS_KEY: b"%d" % follows}
-            if lacking:
-                noted[APPLIED_KEY] = msgspec.json.encode(lacking[-1].place)
+            if applied:
+                noted[APPLIED_KEY] = applied
             await self._witness.save(Entry(floor, 0, 0, noted, int(held.get(OPENED_KEY, 0)), now * leapt))
         opening = {**lease.ending_all(held, floor), **map_writes([], mark), **floors}
         if await self._store.commit(
