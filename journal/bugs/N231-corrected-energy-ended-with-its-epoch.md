@@ -12,5 +12,4 @@
 
 **Cost.** Marks can change, so `ledger/reading.py` has a new version, and a ledger counts again once after the upgrade. `LatestHit` has a new field.
 
-**What is left (N334).** Once the edge nodes load the corrected file, the correction ends, and a sender's wrong energy counts again. A model that reviewed this fix found it on real processes.
-A fix would carry the replaced value in `Indexing`, and was not tried. The same test file has the expected failure. [N330](N330-one-correction-overruled-later-energies.md) narrowed the rule above.
+**Since then.** [N334](N334-corrected-energy-lapsed.md) has replaced the rule for later epochs, which lapsed in two cases.

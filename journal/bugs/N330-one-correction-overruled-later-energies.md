@@ -10,5 +10,4 @@
 
 **Test.** `tests/ledger/test_photon_energy.py`. The case passes on real processes.
 
-**What is left.** If the sender's wrong value is over 1% from the old geometry's, the correction holds only for the earlier epochs. Overruling all frames was the first fix, and caused this bug:
-such a frame is just like one after a move of the energy. The same file has the expected failure.
+**Since then.** [N334](N334-corrected-energy-lapsed.md) has replaced the rule for later epochs, which lapsed in two cases.

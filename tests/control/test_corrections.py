@@ -37,8 +37,8 @@ class Shift:
         epoch = Epoch(number, "steady", 1, number, number + 1, {"sample": sample}, cell=cell or CELL.text())
         catalogue.with_geometries(map_writes([replace(epoch, setup=setup, indexing=indexing)], None))
 
-    def reindex(self, **fields):
-        correction = plan(Reindex(**fields), self.cluster, self.catalogue, "")
+    def reindex(self, sender_ev=None, **fields):
+        correction = plan(Reindex(**fields), self.cluster, self.catalogue, "", sender_ev=sender_ev)
         for name, text in correction.geometries.items():
             self.catalogue.keep(name, text)
         self.order += 1

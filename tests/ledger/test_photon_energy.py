@@ -18,6 +18,7 @@ from beamloop.science.geometry import parse_geometry
 from tests.api.support import make_cluster
 from tests.control.test_corrections import Shift
 from tests.control.test_headers import GEOMETRY, checked
+from tests.ledger.corrections import shifted
 
 OPENED = Epoch(0, "steady", 1, 0, 9, {}, cell=NO_CELL)
 TEXTS = {INHERITED: GEOMETRY.text(), "corrected": dataclasses.replace(GEOMETRY, photon_ev=12800.0).text()}
@@ -39,7 +40,7 @@ def test_a_frames_own_counts_unless_it_is_impossible_or_corrected(own_ev, correc
     rows, peaks, epoch = np.zeros(1, ROW), np.ones(1, PEAK), OPENED
     rows["photon_ev"], rows["n_peaks"] = own_ev, 1
     if corrected == "before it opened":
-        epoch = replace(epoch, indexing=Indexing(geometry="corrected"))
+        epoch = replace(epoch, indexing=Indexing(geometry="corrected", replaced_ev=9500))
     elif corrected:
         epoch = replace(
             epoch,
@@ -69,22 +70,42 @@ def test_a_detector_that_was_told_another_energy_is_warned_of():
     assert "12000 eV where beamloop has 9500" in warning
 
 
-@pytest.mark.xfail(strict=True, reason="A sender's third value is just like a later change of the energy.")
-def test_a_correction_also_overrules_a_sender_that_was_wrong_in_another_way():
-    rows, reader = np.zeros(1, ROW), reader_for(make_cluster([]))
-    rows["photon_ev"], reader.geometries = 9000, TEXTS
-    assert np.isnan(reader.energies(rows, replace(OPENED, indexing=Indexing(geometry="corrected")))).all()
+def overruled(shift, *own_ev):
+    """Whether each gives way in the newest epoch."""
+    rows, reader = np.zeros(len(own_ev), ROW), reader_for(make_cluster([]))
+    rows["photon_ev"], reader.geometries = own_ev, shift.catalogue._geometries
+    return np.isnan(reader.energies(rows, shift.catalogue.epochs[-1])).tolist()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="An epoch that loads the corrected file keeps no trace of the old value.",
-)
-def test_a_correction_outlasts_the_loading_of_the_corrected_file():
-    shift, rows, reader = Shift(), np.zeros(1, ROW), reader_for(make_cluster([]))
+def corrected_shift(sender_ev):
+    shift = Shift()
     shift.open(GEOMETRY)
-    shift.reindex(geometry=TEXTS["corrected"])
-    shift.open(parse_geometry(TEXTS["corrected"]))
-    rows["photon_ev"], reader.geometries = GEOMETRY.photon_ev, shift.catalogue._geometries
-    assert np.isnan(reader.energies(rows, shift.catalogue.epochs[-1])).all()
+    shift.reindex(sender_ev, geometry=TEXTS["corrected"])
+    shift.open(GEOMETRY)
+    return shift
+
+
+def test_a_correction_also_overrules_a_sender_that_was_wrong_in_another_way():
+    assert overruled(corrected_shift(9000), 9000, 9500, 10300) == [True, False, False]
+
+
+def test_a_correction_overrules_nothing_later_if_the_sender_was_right():
+    assert overruled(corrected_shift(12801), 12801, 9500) == [False, False]
+
+
+@pytest.mark.parametrize("sender_ev", [None, 9000])
+def test_a_correction_outlasts_the_loading_of_the_corrected_file(sender_ev):
+    shift, corrected = corrected_shift(sender_ev), parse_geometry(TEXTS["corrected"])
+    for geometry in corrected, corrected, parse_geometry(shifted(8, corrected)):
+        shift.open(geometry)
+        assert overruled(shift, sender_ev or 9500, 10300) == [True, False]
+    shift.open(parse_geometry(shifted(20)))
+    assert overruled(shift, 9000, 9500) == [False, False]
+
+
+def test_undoing_a_correction_gives_the_senders_energies_back():
+    shift = corrected_shift(9000)
+    shift.reindex(9000, geometry=GEOMETRY.text())
+    assert overruled(shift, 9000, 12800) == [False, False]
+    shift.open(GEOMETRY)
+    assert overruled(shift, 9000, 12800) == [False, False]

@@ -73,8 +73,10 @@ class LoadReduction(Message, frozen=True):
     use: bool
 
 
-class ReductionLoading(Message, frozen=True):
+class ReductionLoading(Message, frozen=True, omit_defaults=True):
     digest: int | None  # None: not yet.
+    # The run and frame at which its latest block ended, and the photon energy that the sender gave there.
+    energy: tuple[tuple[int, int], float] | None = None
 
 
 class StoredSetup(msgspec.Struct, frozen=True):
@@ -143,6 +145,12 @@ class Reducers:
         self._callers = ByNode(host.membership.members, edges, lambda node: Caller(host, node.address))
         self._silent: set[str] = set()
         self._digests: dict[str, int] = {}  # What each node that answered said last.
+        self._energies: dict[str, tuple[tuple[int, int], float] | None] = {}
+
+    @property
+    def sender_ev(self) -> float | None:
+        """The photon energy of the newest frames that a `survey` has heard of, if they have their own."""
+        return max(filter(None, self._energies.values()), default=(None, None))[1]
 
     async def load(self, reduction: Reduction, *, use: bool) -> int:
         """Returns the digest on which the live nodes agree, or raises `Refused` with what they said."""
@@ -166,9 +174,11 @@ class Reducers:
     async def survey(self, reduction: Reduction) -> Counter[int] | None:
         """Tell the nodes what is in force, and count the digests in use. None while they may still be starting."""
 
-        async def ask(caller: Caller) -> int | Refused | None:
+        async def ask(name: str) -> int | Refused | None:
             try:
-                return (await caller.call(request, ReductionLoading, timeout_s=LIVE_WITHIN_S)).digest
+                answer = await self._callers[name].call(request, ReductionLoading, timeout_s=LIVE_WITHIN_S)
+                self._energies[name] = answer.energy
+                return answer.digest
             except Refused as error:
                 return error
             except BeamloopError:
@@ -176,7 +186,7 @@ class Reducers:
 
         request = LoadReduction(reduction, use=True)
         names = [name for name in self._callers if name not in self._silent]
-        answers = await asyncio.gather(*(ask(self._callers[name]) for name in names))
+        answers = await asyncio.gather(*(ask(name) for name in names))
         self._digests = {name: it for name, it in zip(names, answers, strict=True) if isinstance(it, int)}
         digests = Counter(self._digests.values())
         # One node with other settings decides nothing, and the next that starts may bring them into force.

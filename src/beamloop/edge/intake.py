@@ -55,6 +55,7 @@ def reduce_packet(live: LiveReducer, threads: threading.Semaphore, packet: Packe
             with threads:
                 records = _reduce_in_time(live, block, packet.payload)
         unpack_tags(block, records.rows)
+        live.note_energies(records)
         if len(records.bulk) > MAX_BATCH_BYTES:
             raise InputError("These frames are too large to store together. Send fewer at a time.")
     except NotRecalled as lacking:

@@ -41,6 +41,7 @@ from beamloop.errors import BeamloopError, InputError
 from beamloop.model.epochs import Watermark
 from beamloop.model.records import Records, Table, reduction_version
 from beamloop.net.host import Host
+from beamloop.science.energies import usual_energy
 
 log = logging.getLogger(__name__)
 
@@ -79,6 +80,7 @@ class LiveReducer:
         self.followers = Followers(host)
         self.recall = Recall(host, cluster)
         self._trouble = ""
+        self._energies: tuple[Position, Table] = (0, 0), np.empty(0, np.float32)  # Of the latest block.
         self._host = host
         self._cluster = cluster
         self._load, self._try_reading = load, try_reading
@@ -116,6 +118,11 @@ class LiveReducer:
             # The checksum must still tell this row from one that differs only in its version.
             records.rows["reduction"] ^= shift
             records.rows["checksum"] ^= shift
+
+    def note_energies(self, records: Records) -> None:
+        """The agent asks for them, since a correction of the photon energy replaces what the sender gives."""
+        if len(rows := records.rows):
+            self._energies = (records.run, int(rows["frame"][-1])), rows["photon_ev"].copy()
 
     def alarms(self) -> list[str]:
         own: Callable[[], list[str]] = getattr(self._using and self._using.reducer, "alarms", list)
@@ -167,7 +174,9 @@ class LiveReducer:
                 loaded = await (self._switch if request.use else self._loaded)(request.reduction)
                 self._announce(0 if request.use else loaded.digest)
                 await self.followers.followed()
-                return ReductionLoading(loaded.digest)
+                position, energies = self._energies
+                sent_ev = usual_energy(energies)
+                return ReductionLoading(loaded.digest, (position, sent_ev) if sent_ev else None)
         return ReductionLoading(None)
 
     def with_digest(self, digest: int) -> Reduces | None:

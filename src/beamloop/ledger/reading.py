@@ -23,7 +23,7 @@ from beamloop.science.energies import NONE_OVERRULED, Overruled, overruled_by, o
 from beamloop.science.geometry import Geometry, geometry_for, stored_geometry
 from beamloop.science.screening import Finding, Screener
 
-VERSION = 4  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
+VERSION = 5  # Raise it when a record's marks change, so that checkpoints with the old ones are not used.
 
 Marks = npt.NDArray[np.uint16]
 Floats = npt.NDArray[np.floating]
@@ -80,10 +80,11 @@ class Reader:
         return epoch.setup.min_peaks if epoch.setup else int(epoch.setting.get("min_peaks", self._min_peaks))
 
     def overruled_ev(self, epoch: Epoch) -> Overruled:
-        if not epoch.indexing.geometry:
+        if not (epoch.indexing.geometry or epoch.indexing.replaced_ev):
             return NONE_OVERRULED
-        loaded = msgspec.structs.replace(epoch, indexing=Indexing())
-        return overruled_by(*map(self.geometry_of, (loaded, epoch.at_version(0), epoch)))
+        as_loaded = msgspec.structs.replace(epoch, indexing=Indexing())
+        loaded, opened, present = map(self.geometry_of, (as_loaded, epoch.at_version(0), epoch))
+        return overruled_by(loaded, opened, present, epoch.indexing.replaced_ev)
 
     def energies(self, rows: Table, epoch: Epoch) -> Floats:
         """Each frame's own photon energy, or NaN for the geometry's."""

@@ -29,6 +29,8 @@ class Indexing(msgspec.Struct, frozen=True, omit_defaults=True):
     geometry: str = ""  # The name of a corrected geometry. Empty: the one that the frames were reduced with.
     # Names where the panels lie. Geometries that share it differ only by moves: of the distance, or the photon energy.
     layout: str = ""
+    # The sender's photon energy that a correction has replaced by the geometry's. 0: none.
+    replaced_ev: float = 0.0
 
 
 class Reindex(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

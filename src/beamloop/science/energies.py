@@ -13,17 +13,27 @@ NONE_OVERRULED = 0.0, 0.0
 _ROUNDING, _JITTER = 0.001, 0.01
 
 
-def overruled_by(loaded: Geometry, opened: Geometry, present: Geometry) -> Overruled:
+def same_energy(first_ev: float | None, second_ev: float | None) -> bool:
+    return math.isclose(first_ev or 0.0, second_ev or 0.0, rel_tol=_ROUNDING)
+
+
+def overruled_by(loaded: Geometry, opened: Geometry, present: Geometry, replaced_ev: float) -> Overruled:
     """For an epoch that the edge nodes reduced with the first, that opened with the second, and now has the third.
 
-    A correction overrules all frames of the epochs that it indexes again. In later ones it replaces only the old value.
+    A correction overrules all frames of the epochs that it indexes again. In later ones it overrules only the value
+    that the sender gave when it was made, which is `replaced_ev`.
     """
-    old, then, new = (each.photon_ev or 0.0 for each in (loaded, opened, present))
-    if math.isclose(old, new, rel_tol=_ROUNDING):
+    if not any(same_energy(each.photon_ev, present.photon_ev) for each in (loaded, opened)):
+        return 0.0, float(PHOTON_EV[1])
+    if same_energy(replaced_ev, present.photon_ev):
         return NONE_OVERRULED
-    if math.isclose(then, new, rel_tol=_ROUNDING):
-        return old * (1 - _JITTER), old * (1 + _JITTER)
-    return 0.0, float(PHOTON_EV[1])
+    return replaced_ev * (1 - _JITTER), replaced_ev * (1 + _JITTER)
+
+
+def usual_energy(photon_ev: npt.NDArray[np.floating]) -> float | None:
+    """None if no frame has its own."""
+    own = possible_energies(photon_ev)
+    return float(np.median(known)) if len(known := own[~np.isnan(own)]) else None
 
 
 def own_energies(photon_ev: npt.NDArray[np.floating], overruled: Overruled) -> npt.NDArray[np.floating]:

@@ -88,8 +88,10 @@ class Renderer:
         )
         opened = reader.geometry_from(subject.screened_with or subject.geometry)
         loaded = reader.geometry_from(subject.loaded or subject.geometry)
-        self._overruled = overruled_by(loaded, opened, self.geometry)
-        self._screened_overruled = overruled_by(loaded, opened, opened)
+        self._overruled = overruled_by(loaded, opened, self.geometry, epoch.indexing.replaced_ev)
+        self._screened_overruled = overruled_by(
+            loaded, opened, opened, epoch.at_version(0).indexing.replaced_ev
+        )
         if not self._complete:
             return
         self.geometry = self.geometry.supplied(distance_of(epoch))

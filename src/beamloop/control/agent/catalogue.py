@@ -12,6 +12,7 @@ from beamloop.control.reduction import StoredSetup
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import Indexing
 from beamloop.model.setups import Setup, content_name
+from beamloop.science.energies import same_energy
 from beamloop.science.geometry import Geometry, stored_geometry
 
 # For a camera length or photon energy that was wrong, by its name and its value: what it should have been.
@@ -86,7 +87,17 @@ class Catalogue:
     def indexing_under(self, setup: Setup | None) -> Indexing:
         """For an epoch that opens, less its indexer.
 
-        A correction lasts until the edge nodes load the corrected geometry, or other panels. In the first case its
+        The sender's photon energy stays replaced until both the panels and the geometry's energy are others.
+        """
+        indexing = self._geometry_under(setup)
+        if not (setup and self.epochs and (last := self.epochs[-1]).indexing.replaced_ev):
+            return indexing
+        old_ev, new_ev = (self._values(it)[1] for it in (geometry_name(last), setup.geometry))
+        goes_on = indexing.layout == last.indexing.layout or same_energy(old_ev, new_ev)
+        return replace(indexing, replaced_ev=last.indexing.replaced_ev * goes_on)
+
+    def _geometry_under(self, setup: Setup | None) -> Indexing:
+        """A correction lasts until the edge nodes load the corrected geometry, or other panels. In the first case its
         layout goes on, so that the epochs before and after are still compared.
         """
         last, layout = (

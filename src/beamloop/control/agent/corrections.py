@@ -18,7 +18,13 @@ from msgspec.structs import replace
 
 from beamloop.config.cluster import Cluster
 from beamloop.control.agent.catalogue import VALUES, Catalogue, Replacements, layout_of, with_values
-from beamloop.control.epoch_map import MAX_GEOMETRY_BYTES, basis_of, geometry_name, geometry_writes
+from beamloop.control.epoch_map import (
+    MAX_GEOMETRY_BYTES,
+    basis_of,
+    geometry_name,
+    geometry_writes,
+    loaded_geometry_name,
+)
 from beamloop.control.readable import storable_cell
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
@@ -26,6 +32,7 @@ from beamloop.model.indexing import NO_CELL, Indexing, Reindex, Revision
 from beamloop.model.records import MAX_VERSION
 from beamloop.model.setups import content_name
 from beamloop.science.cell import parse_cell
+from beamloop.science.energies import same_energy
 from beamloop.science.geometry import Geometry, parse_geometry
 from beamloop.science.geometry.shifting import shifted
 
@@ -84,6 +91,7 @@ def plan(
     catalogue: Catalogue,
     cell_on_file: str,
     other_past: OtherPast = _NO_OTHER_PAST,
+    sender_ev: float | None = None,
 ) -> Correction:
     """Raises `InputError` if it cannot be done, or would change nothing."""
     epochs = catalogue.epochs
@@ -128,6 +136,9 @@ def plan(
         chosen = _with_old(epochs, indexer_of, current.indexing.indexer) * in_force + new_geometry + new_cell
     values = _replacements(target, (named or epochs)[-1], new_geometry, catalogue) if target else {}
     with_geometry, with_cell = ({it.number for it in each} for each in (new_geometry, new_cell))
+    as_loaded = {
+        loaded_geometry_name(it): it.at_version(0) for it in epochs if not it.at_version(0).indexing.geometry
+    }
     groups, texts = defaultdict[tuple[Indexing, str], list[int]](list), dict[str, str]()
     for epoch in (epochs[number] for number in sorted({it.number for it in chosen})):
         versions = other_past.next_versions(epoch)
@@ -135,7 +146,15 @@ def plan(
         if target and epoch.number in with_geometry:
             if (name := geometry_name(epoch)) not in texts:
                 texts[name] = _text_for(epoch, target, values, catalogue)
-            indexing = replace(indexing, geometry=content_name(texts[name].encode()), layout=target.layout)
+            old_ev = _stored(epoch, catalogue).photon_ev
+            new_ev = values.get(("photon_ev", old_ev), old_ev)
+            before = epoch, epoch.at_version(0), as_loaded.get(loaded_geometry_name(epoch), epoch)
+            indexing = replace(
+                indexing,
+                geometry=content_name(texts[name].encode()),
+                layout=target.layout,
+                replaced_ev=_replaced_ev(before, new_ev, sender_ev, catalogue),
+            )
         its_cell = cell if epoch.number in with_cell else epoch.cell
         for version in versions:
             groups[replace(indexing, version=version), its_cell].append(epoch.number)
@@ -244,6 +263,20 @@ def _replacements(
         for name, old in catalogue.former_values(newest)
         if name in target.gives
     }
+
+
+def _replaced_ev(
+    before: Sequence[Epoch], new_ev: float | None, sender_ev: float | None, catalogue: Catalogue
+) -> float:
+    """For an epoch whose geometry gets `new_ev`. `before` holds it as it is, and then what an undoing goes back to.
+
+    If the sender's energy is not known, it is taken to be the one that has been wrong so far.
+    """
+    for epoch in before:
+        if same_energy(_stored(epoch, catalogue).photon_ev, new_ev):
+            return epoch.indexing.replaced_ev
+    wrong_ev = sender_ev or before[0].indexing.replaced_ev or _stored(before[0], catalogue).photon_ev
+    return wrong_ev if wrong_ev and not same_energy(wrong_ev, new_ev) else 0.0
 
 
 def _text_for(epoch: Epoch, target: _Target, values: Replacements, catalogue: Catalogue) -> str:
