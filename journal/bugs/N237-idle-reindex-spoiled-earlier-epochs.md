@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**What is left.** With `distance_mm` under `[detector]`, the loaded file's own `clen` is not stored, so such a file still passes for it.
+**The rest.** With `distance_mm` under `[detector]`, the loaded file's own `clen` is not stored, so such a file still passed for it. The edge nodes now tell it to the agent, in a new field of
+`ReductionLoading`. The test is `control/corrections::a_distance_that_the_cluster_file_overrules_takes_no_epoch_from_before_a_sideways_move`, and the case passes on real processes.

@@ -11,6 +11,7 @@ from beamloop.control.agent.catalogue import Catalogue
 from beamloop.control.agent.corrections import plan
 from beamloop.control.agent.sequencer import Sequencer
 from beamloop.control.epoch_map import PREFIX, EpochMap, basis_of, map_writes, revision_writes
+from beamloop.control.reduction import Surveyed
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import NO_CELL, Indexer, Reindex
@@ -37,8 +38,10 @@ class Shift:
         epoch = Epoch(number, "steady", 1, number, number + 1, {"sample": sample}, cell=cell or CELL.text())
         catalogue.with_geometries(map_writes([replace(epoch, setup=setup, indexing=indexing)], None))
 
-    def reindex(self, sender_ev=None, **fields):
-        correction = plan(Reindex(**fields), self.cluster, self.catalogue, "", sender_ev=sender_ev)
+    def reindex(self, sender_ev=None, clens_mm=(), **fields):
+        correction = plan(
+            Reindex(**fields), self.cluster, self.catalogue, "", surveyed=Surveyed(sender_ev, clens_mm)
+        )
         for name, text in correction.geometries.items():
             self.catalogue.keep(name, text)
         self.order += 1
@@ -89,6 +92,18 @@ def test_a_distance_that_a_knob_overrules_takes_no_epoch_from_before_a_sideways_
     with pytest.raises(InputError, match="coffset"):
         shift.reindex(geometry=shifted(8, GEOMETRY.supplied(101)))
     assert shift.reindex(geometry=moved) == [0]
+
+
+def test_a_distance_that_the_cluster_file_overrules_takes_no_epoch_from_before_a_sideways_move():
+    shift, moved = Shift(), shifted(8)
+    shift.cluster = replace(shift.cluster, detector=replace(shift.cluster.detector, distance_mm=120.0))
+    shift.open(GEOMETRY.supplied(120))
+    shift.open(parse_geometry(moved).supplied(120))
+    loaded_mm = (parse_geometry(moved).distance_mm,)
+    for clen_mm in 101, 120:
+        with pytest.raises(InputError, match="coffset"):
+            shift.reindex(clens_mm=loaded_mm, geometry=shifted(8, GEOMETRY.supplied(clen_mm)))
+    assert shift.reindex(clens_mm=loaded_mm, geometry=moved) == [0]
 
 
 def test_a_correction_of_some_epochs_can_be_carried_on_to_the_others_with_that_fault():

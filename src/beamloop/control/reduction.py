@@ -13,6 +13,7 @@ import asyncio
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from pathlib import PurePosixPath
+from typing import NamedTuple
 
 import msgspec
 
@@ -77,6 +78,14 @@ class ReductionLoading(Message, frozen=True, omit_defaults=True):
     digest: int | None  # None: not yet.
     # The run and frame at which its latest block ended, and the photon energy that the sender gave there.
     energy: tuple[tuple[int, int], float] | None = None
+    unused_clen_mm: float | None = None  # Of its geometry file, where `distance_mm` replaces it.
+
+
+class Surveyed(NamedTuple):
+    """What a correction needs to know, and only the edge nodes do."""
+
+    sender_ev: float | None = None  # The photon energy that the newest frames came with.
+    unused_clens_mm: tuple[float | None, ...] = ()
 
 
 class StoredSetup(msgspec.Struct, frozen=True):
@@ -145,12 +154,13 @@ class Reducers:
         self._callers = ByNode(host.membership.members, edges, lambda node: Caller(host, node.address))
         self._silent: set[str] = set()
         self._digests: dict[str, int] = {}  # What each node that answered said last.
-        self._energies: dict[str, tuple[tuple[int, int], float] | None] = {}
+        self._surveyed: dict[str, ReductionLoading] = {}  # Each node's last answer to a `survey`.
 
-    @property
-    def sender_ev(self) -> float | None:
-        """The photon energy of the newest frames that a `survey` has heard of, if they have their own."""
-        return max(filter(None, self._energies.values()), default=(None, None))[1]
+    def surveyed(self, digest: int) -> Surveyed:
+        """`digest` is that of the reducer in force."""
+        answers = self._surveyed.values()
+        _, sender_ev = max((it.energy for it in answers if it.energy), default=(None, None))
+        return Surveyed(sender_ev, tuple(it.unused_clen_mm for it in answers if it.digest == digest))
 
     async def load(self, reduction: Reduction, *, use: bool) -> int:
         """Returns the digest on which the live nodes agree, or raises `Refused` with what they said."""
@@ -177,7 +187,7 @@ class Reducers:
         async def ask(name: str) -> int | Refused | None:
             try:
                 answer = await self._callers[name].call(request, ReductionLoading, timeout_s=LIVE_WITHIN_S)
-                self._energies[name] = answer.energy
+                self._surveyed[name] = answer
                 return answer.digest
             except Refused as error:
                 return error

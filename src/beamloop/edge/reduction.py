@@ -42,6 +42,7 @@ from beamloop.model.epochs import Watermark
 from beamloop.model.records import Records, Table, reduction_version
 from beamloop.net.host import Host
 from beamloop.science.energies import usual_energy
+from beamloop.science.geometry import read_geometry
 
 log = logging.getLogger(__name__)
 
@@ -65,6 +66,7 @@ class _Loaded(NamedTuple):
     digest: int
     reducer: Reduces
     since: Position = (0, 0)
+    unused_clen_mm: float | None = None  # Of the geometry file, where `distance_mm` replaces it.
 
 
 class LiveReducer:
@@ -176,7 +178,8 @@ class LiveReducer:
                 await self.followers.followed()
                 position, energies = self._energies
                 sent_ev = usual_energy(energies)
-                return ReductionLoading(loaded.digest, (position, sent_ev) if sent_ev else None)
+                energy = (position, sent_ev) if sent_ev else None
+                return ReductionLoading(loaded.digest, energy, loaded.unused_clen_mm)
         return ReductionLoading(None)
 
     def with_digest(self, digest: int) -> Reduces | None:
@@ -295,7 +298,9 @@ class LiveReducer:
         try:
             if self._using and files != self._files_read:
                 self._try_reading(cluster)
-            reducer = self._load(cluster)
+            reducer, clen_mm = self._load(cluster), None
+            if cluster.detector.distance_mm is not None:
+                clen_mm = read_geometry(cluster.path(cluster.detector.geometry)).distance_mm
             if self._using:
                 _require_same_frames(self._using.reducer, reducer)
         except InputError as error:
@@ -303,7 +308,7 @@ class LiveReducer:
         except Exception as error:  # A damaged file can make a library raise anything.
             return unreadable(cluster, error)
         self._files_read = files
-        return _Loaded(order, getattr(reducer, "digest", 0), reducer)
+        return _Loaded(order, getattr(reducer, "digest", 0), reducer, unused_clen_mm=clen_mm)
 
 
 def _checksum(text: bytes) -> bytes:

@@ -26,6 +26,7 @@ from beamloop.control.epoch_map import (
     loaded_geometry_name,
 )
 from beamloop.control.readable import storable_cell
+from beamloop.control.reduction import Surveyed
 from beamloop.errors import InputError
 from beamloop.model.epochs import Epoch
 from beamloop.model.indexing import NO_CELL, Indexing, Reindex, Revision
@@ -74,7 +75,7 @@ class OtherPast(NamedTuple):
         return range(epoch.indexing.version + 1, used + 2)
 
 
-_NO_OTHER_PAST = OtherPast()
+_NO_OTHER_PAST, _NOT_SURVEYED = OtherPast(), Surveyed()
 
 
 class _Target(NamedTuple):
@@ -91,7 +92,7 @@ def plan(
     catalogue: Catalogue,
     cell_on_file: str,
     other_past: OtherPast = _NO_OTHER_PAST,
-    sender_ev: float | None = None,
+    surveyed: Surveyed = _NOT_SURVEYED,
 ) -> Correction:
     """Raises `InputError` if it cannot be done, or would change nothing."""
     epochs = catalogue.epochs
@@ -110,7 +111,7 @@ def plan(
     cell = current.cell if request.cell is None else storable_cell(parse_cell(request.cell).text())
     target = None
     if request.geometry is not None:
-        target = _checked(request.geometry, (named or epochs)[-1], cluster, catalogue)
+        target = _checked(request.geometry, (named or epochs)[-1], cluster, catalogue, surveyed)
     elif in_force and (geometry := catalogue.geometry_of(current)):
         target = _Target(geometry, catalogue.layout_of(current))
 
@@ -153,7 +154,7 @@ def plan(
                 indexing,
                 geometry=content_name(texts[name].encode()),
                 layout=target.layout,
-                replaced_ev=_replaced_ev(before, new_ev, sender_ev, catalogue),
+                replaced_ev=_replaced_ev(before, new_ev, surveyed.sender_ev, catalogue),
             )
         its_cell = cell if epoch.number in with_cell else epoch.cell
         for version in versions:
@@ -212,7 +213,7 @@ def _with_old(epochs: Sequence[Epoch], value_of: Callable[[Epoch], Hashable], ne
     return []
 
 
-def _checked(text: str, newest: Epoch, cluster: Cluster, catalogue: Catalogue) -> _Target:
+def _checked(text: str, newest: Epoch, cluster: Cluster, catalogue: Catalogue, surveyed: Surveyed) -> _Target:
     """`newest` is the epoch for whose distance and photon energy the text is written."""
     try:
         geometry = parse_geometry(text).without_maps()
@@ -226,10 +227,13 @@ def _checked(text: str, newest: Epoch, cluster: Cluster, catalogue: Catalogue) -
         for name, ignored in zip(VALUES, set_elsewhere, strict=True)
         if not ignored and getattr(geometry, name) is not None
     )
-    # With another `clen`, though a knob overrules it, this is not the loaded file that earlier epochs are to get.
-    own_clen = is_set and cluster.detector.distance_mm is None and not newest.indexing.geometry
-    is_idle = own_clen and geometry.distance_mm not in (None, old.distance_mm)
-    if is_idle and layout_of(geometry) == layout_of(old) and geometry.photon_ev == old.photon_ev:
+    # With another `clen`, though it is overruled, this is not the loaded file that earlier epochs are to get.
+    loaded_mm = (old.distance_mm,) if cluster.detector.distance_mm is None else surveyed.unused_clens_mm
+    is_current = loaded_geometry_name(newest) == loaded_geometry_name(catalogue.epochs[-1])
+    is_known = is_set and (is_current or cluster.detector.distance_mm is None)
+    is_idle = is_known and not newest.indexing.geometry and geometry.distance_mm not in (None, *loaded_mm)
+    photon_ev = geometry.photon_ev if "photon_ev" in gives else old.photon_ev
+    if is_idle and layout_of(geometry) == layout_of(old) and photon_ev == old.photon_ev:
         raise InputError(NOTHING_TO_DO)
     geometry = geometry.supplied(*(None if name in gives else getattr(old, name) for name in VALUES))
     if (layout := layout_of(geometry)) != layout_of(old):

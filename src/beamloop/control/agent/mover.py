@@ -88,7 +88,7 @@ class Mover:
                 self._place_reduction()
                 known, retuning = head.reduction, head.retuning
                 in_use = await reducers.survey(reduction.NO_NEWS if retuning else known)
-                self._sequencer.sender_ev = reducers.sender_ev
+                self._sequencer.surveyed = reducers.surveyed(head.reduction.digest)
                 if in_use is not None and head.reduction is known:
                     if not retuning:
                         with suppress(Unreachable):

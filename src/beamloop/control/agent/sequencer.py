@@ -64,7 +64,7 @@ class Sequencer:
         self.catalogue = catalogue
         self.changes = Changes()
         self.other_past = corrections.OtherPast(timeline.run_floor)
-        self.sender_ev: float | None = None  # The photon energy that the newest frames came with.
+        self.surveyed = reduction.Surveyed()
         self._cluster = cluster
         self._config = config = cluster.instrument
         self._log = CommandLog(cluster, head, agent, now, timeline.unix_time)
@@ -214,9 +214,7 @@ class Sequencer:
         def plan(request: Reindex) -> dict[int, int]:
             cell = self.head.cell_on_file
             planned.append(
-                corrections.plan(
-                    request, self._cluster, self.catalogue, cell, self.other_past, self.sender_ev
-                )
+                corrections.plan(request, self._cluster, self.catalogue, cell, self.other_past, self.surveyed)
             )
             return {number: it.indexing.version for it in planned[0].revisions for number in it.epochs}
 
