@@ -202,3 +202,36 @@ def test_a_new_target_does_not_stop_a_motor_that_results_do_not_show_moving(hutc
     hutch.instrument.targets["dilution"], hutch.instrument.move_s = 30.0, 0.02
     jet.set(5).exception(10)
     assert hutch.instrument.values["dilution"] == 30
+
+
+def test_an_address_that_hangs_does_not_hold_up_the_stop_of_an_earlier_target(hutch, monkeypatch):
+    exchange, stopping, in_time = Transport._exchange, threading.Event(), []
+    [first] = hutch.urls
+
+    def first_hangs(self, url, path, body):
+        if b'"stop":true' in (body or b""):
+            stopping.set()
+        elif "localhost" not in url and path.endswith("epochs/current"):
+            in_time.append(stopping.wait(5))
+        return exchange(self, url, path, body)
+
+    with beamloop.connect([first, first.replace("127.0.0.1", "localhost")]) as client:
+        jet, hutch.instrument.move_s = Verdicts(client).knobs["jet_um"], 60
+        jet.set(100)
+        wait_until(lambda: hutch.instrument.targets)
+        hutch.instrument.move_s = 0.02
+        monkeypatch.setattr(Transport, "_exchange", first_hangs)
+        assert jet.set(5).exception(60) is None
+    assert in_time and all(in_time)
+    assert hutch.instrument.orders == [{"jet_um": 100}, None, {"jet_um": 5}]
+
+
+def test_a_knob_that_rests_beside_its_target_does_not_keep_an_earlier_target_from_stopping(hutch, verdicts):
+    jet, hutch.instrument.move_s = verdicts.knobs["jet_um"], 3
+    jet.set(100)
+    wait_until(lambda: hutch.instrument.targets)
+    resting = hutch.instrument.values["dilution"] + 0.0015  # The tolerance is 0.001.
+    hutch.instrument.values["dilution"], hutch.instrument.move_s = resting, 0.02
+    wait_until(lambda: verdicts.client.current().readback.get("dilution") == resting)
+    assert jet.set(5).exception(60) is None
+    assert hutch.instrument.orders == [{"jet_um": 100}, None, {"jet_um": 5}]

@@ -79,10 +79,13 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self._transport.close()
 
-    def get(self, path: str, kind: type[T] | Any = Any) -> T:
-        """Any resource below /api/v1/, such as "epochs/4/windows". The path may be given in full."""
+    def get(self, path: str, kind: type[T] | Any = Any, *, everywhere: bool = False) -> T:
+        """Any resource below /api/v1/, such as "epochs/4/windows". The path may be given in full.
+
+        With `everywhere`, all addresses are asked at once, so that one that hangs costs no time.
+        """
         below = path.lstrip("/").removeprefix("api/v1/")
-        return decoded(self._transport.request(f"/api/v1/{below}"), kind)
+        return decoded(self._transport.request(f"/api/v1/{below}", everywhere=everywhere), kind)
 
     def current(self) -> Result:
         """The current epoch's result. While no API answers, it is the last one known, growing stale."""

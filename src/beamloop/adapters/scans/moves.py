@@ -104,12 +104,15 @@ class Moves:
                 )
 
     def _another_has_moved(self, knob: str) -> bool:
-        """In the transition that is open. If no API can say, a stop is safer."""
+        """In the transition that is open. If no API can say, a stop is safer.
+
+        A knob may come to rest one tolerance from its setting, and read another one from there.
+        """
         time.sleep(SHOWN_WITHIN_S)
         with suppress(Unreachable):
-            result: Result = self._client.get("epochs/current", Result)
+            result: Result = self._client.get("epochs/current", Result, everywhere=True)
             return any(
-                not same_position(value, result.setting.get(name, value), self._tolerances[name])
+                not same_position(value, result.setting.get(name, value), 2 * self._tolerances[name])
                 for name, value in result.readback.items()
                 if name != knob and name in self._tolerances
             )
