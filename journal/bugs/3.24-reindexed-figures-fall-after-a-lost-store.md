@@ -13,3 +13,6 @@ the store restored reads them back before it publishes.
 
 **Cost.** A pledge has a new optional field, of a few KB for each epoch that is indexed again. They are saved at 80
 epochs a second, and a loss before that still shows the new version as it grows.
+
+**What is left.** The shared case wipes the disks at once, and so falls into that gap: it fails, and passes with a wait of 0.6 s before the wipe.
+Closing the gap would need the agent to save the ledger's figures before it accepts the command, which was not tried. The same test has the expected failure.

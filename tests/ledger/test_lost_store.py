@@ -31,7 +31,11 @@ async def lose_store_and_ledger(hutch, more_of_the_map=None):
     return hutch.world.now() - began
 
 
-def test_an_epoch_that_is_being_indexed_again_keeps_its_figures():
+@pytest.mark.parametrize(
+    "lost_after_s",
+    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="They have not been saved yet."))],
+)
+def test_an_epoch_that_is_being_indexed_again_keeps_its_figures(lost_after_s):
     hutch = Hutch(ledgers=1)
 
     async def story():
@@ -41,7 +45,7 @@ def test_an_epoch_that_is_being_indexed_again_keeps_its_figures():
         await asyncio.sleep(0.3)
         revision = revision_writes(1, [Revision(epochs=(0,), indexing=Indexing(version=1), cell="")])
         await hutch.store.commit({}, revision)
-        await asyncio.sleep(1)
+        await asyncio.sleep(lost_after_s)
         await lose_store_and_ledger(hutch, revision)
         await asyncio.sleep(1)
         after = hutch.seen.results[0]

@@ -93,6 +93,28 @@ def test_a_correction_overrules_nothing_later_if_the_sender_was_right():
     assert overruled(corrected_shift(12801), 12801, 9500) == [False, False]
 
 
+def test_a_right_sender_whose_shots_jitter_is_not_overruled():
+    assert overruled(corrected_shift(12840), 12840, 12880) == [False, False]
+
+
+def test_a_small_correction_overrules_a_sender_that_gave_the_old_energy():
+    (shift := Shift()).open(GEOMETRY)
+    shift.reindex(9500, geometry=dataclasses.replace(GEOMETRY, photon_ev=9540.0).text())
+    shift.open(GEOMETRY)
+    assert overruled(shift, 9500) == [True]
+
+
+@pytest.mark.xfail(strict=True, reason="Edge nodes that have had no frame do not know the sender's energy.")
+def test_a_correction_before_the_first_frame_overrules_a_sender_that_is_wrong_in_another_way():
+    assert overruled(corrected_shift(None), 9000) == [True]
+
+
+@pytest.mark.xfail(strict=True, reason="Within 1%, a change of the energy looks like the jitter of shots.")
+@pytest.mark.parametrize(("sender_ev", "later_ev", "is_wrong"), [(9000, 9060, False), (12720, 12720, True)])
+def test_energies_that_are_under_one_percent_apart_are_told_apart(sender_ev, later_ev, is_wrong):
+    assert overruled(corrected_shift(sender_ev), later_ev) == [is_wrong]
+
+
 @pytest.mark.parametrize("sender_ev", [None, 9000])
 def test_a_correction_outlasts_the_loading_of_the_corrected_file(sender_ev):
     shift, corrected = corrected_shift(sender_ev), parse_geometry(TEXTS["corrected"])

@@ -17,6 +17,12 @@ def same_energy(first_ev: float | None, second_ev: float | None) -> bool:
     return math.isclose(first_ev or 0.0, second_ev or 0.0, rel_tol=_ROUNDING)
 
 
+def bears_out(sender_ev: float, old_ev: float | None, new_ev: float | None) -> bool:
+    """Whether a sender, whose shots may jitter, gives the corrected energy and not the old or a third one."""
+    off_ev = abs(sender_ev - (new_ev or 0.0))
+    return off_ev <= _JITTER * sender_ev and off_ev < abs(sender_ev - (old_ev or 0.0))
+
+
 def overruled_by(loaded: Geometry, opened: Geometry, present: Geometry, replaced_ev: float) -> Overruled:
     """For an epoch that the edge nodes reduced with the first, that opened with the second, and now has the third.
 

@@ -33,7 +33,7 @@ from beamloop.model.indexing import NO_CELL, Indexing, Reindex, Revision
 from beamloop.model.records import MAX_VERSION
 from beamloop.model.setups import content_name
 from beamloop.science.cell import parse_cell
-from beamloop.science.energies import same_energy
+from beamloop.science.energies import bears_out, same_energy
 from beamloop.science.geometry import Geometry, parse_geometry
 from beamloop.science.geometry.shifting import shifted
 
@@ -279,8 +279,9 @@ def _replaced_ev(
     for epoch in before:
         if same_energy(_stored(epoch, catalogue).photon_ev, new_ev):
             return epoch.indexing.replaced_ev
-    wrong_ev = sender_ev or before[0].indexing.replaced_ev or _stored(before[0], catalogue).photon_ev
-    return wrong_ev if wrong_ev and not same_energy(wrong_ev, new_ev) else 0.0
+    old_ev = _stored(before[0], catalogue).photon_ev
+    wrong_ev = sender_ev or before[0].indexing.replaced_ev or old_ev
+    return wrong_ev if wrong_ev and not bears_out(wrong_ev, old_ev, new_ev) else 0.0
 
 
 def _text_for(epoch: Epoch, target: _Target, values: Replacements, catalogue: Catalogue) -> str:
