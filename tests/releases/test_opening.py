@@ -6,6 +6,7 @@ that release gave for it: every result, every command with its reply, and a dige
 That of 0.2.0 also has indexes and parity, a calibration file, and missing frames with the ledger's pledges of them.
 That of 0.2.2 has open segments, and a checkpoint that lacks the last epochs.
 That of 0.3.0 has an identity, a manual knob, and epochs that were indexed again with a corrected cell.
+That of 0.4.0 is a drill's, with two ledgers, a mask, signed batches and missing frames in every epoch.
 """
 
 import asyncio
