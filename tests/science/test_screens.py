@@ -73,6 +73,26 @@ def test_plates_of_a_large_cell_are_no_salt(rng, edge_a):
     assert are_hits(LARGE, patterns).all()
 
 
+@pytest.mark.parametrize(
+    "distance_mm",
+    [70.0, pytest.param(55.0, marks=pytest.mark.xfail(strict=True, reason="They are taken for salt."))],
+)
+def test_plates_on_a_close_and_steeply_tilted_detector_are_no_salt(rng, distance_mm):
+    steep = tilted(30)
+    panel = replace(steep.panels[0], corner=(-1024 * np.cos(np.radians(30)), steep.panels[0].corner[1]))
+    geometry = replace(steep, panels=(panel,), distance_mm=distance_mm)
+    lattice = np.mgrid[-43:44, -43:44, -29:30].reshape(3, -1).T / (150, 150, 100)
+    lattice = lattice[(np.linalg.norm(lattice, axis=1) < 1 / 3.5) & (np.linalg.norm(lattice, axis=1) > 0.02)]
+    patterns = []
+    for angle in rng.uniform(0, 7, 60):
+        turn = Rotation.from_rotvec([*rng.normal(0, 2e-3, 2), 0]) * Rotation.from_rotvec([0, 0, angle])
+        q = turn.apply(lattice)
+        nearest = abs(np.linalg.norm(q + np.array([0, 0, K]), axis=1) - K).argsort()[: rng.integers(15, 70)]
+        at = on_detector(geometry, q[nearest])
+        patterns.append(at + rng.normal(0, 0.05, at.shape))
+    assert are_hits(geometry, patterns).sum() >= 55
+
+
 def test_salt_on_a_tilted_detector_is_no_hit(rng):
     assert are_hits(tilted(), [salt(rng, tilted()) for _ in range(60)]).sum() <= 8
 
