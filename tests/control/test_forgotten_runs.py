@@ -272,3 +272,31 @@ def test_a_backup_of_an_experiment_that_is_a_hundred_days_old_uses_no_term_again
 
     forgotten, term = site.world.run(story())
     assert term > forgotten
+
+
+@pytest.mark.parametrize(
+    "store_restarts",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, reason="A restart renews the date without a leap.")
+        ),
+    ],
+)
+def test_a_newer_backup_that_is_put_back_after_an_older_one_uses_no_term_again(store_restarts):
+    site = Site()
+
+    async def story():
+        await site.take_a_run()
+        for name in CENTRE:
+            site.world.kill(name)
+        older = backup_of(site)
+        await asyncio.sleep(60)
+        if store_restarts:
+            site.world.kill("store0"), site.up("store0")
+        await asyncio.sleep(4)
+        newer = backup_of(site)
+        return await term_after_a_start_from(site, older), await term_after_a_start_from(site, newer)
+
+    forgotten, term = site.world.run(story())
+    assert term > forgotten
