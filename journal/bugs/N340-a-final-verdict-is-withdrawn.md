@@ -7,3 +7,5 @@
   Later it is saved only once a ledger's tenure lasts 30 s.
 - **Fix:** Open. No fix was tried.
 - **Test:** `tests/ledger/test_final_verdicts.py`. It is an expected failure if frames go missing for 3 s, and passes if none do.
+
+The same tester later saw it once in an epoch that became final beyond 5,000 batches. By reading, `recall_final_results` is skipped once the history has been read.

@@ -58,6 +58,37 @@ def test_an_epoch_that_is_being_indexed_again_keeps_its_figures(lost_after_s):
     hutch.run(story)
 
 
+@pytest.mark.parametrize(
+    "ledger_runs",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="Only version 0 was saved."))],
+)
+def test_a_second_reindexing_does_not_bring_the_first_version_back(ledger_runs):
+    hutch = Hutch(ledgers=1)
+    first, second = (
+        revision_writes(it, [Revision(epochs=(0,), indexing=Indexing(version=it), cell="")]) for it in (1, 2)
+    )
+
+    async def story():
+        await run_epochs(hutch, 2, 2)
+        await hutch.until(lambda: hutch.seen.results[0].state == "final")
+        hutch.indexing = False
+        await hutch.store.commit({}, first)
+        await asyncio.sleep(1)
+        hutch.indexing = True
+        await hutch.until(lambda: hutch.seen.results[0].indexing.version == 1)
+        hutch.indexing = False
+        if not ledger_runs:
+            hutch.world.kill("ledger0")
+        await asyncio.sleep(0.3)
+        await hutch.store.commit({}, second)
+        await asyncio.sleep(1)
+        await lose_store_and_ledger(hutch, first | second)
+        await asyncio.sleep(1)
+        assert hutch.seen.results[0].indexing.version >= 1
+
+    hutch.run(story)
+
+
 def test_the_current_result_does_not_wait_for_the_whole_history():
     hutch = Hutch(ledgers=1)
 
