@@ -388,7 +388,7 @@ def test_settings_that_are_edited_between_restarts_never_share_an_epoch_with_the
         hutch.edits |= {"min_peaks": 20} if edit == "threshold" else {}
         hutch.write_mask(32)
         await hutch.restart("edge0")
-        assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(False, n_peaks), (True, 16)]
+        assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(False, n_peaks or 16), (True, 16)]
         assert hutch.map.current == old
         await hutch.restart("edge1")
         new = hutch.map.current
@@ -547,7 +547,7 @@ def test_an_edit_whose_digest_collides_gets_a_version_of_its_own(tmp_path, colli
     async def story():
         hutch.edits = {"min_peaks": 20}
         await hutch.restart("edge0")
-        assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(False, 0), (True, 16)]
+        assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(False, 16), (True, 16)]
         await hutch.restart("edge1")
         assert [await hutch.reduced_by(0), await hutch.reduced_by(2)] == [(True, 0), (False, 16)]
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from beamloop.config.instrument import KnobConfig
 from beamloop.edge import trial_read
+from beamloop.edge.either import Either
 from beamloop.model.records import RowFlag
 from beamloop.science import reducer
 from tests.control.test_reduction import LATER, Hutch
@@ -93,7 +94,7 @@ def test_frames_from_before_an_edit_of_the_cluster_file_keep_their_threshold(it,
         for name in EDGES:
             await it.hutch.restart(name)
         assert await late_rows(it, closed_steady(it.hutch)[:1]) == [(True, True, 16)]
-        assert await it.reduced() == (not agents, 0)
+        assert await it.reduced() == ((False, 16) if agents else (True, 0))
 
     it.hutch.run(story)
 
@@ -159,26 +160,6 @@ def test_a_frame_whose_settings_cannot_be_had_is_saved_with_its_pixels(it, monke
     it.hutch.run(story)
 
 
-def test_the_backlog_of_an_edit_that_no_agent_has_placed_keeps_its_pixels(it):
-    async def story():
-        await it.start(threads=0, window_s=60)
-        await asyncio.sleep(0.5)
-        for name in "agent0", "agent1", *EDGES:
-            it.hutch.world.kill(name)
-        it.hutch.edits = {"min_peaks": 20}
-        it.offer(spotted())
-        for name in EDGES:
-            it.hutch.world.start(name)
-        await it.lane.flush()
-        await asyncio.sleep(15)
-        it.offer(spotted())
-        await it.lane.flush()
-        assert [bool(it.rows()[frame]["pixel_bytes"]) for frame in (0, 1)] == [True, False]
-
-    it.hutch.run(story)
-
-
-@pytest.mark.xfail(strict=True, reason="Only an agent can say which frames were captured before an edit.")
 @pytest.mark.parametrize(("late_s", "kept"), [(0, "n_peaks"), (20, "pixel_bytes")])
 def test_a_hit_from_before_an_edit_that_no_agent_has_placed_stays_a_hit(it, late_s, kept):
     async def story():
@@ -198,6 +179,134 @@ def test_a_hit_from_before_an_edit_that_no_agent_has_placed_stays_a_hit(it, late
         assert it.rows()[0][kept]
 
     it.hutch.run(story)
+
+
+def with_spots(count):
+    """Of its 16 spots, the frame has so many."""
+    pixels = spotted()
+    for spot in range(count, 16):
+        row, column = 16 + 32 * (spot // 4), 12 + 32 * (spot % 4)
+        pixels[0, row : row + 2, column : column + 2] = 0
+    return pixels
+
+
+async def edit_without_agents(it, **edits):
+    for name in "agent0", "agent1", *EDGES:
+        it.hutch.world.kill(name)
+    it.hutch.edits = edits
+    for name in EDGES:
+        it.hutch.world.start(name)
+    await asyncio.sleep(30)
+
+
+@pytest.mark.parametrize("lane", ["raw", "reducing", "new"])
+@pytest.mark.parametrize(("before", "after"), [(6, 14), (14, 6)])
+def test_until_an_edit_is_placed_a_hit_by_either_settings_is_one_and_blanks_keep_no_pixels(
+    it, lane, before, after
+):
+    it.hutch.edits = {"min_peaks": before}
+
+    async def offered():
+        it.lane.offer(1, numbered(4, LATER + it.offered), np.concatenate([*map(with_spots, (16, 10, 0, 12))]))
+        it.offered += 4
+        await it.lane.flush()
+        return np.array([it.rows()[frame] for frame in range(it.offered - 4, it.offered)])
+
+    async def story():
+        if lane != "new":
+            await it.start(threads=int(lane == "reducing"))
+        await asyncio.sleep(0.5)
+        await edit_without_agents(it, min_peaks=after)
+        if lane == "new":
+            await it.start()
+        rows = await offered()
+        assert rows["n_peaks"].tolist() == [16, 10, 0, 12]
+        assert (rows["pixel_bytes"] > 0).tolist() == [True, True, False, True]
+        assert bool(it.raw) == (lane != "reducing")
+        it.hutch.world.start("agent0")
+        await asyncio.sleep(5)
+        [version] = set(rows["reduction"].tolist())
+        assert version not in {epoch.reduction for epoch in it.hutch.map.epochs}
+        it.raw.clear()
+        rows = await offered()
+        assert rows["n_peaks"].tolist() == ([16, 0, 0, 0] if after == 14 else [16, 10, 0, 12])
+        assert set(rows["reduction"].tolist()) == {it.hutch.map.current.reduction}
+        assert bool(it.raw) == (lane == "raw")
+
+    it.hutch.run(story)
+
+
+@pytest.mark.parametrize("new_lane", [False, True])
+def test_a_lane_gives_the_old_threshold_to_a_frame_from_before_an_edit_that_it_is_offered_late(it, new_lane):
+    async def story():
+        if not new_lane:
+            await it.start()
+        await asyncio.sleep(0.5)
+        for name in EDGES:
+            it.hutch.world.kill(name)
+        it.hutch.edits = {"min_peaks": 20}
+        for name in EDGES:
+            it.hutch.world.start(name)
+        await asyncio.sleep(5)
+        if new_lane:
+            await it.start()
+        assert await late_rows(it, closed_steady(it.hutch)) == [(True, True, 16)]
+        assert await it.reduced() == (True, 0)
+
+    it.hutch.run(story)
+
+
+def test_while_an_edit_is_unplaced_and_the_old_settings_cannot_be_had_blanks_keep_their_pixels(
+    it, monkeypatch
+):
+    async def story():
+        await it.start(threads=0)
+        await asyncio.sleep(0.5)
+        monkeypatch.setattr("beamloop.edge.recall.build", lambda _: 1 / 0)
+        await edit_without_agents(it, min_peaks=20)
+        assert await it.reduced() == (False, 0)
+        assert it.rows()[0]["pixel_bytes"]
+
+    it.hutch.run(story)
+
+
+def test_frames_of_another_detector_are_taken_before_an_agent_has_placed_its_geometry(it):
+    async def story():
+        await it.start()
+        await asyncio.sleep(0.5)
+        for name in EDGES:
+            (path := it.hutch.folder / name / "g").write_text(
+                path.read_text().replace("ss = 127", "ss = 255")
+            )
+        await edit_without_agents(it)
+        it.offer(spotted())
+        it.offer(np.concatenate([spotted()] * 2, axis=1))
+        await it.lane.flush()
+        assert [it.rows()[frame]["n_peaks"] for frame in (0, 1)] == [16, 32]
+
+    it.hutch.run(story)
+
+
+def test_rows_that_two_reducers_have_judged_keep_their_own_peaks_and_pixels(tmp_path):
+    cluster = Hutch(tmp_path).cluster
+    masks = np.zeros((2, 128, 128), bool)
+    masks[0, 64:], masks[1, :64] = True, True
+    reducers = []
+    for mask in masks:
+        np.save(tmp_path / "edge0/mask.npy", mask)
+        detector = replace(cluster.detector, mask="mask.npy", min_peaks=6)
+        reducers.append(
+            reducer.reducer_for(replace(cluster, detector=detector, folder=str(tmp_path / "edge0")))
+        )
+    upper = with_spots(7)
+    frames, info = np.concatenate([upper, with_spots(8)[:, ::-1], 0 * upper, upper]), numbered(4, LATER)
+    both = Either(*reducers).reduce(1, frames, info)
+    alone = [
+        reducers[by].reduce(1, frames[at : at + 1], info[at : at + 1]) for at, by in enumerate([0, 1, 1, 0])
+    ]
+    assert both.rows["n_peaks"].tolist() == [7, 8, 0, 7]
+    assert both.details.tobytes() == b"".join(it.details.tobytes() for it in alone)
+    assert both.bulk == b"".join(it.bulk for it in alone)
 
 
 def test_records_outlast_an_outage_from_which_the_nodes_return_with_other_settings(it, monkeypatch):
@@ -273,3 +382,31 @@ def test_files_can_be_tried_although_a_knob_has_no_upper_limit(tmp_path):
     cluster = Hutch(tmp_path).cluster
     instrument = replace(cluster.instrument, knobs={"jet_um": KnobConfig((0, math.inf))})
     trial_read.try_reading(replace(cluster, instrument=instrument, folder=str(tmp_path / "edge0")))
+
+
+@pytest.mark.parametrize(
+    "armed_again",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, reason="A new series waits for the edit to be placed.")
+        ),
+    ],
+)
+def test_an_agent_that_returns_places_an_edit_beyond_the_frames_of_its_absence(it, armed_again):
+    async def story():
+        hutch = it.hutch
+        await it.start(threads=0)
+        await asyncio.sleep(0.5)
+        await edit_without_agents(it, min_peaks=20)
+        run, frame = hutch.map.watermark.run, hutch.map.watermark.frame + 1000
+        if armed_again:
+            hutch.instrument.restart()
+        hutch.world.start("agent0")
+        await asyncio.sleep(5)
+        (info := numbered(1))["frame"] = frame
+        it.lane.offer(run, info, spotted())
+        await it.lane.flush()
+        assert it.rows()[frame - LATER]["n_peaks"] == 16
+
+    it.hutch.run(story)

@@ -9,8 +9,9 @@ import asyncio
 from collections.abc import Callable, Hashable
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from beamloop.edge.protocol import LaneState, SetupNews
-from beamloop.edge.succession import Position
 from beamloop.net.host import Host
 
 LOAD_WITHIN_S = 10.0
@@ -28,12 +29,13 @@ class Followers:
         self._patient_until = 0.0
         self._heard = asyncio.Event()
 
-    def announce(self, order: int, digest: int, next_digest: int, since: Position, *, sure: bool) -> None:
+    def announce(self, news: SetupNews) -> None:
+        """It gets its `serial` here."""
         old = self.news
-        if old == SetupNews(old.serial, order, digest, next_digest, since, sure):
+        if old == replace(news, serial=old.serial):
             return
-        self.news = SetupNews(old.serial + 1, order, digest, next_digest, since, sure)
-        to_load = {digest, next_digest} - {0, old.digest, old.next}
+        self.news = replace(news, serial=old.serial + 1)
+        to_load = {news.digest, news.next} - {0, old.digest, old.next}
         self._patient_until = self._host.now() + (LOAD_WITHIN_S if to_load else SWITCH_WITHIN_S)
         self.tell()
 

@@ -9,11 +9,13 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable, Sequence
+from itertools import chain
 from typing import Any, NoReturn
 
 from beamloop.config.cluster import Node
 from beamloop.edge.block import Block
 from beamloop.edge.blocks import HUNG_AFTER_S
+from beamloop.edge.either import Either
 from beamloop.edge.protocol import SetupNews
 from beamloop.edge.setup_transfer import Described, fetch_setup
 from beamloop.edge.succession import Position, Succession
@@ -36,7 +38,8 @@ class LaneReducer:
         self._news: dict[int, SetupNews] = {}
         self._using = self._next = 0  # Digests. They stay as they are while no node answers.
         self._followed = SetupNews()
-        self._succession = Succession[int]()
+        self._succession = Succession[tuple[int, ...]]()  # Two digests, where an edit may begin anywhere.
+        self._placed = 0  # The latest digest that it has followed and that was not of such an edit.
         self._unoffered: Position = (0, 0)  # The frame after the latest that was offered.
         self._reducers: dict[int, Any] = {}
         self._failures: dict[int, str] = {}  # Why a reducer could not be built. It is not tried again.
@@ -54,7 +57,10 @@ class LaneReducer:
         """None if it lacks the one for these frames, or if they need two."""
         frames = block.info["frame"].tolist()
         first, last = (self._succession.at((block.run, end(frames))) for end in (min, max))
-        return self._reducers.get(first or 0) if first == last else None
+        reducers = [self._reducers.get(digest) for digest in first or (0,)]
+        if first != last or None in reducers:
+            return None
+        return Either(*reducers) if len(reducers) == 2 else reducers[0]
 
     def note_offer(self, block: Block) -> None:
         self._unoffered = block.run, int(block.info["frame"][-1]) + 1
@@ -79,7 +85,7 @@ class LaneReducer:
         log.warning(self._hang)
 
     def hear(self, place: int, news: SetupNews | None) -> None:
-        """None: the node is out of reach. The latest order counts, and of equal ones the preferred node's."""
+        """None: the node is out of reach. The latest order counts, then what is placed, then the preferred node."""
         if news == self._news.get(place):
             return
         if news is None:
@@ -87,7 +93,7 @@ class LaneReducer:
         else:
             self._news[place] = news
         if heard := [news for _, news in sorted(self._news.items())]:
-            self._follow(max(heard, key=lambda news: news.order))
+            self._follow(max(heard, key=lambda news: (news.order, not news.unplaced)))
             self._next = next((it.next for it in heard if it.next not in (0, self._using)), 0)
             self._forget()
             self._wanted.set()
@@ -109,10 +115,13 @@ class LaneReducer:
         before = self._followed
         if news.order < before.order and not news.sure:
             return
-        if news.digest != before.digest:
-            # Nobody says from which frame on edited files apply. Those offered so far were captured before.
-            placed = not before.digest or (news.order > before.order and news.since != (0, 0))
-            self._succession.begin(news.since if placed else self._unoffered, news.digest)
+        if (news.digest, news.unplaced) != (before.digest, before.unplaced):
+            # If nobody says from which frame on it applies, those offered so far were captured before.
+            later = news.order > before.order or news.since > before.since
+            named = not before.digest or (later and news.since != (0, 0) and not news.unplaced)
+            digests = (self._placed, news.digest) if news.unplaced else (news.digest,)
+            self._succession.begin(news.since if named else self._unoffered, tuple(dict.fromkeys(digests)))
+            self._placed = digests[0]
         self._followed, self._using = news, news.digest
 
     def _missing(self) -> list[int]:
@@ -121,7 +130,7 @@ class LaneReducer:
 
     def _forget(self) -> None:
         """A reducer that some node still uses is kept, since the lane may have to follow that node."""
-        kept = {*self._succession, self._next, *(news.digest for news in self._news.values())}
+        kept = {*chain(*self._succession), self._next, *(news.digest for news in self._news.values())}
         self._reducers = {digest: it for digest, it in self._reducers.items() if digest in kept}
         self._failures = {digest: it for digest, it in self._failures.items() if digest in kept}
         self._unfetched &= kept

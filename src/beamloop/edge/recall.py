@@ -33,6 +33,7 @@ MAP_WITHIN_S = 3.0
 WITNESS_AFTER_S = 0.5
 KEPT_FOR_S = 10.0  # After its last use. A reducer can take hundreds of megabytes.
 AGAIN_AFTER_S = 10.0
+LATEST = (-1, 0)  # No frame is there. It stands for the latest epoch.
 
 
 class NotRecalled(Exception):
@@ -75,6 +76,10 @@ class Recall:
             raise NotRecalled(lacking)
         return found
 
+    def latest(self) -> list[Any]:
+        """As `at`, for the latest epoch that has a setup. Empty if there is none."""
+        return self.at([LATEST]) if self._steady or self._charted_to <= LATEST else []
+
     def want(self, positions: Iterable[Position]) -> None:
         self._wanted.update(positions)
         self._asked.set()
@@ -98,7 +103,7 @@ class Recall:
 
     def _epoch_at(self, position: Position) -> Epoch | None:
         """A change applies from the end of a steady epoch, so either reducer is right for the transition."""
-        steady = self._steady
+        steady = self._steady[-1:] if position == LATEST else self._steady
         index = bisect_right(steady, position, key=lambda epoch: (epoch.run, epoch.first_frame))
         return steady[max(index - 1, 0)] if steady else None
 

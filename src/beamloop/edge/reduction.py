@@ -8,7 +8,6 @@ start without the store.
 
 import asyncio
 import logging
-import math
 from collections.abc import Callable
 from contextlib import closing, suppress
 from itertools import groupby
@@ -33,7 +32,9 @@ from beamloop.control.reduction import (
 )
 from beamloop.control.store import open_store
 from beamloop.edge.blocks import Reduces
+from beamloop.edge.either import Either
 from beamloop.edge.lane_following import Followers
+from beamloop.edge.protocol import SetupNews
 from beamloop.edge.recall import Recall
 from beamloop.edge.succession import Position, Succession
 from beamloop.edge.trial_read import unreadable
@@ -50,7 +51,6 @@ FILE = "reduction"
 FORMAT_VERSION = 1
 KEEP_AGAIN_S = 0.5
 EDIT_PLACED_WITHIN_S = 5.0
-BACKLOG_WITHIN_S = 10.0  # Of taking frames, the lanes have sent those that were captured before.
 FIRST_LOOK_S = 0.5
 ANSWER_WITHIN_S = 0.2
 _DIFFERS = (
@@ -90,7 +90,7 @@ class LiveReducer:
         self._succession = Succession[_Loaded]()
         self._using: _Loaded | None = None
         self._edited_from: Position = (0, 0)  # Earlier frames were captured before its files were edited.
-        self._backlog_until = -math.inf
+        self._unplaced: _Loaded | None = None  # What it started with, while no agent says where that begins.
         self._told = Reduction()  # The newest that it has heard of.
         self._confirmed = False  # It has that from the store or an agent.
         self._told_changed = asyncio.Event()
@@ -140,7 +140,7 @@ class LiveReducer:
         except InputError:
             using = await self._loaded(Reduction(thresholds))
         if told.digest not in (0, using.digest):
-            self._edited_from = marked
+            self._edited_from, self._unplaced = marked, using
         self._adopt(told, using)
         self.started.set()
         while True:
@@ -160,14 +160,9 @@ class LiveReducer:
         """
         await self.started.wait()
         left_s = EDIT_PLACED_WITHIN_S
-        while left_s > 0 and self._edit_unplaced:
+        while left_s > 0 and self._unplaced:
             await asyncio.sleep(POLL_S)
             left_s -= POLL_S * bool(has_partner())
-        self._backlog_until = self._host.now() + BACKLOG_WITHIN_S
-
-    @property
-    def _edit_unplaced(self) -> bool:
-        return self._using is not None and self._told.digest not in (0, self._using.digest)
 
     async def answer(self, request: LoadReduction, _: memoryview) -> ReductionLoading:
         with suppress(TimeoutError):
@@ -190,6 +185,7 @@ class LiveReducer:
 
     def _reducers_at(self, positions: list[Position]) -> list[tuple[Reduces, bool]]:
         """With each, whether it may not be that of the frame's capture, so that a hit could pass for a blank."""
+        unplaced = self._unplaced  # First, since the event loop may place the edit meanwhile.
         if (oldest := next(iter(self._succession), None)) is None:
             raise RuntimeError("Frames were taken before the reducer had started.")
         told = self._told  # It may have started before the agent had placed that change.
@@ -198,13 +194,22 @@ class LiveReducer:
         )
         earlier = [it for it in positions if it < known_from] if oldest.digest else []
         recalled = dict(zip(earlier, self.recall.at(earlier), strict=True))
-        unplaced = self._edit_unplaced and self._host.now() < self._backlog_until
+        either = self._beside_the_epochs(unplaced) if unplaced and len(earlier) < len(positions) else None
         return [
-            (reducer, False)
-            if (reducer := recalled.get(it))
-            else ((self._succession.at(it) or oldest).reducer, unplaced or it in recalled)
+            (recalled[it] or (self._succession.at(it) or oldest).reducer, not recalled[it])
+            if it in recalled
+            else either or ((self._succession.at(it) or oldest).reducer, False)
             for it in positions
         ]
+
+    def _beside_the_epochs(self, edited: _Loaded) -> tuple[Reduces, bool]:
+        """Any frame may be from before an edit that no agent has placed, so the latest epoch judges it too."""
+        match self.recall.latest():
+            case [None]:
+                return edited.reducer, True
+            case [earlier] if earlier.digest != edited.digest:
+                return Either(earlier, edited.reducer), False
+        return edited.reducer, False
 
     async def _stored(self) -> tuple[Reduction | None, Position]:
         """What is in force, or None if the store does not say, and where the watermark stands."""
@@ -263,6 +268,8 @@ class LiveReducer:
         if told != self._told:
             self._told_changed.set()
         self._told, self._using = told, using
+        if (edited := self._unplaced) and (using is not edited or told.digest in (0, edited.digest)):
+            self._edited_from, self._unplaced = max(self._edited_from, told.since), None
         self._announce()
 
     def _announce(self, loaded: int = 0) -> None:
@@ -271,8 +278,9 @@ class LiveReducer:
             coming = loaded or self.followers.news.next
             usable = coming != using.digest and self.with_digest(coming) is not None
             sure = self._confirmed and using.order == self._told.order
+            since = max(using.since, self._told.since) if self._told.digest == using.digest else using.since
             self.followers.announce(
-                using.order, using.digest, coming if usable else 0, using.since, sure=sure
+                SetupNews(0, using.order, using.digest, coming * usable, since, sure, bool(self._unplaced))
             )
 
     def _note(self, cause: str) -> None:

@@ -113,17 +113,23 @@ class Mover:
         known, digest = head.reduction, reduction.prevailing(in_use, head.reduction.digest)
         if digest and in_use[digest] and (digest != known.digest or known.setup is None):
             stored = await reducers.store(digest, known.setup)
+            if known.digest not in (0, digest):
+                await self._catch_up()  # The frames of an agent's absence may be from before the edit.
         if head.reduction is known and not head.retuning:
             self._sequencer.on_reducers(in_use, stored, self._host.now())
             self.surveyed.set()
 
     async def _end_epoch(self, *, patient: bool) -> None:
-        """After slow readings or an outage, the transition would take every frame that is not vouched for yet."""
+        if patient:
+            await self._catch_up()
+        self._sequencer.end_outdated_epoch(self._host.now())
+
+    async def _catch_up(self) -> None:
+        """After slow readings or an outage, the next epoch would take every frame that is not vouched for yet."""
         sequencer, now = self._sequencer, self._host.now
         until = now() + CATCH_UP_S + self._cluster.instrument.readback_lag_s
-        while patient and sequencer.steady and not sequencer.caught_up(now()) and now() < until:
+        while sequencer.steady and not sequencer.caught_up(now()) and now() < until:
             await asyncio.sleep(CATCH_UP_POLL_S)
-        sequencer.end_outdated_epoch(now())
 
     async def _carry_out(self, order: Order) -> None:
         head = self._sequencer.head
