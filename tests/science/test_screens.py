@@ -27,16 +27,19 @@ def rng():
     return np.random.default_rng(2)
 
 
-def are_hits(geometry, patterns, distance_mm=None):
+def findings_of(geometry, patterns, distance_mm=None):
     """For peak positions, which pass an edge node's memory one frame at a time."""
-    artefacts, screener, hits = Artefacts(geometry), Screener(geometry), []
+    artefacts, screener, findings = Artefacts(geometry), Screener(geometry), []
     for at in patterns:
         rows, peaks = np.zeros(1, ROW), np.zeros(len(at), PEAK)
         rows["n_peaks"], (peaks["fs"], peaks["ss"]) = len(at), at.T
         artefacts.flag_recurring(rows, peaks, 12)
-        (found,) = screener.screen(rows, geometry.q(*at.T, distance_mm), distance_mm, 12)
-        hits.append(not found & Finding.NOT_A_CRYSTAL.value)
-    return np.array(hits)
+        findings.extend(screener.screen(rows, geometry.q(*at.T, distance_mm), distance_mm, 12))
+    return np.array(findings)
+
+
+def are_hits(geometry, patterns, distance_mm=None):
+    return findings_of(geometry, patterns, distance_mm) & Finding.NOT_A_CRYSTAL.value == 0
 
 
 def on_detector(geometry, q, distance_mm=None):
@@ -73,14 +76,7 @@ def test_plates_of_a_large_cell_are_no_salt(rng, edge_a):
     assert are_hits(LARGE, patterns).all()
 
 
-@pytest.mark.parametrize(
-    "distance_mm",
-    [70.0, pytest.param(55.0, marks=pytest.mark.xfail(strict=True, reason="They are taken for salt."))],
-)
-def test_plates_on_a_close_and_steeply_tilted_detector_are_no_salt(rng, distance_mm):
-    steep = tilted(30)
-    panel = replace(steep.panels[0], corner=(-1024 * np.cos(np.radians(30)), steep.panels[0].corner[1]))
-    geometry = replace(steep, panels=(panel,), distance_mm=distance_mm)
+def plates(rng, geometry, distance_mm=None):
     lattice = np.mgrid[-43:44, -43:44, -29:30].reshape(3, -1).T / (150, 150, 100)
     lattice = lattice[(np.linalg.norm(lattice, axis=1) < 1 / 3.5) & (np.linalg.norm(lattice, axis=1) > 0.02)]
     patterns = []
@@ -88,9 +84,48 @@ def test_plates_on_a_close_and_steeply_tilted_detector_are_no_salt(rng, distance
         turn = Rotation.from_rotvec([*rng.normal(0, 2e-3, 2), 0]) * Rotation.from_rotvec([0, 0, angle])
         q = turn.apply(lattice)
         nearest = abs(np.linalg.norm(q + np.array([0, 0, K]), axis=1) - K).argsort()[: rng.integers(15, 70)]
-        at = on_detector(geometry, q[nearest])
+        at = on_detector(geometry, q[nearest], distance_mm)
         patterns.append(at + rng.normal(0, 0.05, at.shape))
-    assert are_hits(geometry, patterns).sum() >= 55
+    return patterns
+
+
+@pytest.mark.parametrize("distance_mm", [70.0, 55.0, 42.0])
+def test_plates_on_a_close_and_steeply_tilted_detector_are_no_salt(rng, distance_mm):
+    steep = tilted(30)
+    panel = replace(steep.panels[0], corner=(-1024 * np.cos(np.radians(30)), steep.panels[0].corner[1]))
+    geometry = replace(steep, panels=(panel,), distance_mm=distance_mm)
+    assert are_hits(geometry, plates(rng, geometry)).all()
+
+
+def test_plates_are_no_salt_on_a_tilted_detector_that_has_moved_very_close(rng):
+    assert are_hits(tilted(30), plates(rng, tilted(30), 55.0), 55.0).all()
+
+
+def test_plates_bring_no_warning_of_salt_but_salt_on_them_does(rng):
+    patterns = plates(rng, LARGE)
+    assert not findings_of(LARGE, patterns).any()
+    salted = [rng.permutation(np.concatenate([at[:15], salt(rng, LARGE)])) for at in patterns]
+    assert (findings_of(LARGE, salted) & Finding.SALT.value != 0).mean() > 0.7
+
+
+@pytest.mark.parametrize(
+    "spots",
+    [
+        25,
+        pytest.param(15, marks=pytest.mark.xfail(strict=True, reason="Too few lie inside the salt's rings.")),
+    ],
+)
+def test_plates_with_salt_in_the_same_frame_are_hits(rng, spots):
+    patterns = [at[:spots] for _ in range(3) for at in plates(rng, LARGE)]
+    assert are_hits(LARGE, [np.concatenate([salt(rng, LARGE), at]) for at in patterns]).mean() > 0.9
+
+
+def test_weak_patterns_that_lie_close_around_the_beam_are_no_salt(rng):
+    patterns = []
+    for count in rng.integers(13, 40, 300):
+        places = 75 * np.sqrt(rng.uniform(0.02, 1, count)) * np.exp(1j * rng.uniform(0, 2 * np.pi, count))
+        patterns.append(1023.5 + np.column_stack([places.real, places.imag]))
+    assert are_hits(LARGE, patterns, 30.0).all()
 
 
 def test_salt_on_a_tilted_detector_is_no_hit(rng):

@@ -144,11 +144,13 @@ def _follow_radii(
 def _crowding(x: float, y: float, radius: float, pixel_q: float, recent: Array) -> tuple[float, bool]:
     """How many times denser the recent peaks lie at this radius than around it, and whether one lay in this place."""
     width, same_place = ring_width(radius, pixel_q), (_SAME_PLACE_PIXELS * pixel_q) ** 2
+    # Near the beam, the usual neighbourhood would reach past a whole pattern, which would then seem crowded.
+    around = min(NEIGHBOURHOOD_Q, max(radius / 3, 8 * width))
     near = wide = repeats = filled(0)
     for first in range(0, _RECENT_PEAKS, WIDTH):
         across, down = load(recent, first) - x, load(recent, _RECENT_PEAKS + first) - y
         repeated = across * across + down * down < same_place
         apart = where(repeated, np.inf, magnitude(load(recent, 2 * _RECENT_PEAKS + first) - radius))
-        near, wide = near + where(apart <= width, 1, 0), wide + where(apart <= NEIGHBOURHOOD_Q, 1, 0)
+        near, wide = near + where(apart <= width, 1, 0), wide + where(apart <= around, 1, 0)
         repeats += where(repeated, 1, 0)
-    return total(near) * NEIGHBOURHOOD_Q / (max(total(wide), 1) * width), total(repeats) > 0
+    return total(near) * around / (max(total(wide), 1) * width), total(repeats) > 0

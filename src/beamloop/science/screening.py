@@ -16,6 +16,7 @@ import numpy.typing as npt
 
 from beamloop.model.records import RowFlag, Table
 from beamloop.science.geometry import EV_ANGSTROM, Geometry
+from beamloop.science.geometry.panel import Panel
 from beamloop.science.jit import kernel, step
 from beamloop.science.laue import MOST_PEAKS, has_rows
 from beamloop.science.photons import Array
@@ -44,6 +45,10 @@ _EVIDENCE_OVER_SALT, _EVIDENCE_OVER_ICE = 19.5, 25.0
 # At lower resolution a protein's own reflections have few radii, and these recur like a powder's.
 _LARGEST_SALT_A = 10.0
 _MOST_SEEDS = 16
+_INNER_PEAKS = 16
+# Stored findings rest on a pixel's width at the first corner. That stands for the detector only if it lies at least
+# this share as deep as the middle. At the near edge of a tilted one, pixels seem too coarse to show a lattice.
+_LEAST_DEPTH = 0.95
 _ICE_Q = 1 / np.array(ICE_RINGS_A)
 # Either side of a peak, in 1/angstrom: how far to look for the density that is normal there.
 NEIGHBOURHOOD_Q = 0.04
@@ -60,6 +65,7 @@ class Screener:
             for column in (panel.columns[0], panel.columns[-1])
         ]
         self._fs, self._ss, self._panel = np.array(corners).T
+        self._middle_offset_mm = float(np.median([_corner_offsets_mm(panel) for panel in geometry.panels]))
         self._views: dict[float | None, tuple[float, bool]] = {}
 
     def screen(
@@ -84,8 +90,10 @@ class Screener:
         """A pixel's width in 1/angstrom, and whether the solvent ring falls on the detector."""
         if distance_mm not in self._views:
             geometry = self._geometry.supplied(distance_mm)
-            to_sample_mm = (geometry.distance_mm or 0) + 1000 * geometry.panels[0].offset_m
-            pixel_q = self._pixel_mm / max(abs(to_sample_mm), 1) * (geometry.photon_ev or 0) / EV_ANGSTROM
+            first_mm = abs((geometry.distance_mm or 0) + 1000 * geometry.panels[0].offset_m)
+            middle_mm = abs((geometry.distance_mm or 0) + self._middle_offset_mm)
+            to_sample_mm = max(first_mm, _LEAST_DEPTH * middle_mm, 1)
+            pixel_q = self._pixel_mm / to_sample_mm * (geometry.photon_ev or 0) / EV_ANGSTROM
             self._views = {distance_mm: (pixel_q, self.highest_q(distance_mm) > 1 / SOLVENT_RING_A)}
         return self._views[distance_mm]
 
@@ -93,6 +101,15 @@ class Screener:
         """In 1/angstrom, at the panels' corners."""
         q = self._geometry.q(self._fs, self._ss, distance_mm, panel=self._panel)
         return float(np.linalg.norm(q, axis=1).max())
+
+
+def _corner_offsets_mm(panel: Panel) -> list[float]:
+    """How far each lies behind the camera length."""
+    return [
+        1000 * (panel.offset_m + (across * panel.fs[2] + down * panel.ss[2]) / panel.pixels_per_m)
+        for across in (0, len(panel.columns))
+        for down in (0, len(panel.rows))
+    ]
 
 
 @kernel(nogil=False)
@@ -138,10 +155,16 @@ def _screen(
             enough = _EVIDENCE_OVER_ICE if plainly_ice else _EVIDENCE_OVER_SALT
             # A row is judged by the trials that flagged it, so that a stored result still agrees with it.
             long_edges = full_trial or not row["flags"] & RowFlag.ARTEFACTS.value
-            if nearly_all and not on_line and has_rows(q[first:last], pixel_q, enough, long_edges, room):
+            mostly = nearly_all or on_rings >= max(others, 1)
+            if mostly and not on_line and has_rows(q[first:last], pixel_q, enough, long_edges, room):
                 found &= ~(Finding.ICE.value | Finding.SALT.value)
             elif nearly_all and (plainly_ice or recurs):
-                found |= Finding.NOT_A_CRYSTAL.value
+                # With salt in the same frame, a crystal's spots are mostly those that lie nearest the beam.
+                spared = long_edges and not on_line and left > _INNER_PEAKS
+                if spared:
+                    inner = q[first:last][np.argsort(radii[:left])[:_INNER_PEAKS]]
+                    spared = has_rows(inner, pixel_q, enough, long_edges, room)
+                found |= 0 if spared else Finding.NOT_A_CRYSTAL.value
         if found & Finding.STREAK.value:  # Its own knots recur, and pass for stuck pixels.
             found &= ~Finding.HOT_PIXELS.value
         findings[number], first = found, last
