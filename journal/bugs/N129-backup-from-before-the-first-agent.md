@@ -18,8 +18,8 @@ expected run 1 after a false start. Those folders are the same as this backup's,
 **A copy from before the first edge node.** On a hutch of one machine any node may draw the identity, and such a copy held just what the folders do at every first start.
 But at a first start, the process that drew is still running. It now writes the time into `IDENTITY.drawn` and holds a lock on it, which no copy has. If the first edge node finds
 no lock, the drawing counts as the first start. On real processes the case gives run 367. `test_a_backup_from_before_the_first_edge_node_uses_no_run_again` now takes its folders from the real drawing.
-The cost is one small file, and that an experiment whose drawing node has ended before any edge node started does not begin with run 1. Such a copy from an earlier release has no time, and still passes for new.
-`test_an_earlier_releases_backup_from_before_the_first_edge_node_uses_no_run_again` shows that, as an expected failure.
+The cost is one small file, and that an experiment whose drawing node has ended before any edge node started does not begin with run 1. A copy without that file counts as started once before, at an unknown time.
+`test_an_earlier_releases_backup_from_before_the_first_edge_node_uses_no_run_again` shows that, in virtual time only.
 
 ## Leads of the same reading that did not repeat
 

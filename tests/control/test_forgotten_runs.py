@@ -220,9 +220,9 @@ def test_a_start_that_wrote_nothing_takes_no_run_beyond_what_a_backup_allows_for
     site.world.run(story())
 
 
-async def term_after_a_start_from(site, backup):
+async def term_after_a_start_from(site, backup, wait_s=20):
     put_back(site, backup), site.up(*HUTCH)
-    await asyncio.sleep(20)
+    await asyncio.sleep(wait_s)
     return holder_in(await open_store(site.world.host("reader"), site.cluster).get("lease/agent")).term
 
 
@@ -246,7 +246,6 @@ def test_a_backup_uses_no_term_again_so_the_versions_of_results_go_on_rising():
     assert term > forgotten
 
 
-@pytest.mark.xfail(strict=True, reason="Release 0.3.0 did not date the openings of the store.")
 def test_an_undated_backup_uses_no_term_again(monkeypatch):
     site = Site()
 
@@ -274,15 +273,7 @@ def test_a_backup_of_an_experiment_that_is_a_hundred_days_old_uses_no_term_again
     assert term > forgotten
 
 
-@pytest.mark.parametrize(
-    "store_restarts",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="A restart renews the date without a leap.")
-        ),
-    ],
-)
+@pytest.mark.parametrize("store_restarts", [False, True])
 def test_a_newer_backup_that_is_put_back_after_an_older_one_uses_no_term_again(store_restarts):
     site = Site()
 
@@ -300,3 +291,24 @@ def test_a_newer_backup_that_is_put_back_after_an_older_one_uses_no_term_again(s
 
     forgotten, term = site.world.run(story())
     assert term > forgotten
+
+
+@pytest.mark.parametrize("before_the_first_agent", [False, True])
+def test_restores_that_are_seconds_apart_use_no_term_again(before_the_first_agent):
+    site = Site()
+
+    async def story():
+        if before_the_first_agent:
+            await asyncio.sleep(2)  # A time of 0 is none.
+            site.up("store0", *EDGES)
+            await asyncio.sleep(2)
+        else:
+            await site.take_a_run()
+        backup = backup_of(site)
+        for name in CENTRE:
+            site.world.kill(name)
+        await term_after_a_start_from(site, backup)
+        return [await term_after_a_start_from(site, backup, wait_s=4) for _ in range(4)]
+
+    terms = site.world.run(story())
+    assert terms == sorted(set(terms))

@@ -174,7 +174,6 @@ def test_a_backup_from_before_the_first_edge_node_uses_no_run_again(tmp_path, mo
     assert run > 1 if put_back else run == 1
 
 
-@pytest.mark.xfail(strict=True, reason="Such a copy does not say when its identity was drawn.")
 def test_an_earlier_releases_backup_from_before_the_first_edge_node_uses_no_run_again(tmp_path):
     site = Site()
     nodes = tuple(replace(it, machine="one") for it in site.cluster.node)

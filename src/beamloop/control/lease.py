@@ -31,7 +31,7 @@ SUSPECT_S = 0.15  # After this much silence, a standby looks whether the holder 
 _TERMS_SKIPPED = 10_000
 _ESTABLISHED_BEATS = 30
 _PATIENT_FOR_S = 60.0
-_OPENED_EVERY_S = 10.0  # More often than any store is, on average.
+_TERMS_A_SECOND = 1000  # More than any past uses, on average.
 _HIGHEST_LEAP = 8 * 10**9  # The versions of results follow from terms, and must stay exact in a browser.
 _COMMITS_TO_TAKE_OVER = 2  # At least: one takes the lease, and one confirms it.
 _COMMITS_TIMED = 3
@@ -54,15 +54,14 @@ def holder_in(entry: bytes) -> Holder:
     return msgspec.json.decode(entry, type=Holder)
 
 
-def next_floor(entries: Mapping[str, bytes], known_term: int, unknown_s: float = 0.0) -> int:
+def next_floor(entries: Mapping[str, bytes], known_term: int, age_s: float = 0.0) -> int:
     """A term above all earlier ones, from which a restored store counts on. 0 if there have been none.
 
-    For `unknown_s` since the last known opening there may have been others, as after a backup was made.
+    It keeps pace with the experiment's age, so it also lies above those of a past that a backup has forgotten.
     """
     terms = [holder_in(entries[key]).term for key in _leases_in(entries)]
     highest = max(known_term, int(entries.get(FLOOR_KEY, 0)), *terms)
-    leapt = min(highest + int(unknown_s / _OPENED_EVERY_S) * _TERMS_SKIPPED, _HIGHEST_LEAP)
-    return max(highest // _TERMS_SKIPPED + 1, leapt // _TERMS_SKIPPED) * _TERMS_SKIPPED if highest else 0
+    return max(highest and highest + _TERMS_SKIPPED, min(int(age_s * _TERMS_A_SECOND), _HIGHEST_LEAP))
 
 
 def ending_all(entries: Mapping[str, bytes], floor: int) -> Writes:
@@ -75,7 +74,7 @@ def _leases_in(entries: Mapping[str, bytes]) -> list[str]:
 
 
 def restored_between(earlier_term: int, term: int) -> bool:
-    """Whether the store was sealed and opened again between these terms, and so may have forgotten commits."""
+    """Whether the store may have been sealed and opened again between these terms, and have forgotten commits."""
     return earlier_term // _TERMS_SKIPPED != term // _TERMS_SKIPPED
 
 

@@ -110,10 +110,12 @@ def found_if_alone(cluster: Cluster, node: Node) -> None:
 
 def _note_ended_drawer(disk: FolderDisk, identity: str) -> None:
     """Nobody holds the lock of a copy, so a backup from before this node's first start does not pass for new."""
-    with (disk.folder / (identity + DRAWN_SUFFIX)).open("rb") as drawn:
+    drawn_at = b"0\n"  # Not known, if there is no such file.
+    with suppress(FileNotFoundError), (disk.folder / (identity + DRAWN_SUFFIX)).open("rb") as drawn:
         fcntl.flock(drawn, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        if not disk.read(identity + FOUNDED_SUFFIX):
-            disk.replace(identity + FOUNDED_SUFFIX, drawn.read())
+        drawn_at = drawn.read()
+    if not disk.read(identity + FOUNDED_SUFFIX):
+        disk.replace(identity + FOUNDED_SUFFIX, drawn_at)
 
 
 class _Joining:

@@ -9,7 +9,7 @@ The first edge node's folder also gets `IDENTITY.founded` when the identity is d
 experiment from one that has lost all of its records. Until that node keeps a watermark, it adds the time of its first
 two starts to the file. After the second, the folder may be a backup that was put back. On a hutch of one machine any
 node may draw. It puts the time into `IDENTITY.drawn`, and holds a lock on that while it runs. If it ends before the
-first edge node starts, its start counts as the first.
+first edge node starts, or the file is missing, its start counts as the first.
 
 A deleted experiment leaves `.deleted-IDENTITY` among the experiments, or repair would take that for a lost disk.
 """

@@ -125,9 +125,10 @@ class Restorer:
             return floor
         kept = follows.opened if (follows := testimony.kept.follows) else 0
         last_opened = max(testimony.last_opened, int(held.get(OPENED_KEY, 0)), kept)
-        opened = max(last_opened + 1, round(1000 * self._host.unix_time()))
-        unknown_s = (opened - last_opened) / 1000 if last_opened and not self._has_run(testimony) else 0.0
-        floor = lease.next_floor(held, testimony.highest_term, unknown_s)
+        now = self._host.unix_time()
+        opened = max(last_opened + 1, round(1000 * now))
+        began_s = min(testimony.began_s, self._witness.restarted_since or now, now)
+        floor = lease.next_floor(held, testimony.highest_term, now - began_s)
         expected = {SEAL_KEY: self.seal} | {key: held.get(key) for key in (CLAIM_KEY, lease.FLOOR_KEY)}
         writes = {CLAIM_KEY: self.seal, lease.FLOOR_KEY: b"%d" % floor, OPENED_KEY: b"%d" % opened}
         writes[FOLLOWS_KEY] = held.get(OPENED_KEY, b"0")

@@ -9,6 +9,7 @@ that point which turn up later, as from the archive after the hutch was restored
 So are whole openings between it and the one that it follows.
 """
 
+import math
 from collections.abc import Iterable
 from copy import copy
 from itertools import groupby, pairwise
@@ -17,10 +18,11 @@ from typing import NamedTuple
 import msgspec
 
 from beamloop.config.members import MemberList
-from beamloop.control.epoch_map import WATERMARK_KEY, highest_version_in
+from beamloop.control.epoch_map import EPOCH_PREFIX, WATERMARK_KEY, highest_version_in
 from beamloop.control.keeping import Follows, Marked, latest, newest
 from beamloop.control.lease import restored_between
 from beamloop.errors import Corrupt
+from beamloop.model.clock_time import FrameTimes
 from beamloop.model.epochs import Watermark
 
 SEQUENCE_KEY = "agent/sequence"  # Of the newest entry that the store holds.
@@ -49,6 +51,11 @@ class Entry(msgspec.Struct, frozen=True, tag="entry-1"):
         return self.opened, self.term, self.sequence or self.first
 
 
+class _DatedEpoch(msgspec.Struct):
+    kind: str
+    frame_times: FrameTimes = ()
+
+
 class _Chain(NamedTuple):
     entries: dict[int, Entry]  # By sequence number.
     set_apart: int
@@ -60,6 +67,7 @@ class Testimony:
     def __init__(self) -> None:
         self._kept: dict[Follows | None, Marked] = {}  # By the edge nodes.
         self.highest_term = self.last_opened = 0
+        self.began_s = math.inf  # The earliest Unix time that any past has noted.
         self.run_floors: dict[int, float] = {}  # Of every past, with the Unix time of each leap, or 0.
         self.members = MemberList()  # Of every past.
         self.has_entries = False  # Of any past.
@@ -126,6 +134,7 @@ class Testimony:
             self.members = self.members.merged(msgspec.json.decode(members, type=MemberList).entries)
         self.highest_term = max(self.highest_term, entry.term)
         self.last_opened = max(self.last_opened, entry.opened)
+        self.began_s = min([self.began_s, *_dates_in(entry)])
         if floor := int(entry.writes.get(RUN_FLOOR_KEY, 0)):
             self.run_floors[floor] = self.run_floors.get(floor) or entry.unix_s
         if entry.sequence:
@@ -224,6 +233,15 @@ class Testimony:
         return in_time + terms[-1:]
 
 
+def _dates_in(entry: Entry) -> list[float]:
+    """Release 0.3.0 dated its epochs, but not the openings of the store. A transition may reach back far."""
+    if entry.opened:
+        return [entry.opened / 1000]
+    texts = (text for key, text in entry.writes.items() if key.startswith(EPOCH_PREFIX))
+    epochs = (msgspec.json.decode(text, type=_DatedEpoch) for text in texts)
+    return [unix_s for epoch in epochs if epoch.kind == "steady" for _, unix_s in epoch.frame_times]
+
+
 def _follows(kept: Marked, chain: dict[int, Entry]) -> bool:
     """Whether the entry before this watermark is part of that history."""
     if not kept.follows:
@@ -233,4 +251,6 @@ def _follows(kept: Marked, chain: dict[int, Entry]) -> bool:
 
 
 def _same_opening(earlier: Entry, later: Entry) -> bool:
-    return earlier.opened == later.opened and not restored_between(earlier.term, later.term)
+    if earlier.opened or later.opened:
+        return earlier.opened == later.opened
+    return not restored_between(earlier.term, later.term)
